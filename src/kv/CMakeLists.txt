@@ -1,0 +1,1 @@
+interlock_add_library(kv interlock_base interlock_proto)

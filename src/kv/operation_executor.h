@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "kv/key_range.h"
+#include "kv/row_store.h"
+#include "proto/operation.pb.h"
+
+namespace interlock::kv {
+
+enum class Access { shared, exclusive };
+
+// A transaction's rows at one site: committed rows under its own earlier operations' writes.
+//
+// Every access needs a lock, and the view notes each one that the transaction lacks. If there is
+// any, the run is discarded, errors included, and repeated once those locks are held. So
+// Operation.locks only saves runs and orders acquisition; correctness does not depend on it.
+class TransactionView {
+ public:
+  virtual ~TransactionView() = default;
+
+  // Returns false if `key` is absent. Sees the writes of the running operation.
+  virtual bool read_row(std::string_view key, Access access, std::string& row) = 0;
+  // Locks all of `range`. `visitor` may read, but must not write.
+  virtual void scan_rows(const KeyRange& range, Access access, ScanOrder order,
+                         RowVisitor visitor) = 0;
+  // As RowReader::scan_partitions(), under a shared lock. `visitor` must not use the view.
+  virtual void scan_partitions(const KeyRange& range, std::size_t partition_count,
+                               PartitionVisitor visitor) = 0;
+
+  virtual void put_row(std::string_view key, std::string_view row) = 0;
+  virtual void erase_row(std::string_view key) = 0;
+  // Erases `range` at commit, after the other writes. It takes no lock and reads do not see it, so
+  // it is only for key spaces that the same transaction removes from the catalog.
+  virtual void drop_range(const KeyRange& range) = 0;
+};
+
+struct KeyDescription {
+  std::string table_name;
+  std::string key_text;  // For example "(3, 1042)".
+};
+
+// Interprets the programs and rows that are opaque to the transaction layer. Thread-safe, and
+// performs no I/O of its own.
+class OperationExecutor {
+ public:
+  virtual ~OperationExecutor() = default;
+
+  // Runs `operation.program`, after its version checks have passed. Throws Error.
+  virtual proto::OperationResult execute_operation(const proto::Operation& operation,
+                                                   TransactionView& view) = 0;
+
+  // Returns the CounterChange.column of `row`, or nullopt if it is NULL or exceeds 64 bits.
+  virtual std::optional<std::int64_t> get_counter(std::string_view row,
+                                                  std::uint32_t column) const = 0;
+  virtual void add_to_counter(std::string& row, std::uint32_t column, std::int64_t delta) const = 0;
+
+  // For error messages and views. Accepts any key or range bound. Called for every lock timeout.
+  virtual KeyDescription describe_key(std::string_view key, const RowReader& rows) = 0;
+};
+
+}  // namespace interlock::kv

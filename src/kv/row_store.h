@@ -1,0 +1,88 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "kv/key_range.h"
+
+namespace interlock::kv {
+
+enum class ScanOrder { ascending, descending };
+
+// Returns false to end the scan. The views are valid during the call.
+using RowVisitor = absl::FunctionRef<bool(std::string_view key, std::string_view row)>;
+using PartitionVisitor =
+    absl::FunctionRef<void(std::size_t partition, std::string_view key, std::string_view row)>;
+
+// Thread-safe. A read sees every RowStore::apply_writes() that returned before it began. An I/O
+// error or a checksum mismatch stops the process.
+class RowReader {
+ public:
+  virtual ~RowReader() = default;
+
+  // Returns false if `key` is absent.
+  virtual bool read_row(std::string_view key, std::string& row) const = 0;
+  virtual void scan_rows(const KeyRange& range, ScanOrder order, RowVisitor visitor) const = 0;
+  // Visits `range` as at most `partition_count` partitions, which may run concurrently. Rethrows
+  // an exception from `visitor`.
+  virtual void scan_partitions(const KeyRange& range, std::size_t partition_count,
+                               PartitionVisitor visitor) const = 0;
+};
+
+// The position in the Raft log from which replay resumes, and the state machine's memory there.
+struct Checkpoint {
+  LogIndex index = 0;
+  Term term = 0;
+  std::string state;
+};
+
+// An immutable copy of a store, as a sequence of opaque chunks of about 1 MiB at most.
+class SnapshotReader {
+ public:
+  virtual ~SnapshotReader() = default;
+  // Passes the next chunk to `on_chunk`, or nullopt after the last. One call at a time. The
+  // callback is dropped if the reader is destroyed first.
+  virtual void read_chunk(std::function<void(std::optional<std::string>)> on_chunk) = 0;
+};
+
+// Destroying a writer before install() discards its chunks and drops its callbacks.
+class SnapshotWriter {
+ public:
+  virtual ~SnapshotWriter() = default;
+  // Takes the chunks of a SnapshotReader in order.
+  virtual void write_chunk(std::string chunk, std::function<void()> on_written) = 0;
+  // Replaces the store's rows and checkpoint, atomically and durably. The caller applies no writes
+  // and keeps the writer alive until `on_installed` runs.
+  virtual void install(std::function<void()> on_installed) = 0;
+};
+
+// A site's rows. The methods declared here, and their callbacks, run on the replica thread and do
+// not block on I/O; no callback runs inside the call that registered it.
+//
+// After a crash the store holds its last durable checkpoint, and possibly later writes. That is
+// safe because writes are absolute, so replaying the log from the checkpoint is idempotent.
+class RowStore : public RowReader {
+ public:
+  // Applies a write batch (kv/write_batch.h). It is not durable until the next checkpoint.
+  virtual void apply_writes(std::string batch) = 0;
+  // True while unflushed writes exceed the memory budget. The caller then delays bulk writes.
+  virtual bool is_overloaded() const = 0;
+
+  // Returns the last durable checkpoint; index is 0 for a new store.
+  virtual Checkpoint get_checkpoint() const = 0;
+  // Makes `checkpoint` and all earlier writes durable.
+  virtual void save_checkpoint(Checkpoint checkpoint, std::function<void()> on_durable) = 0;
+
+  // Returns a copy with exactly the writes applied before this call, and `checkpoint`.
+  virtual std::unique_ptr<SnapshotReader> create_snapshot(Checkpoint checkpoint) = 0;
+  virtual std::unique_ptr<SnapshotWriter> receive_snapshot() = 0;
+};
+
+}  // namespace interlock::kv

@@ -1,0 +1,44 @@
+#include "kv/site_calls.h"
+
+namespace interlock::kv {
+
+std::span<const SystemView> get_system_views() {
+  constexpr std::string_view integer = "integer";
+  constexpr std::string_view bigint = "bigint";
+  constexpr std::string_view real = "double precision";
+  constexpr std::string_view text = "text";
+  // clang-format off
+  static const std::vector<SystemView> views = {
+      {"interlock_sites",
+       {{"site", integer}, {"leader_node", integer}, {"term", bigint}, {"commits", bigint},
+        {"lock_timeouts", bigint}, {"other_aborts", bigint}, {"active_transactions", bigint},
+        {"prepared_transactions", bigint}, {"locks", bigint}, {"p50_ms", real}, {"p99_ms", real},
+        {"unreachable_sites", text}}},
+      {"interlock_lock_waits",
+       {{"site", integer}, {"transaction_id", bigint}, {"home_site", integer},
+        {"table_name", text}, {"key", text}, {"mode", text}, {"holder_id", bigint},
+        {"holder_site", integer}, {"locks_held", integer}, {"waited_ms", real},
+        {"timeout_ms", real}}},
+      {"interlock_recent_timeouts",
+       {{"site", integer}, {"age_ms", real}, {"transaction_id", bigint}, {"home_site", integer},
+        {"table_name", text}, {"key", text}, {"holder_id", bigint}, {"holder_site", integer},
+        {"locks_held", integer}, {"timeout_ms", real}}},
+      {"interlock_hot_rows",
+       {{"site", integer}, {"table_name", text}, {"key", text}, {"waits", bigint},
+        {"timeouts", bigint}}},
+      {"interlock_abort_causes",
+       {{"site", integer}, {"holder_site", integer}, {"victim_site", integer}, {"aborts", bigint}}},
+      {"interlock_in_doubt",
+       {{"site", integer}, {"transaction_id", bigint}, {"coordinator_site", integer},
+        {"age_ms", real}, {"row_count", bigint}, {"rows", text}}},
+      {"interlock_timeouts",
+       {{"site", integer}, {"locks_held", integer}, {"timeout_ms", real}, {"mode", text}}},
+      {"interlock_trials",
+       {{"site", integer}, {"trial", bigint}, {"kind", text}, {"proposer_site", integer},
+        {"change", text}, {"own_gain", real}, {"neighbour_gain", real}, {"verdict", text}}},
+  };
+  // clang-format on
+  return views;
+}
+
+}  // namespace interlock::kv

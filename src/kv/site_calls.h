@@ -1,0 +1,35 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+namespace interlock::kv {
+
+struct ViewColumn {
+  std::string_view name;
+  std::string_view type_name;  // A SQL type: bigint, integer, double precision, boolean or text.
+};
+
+// A view whose rows are the results of the site call `name` at each site. The first column is
+// always "site".
+struct SystemView {
+  std::string_view name;
+  std::vector<ViewColumn> columns;
+};
+
+std::span<const SystemView> get_system_views();
+
+// Site calls other than views.
+namespace site_call {
+
+// Argument: a transaction id of the called site, in decimal. Returns one value: "committed",
+// "aborted", "in progress", or NULL past the retention horizon.
+inline constexpr std::string_view get_transaction_status = "get_transaction_status";
+// Arguments: milliseconds for 0, 1, ... locks held; none pins the current table.
+inline constexpr std::string_view pin_timeouts = "pin_timeouts";
+inline constexpr std::string_view reset_timeouts = "reset_timeouts";
+inline constexpr std::string_view resume_tuning = "resume_tuning";
+
+}  // namespace site_call
+}  // namespace interlock::kv

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "base/error.h"
+#include "base/ids.h"
+#include "base/time.h"
+#include "proto/operation.pb.h"
+
+namespace interlock::kv {
+
+// A transaction is aborted this long after it begins.
+inline constexpr Duration transaction_timeout = 25s;
+// The most bytes that one transaction may write at one site, or read from one site in one round.
+inline constexpr std::size_t max_transaction_bytes = std::size_t{64} << 20;
+
+// One attempt of a transaction. Destroying it aborts it, unless its commit round was sent, and
+// drops its callback. It may be destroyed inside its callback.
+class Transaction {
+ public:
+  virtual ~Transaction() = default;
+
+  // Runs `round`; one at a time. `on_result` runs later, never inside this call, and within 29 s
+  // of the transaction's start. The attempt has ended, with its locks released, after:
+  //  - an Error: 40001 or 40P01 if aborted, 57014 after cancel(), 40003 if the outcome is unknown;
+  //  - a result in which a part has an error: aborted;
+  //  - any other result of a round with commit=true: committed.
+  // If the attempt was aborted while idle, the next round fails with 40001.
+  virtual void run_round(proto::Round round,
+                         std::function<void(Result<proto::RoundResult>)> on_result) = 0;
+
+  // Makes the running round fail with 57014, unless it has already committed.
+  virtual void cancel() = 0;
+
+  // Valid once a round has succeeded. An empty round is enough.
+  virtual TransactionId get_id() const = 0;
+};
+
+// The SQL layer's access to the cluster. It and its transactions belong to one gateway thread.
+class TransactionService {
+ public:
+  virtual ~TransactionService() = default;
+
+  // Starts the deadline; sends nothing. `retry_count` is the connection's number of consecutive
+  // retryable aborts. If it is not 0, the first round is delayed by the retry backoff.
+  virtual std::unique_ptr<Transaction> begin_transaction(std::uint32_t retry_count) = 0;
+
+  // Runs `call` (kv/site_calls.h) at its site's leader. `on_result` runs later, within 5 s.
+  virtual void call_site(proto::SiteCall call,
+                         std::function<void(Result<proto::TextTable>)> on_result) = 0;
+
+  virtual SiteId get_home_site() const = 0;
+  virtual SiteId get_site_count() const = 0;
+};
+
+}  // namespace interlock::kv

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "kv/operation_executor.h"
+#include "kv/row_store.h"
+#include "proto/peer.pb.h"
+#include "raft/log_store.h"
+#include "raft/replicated_log.h"
+#include "tuner/tuner_options.h"
+
+namespace interlock::site {
+
+// Bulk messages use their own stream, so that they do not delay votes and heartbeats.
+enum class Lane { control, bulk };
+
+struct ReplicaOptions {
+  NodeAddress address;
+  std::vector<NodeId> node_counts;  // For each site, in site order.
+  raft::Options raft;
+  tuner::TunerOptions tuner;
+  std::uint64_t seed = 0;  // Must differ after every restart.
+};
+
+// What a replica needs from its process. No method calls back into the replica before returning.
+class ReplicaEnvironment {
+ public:
+  virtual ~ReplicaEnvironment() = default;
+  virtual TimePoint get_time() const = 0;
+  // Best effort: the message may be lost, delayed, reordered or repeated.
+  virtual void send_message(NodeAddress destination, Lane lane,
+                            const proto::PeerMessage& message) = 0;
+  // Queues `reply` for the gateway of this node that reply.gateway_index() names.
+  virtual void send_gateway_reply(proto::GatewayReply reply) = 0;
+  // Runs `work` on a worker thread, then `on_done` on the replica thread.
+  virtual void run_in_background(std::function<void()> work, std::function<void()> on_done) = 0;
+  // Reports a rare event, such as a change of leader, to the operator.
+  virtual void log_event(std::string_view message) = 0;
+};
+
+struct ReplicaStatus {
+  raft::Status raft;
+  bool is_serving = false;  // The site has a known leader and this node has caught up.
+};
+
+// One node's share of a site: Raft, the state machine and, while it leads, the coordinator, the
+// participant and the tuner. Not thread-safe. Performs no I/O.
+class Replica {
+ public:
+  virtual ~Replica() = default;
+
+  // `source` is the authenticated sender.
+  virtual void receive_message(NodeAddress source, proto::PeerMessage message) = 0;
+  virtual void receive_gateway_request(proto::GatewayRequest request) = 0;
+
+  // Runs the timers that are due, then writes and sends what earlier calls produced. Call it after
+  // each batch of other calls and store callbacks, and at get_next_deadline().
+  virtual void process_pending_work() = 0;
+  virtual TimePoint get_next_deadline() const = 0;
+
+  // Finishes running transactions and hands over leadership, then calls `on_stopped`. Takes a few
+  // seconds at most.
+  virtual void stop_gracefully(std::function<void()> on_stopped) = 0;
+
+  virtual ReplicaStatus get_status() const = 0;
+};
+
+std::unique_ptr<Replica> create_replica(const ReplicaOptions& options, raft::LogStore& log_store,
+                                        kv::RowStore& row_store, kv::OperationExecutor& executor,
+                                        ReplicaEnvironment& environment);
+
+}  // namespace interlock::site

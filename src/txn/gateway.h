@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "kv/transaction_service.h"
+#include "proto/gateway.pb.h"
+
+namespace interlock::txn {
+
+struct GatewayOptions {
+  NodeAddress address;
+  SiteId site_count = 1;
+  std::uint32_t gateway_index = 0;  // Among the gateways of this node.
+  bool is_retry_backoff_enabled = true;
+  std::uint64_t seed = 0;  // Must differ after every restart.
+};
+
+class GatewayEnvironment {
+ public:
+  virtual ~GatewayEnvironment() = default;
+  virtual TimePoint get_time() const = 0;
+  // Queues `request` for site::Replica::receive_gateway_request() on this node.
+  virtual void send_request(proto::GatewayRequest request) = 0;
+};
+
+// The client side of the commit protocol: ids, deadlines, retry backoff, and the outcome of a
+// commit after a failover. Not thread-safe. Performs no I/O. Must outlive its transactions.
+class Gateway : public kv::TransactionService {
+ public:
+  virtual void receive_reply(proto::GatewayReply reply) = 0;
+  // Runs the timers that are due. Call it at get_next_deadline(), which any other call may move.
+  virtual void run_timers() = 0;
+  virtual TimePoint get_next_deadline() const = 0;
+};
+
+std::unique_ptr<Gateway> create_gateway(const GatewayOptions& options,
+                                        GatewayEnvironment& environment);
+
+}  // namespace interlock::txn
