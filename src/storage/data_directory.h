@@ -1,0 +1,42 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "base/ids.h"
+#include "storage/file.h"
+
+namespace interlock::storage {
+
+struct NodeIdentity {
+  std::string cluster_id;  // One line of text.
+  NodeAddress address;
+};
+
+// Creates the data directory of a founding member of a new site. Only such a directory can
+// bootstrap a site. Throws Error if `path` already holds a node's data.
+void initialize_data_directory(const std::filesystem::path& path, const NodeIdentity& identity);
+
+// True if `path` holds a node's data.
+bool has_node_data(const std::filesystem::path& path);
+
+// Exclusive use of one node's data directory, for the lifetime of the object. Files and
+// directories other than the store's own (docs/formats.md) are left alone.
+class DataDirectory {
+ public:
+  // A missing or empty `path` becomes the directory of a node that must catch up from its site.
+  // Throws Error if another process uses `path`, or if it has another identity or format version.
+  DataDirectory(std::filesystem::path path, const NodeIdentity& identity);
+
+  std::filesystem::path get_log_path() const { return path_ / "log"; }
+  std::filesystem::path get_rows_path() const { return path_ / "rows"; }
+  // True if initialize_data_directory() created the directory.
+  bool is_initialized() const { return is_initialized_; }
+
+ private:
+  std::filesystem::path path_;
+  File lock_file_;
+  bool is_initialized_ = false;
+};
+
+}  // namespace interlock::storage

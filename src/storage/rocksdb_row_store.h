@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <memory>
+
+#include "kv/row_store.h"
+#include "storage/post_function.h"
+
+namespace interlock::storage {
+
+struct RowStoreOptions {
+  // The total for unflushed writes, cached rows and cached blocks. Allocated on demand.
+  std::size_t memory_bytes = std::size_t{768} << 20;
+  // The most threads that one scan_partitions() call uses.
+  std::size_t scan_thread_count = 8;
+};
+
+// Opens or creates the store in `directory`. Throws Error. The store is destroyed on the replica
+// thread, or after that thread has ended; its snapshot readers and writers are destroyed first.
+std::unique_ptr<kv::RowStore> open_row_store(const std::filesystem::path& directory,
+                                             const RowStoreOptions& options, PostFunction post);
+
+}  // namespace interlock::storage
