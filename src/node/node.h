@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/ids.h"
+#include "node/config.h"
+
+namespace interlock::node {
+
+struct NodeOptions {
+  ClusterConfig config;
+  NodeAddress address;
+  std::filesystem::path data_directory;
+  // Lets this node count toward a majority although its disk may be old, which can lose
+  // acknowledged transactions. Only for a site that cannot gather all its nodes.
+  bool is_recovery_forced = false;
+};
+
+// Makes options.data_directory, which must be missing or empty, the directory of a founding node
+// of a new cluster. Call it once for each node. Without it, a node that starts on an empty
+// directory waits until it can copy its site's data. Throws Error.
+void initialize_data_directory(const NodeOptions& options);
+
+// Runs a node until SIGTERM or SIGINT, then stops it gracefully. Logs to standard error. Throws
+// Error if it cannot start.
+//
+// GET /health on the node's HTTP port needs no authentication, and no TLS on loopback. Its status
+// is 200 if the node is serving and 503 otherwise, and its body is
+//   {"site": 1, "node": 2, "role": "leader", "is_serving": true}
+void run_node(const NodeOptions& options);
+
+}  // namespace interlock::node
