@@ -1,0 +1,106 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "proto/operation.pb.h"
+
+namespace interlock::lock {
+
+// Shared locks are compatible with each other, and so are reservations. All other pairs conflict.
+enum class LockMode : std::uint8_t { shared, exclusive, reservation };
+
+enum class LockStatus : std::uint8_t {
+  granted,
+  // The request is queued. A later call yields a Wakeup for it, unless it is cancelled first.
+  waiting,
+  // Not queued: the transaction and a waiter both hold the key and would wait for each other.
+  deadlock,
+  // Reservations only, and nothing was acquired: a condition is false under every outcome of the
+  // outstanding reservations, a counter is absent, or the transaction already holds the key
+  // exclusively (so it may have rewritten the row). The caller runs the plain UPDATE instead.
+  refused,
+};
+
+struct LockRequest {
+  std::string_view key;
+  // If not empty, the lock covers [key, end_key), which must lie within one key space.
+  std::string_view end_key;
+  LockMode mode = LockMode::shared;
+  // A shared lock that is logged with the prepare: release_unlogged_locks() keeps it.
+  bool is_logged = false;
+};
+
+// The end of a wait. `status` is granted or refused.
+struct Wakeup {
+  TransactionId transaction;
+  LockStatus status;
+  bool operator==(const Wakeup&) const = default;
+};
+
+// Returns the committed value of an exact numeric column, or nullopt if the row is absent or the
+// value is NULL. The value must include the writes of every transaction already released as
+// committed. The reader must not call the lock table.
+using CounterReader =
+    std::function<std::optional<std::int64_t>(std::string_view key, std::uint32_t column)>;
+
+// The locks of one site; docs/locks.md states the grant rules. A transaction has at most one
+// waiting request. Not thread-safe. Performs no I/O and reads no clock: the caller owns the timers.
+// Returned string_views are valid until the next non-const call.
+class LockTable {
+ public:
+  explicit LockTable(CounterReader read_counter);
+  ~LockTable();
+
+  // request.mode is shared or exclusive. Requesting a held lock again is granted at once.
+  [[nodiscard]] LockStatus acquire_lock(TransactionId transaction, const LockRequest& request);
+
+  // Grants `reservation` if its conditions, and those of the key's other holders, are true under
+  // every outcome of the outstanding reservations. Each grant adds to the transaction's earlier
+  // deltas on the key, which are certain to it.
+  [[nodiscard]] LockStatus acquire_reservation(TransactionId transaction,
+                                               const proto::Reservation& reservation);
+
+  // Reinstate a prepared transaction's logged locks on a new leader, without checking for
+  // conflicts. Restore a transaction's reservations in their original order.
+  void restore_lock(TransactionId transaction, const LockRequest& request);
+  void restore_reservation(TransactionId transaction, const proto::Reservation& reservation);
+
+  // Cancels the transaction's wait and releases all its locks. If `is_committed`, its writes must
+  // already be visible to the CounterReader. An unknown transaction is ignored.
+  [[nodiscard]] std::vector<Wakeup> release_locks(TransactionId transaction, bool is_committed);
+
+  // Releases only the transaction's shared locks that were requested without is_logged.
+  [[nodiscard]] std::vector<Wakeup> release_unlogged_locks(TransactionId transaction);
+
+  // Removes the transaction's waiting request, if any. It keeps the locks that it holds.
+  [[nodiscard]] std::vector<Wakeup> cancel_wait(TransactionId transaction);
+
+  // Returns the holders that `waiter` waits for, in id order. For a reservation whose answer
+  // depends on outstanding reservations, these are the key's other reservation holders. The result
+  // is empty if only earlier waiters are in the way.
+  std::vector<TransactionId> get_blocking_holders(TransactionId waiter) const;
+  // Returns the earlier waiters that `waiter` may not overtake, in id order.
+  std::vector<TransactionId> get_blocking_waiters(TransactionId waiter) const;
+
+  std::optional<LockRequest> get_waiting_request(TransactionId transaction) const;
+  // Returns one element for each key or range and mode, in order of first acquisition. An exclusive
+  // lock stands for the shared lock on the same key.
+  std::vector<LockRequest> get_held_locks(TransactionId transaction) const;
+  // Returns the number of keys and ranges that the transaction holds in any mode.
+  std::size_t get_lock_count(TransactionId transaction) const;
+  // Returns the sum of get_lock_count() over all transactions.
+  std::size_t get_total_lock_count() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace interlock::lock

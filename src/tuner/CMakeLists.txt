@@ -1,0 +1,1 @@
+interlock_add_library(tuner interlock_base interlock_proto)
