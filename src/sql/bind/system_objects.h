@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/types/type.h"
+
+namespace interlock::sql {
+
+struct ResultColumn {
+  std::string name;
+  Type type;
+
+  bool operator==(const ResultColumn&) const = default;
+};
+
+// A function that reads or changes session state, such as version() or set_config(). It is called
+// once for each execution of a statement, so its arguments must not refer to a table's columns.
+struct SessionFunction {
+  std::string name;
+  std::vector<Type> argument_types;
+  Type result_type;
+};
+
+// A read-only table whose rows the session supplies, such as a system view.
+struct VirtualTable {
+  std::string name;
+  std::vector<ResultColumn> columns;
+};
+
+// The objects that the session layer defines. They outlive every statement.
+class SystemObjects {
+ public:
+  virtual ~SystemObjects() = default;
+
+  // Returns nullptr if there is none. CURRENT_USER, CURRENT_SCHEMA and the like are looked up as
+  // current_user, session_user, current_schema and current_database, with no arguments.
+  virtual const SessionFunction* find_function(std::string_view name,
+                                               std::size_t argument_count) const = 0;
+  // Returns nullptr if there is none. `schema` is empty for an unqualified name.
+  virtual const VirtualTable* find_table(std::string_view schema, std::string_view name) const = 0;
+};
+
+}  // namespace interlock::sql

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace interlock::sql {
+
+// The type of a literal as a parameter. A string's type is inferred, as for a parameter of OID 0.
+enum class LiteralKind : char { int4 = 'i', int8 = 'l', numeric = 'n', string = 's' };
+
+struct Literal {
+  LiteralKind kind;
+  std::string text;  // In PostgreSQL's text input format, without quotes.
+};
+
+struct NormalizedStatement {
+  // The statement with $1, $2, ... for its literals, followed by a comment that lists their kinds.
+  // It is both valid SQL and a complete plan cache key.
+  std::string text;
+  std::vector<Literal> literals;
+  std::string_view original_text;  // Points into the query.
+};
+
+// Splits `query` into statements and replaces their literals by parameters, in one pass. Returns
+// false unless every statement is plain SELECT, INSERT, UPDATE, DELETE, CALL or transaction control.
+//
+// If a normalized statement parses and prepares, and its literals convert to the inferred types,
+// it gives the same result as the original. After any error in those steps, the caller must use the
+// original text instead, which may be valid and has the right error positions.
+bool normalize_query(std::string_view query, std::vector<NormalizedStatement>& statements);
+
+}  // namespace interlock::sql

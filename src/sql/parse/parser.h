@@ -1,0 +1,28 @@
+#pragma once
+
+#include <pg_query/pg_query.pb-c.h>
+
+#include <cstddef>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+namespace interlock::sql {
+
+inline constexpr std::size_t max_query_bytes = std::size_t{16} << 20;
+// Bounds the depth of a parse tree: open parentheses plus the operators and keywords of the
+// enclosing list items. AND and OR produce flat lists and do not count.
+inline constexpr std::size_t max_nesting_depth = 400;
+
+struct ParsedStatement {
+  const PgQuery__Node* node = nullptr;
+  std::string_view query;  // The whole query, which node locations index.
+  std::string_view text;   // This statement, without its semicolon.
+  std::shared_ptr<const void> owner;  // Keeps the three members above valid.
+};
+
+// Parses zero or more statements with PostgreSQL 15's grammar. `query` is valid UTF-8. Throws Error:
+// 42601 with a position, or 54000 or 54001 past a limit. Thread-safe.
+std::vector<ParsedStatement> parse_query(std::string_view query);
+
+}  // namespace interlock::sql

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/task.h"
+#include "sql/bind/system_objects.h"
+#include "sql/catalog/catalog.h"
+#include "sql/parse/parser.h"
+#include "sql/plan/statement_context.h"
+#include "sql/types/value.h"
+
+namespace interlock::sql {
+
+enum class StatementEffect {
+  read,
+  write,  // Refused in a read-only transaction. Includes SELECT FOR UPDATE.
+  // Needs the administrator role. It must not be cached: prepare it for each execution, against a
+  // freshly loaded catalog. Later statements are prepared only after it has ended.
+  schema_change,
+};
+
+struct StatementDescription {
+  // The command tag without its row count, such as "SELECT", "INSERT 0" or "CREATE TABLE".
+  std::string command;
+  bool has_row_count = false;  // The tag ends with StatementResult::row_count.
+  StatementEffect effect = StatementEffect::read;
+  std::vector<Type> parameter_types;
+  bool returns_rows = false;  // Describe gives RowDescription rather than NoData.
+  std::vector<ResultColumn> columns;
+};
+
+struct StatementResult {
+  std::uint64_t row_count = 0;
+  std::vector<Row> rows;
+};
+
+// A prepared statement. Immutable, so any number of sessions may execute it at once.
+class Statement {
+ public:
+  virtual ~Statement() = default;
+
+  const StatementDescription& get_description() const { return description_; }
+
+  // `parameters` has one value of each of the description's parameter_types. The statement and
+  // `context` outlive the task. The task throws Error; stale_catalog means that the statement must
+  // be prepared again. It may end without running any round.
+  virtual Task<StatementResult> execute(StatementContext& context, Row parameters) const = 0;
+
+ protected:
+  StatementDescription description_;
+};
+
+struct PrepareEnvironment {
+  std::shared_ptr<const Catalog> catalog;
+  const SystemObjects* system_objects = nullptr;
+};
+
+// Binds and plans any statement that the session does not handle itself. A declared parameter type
+// that is unknown or missing is inferred. Throws Error: 0A000 for an unsupported construct. After
+// 42P01, 42703 or 42883 the caller should reload the catalog and try once more.
+std::shared_ptr<const Statement> prepare_statement(const ParsedStatement& parsed,
+                                                   const PrepareEnvironment& environment,
+                                                   std::span<const Type> declared_types);
+
+// Returns the target of COPY FROM: an INSERT that takes its rows as one flat parameter list.
+// parameter_types describes one row, and `columns` names its columns; execute() accepts any number
+// of rows, concatenated. It applies defaults, type modifiers and constraints.
+std::shared_ptr<const Statement> prepare_copy_from(const PgQuery__CopyStmt& copy,
+                                                   const ParsedStatement& parsed,
+                                                   const PrepareEnvironment& environment);
+
+// Returns the source of COPY TO: a SELECT of the table's columns, or the enclosed query.
+std::shared_ptr<const Statement> prepare_copy_to(const PgQuery__CopyStmt& copy,
+                                                 const ParsedStatement& parsed,
+                                                 const PrepareEnvironment& environment);
+
+}  // namespace interlock::sql

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "base/ids.h"
+#include "base/task.h"
+#include "base/time.h"
+#include "proto/operation.pb.h"
+#include "sql/bind/system_objects.h"
+#include "sql/catalog/catalog.h"
+#include "sql/types/value.h"
+
+namespace interlock::sql {
+
+class IdentityCache;
+
+struct SiteOperation {
+  SiteId site = 0;
+  proto::Operation operation;
+};
+
+using SiteOperations = std::vector<SiteOperation>;
+using OperationResults = std::vector<proto::OperationResult>;
+
+// What a statement does once the results of a round arrive.
+enum class Continuation {
+  // It may use the context again. Later statements must not start yet.
+  more_rounds,
+  // It only computes its result, which may fail. Later statements may join this round.
+  may_fail,
+  // It only computes its result, which cannot fail. COMMIT may join this round too.
+  cannot_fail,
+};
+
+// Runs operations in one transaction.
+class RoundRunner {
+ public:
+  virtual ~RoundRunner() = default;
+
+  // Runs `operations` in one round, and returns their results in the same order. A site may occur
+  // more than once; its operations run in order. `operations` is not empty. On failure it throws
+  // Error, or the suspended statement is destroyed.
+  virtual Task<OperationResults> run_operations(SiteOperations operations,
+                                                Continuation continuation) = 0;
+};
+
+// What a running statement needs from its session. A statement awaits one task at a time, and
+// awaiting any task other than run_operations() implies Continuation::more_rounds.
+class StatementContext : public RoundRunner {
+ public:
+  virtual SiteId get_home_site() const = 0;
+  virtual SiteId get_site_count() const = 0;
+  // Returns the start of the transaction, for now().
+  virtual WallTime get_transaction_time() const = 0;
+  // Returns unpredictable bits, for random() and gen_random_uuid().
+  virtual std::uint64_t draw_random_bits() = 0;
+  // Sends a NOTICE to the client.
+  virtual void add_notice(std::string message) = 0;
+
+  virtual Task<Value> call_session_function(const SessionFunction& function, Row arguments) = 0;
+  virtual Task<std::vector<Row>> read_virtual_table(const VirtualTable& table) = 0;
+
+  // Replaces the catalog with which the rest of this transaction is prepared. When the transaction
+  // commits, the session must reload its shared catalog.
+  virtual void set_transaction_catalog(std::shared_ptr<const Catalog> catalog) = 0;
+
+  // True if this statement is all of its transaction: no BEGIN, and no other statement in its batch.
+  // Such a statement may use side transactions only, and then has no deadline.
+  virtual bool is_whole_transaction() const = 0;
+  // As run_operations(), but in a new transaction that commits with this round. Always throws Error
+  // on failure, leaving the statement's own transaction intact. `retry_count` selects the backoff.
+  virtual Task<OperationResults> run_side_transaction(SiteOperations operations,
+                                                      std::uint32_t retry_count) = 0;
+
+  // Returns the gateway thread's cache (sql/plan/identity_cache.h).
+  virtual IdentityCache& get_identity_cache() = 0;
+};
+
+}  // namespace interlock::sql
