@@ -1,0 +1,1 @@
+#include "raft/replicated_log.h"

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "kv/row_store.h"
+#include "proto/raft.pb.h"
+#include "raft/log_store.h"
+#include "raft/options.h"
+#include "raft/state_machine.h"
+#include "raft/status.h"
+
+namespace interlock::raft {
+
+// Neither function may call back into the log.
+struct Callbacks {
+  // Best effort: the message may be lost, delayed, reordered or repeated.
+  std::function<void(NodeId destination, proto::RaftMessage message, bool is_bulk)> send_message;
+  // Reports a rare event, such as an election or a snapshot, to the operator.
+  std::function<void(std::string_view message)> log_event;
+};
+
+// One node's Raft log: it drives consensus, the stores, checkpoints and snapshots, and applies
+// committed entries. Not thread-safe. Performs no I/O and reads no clock. See docs/replication.md.
+class ReplicatedLog {
+ public:
+  virtual ~ReplicatedLog() = default;
+
+  // Queues `message` for process_pending_work(). `source` is the authenticated sender.
+  virtual void receive(NodeId source, proto::RaftMessage message) = 0;
+
+  // Handles messages and timers, calls the state machine, then writes and sends. Call it after
+  // each batch of other calls and store callbacks, and at get_next_deadline().
+  virtual void process_pending_work(TimePoint now) = 0;
+  // A time in the past means that work is pending.
+  virtual TimePoint get_next_deadline() const = 0;
+
+  // Appends a non-empty `payload`. Allowed from on_leadership_acquired() until
+  // on_leadership_lost(); an entry applied at the returned index in that period is this one.
+  virtual LogIndex propose(std::string payload) = 0;
+  // Returns the sequence number that on_leadership_confirmed() will reach. Requests share one
+  // round of messages. Allowed in the same period as propose().
+  virtual std::uint64_t request_leadership_confirmation() = 0;
+  // True while too many proposed bytes are unapplied. The caller then delays bulk writes.
+  virtual bool is_overloaded() const = 0;
+
+  // Hands leadership to the most up-to-date follower, once that has every entry proposed so far.
+  // Returns false if this node does not lead or no follower is eligible. Success shows as
+  // on_leadership_lost(); an attempt is abandoned after Options::quorum_timeout.
+  virtual bool transfer_leadership() = 0;
+
+  virtual Status get_status() const = 0;
+};
+
+// Does not call `state_machine`. The references must outlive the log; store callbacks that run
+// after its destruction do nothing. `seed` must differ after every restart.
+std::unique_ptr<ReplicatedLog> create_replicated_log(const Options& options, Membership membership,
+                                                     std::uint64_t seed, LogStore& log_store,
+                                                     kv::RowStore& row_store,
+                                                     StateMachine& state_machine,
+                                                     Callbacks callbacks);
+
+}  // namespace interlock::raft
