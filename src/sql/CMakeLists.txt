@@ -1,0 +1,4 @@
+find_package(Boost REQUIRED)
+find_library(PG_QUERY_LIBRARY pg_query REQUIRED)
+
+interlock_add_library(sql interlock_kv absl::time Boost::headers ${PG_QUERY_LIBRARY})

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "sql/expression/expression.h"
+#include "sql/types/type.h"
+
+namespace interlock::sql {
+
+// The first 8 bytes of the keys of one table or index. See make_key_space().
+enum class KeySpace : std::uint64_t {};
+
+enum class Identity : std::uint8_t { none = 0, by_default = 1, always = 2 };
+
+struct Column {
+  std::string name;
+  Type type;
+  bool is_not_null = false;
+  std::optional<Expression> default_value;  // Of `type`, without columns or parameters.
+  std::string default_text;                 // Its SQL, for display.
+  // The gateway supplies the values, from the counter at make_sequence_key().
+  Identity identity = Identity::none;
+  bool is_hidden = false;  // Not visible to SQL: a hidden key or a dropped column.
+  Value missing_value;     // The value in rows written before ADD COLUMN.
+};
+
+struct CheckConstraint {
+  std::string name;
+  Expression condition;  // Over the table's columns.
+  std::string text;      // Its SQL, for display.
+};
+
+enum class IndexState : std::uint8_t {
+  building = 0,  // Writes maintain and enforce it, but reads must not use it.
+  ready = 1,
+};
+
+// All columns ascend, with NULL last.
+struct Index {
+  std::string name;
+  KeySpace key_space{};
+  std::vector<std::uint32_t> columns;
+  bool is_unique = false;
+  bool is_constraint = false;  // Declared as PRIMARY KEY or UNIQUE.
+  IndexState state = IndexState::ready;
+};
+
+// Columns are only ever appended, so their positions are stable.
+struct Table {
+  // Skips hidden columns.
+  std::optional<std::uint32_t> find_column(std::string_view column_name) const;
+  const Index& get_primary_key() const { return indexes.front(); }
+  bool has_hidden_key() const { return columns[get_primary_key().columns.front()].is_hidden; }
+
+  std::uint64_t id = 0;  // Random; survives TRUNCATE and renaming.
+  // Random, and drawn again for every attempt of every change: sites cache by version, so that of
+  // an aborted change must never recur.
+  std::uint64_t version = 0;
+  std::string name;
+  std::vector<Column> columns;
+  // The primary key, which holds the rows, then the secondary indexes.
+  std::vector<Index> indexes;
+  std::vector<CheckConstraint> checks;  // Evaluated in order. PostgreSQL sorts them by name.
+  // The site of every row, or 0 if the first primary-key column is the site column.
+  SiteId fixed_site = 0;
+};
+
+// Returns the key column of a table without a primary key. Its default generates unique values.
+Column make_hidden_key_column();
+
+struct RoutineParameter {
+  std::string name;
+  Type type;
+};
+
+// A SQL function or procedure. The gateway parses `definition` again to plan a call.
+struct Routine {
+  std::string name;
+  bool is_procedure = false;
+  std::vector<RoutineParameter> parameters;
+  std::string definition;  // The CREATE statement.
+};
+
+struct User {
+  std::string name;
+  std::string password_verifier;  // In PostgreSQL's SCRAM-SHA-256 format; empty for none.
+  bool is_administrator = false;
+  bool can_login = true;
+};
+
+std::string encode_table(const Table& table);
+std::string encode_routine(const Routine& routine);
+std::string encode_user(const User& user);
+
+// These throw Error.
+Table decode_table(std::string_view row);
+Routine decode_routine(std::string_view row);
+User decode_user(std::string_view row);
+
+}  // namespace interlock::sql

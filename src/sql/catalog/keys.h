@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "kv/key_range.h"
+#include "sql/catalog/descriptors.h"
+
+// The layout of the SQL layer's keys.
+namespace interlock::sql {
+
+// Returns a key space for a new table or index, or for one that TRUNCATE replaces.
+KeySpace make_key_space(std::uint64_t random_bits);
+std::string make_key_prefix(KeySpace key_space);
+kv::KeyRange get_key_range(KeySpace key_space);
+
+enum class CatalogRowKind : char {
+  catalog_version = 'c',
+  routine = 'f',
+  table = 't',
+  user = 'u',
+  table_version = 'v',
+};
+
+// All the rows from which a Catalog is built.
+kv::KeyRange get_catalog_range();
+kv::KeyRange get_catalog_range(CatalogRowKind kind);
+
+std::string make_catalog_version_key();
+std::string make_table_key(std::uint64_t table_id);
+std::string make_table_version_key(std::uint64_t table_id);
+std::string make_routine_key(std::string_view name);
+std::string make_user_key(std::string_view name);
+// Returns the content of a version row.
+std::string encode_version(std::uint64_t version);
+
+// The counter of an identity column. It is outside the catalog range.
+std::string make_sequence_key(std::uint64_t table_id, std::uint32_t column);
+
+}  // namespace interlock::sql

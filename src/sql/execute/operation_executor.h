@@ -1,0 +1,12 @@
+#pragma once
+
+#include <memory>
+
+#include "kv/operation_executor.h"
+
+namespace interlock::sql {
+
+// Returns the executor for the operations of program.h and raw_operations.h.
+std::unique_ptr<kv::OperationExecutor> create_operation_executor();
+
+}  // namespace interlock::sql

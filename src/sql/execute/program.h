@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "proto/operation.pb.h"
+#include "sql/catalog/descriptors.h"
+#include "sql/execute/key_span.h"
+#include "sql/execute/program_definition.h"
+#include "sql/types/environment.h"
+
+namespace interlock::sql {
+
+class ReservationRule;
+
+// The numbers of generate_series(). `step` is not 0.
+struct Series {
+  std::int64_t first = 1;
+  std::int64_t last = 0;
+  std::int64_t step = 1;
+};
+
+inline constexpr std::uint64_t no_row_limit = std::numeric_limits<std::uint64_t>::max();
+
+// The inputs of one run of a program at one site.
+struct Arguments {
+  // Only those that the program uses are sent.
+  std::span<const Value> parameters;
+  // Sorted and disjoint: sort them and remove duplicates.
+  std::span<const KeySpan> spans;
+  // A value of the column's type for each of Table::columns, with defaults filled in. The site
+  // checks the constraints.
+  std::span<const Row> rows;
+  Series series;
+  std::uint64_t limit = no_row_limit;  // Of a select: LIMIT plus OFFSET.
+  // Use a reservation lock if this is an eligible update of one primary key.
+  bool allows_reservation = false;
+};
+
+// A ProgramDefinition compiled for one version of a table. Build it once for each plan. Immutable
+// and thread-safe.
+class Program {
+ public:
+  Program(std::shared_ptr<const Table> table, ProgramDefinition definition);
+
+  // Fills in an empty `operation`: program, arguments, version check, locks, is_bulk and
+  // reservation. Throws Error if the arguments exceed kv::max_transaction_bytes.
+  void build_operation(const Arguments& arguments, Environment& environment,
+                       proto::Operation& operation) const;
+
+  const Table& get_table() const { return *table_; }
+  const ProgramDefinition& get_definition() const { return definition_; }
+  // True if an update of one primary key can use a reservation lock.
+  bool is_reservable() const { return reservation_rule_ != nullptr; }
+
+ private:
+  void declare_locks(const Arguments& arguments, proto::Operation& operation) const;
+
+  std::shared_ptr<const Table> table_;
+  ProgramDefinition definition_;
+  std::string encoded_;
+  std::string version_key_;
+  std::string version_row_;
+  std::vector<std::uint32_t> used_parameters_;
+  bool uses_environment_ = false;
+  std::shared_ptr<const ReservationRule> reservation_rule_;
+};
+
+// Appends the output rows of `result` to `rows`. For a write, OperationResult.row_count is the
+// number of rows affected, and there are output rows only with RETURNING.
+void decode_result_rows(const proto::OperationResult& result, std::vector<Row>& rows);
+
+// Returns the part of `span` that a backfill has yet to visit, or nullopt if it has finished.
+std::optional<KeySpan> get_backfill_remainder(const KeySpan& span,
+                                              const proto::OperationResult& result);
+
+}  // namespace interlock::sql

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sql/catalog/descriptors.h"
+#include "sql/expression/aggregate.h"
+#include "sql/expression/expression.h"
+
+namespace interlock::sql {
+
+enum class ProgramKind : std::uint8_t {
+  select = 0,
+  update = 1,
+  erase = 2,
+  // Inserts Arguments::rows.
+  insert = 3,
+  // Inserts `series_columns` for each number of Arguments::series.
+  insert_series = 4,
+  // Adds the first Arguments::limit rows of one span of the primary key to the index at
+  // `index_position`. See get_backfill_remainder().
+  backfill = 5,
+};
+
+enum class ConflictAction : std::uint8_t { fail = 0, do_nothing = 1, do_update = 2 };
+
+struct Assignment {
+  std::uint32_t column = 0;
+  Expression value;  // Cast to the column's type.
+};
+
+// What one statement does to one table at a site. A column expression is a position in
+// Table::columns. In the `assignments` and `filter` of ON CONFLICT DO UPDATE, excluded.c is
+// Table::columns.size() plus the position of c.
+struct ProgramDefinition {
+  ProgramKind kind = ProgramKind::select;
+  // The position in Table::indexes of the index that Arguments::spans belong to.
+  std::uint32_t index_position = 0;
+  bool is_descending = false;  // Visit the keys in reverse order.
+  bool is_for_update = false;  // A select takes exclusive locks.
+  // Leave out the conjuncts that the spans imply: they would prevent a reservation.
+  std::optional<Expression> filter;
+  // The select list or the RETURNING list. If `is_aggregate`, the group keys.
+  std::vector<Expression> outputs;
+
+  // The result is Aggregator::get_partial_rows(); the limit does not apply.
+  bool is_aggregate = false;
+  std::vector<Aggregate> aggregates;
+  // Sorts the outputs before the limit applies. If empty, rows are in key order and the scan ends
+  // at the limit.
+  std::vector<SortKey> sort_keys;
+
+  // Must not change the site column. Other key columns may change.
+  std::vector<Assignment> assignments;
+
+  ConflictAction conflict_action = ConflictAction::fail;
+  // The position of the unique index that ON CONFLICT names; nullopt means any.
+  std::optional<std::uint32_t> conflict_index_position;
+  // One for each table column, cast to its type. Column 0 is the number, and so it is in `filter`.
+  // Not for ConflictAction::do_update.
+  std::vector<Expression> series_columns;
+};
+
+// Calls `visitor` with the root of each expression.
+void visit_expressions(ProgramDefinition& definition, absl::FunctionRef<void(Expression&)> visitor);
+
+}  // namespace interlock::sql

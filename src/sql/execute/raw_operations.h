@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "kv/key_range.h"
+#include "proto/operation.pb.h"
+#include "sql/catalog/catalog.h"
+
+// Operations on keys and values, with no table: for the catalog, sequences and backups.
+namespace interlock::sql {
+
+// Reads the first `limit` rows of `range` under a shared lock; 0 means all. A scan with a limit
+// also ends once it has 8 MiB.
+proto::Operation make_scan_operation(const kv::KeyRange& range, std::uint64_t limit = 0);
+std::vector<KeyValue> decode_key_values(const proto::OperationResult& result);
+
+proto::Operation make_put_operation(std::span<const KeyValue> rows);
+proto::Operation make_erase_operation(std::string key);
+
+// Reads the whole catalog.
+proto::Operation make_catalog_read_operation();
+Catalog decode_catalog(const proto::OperationResult& result);
+
+// Applies `change`, or fails with stale_catalog unless the site's catalog has `expected_version`.
+// Send it to every site in one transaction.
+proto::Operation make_catalog_change_operation(std::uint64_t expected_version,
+                                               const CatalogChange& change);
+
+// Adds `amount` to the counter at `key`, which starts at 0. OperationResult.row_count is the sum.
+proto::Operation make_increment_operation(std::string key, std::uint64_t amount);
+
+}  // namespace interlock::sql

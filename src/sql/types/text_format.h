@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "sql/types/environment.h"
+#include "sql/types/type.h"
+#include "sql/types/value.h"
+
+// PostgreSQL's text format, with DateStyle=ISO, IntervalStyle=postgres and extra_float_digits=1.
+namespace interlock::sql {
+
+// Validates UTF-8 and applies the modifier of `type` as an assignment does. Throws Error.
+Value parse_text(std::string_view text, Type type, const Environment& environment);
+
+// `value` must not be NULL.
+void append_text(std::string& output, const Value& value, Type type, const TimeZone& time_zone);
+// Returns "null" for NULL.
+std::string format_text(const Value& value, Type type, const TimeZone& time_zone = {});
+
+}  // namespace interlock::sql

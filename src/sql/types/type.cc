@@ -1,0 +1,110 @@
+#include "sql/types/type.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/check.h"
+#include "base/error.h"
+
+namespace interlock::sql {
+namespace {
+
+constexpr int max_string_length = 10485760;
+constexpr int max_numeric_precision = 1000;
+constexpr int max_timestamp_precision = 6;
+
+constexpr auto type_infos = std::to_array<TypeInfo>({
+    {TypeId::boolean, "boolean", "bool", 1, TypeCategory::boolean},
+    {TypeId::bigint, "bigint", "int8", 8, TypeCategory::number},
+    {TypeId::smallint, "smallint", "int2", 2, TypeCategory::number},
+    {TypeId::integer, "integer", "int4", 4, TypeCategory::number},
+    {TypeId::text, "text", "text", -1, TypeCategory::string},
+    {TypeId::double_precision, "double precision", "float8", 8, TypeCategory::number},
+    {TypeId::unknown, "unknown", "unknown", -2, TypeCategory::unknown},
+    {TypeId::character, "character", "bpchar", -1, TypeCategory::string},
+    {TypeId::varchar, "character varying", "varchar", -1, TypeCategory::string},
+    {TypeId::date, "date", "date", 4, TypeCategory::datetime},
+    {TypeId::timestamp, "timestamp without time zone", "timestamp", 8, TypeCategory::datetime},
+    {TypeId::timestamptz, "timestamp with time zone", "timestamptz", 8, TypeCategory::datetime},
+    {TypeId::interval, "interval", "interval", 16, TypeCategory::timespan},
+    {TypeId::numeric, "numeric", "numeric", -1, TypeCategory::number},
+    {TypeId::uuid, "uuid", "uuid", 16, TypeCategory::user_defined},
+});
+
+void check_modifier(std::string_view description, int value, int min, int max) {
+  if (value < min || value > max) {
+    throw Error(error_code::invalid_parameter_value,
+                fmt::format("{} {} must be between {} and {}", description, value, min, max));
+  }
+}
+
+}  // namespace
+
+std::span<const TypeInfo> get_type_infos() { return type_infos; }
+
+const TypeInfo& get_type_info(TypeId id) {
+  const auto* info = std::ranges::find(type_infos, id, &TypeInfo::id);
+  CHECK(info != type_infos.end());
+  return *info;
+}
+
+std::optional<TypeId> find_type_by_oid(std::uint32_t oid) {
+  const auto* info = std::ranges::find(type_infos, TypeId{oid}, &TypeInfo::id);
+  return info == type_infos.end() ? std::nullopt : std::optional(info->id);
+}
+
+std::optional<TypeId> find_type_by_name(std::string_view name) {
+  for (const TypeInfo& info : type_infos) {
+    if (info.name == name || info.catalog_name == name) return info.id;
+  }
+  return std::nullopt;
+}
+
+Type make_type(TypeId id, std::span<const int> modifiers) {
+  if (modifiers.empty()) return id;
+  if (modifiers.size() > (id == TypeId::numeric ? 2 : 1) && id != TypeId::interval) {
+    throw Error(error_code::invalid_parameter_value, "invalid type modifier");
+  }
+  switch (id) {
+    case TypeId::character:
+    case TypeId::varchar:
+      check_modifier("string length", modifiers[0], 1, max_string_length);
+      return {id, modifiers[0] + 4};
+    case TypeId::numeric: {
+      const int scale = modifiers.size() == 2 ? modifiers[1] : 0;
+      check_modifier("NUMERIC precision", modifiers[0], 1, max_numeric_precision);
+      check_modifier("NUMERIC scale", scale, 0, max_numeric_precision);
+      return {id, ((modifiers[0] << 16) | scale) + 4};
+    }
+    case TypeId::timestamp:
+    case TypeId::timestamptz: {
+      const int precision = std::min(modifiers[0], max_timestamp_precision);
+      check_modifier("TIMESTAMP precision", precision, 0, max_timestamp_precision);
+      return {id, precision};
+    }
+    case TypeId::interval:
+      throw Error(error_code::feature_not_supported,
+                  "interval field and precision specifications are not supported");
+    default:
+      throw Error(error_code::syntax_error,
+                  fmt::format("type modifier is not allowed for type \"{}\"", format_type(id)));
+  }
+}
+
+std::string format_type(Type type) {
+  const std::string_view name = get_type_info(type.id).name;
+  if (!type.has_modifier()) return std::string(name);
+  switch (type.id) {
+    case TypeId::numeric:
+      return fmt::format("numeric({},{})", type.get_precision(), type.get_scale());
+    case TypeId::timestamp:
+    case TypeId::timestamptz:
+      return fmt::format("timestamp({}){}", type.modifier, name.substr(name.find(' ')));
+    default:
+      return fmt::format("{}({})", name, type.get_max_length());
+  }
+}
+
+}  // namespace interlock::sql

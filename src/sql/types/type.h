@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace interlock::sql {
+
+// The values are PostgreSQL's type OIDs, and are part of the disk format.
+enum class TypeId : std::uint32_t {
+  boolean = 16,
+  bigint = 20,
+  smallint = 21,
+  integer = 23,
+  text = 25,
+  double_precision = 701,
+  unknown = 705,  // A string literal, NULL or parameter whose type the context has yet to decide.
+  character = 1042,
+  varchar = 1043,
+  date = 1082,
+  timestamp = 1114,
+  timestamptz = 1184,
+  interval = 1186,
+  numeric = 1700,
+  uuid = 2950,
+};
+
+// PostgreSQL's typcategory.
+enum class TypeCategory : char {
+  boolean = 'B',
+  datetime = 'D',
+  number = 'N',
+  string = 'S',
+  timespan = 'T',
+  user_defined = 'U',
+  unknown = 'X',
+};
+
+struct Type {
+  constexpr Type(TypeId type_id = TypeId::unknown, std::int32_t type_modifier = -1)
+      : id(type_id), modifier(type_modifier) {}
+
+  bool operator==(const Type&) const = default;
+
+  std::uint32_t get_oid() const { return static_cast<std::uint32_t>(id); }
+  bool has_modifier() const { return modifier >= 0; }
+  bool is_integer() const {
+    return id == TypeId::smallint || id == TypeId::integer || id == TypeId::bigint;
+  }
+
+  // These require has_modifier().
+  int get_max_length() const { return modifier - 4; }         // varchar(n), char(n)
+  int get_precision() const { return (modifier - 4) >> 16; }  // numeric(p,s)
+  int get_scale() const { return (modifier - 4) & 0xffff; }   // numeric(p,s)
+
+  TypeId id;
+  std::int32_t modifier;  // PostgreSQL's typmod; -1 means none.
+};
+
+struct TypeInfo {
+  TypeId id;
+  std::string_view name;          // The SQL name, such as "bigint".
+  std::string_view catalog_name;  // pg_type.typname, such as "int8".
+  std::int16_t size;              // pg_type.typlen.
+  TypeCategory category;
+};
+
+std::span<const TypeInfo> get_type_infos();
+const TypeInfo& get_type_info(TypeId id);
+std::optional<TypeId> find_type_by_oid(std::uint32_t oid);
+// Accepts SQL names and catalog names.
+std::optional<TypeId> find_type_by_name(std::string_view name);
+
+// Returns `id` with the `modifiers` written in parentheses after its name. Throws Error.
+Type make_type(TypeId id, std::span<const int> modifiers);
+
+// Returns the name as format_type() prints it, such as "character varying(20)".
+std::string format_type(Type type);
+
+}  // namespace interlock::sql

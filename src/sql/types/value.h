@@ -1,0 +1,73 @@
+#pragma once
+
+#include <concepts>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "sql/types/numeric.h"
+
+namespace interlock::sql {
+
+struct Interval {
+  std::int32_t months = 0;
+  std::int32_t days = 0;
+  std::int64_t microseconds = 0;
+};
+
+enum class ValueKind { null, integer, floating, numeric, string, interval };
+
+// A SQL value without its type. The kinds represent these types:
+//   integer   boolean (0 or 1), smallint, integer, bigint, date (days from 2000-01-01), timestamp
+//             and timestamptz (microseconds from 2000-01-01 00:00 UTC)
+//   floating  double precision
+//   string    text, varchar, unknown, char (without trailing spaces), uuid (16 bytes)
+class Value {
+ public:
+  Value() = default;  // NULL.
+  template <std::integral T>
+  explicit Value(T value) : data_(static_cast<std::int64_t>(value)) {}
+  explicit Value(double value) : data_(value) {}
+  explicit Value(Numeric value) : data_(std::move(value)) {}
+  explicit Value(std::string value) : data_(std::move(value)) {}
+  explicit Value(Interval value) : data_(value) {}
+
+  ValueKind get_kind() const { return static_cast<ValueKind>(data_.index()); }
+  bool is_null() const { return data_.index() == 0; }
+  // False for NULL.
+  bool is_true() const { return !is_null() && get_integer() != 0; }
+
+  std::int64_t get_integer() const { return std::get<std::int64_t>(data_); }
+  double get_double() const { return std::get<double>(data_); }
+  const Numeric& get_numeric() const { return std::get<Numeric>(data_); }
+  const std::string& get_string() const { return std::get<std::string>(data_); }
+  const Interval& get_interval() const { return std::get<Interval>(data_); }
+
+  void set_integer(std::int64_t value) { data_ = value; }
+
+ private:
+  std::variant<std::monostate, std::int64_t, double, Numeric, std::string, Interval> data_;
+};
+
+using Row = std::vector<Value>;
+
+// Returns a negative number, zero or a positive number. The values must be of one kind or NULL.
+// NULL equals NULL and follows every other value. Strings compare as bytes (the C collation).
+int compare_values(const Value& left, const Value& right);
+
+// Returns the length of `interval` in microseconds, with 30 days in a month.
+__int128 get_interval_span(const Interval& interval);
+
+struct SortKey {
+  std::uint32_t column = 0;
+  bool is_descending = false;
+  bool is_nulls_first = false;
+};
+
+int compare_rows(std::span<const Value> left, std::span<const Value> right,
+                 std::span<const SortKey> sort_keys);
+
+}  // namespace interlock::sql
