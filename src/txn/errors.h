@@ -1,0 +1,35 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <string_view>
+
+#include "base/error.h"
+#include "base/ids.h"
+#include "kv/transaction_service.h"
+
+// The aborts that more than one role of the protocol reports.
+namespace interlock::txn {
+
+inline Error make_deadline_error() {
+  return Error(error_code::serialization_failure,
+               fmt::format("the transaction exceeded its deadline of {} ms",
+                           to_milliseconds(kv::transaction_timeout)));
+}
+
+// `condition` completes the sentence "site N ...".
+inline Error make_site_error(SiteId site, std::string_view condition) {
+  return Error(error_code::serialization_failure, fmt::format("site {} {}", site, condition));
+}
+
+inline Error make_unreachable_error(SiteId site) { return make_site_error(site, "is unreachable"); }
+
+inline Error make_leader_change_error(SiteId site) {
+  return make_site_error(site, "changed its leader during the transaction");
+}
+
+inline Error make_lost_locks_error(SiteId site) {
+  return make_site_error(site, "no longer holds the transaction's locks");
+}
+
+}  // namespace interlock::txn

@@ -1,0 +1,410 @@
+#include "txn/gateway.h"
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "base/check.h"
+#include "base/random.h"
+#include "kv/error_conversion.h"
+#include "txn/errors.h"
+#include "txn/protocol.h"
+
+namespace interlock::txn {
+namespace {
+
+// After this, a commit whose outcome is not known is reported as 40003.
+constexpr Duration outcome_timeout = 28500ms;
+constexpr Duration resend_interval = 100ms;
+constexpr Duration call_timeout = 4500ms;
+constexpr Duration initial_backoff = 30ms;
+
+class GatewayImpl final : public Gateway {
+ public:
+  GatewayImpl(const GatewayOptions& options, GatewayEnvironment& environment)
+      : options_(options), environment_(environment), random_(options.seed) {
+    address_.set_node(options.address.node);
+    address_.set_index(options.gateway_index);
+    address_.set_incarnation(static_cast<std::uint32_t>(random_.draw_bits()));
+  }
+
+  std::unique_ptr<kv::Transaction> begin_transaction(std::uint32_t retry_count) override {
+    return std::make_unique<Attempt>(*this, retry_count);
+  }
+
+  void call_site(proto::SiteCall call,
+                 std::function<void(Result<proto::TextTable>)> on_result) override {
+    const std::uint64_t call_id = next_handle_++;
+    PendingCall& pending = calls_[call_id];
+    pending.request.set_call_id(call_id);
+    *pending.request.mutable_call() = std::move(call);
+    pending.on_result = std::move(on_result);
+    pending.deadline = environment_.get_time() + call_timeout;
+    send_call(pending);
+  }
+
+  SiteId get_home_site() const override { return options_.address.site; }
+  SiteId get_site_count() const override { return options_.site_count; }
+
+  void receive_reply(proto::GatewayReply reply) override {
+    if (reply.incarnation() != address_.incarnation()) return;
+    switch (reply.body_case()) {
+      case proto::GatewayReply::kRound:
+        return receive_round_reply(*reply.mutable_round());
+      case proto::GatewayReply::kStatus:
+        return receive_status(reply.status());
+      case proto::GatewayReply::kFirstId:
+        return receive_id_block(TransactionId{reply.first_id()});
+      case proto::GatewayReply::kLeaderTerm:
+        return observe_term(reply.leader_term());
+      case proto::GatewayReply::kCall:
+        return receive_call_reply(*reply.mutable_call());
+      case proto::GatewayReply::BODY_NOT_SET:
+        return;
+    }
+  }
+
+  void run_timers() override {
+    const TimePoint now = environment_.get_time();
+    if (now >= next_sweep_time_) sweep(now);
+    // Callbacks run only here and in receive_reply(), and may destroy any attempt.
+    while (!wakeups_.empty() && wakeups_.begin()->first <= now) {
+      const Handle handle = wakeups_.begin()->second;
+      wakeups_.erase(wakeups_.begin());
+      const auto found = attempts_.find(handle);
+      if (found != attempts_.end()) resume_attempt(*found->second);
+    }
+  }
+
+  TimePoint get_next_deadline() const override {
+    const bool is_idle = attempts_.empty() && calls_.empty();
+    const TimePoint sweep_time = is_idle ? TimePoint::max() : next_sweep_time_;
+    return wakeups_.empty() ? sweep_time : std::min(sweep_time, wakeups_.begin()->first);
+  }
+
+ private:
+  using Handle = std::uint64_t;
+
+  enum class Phase {
+    idle,       // No round is outstanding.
+    unsent,     // The first round waits for the backoff or for an id.
+    sent,       // The round waits for its reply.
+    resolving,  // The commit round waits for its outcome, after `error` ended the wait for a reply.
+    failing,    // `error` is about to be reported.
+    ended,
+  };
+
+  struct Attempt final : kv::Transaction {
+    Attempt(GatewayImpl& owner, std::uint32_t retries)
+        : gateway(owner),
+          handle(owner.next_handle_++),
+          start_time(owner.environment_.get_time()),
+          retry_count(retries) {
+      gateway.attempts_.emplace(handle, this);
+    }
+    ~Attempt() override {
+      if (phase != Phase::ended && !error && !is_commit_sent) gateway.send_abandon(*this);
+      gateway.attempts_.erase(handle);
+      if (id) gateway.attempts_by_id_.erase(*id);
+    }
+
+    void run_round(proto::Round next_round,
+                   std::function<void(Result<proto::RoundResult>)> callback) override {
+      CHECK(phase == Phase::idle);
+      round = std::move(next_round);
+      on_result = std::move(callback);
+      gateway.start_round(*this);
+    }
+    void cancel() override {
+      if (phase == Phase::idle) return;
+      gateway.abort_attempt(
+          *this, Error(error_code::query_canceled, "canceling statement due to user request"));
+    }
+    TransactionId get_id() const override { return id.value_or(TransactionId{}); }
+
+    GatewayImpl& gateway;
+    const Handle handle;
+    const TimePoint start_time;
+    const std::uint32_t retry_count;
+    std::optional<TransactionId> id;
+    Phase phase = Phase::idle;
+    std::uint32_t round_number = 0;
+    bool is_commit_sent = false;
+    proto::Round round;
+    std::function<void(Result<proto::RoundResult>)> on_result;
+    std::optional<Error> error;
+    TimePoint next_probe_time;
+    TimePoint progress_deadline;
+  };
+
+  struct PendingCall {
+    proto::CallRequest request;
+    std::function<void(Result<proto::TextTable>)> on_result;
+    TimePoint deadline;
+    TimePoint resend_time;
+  };
+
+  proto::GatewayRequest make_request() const {
+    proto::GatewayRequest request;
+    *request.mutable_gateway() = address_;
+    return request;
+  }
+
+  void start_round(Attempt& attempt) {
+    if (attempt.error) return schedule_failure(attempt);
+    if (attempt.id) return send_round(attempt);
+    attempt.phase = Phase::unsent;
+    if (attempt.retry_count == 0 || !options_.is_retry_backoff_enabled) {
+      return send_first_round(attempt);
+    }
+    const Duration backoff =
+        from_milliseconds(random_.draw_uniform(0, 2 * to_milliseconds(mean_backoff_)));
+    wakeups_.emplace(environment_.get_time() + backoff, attempt.handle);
+  }
+
+  void send_first_round(Attempt& attempt) {
+    const TimePoint now = environment_.get_time();
+    if (remaining_id_count_ == 0 || now >= id_block_expiry_) {
+      id_waiters_.insert(attempt.handle);
+      return request_id_block(now);
+    }
+    attempt.id = TransactionId{to_integer(first_id_) + id_block_size - remaining_id_count_--};
+    attempts_by_id_.emplace(*attempt.id, &attempt);
+    send_round(attempt);
+  }
+
+  void send_round(Attempt& attempt) {
+    const TimePoint now = environment_.get_time();
+    std::size_t byte_count = 0;
+    for (const proto::Part& part : attempt.round.parts()) {
+      for (const auto& operation : part.operations()) byte_count += operation.arguments().size();
+    }
+    attempt.phase = Phase::sent;
+    attempt.is_commit_sent = attempt.round.commit();
+    attempt.next_probe_time = now + probe_delay;
+    attempt.progress_deadline = now + progress_timeout + get_transfer_allowance(byte_count);
+
+    proto::GatewayRequest request = make_request();
+    proto::RoundRequest& body = *request.mutable_round();
+    body.set_transaction_id(to_integer(*attempt.id));
+    body.set_round_number(++attempt.round_number);
+    *body.mutable_round() = std::move(attempt.round);
+    body.set_remaining_us(
+        std::max(attempt.start_time + kv::transaction_timeout - now, Duration{}).count());
+    body.set_retry_count(attempt.retry_count);
+    environment_.send_request(std::move(request));
+  }
+
+  void send_abandon(const Attempt& attempt) {
+    if (!attempt.id) return;
+    proto::GatewayRequest request = make_request();
+    request.set_abandoned_id(to_integer(*attempt.id));
+    environment_.send_request(std::move(request));
+  }
+
+  void send_probe(Attempt& attempt) {
+    const bool is_resolving = attempt.phase == Phase::resolving;
+    attempt.next_probe_time =
+        environment_.get_time() + (is_resolving ? resend_interval : probe_interval);
+    proto::GatewayRequest request = make_request();
+    request.mutable_status()->set_transaction_id(to_integer(*attempt.id));
+    request.mutable_status()->set_round_number(attempt.round_number);
+    request.mutable_status()->set_abort(is_resolving);
+    environment_.send_request(std::move(request));
+  }
+
+  void send_call(PendingCall& pending) {
+    pending.resend_time = environment_.get_time() + probe_interval;
+    proto::GatewayRequest request = make_request();
+    *request.mutable_call() = pending.request;
+    environment_.send_request(std::move(request));
+  }
+
+  void request_id_block(TimePoint now) {
+    if (now < next_id_request_time_) return;
+    next_id_request_time_ = now + resend_interval;
+    proto::GatewayRequest request = make_request();
+    request.mutable_id_block();
+    environment_.send_request(std::move(request));
+  }
+
+  // Once the commit round is sent, `error` is reported only if a leader confirms the abort.
+  void abort_attempt(Attempt& attempt, Error error) {
+    if (attempt.error || attempt.phase == Phase::ended) return;
+    attempt.error = std::move(error);
+    if (attempt.is_commit_sent) {
+      attempt.phase = Phase::resolving;
+      return send_probe(attempt);
+    }
+    send_abandon(attempt);
+    if (attempt.phase != Phase::idle) schedule_failure(attempt);
+  }
+
+  void schedule_failure(Attempt& attempt) {
+    attempt.phase = Phase::failing;
+    wakeups_.emplace(TimePoint{}, attempt.handle);
+  }
+
+  void resume_attempt(Attempt& attempt) {
+    if (attempt.phase == Phase::unsent) return send_first_round(attempt);
+    if (attempt.phase == Phase::failing) complete_round(attempt, Phase::ended, *attempt.error);
+  }
+
+  static void complete_round(Attempt& attempt, Phase phase, Result<proto::RoundResult> result) {
+    attempt.phase = phase;
+    std::exchange(attempt.on_result, nullptr)(std::move(result));
+  }
+
+  Attempt* find_attempt(std::uint64_t id) const {
+    const auto found = attempts_by_id_.find(TransactionId{id});
+    return found == attempts_by_id_.end() ? nullptr : found->second;
+  }
+
+  void receive_round_reply(proto::RoundReply& reply) {
+    Attempt* attempt = find_attempt(reply.transaction_id());
+    if (attempt == nullptr) return;
+    const bool is_waiting = attempt->phase == Phase::sent || attempt->phase == Phase::resolving;
+    if (reply.has_error()) {
+      mean_backoff_ = Duration(reply.backoff_us());
+      if (!attempt->error) attempt->error = kv::decode_error(reply.error());
+      if (is_waiting) complete_round(*attempt, Phase::ended, *attempt->error);
+    } else if (is_waiting && reply.round_number() == attempt->round_number) {
+      const bool has_ended =
+          attempt->is_commit_sent ||
+          std::ranges::any_of(reply.result().parts(), &proto::PartResult::has_error);
+      complete_round(*attempt, has_ended ? Phase::ended : Phase::idle,
+                     std::move(*reply.mutable_result()));
+    }
+  }
+
+  // A commit is reported by its RoundReply, which this node's replica takes from the log.
+  void receive_status(const proto::StatusReply& reply) {
+    Attempt* attempt = find_attempt(reply.transaction_id());
+    if (attempt == nullptr) return;
+    if (attempt->phase == Phase::resolving && reply.status() == proto::TRANSACTION_ABORTED) {
+      complete_round(*attempt, Phase::ended, *attempt->error);
+    } else if (reply.status() == proto::TRANSACTION_PENDING) {
+      attempt->progress_deadline =
+          std::max(attempt->progress_deadline, environment_.get_time() + progress_timeout);
+    }
+  }
+
+  void receive_id_block(TransactionId first_id) {
+    observe_term(get_home_term(first_id));
+    if (get_home_term(first_id) != term_ || first_id <= first_id_) return;
+    first_id_ = first_id;
+    remaining_id_count_ = id_block_size;
+    id_block_expiry_ = environment_.get_time() + id_block_lifetime;
+    next_id_request_time_ = {};
+    for (const Handle handle : std::exchange(id_waiters_, {})) {
+      const auto found = attempts_.find(handle);
+      if (found != attempts_.end() && found->second->phase == Phase::unsent) {
+        send_first_round(*found->second);
+      }
+    }
+  }
+
+  void observe_term(Term term) {
+    if (term <= term_) return;
+    term_ = term;
+    remaining_id_count_ = 0;
+    next_id_request_time_ = {};
+    next_sweep_time_ = {};
+    for (const auto& [handle, attempt] : attempts_) {
+      if (attempt->id) abort_attempt(*attempt, make_leader_change_error(get_home_site()));
+    }
+  }
+
+  void receive_call_reply(proto::CallReply& reply) {
+    auto pending = calls_.extract(reply.call_id());
+    if (pending.empty()) return;
+    if (reply.has_error()) return pending.mapped().on_result(kv::decode_error(reply.error()));
+    pending.mapped().on_result(std::move(*reply.mutable_table()));
+  }
+
+  void sweep(TimePoint now) {
+    next_sweep_time_ = now + sweep_interval;
+    if (!attempts_by_id_.empty() && now >= next_heartbeat_time_) {
+      next_heartbeat_time_ = now + heartbeat_interval;
+      environment_.send_request(make_request());
+    }
+    absl::erase_if(id_waiters_, [this](Handle handle) { return !attempts_.contains(handle); });
+    if (!id_waiters_.empty()) request_id_block(now);
+    for (const auto& [handle, attempt] : attempts_) check_attempt_timers(*attempt, now);
+
+    std::vector<PendingCall> expired_calls;
+    for (auto call = calls_.begin(); call != calls_.end();) {
+      if (now >= call->second.deadline) {
+        expired_calls.push_back(std::move(call->second));
+        call = calls_.erase(call);
+        continue;
+      }
+      if (now >= call->second.resend_time) send_call(call->second);
+      ++call;
+    }
+    for (const PendingCall& call : expired_calls) {
+      call.on_result(Error(error_code::serialization_failure,
+                           fmt::format("site {} did not answer within {} ms",
+                                       call.request.call().site(), to_milliseconds(call_timeout))));
+    }
+  }
+
+  void check_attempt_timers(Attempt& attempt, TimePoint now) {
+    if (now >= attempt.start_time + kv::transaction_timeout) {
+      abort_attempt(attempt, make_deadline_error());
+    }
+    if (attempt.phase == Phase::sent && now >= attempt.progress_deadline) {
+      abort_attempt(attempt, Error(error_code::serialization_failure,
+                                   fmt::format("the leader of site {} did not answer within {} ms",
+                                               get_home_site(), to_milliseconds(progress_timeout))));
+    }
+    if (attempt.phase == Phase::resolving && now >= attempt.start_time + outcome_timeout) {
+      attempt.error = Error(
+          error_code::statement_completion_unknown,
+          fmt::format("the outcome of transaction {} is unknown: this node cannot reach a "
+                      "majority of site {}",
+                      to_integer(*attempt.id), get_home_site()));
+      attempt.error->hint = fmt::format("Call pg_xact_status('{}') later.", to_integer(*attempt.id));
+      schedule_failure(attempt);
+    }
+    if ((attempt.phase == Phase::sent || attempt.phase == Phase::resolving) &&
+        now >= attempt.next_probe_time) {
+      send_probe(attempt);
+    }
+  }
+
+  const GatewayOptions options_;
+  GatewayEnvironment& environment_;
+  Random random_;
+  proto::GatewayAddress address_;
+  Term term_ = 0;
+  Duration mean_backoff_ = initial_backoff;
+
+  TransactionId first_id_{};
+  std::uint64_t remaining_id_count_ = 0;
+  TimePoint id_block_expiry_;
+  TimePoint next_id_request_time_;
+  absl::btree_set<Handle> id_waiters_;
+
+  Handle next_handle_ = 1;
+  absl::btree_map<Handle, Attempt*> attempts_;
+  absl::flat_hash_map<TransactionId, Attempt*> attempts_by_id_;
+  absl::btree_set<std::pair<TimePoint, Handle>> wakeups_;
+  absl::btree_map<Handle, PendingCall> calls_;
+  TimePoint next_sweep_time_;
+  TimePoint next_heartbeat_time_;
+};
+
+}  // namespace
+
+std::unique_ptr<Gateway> create_gateway(const GatewayOptions& options,
+                                        GatewayEnvironment& environment) {
+  return std::make_unique<GatewayImpl>(options, environment);
+}
+
+}  // namespace interlock::txn

@@ -1,0 +1,188 @@
+#include "txn/operation_run.h"
+
+#include <absl/container/btree_set.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <exception>
+#include <utility>
+
+#include "kv/transaction_service.h"
+
+namespace interlock::txn {
+namespace {
+
+class View final : public kv::TransactionView {
+ public:
+  // `inline_rows` is null on a worker thread.
+  View(const Workspace& workspace, const kv::RowReader& store, const CommittedRows* inline_rows,
+       kv::OperationExecutor& executor)
+      : workspace_(workspace), store_(store), inline_rows_(inline_rows), executor_(executor) {}
+
+  OperationRun run_operation(const proto::Operation& operation) && {
+    try {
+      run_.result = executor_.execute_operation(operation, *this);
+    } catch (Error& error) {
+      run_.error = std::move(error);
+    } catch (const std::exception& exception) {
+      run_.error = Error(error_code::internal_error, exception.what());
+    }
+    return std::move(run_);
+  }
+
+  bool read_row(std::string_view key, kv::Access access, std::string& row) override {
+    require_key_lock(key, access);
+    if (const auto* written = find_written_row(key)) {
+      if (*written) row = **written;
+      return written->has_value();
+    }
+    if (!(inline_rows_ != nullptr ? inline_rows_->read_row(key, row) : store_.read_row(key, row))) {
+      return false;
+    }
+    auto [first, last] = workspace_.writes.get_reservations().equal_range(key);
+    for (; first != last; ++first) apply_reservation(first->second, executor_, row);
+    return true;
+  }
+
+  void scan_rows(const kv::KeyRange& range, kv::Access access, kv::ScanOrder order,
+                 kv::RowVisitor visitor) override {
+    if (!begin_scan(range, access)) return;
+    std::vector<std::string_view> own_keys = collect_own_keys(range);
+    const bool is_ascending = order == kv::ScanOrder::ascending;
+    if (!is_ascending) std::ranges::reverse(own_keys);
+
+    auto next_own = own_keys.begin();
+    std::string own_row;
+    const auto visit_next_own = [&] {
+      const std::string_view key = *next_own++;
+      return !read_row(key, kv::Access::shared, own_row) || visitor(key, own_row);
+    };
+    bool should_continue = true;
+    store_.scan_rows(range, order, [&](std::string_view key, std::string_view row) {
+      check_not_aborted();
+      while (next_own != own_keys.end() && (is_ascending ? *next_own <= key : *next_own >= key)) {
+        const bool replaces_row = *next_own == key;
+        should_continue = visit_next_own();
+        if (replaces_row || !should_continue) return should_continue;
+      }
+      should_continue = visitor(key, row);
+      return should_continue;
+    });
+    while (should_continue && next_own != own_keys.end()) should_continue = visit_next_own();
+  }
+
+  void scan_partitions(const kv::KeyRange& range, std::size_t partition_count,
+                       kv::PartitionVisitor visitor) override {
+    if (!begin_scan(range, kv::Access::shared)) return;
+    if (!collect_own_keys(range).empty()) {
+      return scan_rows(range, kv::Access::shared, kv::ScanOrder::ascending,
+                       [&](std::string_view key, std::string_view row) {
+                         visitor(0, key, row);
+                         return true;
+                       });
+    }
+    store_.scan_partitions(range, partition_count,
+                           [&](std::size_t partition, std::string_view key, std::string_view row) {
+                             check_not_aborted();
+                             visitor(partition, key, row);
+                           });
+  }
+
+  void put_row(std::string_view key, std::string_view row) override {
+    write_row(key, std::string(row));
+  }
+  void erase_row(std::string_view key) override { write_row(key, std::nullopt); }
+  void drop_range(const kv::KeyRange& range) override { run_.writes.drop_range(range); }
+
+ private:
+  void write_row(std::string_view key, std::optional<std::string> row) {
+    require_key_lock(key, kv::Access::exclusive);
+    run_.writes.set_row(key, std::move(row));
+    if (workspace_.writes.get_byte_count() + run_.writes.get_byte_count() >
+        kv::max_transaction_bytes) {
+      Error error(error_code::program_limit_exceeded,
+                  fmt::format("the transaction writes more than {} bytes at one site",
+                              kv::max_transaction_bytes));
+      error.hint = "Split the work into several transactions.";
+      throw std::move(error);
+    }
+  }
+
+  const std::optional<std::string>* find_written_row(std::string_view key) const {
+    for (const auto* rows : {&run_.writes.get_rows(), &workspace_.writes.get_rows()}) {
+      const auto found = rows->find(key);
+      if (found != rows->end()) return &found->second;
+    }
+    return nullptr;
+  }
+
+  // Returns the keys in `range` that the transaction has changed, in ascending order.
+  std::vector<std::string_view> collect_own_keys(const kv::KeyRange& range) const {
+    absl::btree_set<std::string_view> keys;
+    const auto add_keys = [&](const auto& map) {
+      for (auto entry = map.lower_bound(range.begin);
+           entry != map.end() && entry->first < range.end; ++entry) {
+        keys.insert(keys.end(), entry->first);
+      }
+    };
+    add_keys(run_.writes.get_rows());
+    add_keys(workspace_.writes.get_rows());
+    add_keys(workspace_.writes.get_reservations());
+    return {keys.begin(), keys.end()};
+  }
+
+  void require_key_lock(std::string_view key, kv::Access access) {
+    check_not_aborted();
+    if (workspace_.locks.covers_key(key, access)) return;
+    proto::Lock& lock = run_.missing_locks.emplace_back();
+    lock.set_key(key.data(), key.size());
+    lock.set_is_exclusive(access == kv::Access::exclusive);
+    if (run_.missing_locks.size() > 2 * max_row_lock_count) escalate_locks(run_.missing_locks);
+  }
+
+  // Returns false if the range is empty, or if this run will be discarded: a scan is too long to
+  // run for nothing.
+  bool begin_scan(const kv::KeyRange& range, kv::Access access) {
+    if (range.begin >= range.end) return false;
+    if (inline_rows_ != nullptr) run_.needs_worker = true;
+    if (workspace_.locks.covers_range(range.begin, range.end, access)) return !run_.needs_worker;
+    proto::Lock& lock = run_.missing_locks.emplace_back();
+    lock.set_key(range.begin);
+    lock.set_end_key(range.end);
+    lock.set_is_exclusive(access == kv::Access::exclusive);
+    return false;
+  }
+
+  void check_not_aborted() const {
+    if (workspace_.is_aborted.load(std::memory_order_relaxed)) {
+      throw Error(error_code::query_canceled, "the transaction was aborted");
+    }
+  }
+
+  const Workspace& workspace_;
+  const kv::RowReader& store_;
+  const CommittedRows* inline_rows_;
+  kv::OperationExecutor& executor_;
+  OperationRun run_;
+};
+
+}  // namespace
+
+OperationRun run_operation_inline(const proto::Operation& operation, const Workspace& workspace,
+                                  const CommittedRows& rows, kv::OperationExecutor& executor) {
+  return View(workspace, rows.get_store(), &rows, executor).run_operation(operation);
+}
+
+OperationRun run_operation_on_store(const proto::Operation& operation, const Workspace& workspace,
+                                    const kv::RowReader& store, kv::OperationExecutor& executor) {
+  return View(workspace, store, nullptr, executor).run_operation(operation);
+}
+
+void apply_reservation(const proto::Reservation& reservation, const kv::OperationExecutor& executor,
+                       std::string& row) {
+  for (const proto::CounterChange& change : reservation.changes()) {
+    executor.add_to_counter(row, change.column(), change.delta());
+  }
+}
+
+}  // namespace interlock::txn

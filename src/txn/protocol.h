@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+// Constants that both ends of the commit protocol share. Safety depends on none of the durations.
+namespace interlock::txn {
+
+// Microseconds on a site's logical clock.
+using LogicalTime = std::uint64_t;
+
+// A set of sites: bit N stands for site N.
+using SiteMask = std::uint64_t;
+constexpr SiteMask get_site_bit(SiteId site) { return SiteMask{1} << site; }
+
+// A leader issues transaction ids to gateways in aligned blocks of this size.
+inline constexpr std::uint64_t id_block_size = 1024;
+constexpr std::uint64_t get_block_start(TransactionId id) {
+  return to_integer(id) - to_integer(id) % id_block_size;
+}
+// A gateway starts no transaction from an older block.
+inline constexpr Duration id_block_lifetime = 10s;
+
+// The period of the timers that need no precision.
+inline constexpr Duration sweep_interval = 100ms;
+inline constexpr Duration heartbeat_interval = 250ms;
+// A site or gateway that has been silent for this long is treated as unreachable.
+inline constexpr Duration silence_timeout = 2s;
+
+// Nothing is retransmitted but decisions. Instead, the sender of a round probes the receiver once
+// the reply is overdue, and aborts if no answer has shown progress for `progress_timeout`.
+inline constexpr Duration probe_delay = 1s;
+inline constexpr Duration probe_interval = 500ms;
+inline constexpr Duration progress_timeout = 4s;
+
+// The time for which a message of `byte_count` may be in transit while later ones overtake it.
+constexpr Duration get_transfer_allowance(std::size_t byte_count) {
+  return Duration(byte_count);  // 1 MB/s.
+}
+
+// Larger messages use the bulk stream.
+inline constexpr std::size_t max_control_bytes = std::size_t{64} << 10;
+
+}  // namespace interlock::txn

@@ -1,0 +1,47 @@
+#include "txn/write_buffer.h"
+
+#include <utility>
+
+#include "kv/write_batch.h"
+
+namespace interlock::txn {
+
+void WriteBuffer::set_row(std::string_view key, std::optional<std::string> row) {
+  byte_count_ += key.size() + (row ? row->size() : 0);
+  rows_.insert_or_assign(rows_.end(), std::string(key), std::move(row));
+}
+
+void WriteBuffer::add_reservation(const proto::Reservation& reservation) {
+  byte_count_ += reservation.key().size();
+  reservations_.emplace(reservation.key(), reservation);
+}
+
+void WriteBuffer::merge_buffer(WriteBuffer later) {
+  // A written row was computed from a read that included this buffer's deltas.
+  if (!reservations_.empty()) {
+    for (const auto& [key, row] : later.rows_) reservations_.erase(key);
+  }
+  if (rows_.empty()) {
+    rows_ = std::move(later.rows_);
+  } else {
+    for (auto& [key, row] : later.rows_) rows_.insert_or_assign(rows_.end(), key, std::move(row));
+  }
+  dropped_ranges_.insert(dropped_ranges_.end(), later.dropped_ranges_.begin(),
+                         later.dropped_ranges_.end());
+  byte_count_ += later.byte_count_;
+}
+
+std::string WriteBuffer::encode_writes() const {
+  std::string batch;
+  batch.reserve(byte_count_ + 4 * rows_.size());
+  for (const auto& [key, row] : rows_) {
+    kv::append_write(batch, row ? kv::Write{kv::WriteKind::put, key, *row}
+                                : kv::Write{kv::WriteKind::erase, key, {}});
+  }
+  for (const kv::KeyRange& range : dropped_ranges_) {
+    kv::append_write(batch, {kv::WriteKind::erase_range, range.begin, range.end});
+  }
+  return batch;
+}
+
+}  // namespace interlock::txn
