@@ -20,7 +20,8 @@ TimeoutTable make_initial_table(const TunerOptions& options) {
 Tuner::Tuner(const TunerOptions& options, SiteId site, SiteId, const proto::TunerState& state,
              std::uint64_t, TimePoint)
     : options_(options), site_(site), table_(make_initial_table(options)) {
-  if (state.is_pinned()) static_cast<void>(pin_timeouts(state.timeouts_ms()));
+  const std::vector<double> logged(state.timeouts_ms().begin(), state.timeouts_ms().end());
+  if (state.is_pinned()) static_cast<void>(pin_timeouts(logged));
 }
 
 void Tuner::record_attempt_start(TimePoint, std::uint32_t) {}
