@@ -7,15 +7,16 @@
 #include "base/error.h"
 #include "base/ids.h"
 #include "base/task.h"
-#include "base/time.h"
 #include "proto/operation.pb.h"
 #include "sql/bind/system_objects.h"
 #include "sql/catalog/catalog.h"
+#include "sql/types/environment.h"
 #include "sql/types/value.h"
 
 namespace interlock::sql {
 
 class IdentityCache;
+class PlanTrace;
 
 struct SiteOperation {
   SiteId site = 0;
@@ -53,10 +54,7 @@ class StatementContext : public RoundRunner {
  public:
   virtual SiteId get_home_site() const = 0;
   virtual SiteId get_site_count() const = 0;
-  // Returns the start of the transaction, for now().
-  virtual WallTime get_transaction_time() const = 0;
-  // Returns unpredictable bits, for random() and gen_random_uuid().
-  virtual std::uint64_t draw_random_bits() = 0;
+  virtual Environment& get_environment() = 0;
   // Sends a NOTICE to the client.
   virtual void add_notice(std::string message) = 0;
 
@@ -77,6 +75,9 @@ class StatementContext : public RoundRunner {
 
   // Returns the gateway thread's cache (sql/plan/identity_cache.h).
   virtual IdentityCache& get_identity_cache() = 0;
+
+  // Returns nullptr except under EXPLAIN.
+  virtual PlanTrace* get_plan_trace() { return nullptr; }
 };
 
 }  // namespace interlock::sql
