@@ -14,9 +14,9 @@ struct Options {
   Duration election_timeout = 450ms;
   // A leader steps down after this long without a response from a majority.
   Duration quorum_timeout = 1500ms;
-  // A leader resends entries or restarts a snapshot after this long without progress.
-  Duration retransmission_timeout = 500ms;
-  Duration snapshot_timeout = 10s;
+  // A leader tests for lost entries or resends snapshot chunks after this long without progress.
+  Duration retransmission_timeout = 100ms;
+  Duration snapshot_retransmission_timeout = 2s;
   // A leader starts at most one round of log writes and messages in this interval.
   Duration batch_interval = 1ms;
 
@@ -24,7 +24,7 @@ struct Options {
   std::size_t max_inflight_bytes = std::size_t{8} << 20;  // For each follower.
   // Applied entries stay in memory up to this size, for followers that lag.
   std::size_t max_cache_bytes = std::size_t{16} << 20;
-  // is_overloaded() is true while unapplied entries exceed this size.
+  // is_overloaded() is true while unapplied entries exceed the cache by this size.
   std::size_t max_unapplied_bytes = std::size_t{64} << 20;
 
   // A checkpoint starts when either amount has been applied since the last. They bound replay.

@@ -1,1 +1,186 @@
 #include "raft/replicated_log.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/check.h"
+#include "raft/applier.h"
+#include "raft/consensus.h"
+#include "raft/node_state.h"
+
+namespace interlock::raft {
+namespace {
+
+class Driver final : public ReplicatedLog {
+ public:
+  Driver(const Options& options, Membership membership, std::uint64_t seed, LogStore& log_store,
+         kv::RowStore& row_store, StateMachine& state_machine, Callbacks callbacks,
+         LogPosition checkpoint)
+      : row_store_(row_store),
+        state_machine_(state_machine),
+        node_{.options = options,
+              .membership = membership,
+              .callbacks = std::move(callbacks),
+              .log = Log(log_store, checkpoint),
+              .commit_index = checkpoint.index,
+              .admitted_incarnations = std::vector<Incarnation>(membership.node_count)},
+        applier_(node_, row_store, state_machine, checkpoint.index),
+        consensus_(node_, applier_, row_store, seed) {}
+
+  void receive(NodeId source, proto::RaftMessage message) override {
+    if (source == 0 || source > node_.membership.node_count || source == node_.membership.node) {
+      return;
+    }
+    inbox_.emplace_back(source, std::move(message));
+  }
+
+  void process_pending_work(TimePoint now) override {
+    if (!last_call_time_ && applier_.get_applied_index() > 0) applier_.restore_checkpoint();
+    advance_clock(now);
+    for (auto& [source, message] : inbox_) consensus_.receive_message(source, message);
+    inbox_.clear();
+    consensus_.advance();
+    notify_leader_change();
+    if (can_apply_entries()) applier_.apply_entries();
+    notify_leadership_progress();
+    consensus_.flush();
+    release_entries();
+  }
+
+  TimePoint get_next_deadline() const override {
+    if (!last_call_time_) return TimePoint{};
+    if (!inbox_.empty() || has_unreported_confirmation() ||
+        (applier_.has_entries_to_apply() && can_apply_entries())) {
+      return *last_call_time_;
+    }
+    const TimePoint deadline =
+        std::min(consensus_.get_next_deadline(), node_.now + get_max_call_interval() / 2);
+    return *last_call_time_ + std::max(deadline - node_.now, Duration::zero());
+  }
+
+  LogIndex propose(std::string payload) override {
+    CHECK(acquired_term_ != 0);
+    CHECK(!payload.empty());
+    return consensus_.get_leader()->append_entry(std::move(payload));
+  }
+
+  std::uint64_t request_leadership_confirmation() override {
+    CHECK(acquired_term_ != 0);
+    return consensus_.get_leader()->request_confirmation();
+  }
+
+  bool is_overloaded() const override {
+    return node_.log.get_cache_bytes() > get_max_log_memory_bytes();
+  }
+
+  bool transfer_leadership() override {
+    Leader* leader = consensus_.get_leader();
+    return leader != nullptr && leader->start_transfer();
+  }
+
+  Status get_status() const override {
+    return {.role = consensus_.get_role(),
+            .term = node_.get_term(),
+            .leader = consensus_.get_leader_id(),
+            .last_index = node_.log.get_last_index(),
+            .commit_index = node_.commit_index,
+            .applied_index = applier_.get_applied_index(),
+            .checkpoint_index = applier_.get_checkpoint_index(),
+            .is_recovering = node_.is_recovering};
+  }
+
+ private:
+  Duration get_max_call_interval() const { return 3 * node_.options.heartbeat_interval; }
+
+  std::size_t get_max_log_memory_bytes() const {
+    return node_.options.max_cache_bytes + node_.options.max_unapplied_bytes;
+  }
+
+  // A longer gap between calls means that this process was stalled, and has not read its sockets.
+  // That time is no evidence against a peer, so the timers skip it.
+  void advance_clock(TimePoint now) {
+    node_.now +=
+        std::clamp(now - last_call_time_.value_or(now), Duration::zero(), get_max_call_interval());
+    last_call_time_ = now;
+  }
+
+  // A follower whose row store lags leaves the entries in the log store.
+  bool can_apply_entries() const {
+    return consensus_.get_role() == Role::leader ||
+           (!consensus_.is_installing_snapshot() && !row_store_.is_overloaded());
+  }
+
+  bool has_unreported_confirmation() const {
+    return acquired_term_ != 0 &&
+           consensus_.get_leader()->get_confirmed_sequence() > confirmed_sequence_;
+  }
+
+  void notify_leader_change() {
+    const Term term = node_.get_term();
+    if (acquired_term_ != 0 && (consensus_.get_leader() == nullptr || acquired_term_ != term)) {
+      acquired_term_ = 0;
+      confirmed_sequence_ = 0;
+      state_machine_.on_leadership_lost();
+    }
+    const NodeId leader = consensus_.get_leader_id();
+    if (leader != reported_leader_ || (leader != 0 && term != reported_term_)) {
+      reported_leader_ = leader;
+      reported_term_ = term;
+      state_machine_.on_leader_changed(leader, term);
+    }
+  }
+
+  void notify_leadership_progress() {
+    const Leader* leader = consensus_.get_leader();
+    if (leader == nullptr) return;
+    if (acquired_term_ == 0 && applier_.get_applied_index() >= leader->get_first_index()) {
+      acquired_term_ = node_.get_term();
+      state_machine_.on_leadership_acquired(acquired_term_);
+    }
+    if (has_unreported_confirmation()) {
+      confirmed_sequence_ = leader->get_confirmed_sequence();
+      state_machine_.on_leadership_confirmed(confirmed_sequence_);
+    }
+  }
+
+  void release_entries() {
+    Log& log = node_.log;
+    const Leader* leader = consensus_.get_leader();
+    applier_.compact_log(leader ? leader->get_retained_index() : log.get_last_index());
+    log.shrink_cache(applier_.get_applied_index(), node_.options.max_cache_bytes);
+    if (leader == nullptr) log.shrink_cache(log.get_last_index(), get_max_log_memory_bytes());
+  }
+
+  kv::RowStore& row_store_;
+  StateMachine& state_machine_;
+  NodeState node_;
+  Applier applier_;
+  Consensus consensus_;
+  std::vector<std::pair<NodeId, proto::RaftMessage>> inbox_;
+  std::optional<TimePoint> last_call_time_;
+
+  // What the state machine has been told.
+  Term acquired_term_ = 0;
+  std::uint64_t confirmed_sequence_ = 0;
+  NodeId reported_leader_ = 0;
+  Term reported_term_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<ReplicatedLog> create_replicated_log(const Options& options, Membership membership,
+                                                     std::uint64_t seed, LogStore& log_store,
+                                                     kv::RowStore& row_store,
+                                                     StateMachine& state_machine,
+                                                     Callbacks callbacks) {
+  CHECK(membership.node >= 1);
+  CHECK(membership.node <= membership.node_count);
+  const kv::Checkpoint checkpoint = row_store.get_checkpoint();
+  return std::make_unique<Driver>(options, membership, seed, log_store, row_store, state_machine,
+                                  std::move(callbacks),
+                                  LogPosition{checkpoint.term, checkpoint.index});
+}
+
+}  // namespace interlock::raft

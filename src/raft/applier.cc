@@ -1,0 +1,86 @@
+#include "raft/applier.h"
+
+#include <algorithm>
+
+namespace interlock::raft {
+namespace {
+
+constexpr std::uint64_t max_bytes_per_call = std::uint64_t{512} << 10;
+
+}  // namespace
+
+Applier::Applier(NodeState& node, kv::RowStore& row_store, StateMachine& state_machine,
+                 LogIndex applied_index)
+    : node_(node),
+      row_store_(row_store),
+      state_machine_(state_machine),
+      cursor_(node.log),
+      applied_index_(applied_index),
+      checkpoint_index_(applied_index) {}
+
+LogIndex Applier::get_applicable_index() const {
+  return std::min(node_.commit_index, node_.log.get_durable_index());
+}
+
+bool Applier::has_entries_to_apply() const {
+  return applied_index_ < get_applicable_index() && !cursor_.is_reading();
+}
+
+void Applier::restore_checkpoint() {
+  const kv::Checkpoint checkpoint = row_store_.get_checkpoint();
+  applied_index_ = checkpoint_index_ = checkpoint.index;
+  checkpoint_applied_bytes_ = applied_bytes_;
+  truncation_candidates_ = {{checkpoint.index, applied_bytes_}};
+  state_machine_.restore_state(checkpoint.state);
+}
+
+void Applier::apply_entries() {
+  const LogIndex last_index = get_applicable_index();
+  const std::uint64_t byte_limit = applied_bytes_ + max_bytes_per_call;
+  while (applied_index_ < last_index && applied_bytes_ < byte_limit) {
+    const LogEntry* entry = cursor_.fetch_entry(applied_index_ + 1);
+    if (entry == nullptr) break;
+    ++applied_index_;
+    applied_bytes_ += get_entry_size(*entry);
+    if (!entry->payload->empty()) state_machine_.apply_entry(applied_index_, *entry->payload);
+  }
+  start_checkpoint_if_due();
+}
+
+kv::Checkpoint Applier::create_checkpoint() {
+  return {applied_index_, node_.log.get_term(applied_index_), state_machine_.serialize_state()};
+}
+
+void Applier::start_checkpoint_if_due() {
+  const bool is_due = applied_index_ - checkpoint_index_ >= node_.options.checkpoint_entry_count ||
+                      applied_bytes_ - checkpoint_applied_bytes_ >= node_.options.checkpoint_bytes;
+  if (!is_due || pending_checkpoint_) return;
+  pending_checkpoint_ = {applied_index_, applied_bytes_};
+  row_store_.save_checkpoint(create_checkpoint(), [weak_self = std::weak_ptr(self_)] {
+    const auto self = weak_self.lock();
+    if (!self) return;
+    Applier& applier = **self;
+    applier.checkpoint_index_ = applier.pending_checkpoint_->index;
+    applier.checkpoint_applied_bytes_ = applier.pending_checkpoint_->applied_bytes;
+    applier.truncation_candidates_.push_back(*applier.pending_checkpoint_);
+    applier.pending_checkpoint_.reset();
+  });
+}
+
+void Applier::compact_log(LogIndex retained_index) {
+  while (!truncation_candidates_.empty()) {
+    const CheckpointMark& mark = truncation_candidates_.front();
+    const std::uint64_t retained_bytes = mark.index <= retained_index
+                                             ? node_.options.retained_log_bytes
+                                             : node_.options.max_retained_log_bytes;
+    if (applied_bytes_ - mark.applied_bytes < retained_bytes) return;
+    node_.log.truncate_prefix(mark.index);
+    truncation_candidates_.pop_front();
+  }
+}
+
+std::unique_ptr<kv::SnapshotReader> Applier::create_snapshot() {
+  return row_store_.create_snapshot(create_checkpoint());
+}
+
+}  // namespace interlock::raft

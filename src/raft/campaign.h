@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "proto/raft.pb.h"
+#include "raft/node_state.h"
+
+namespace interlock::raft {
+
+enum class Quorum {
+  // A majority of admitted members that are not recovering.
+  majority,
+  // Every member, recovering or not, and a majority of them with initialized disks.
+  unanimous,
+  // Any majority, by an operator's order.
+  forced,
+};
+
+// One pre-vote or election of this node: its requests and the tally of the responses.
+class Campaign {
+ public:
+  enum class Phase { pre_vote, election, forced_election };
+
+  // `round` must be unique within this incarnation.
+  Campaign(NodeState& node, Phase phase, std::uint64_t round);
+
+  bool is_pre_vote() const { return phase_ == Phase::pre_vote; }
+  TimePoint get_start_time() const { return start_time_; }
+
+  void send_requests() const;
+  void receive_response(NodeId source, const proto::RaftMessage& message);
+
+  // Returns the quorum that has granted its votes, if any.
+  std::optional<Quorum> find_quorum() const;
+  // True if this node or a voter has Options::force_recovery, a majority has granted its votes,
+  // and no member has refused.
+  bool can_force_recovery() const;
+  // Returns 0 unless `member` has granted its vote.
+  Incarnation get_voter_incarnation(NodeId member) const;
+
+ private:
+  struct Vote {
+    Incarnation incarnation = 0;  // 0 until the member responds.
+    bool is_granted = false;
+    bool is_admitted = false;
+    bool is_initialized = false;
+    bool allows_forced_recovery = false;
+  };
+
+  NodeId count_granted_votes(bool Vote::* condition) const;
+
+  NodeState& node_;
+  Phase phase_;
+  std::uint64_t round_;
+  TimePoint start_time_;
+  std::vector<Vote> votes_;  // At index node - 1.
+};
+
+}  // namespace interlock::raft

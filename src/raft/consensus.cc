@@ -1,0 +1,267 @@
+#include "raft/consensus.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+namespace interlock::raft {
+namespace {
+
+// A forced recovery skips the terms that absent members may have used, because transaction ids
+// contain the term.
+constexpr Term forced_recovery_term_gap = 1024;
+constexpr int max_election_backoff_factor = 8;
+
+}  // namespace
+
+Consensus::Consensus(NodeState& node, Applier& applier, kv::RowStore& row_store, std::uint64_t seed)
+    : node_(node),
+      applier_(applier),
+      random_(seed),
+      follower_(node, applier, row_store),
+      election_deadline_(node.now) {
+  start_incarnation();
+}
+
+Role Consensus::get_role() const {
+  if (leader_) return Role::leader;
+  if (!campaign_) return Role::follower;
+  return campaign_->is_pre_vote() ? Role::pre_candidate : Role::candidate;
+}
+
+TimePoint Consensus::get_next_deadline() const {
+  return leader_ ? leader_->get_next_deadline() : election_deadline_;
+}
+
+void Consensus::start_incarnation() {
+  node_.incarnation = random_.draw_bits() | 1;
+  node_.is_recovering = true;
+}
+
+void Consensus::reset_election_deadline(Duration timeout) {
+  election_deadline_ =
+      node_.now + from_milliseconds(to_milliseconds(timeout) * random_.draw_uniform(1, 1.5));
+}
+
+Duration Consensus::get_pre_vote_interval() const { return node_.options.heartbeat_interval; }
+
+void Consensus::become_follower() {
+  if (leader_) {
+    // Unflushed entries have reached no other node.
+    node_.log.truncate_suffix(node_.log.get_flushed_index() + 1);
+    leader_.reset();
+    leader_id_ = 0;
+    reset_election_deadline(node_.options.election_timeout);
+  }
+  campaign_.reset();
+}
+
+void Consensus::enter_term(Term term) {
+  become_follower();
+  HardState hard_state = node_.log.get_hard_state();
+  hard_state.term = term;
+  node_.log.set_hard_state(hard_state);
+  follower_.reset_session();
+  leader_id_ = 0;
+  has_voted_ = false;
+  has_joined_forced_recovery_ = false;
+  pending_vote_.reset();
+}
+
+void Consensus::receive_message(NodeId source, proto::RaftMessage& message) {
+  if (message.term() > node_.get_term()) enter_term(message.term());
+  const bool is_current = message.term() == node_.get_term();
+  switch (message.body_case()) {
+    case proto::RaftMessage::kVoteRequest:
+      receive_vote_request(source, message);
+      break;
+    case proto::RaftMessage::kVoteResponse:
+      if (is_current && campaign_) campaign_->receive_response(source, message);
+      break;
+    case proto::RaftMessage::kAppendRequest:
+    case proto::RaftMessage::kHeartbeat:
+    case proto::RaftMessage::kSnapshotChunk:
+      if (is_current) {
+        receive_leader_message(source, message);
+      } else {
+        proto::RaftMessage response;  // Its term deposes the sender.
+        response.mutable_follower_response();
+        node_.send_message(source, std::move(response));
+      }
+      break;
+    case proto::RaftMessage::kFollowerResponse:
+    case proto::RaftMessage::kSnapshotResponse:
+      if (is_current && leader_) leader_->receive_response(source, message);
+      break;
+    case proto::RaftMessage::kTimeoutNow:
+      if (is_current && !leader_ && !node_.is_recovering && !is_installing_snapshot()) {
+        start_campaign(Campaign::Phase::election);
+      }
+      break;
+    case proto::RaftMessage::BODY_NOT_SET:
+      break;
+  }
+}
+
+void Consensus::receive_leader_message(NodeId source, proto::RaftMessage& message) {
+  const proto::RaftLeaderState& state = message.leader_state();
+  if (leader_ || std::cmp_not_equal(state.incarnations_size(), node_.membership.node_count)) return;
+  become_follower();
+  leader_id_ = source;
+  has_voted_ = true;
+  failed_election_count_ = 0;
+  leader_contact_time_ = node_.now;
+  reset_election_deadline(node_.options.election_timeout);
+  if (has_joined_forced_recovery_) node_.set_forced_recovery_term(state.forced_recovery_term());
+  if (!follower_.receive_leader_state(source, state)) {
+    start_incarnation();
+    node_.callbacks.log_event(
+        fmt::format("leader={} does not count this incarnation; recovering again", source));
+  }
+  follower_.receive_request(message);
+}
+
+bool Consensus::should_grant_vote(NodeId source, const proto::RaftMessage& message) const {
+  const proto::RaftVoteRequest& request = message.vote_request();
+  const LogPosition candidate_position{request.last_term(), request.last_index()};
+  const LogPosition own_position = node_.log.get_last_position();
+  if (message.term() < node_.get_term() || candidate_position < own_position) return false;
+  if (!request.is_pre_vote()) return !has_voted_;
+
+  const Options& options = node_.options;
+  const bool has_live_leader =
+      leader_ || (leader_id_ != 0 && node_.now - leader_contact_time_ <
+                                         options.election_timeout - 2 * options.heartbeat_interval);
+  // Of two nodes with equal logs that campaign together, the lower one proceeds.
+  const bool is_competing =
+      node_.is_recovering ||
+      (campaign_ && node_.now - campaign_->get_start_time() < get_pre_vote_interval());
+  const bool has_priority = candidate_position == own_position && node_.membership.node < source;
+  return !has_live_leader && !(is_competing && has_priority);
+}
+
+// A recovering node answers like any other. Its message is marked, so that the candidate counts
+// the vote only if every member grants one.
+void Consensus::receive_vote_request(NodeId source, const proto::RaftMessage& message) {
+  const proto::RaftVoteRequest& request = message.vote_request();
+  const HardState& hard_state = node_.log.get_hard_state();
+  const bool is_granted = should_grant_vote(source, message);
+  proto::RaftMessage reply;
+  reply.set_destination_incarnation(message.incarnation());
+  proto::RaftVoteResponse& response = *reply.mutable_vote_response();
+  response.set_round(request.round());
+  response.set_is_granted(is_granted);
+  response.set_is_initialized(hard_state.is_initialized);
+  response.set_allows_forced_recovery(node_.options.force_recovery);
+  if (!is_granted || request.is_pre_vote()) {
+    node_.send_message(source, std::move(reply));
+    return;
+  }
+  become_follower();
+  has_voted_ = true;
+  has_joined_forced_recovery_ =
+      request.is_forced() && request.forced_recovery_term() == hard_state.forced_recovery_term;
+  reset_election_deadline(node_.options.election_timeout);
+  pending_vote_ = {source, std::move(reply)};
+}
+
+void Consensus::start_campaign(Campaign::Phase phase) {
+  if (phase == Campaign::Phase::pre_vote) {
+    reset_election_deadline(get_pre_vote_interval());
+  } else {
+    const bool is_forced = phase == Campaign::Phase::forced_election;
+    enter_term(node_.get_term() + (is_forced ? forced_recovery_term_gap : 1));
+    has_voted_ = true;
+    // The backoff lets an election finish on disks that sync slower than the timeout.
+    failed_election_count_ = std::min(failed_election_count_ + 1, max_election_backoff_factor);
+    reset_election_deadline(node_.options.election_timeout * failed_election_count_);
+  }
+  campaign_.emplace(node_, phase, ++campaign_count_);
+  campaign_->send_requests();
+}
+
+void Consensus::handle_election_timeout() {
+  if (node_.now - leader_contact_time_ >= node_.options.quorum_timeout) leader_id_ = 0;
+  if (is_installing_snapshot() || pending_vote_ ||
+      (campaign_ && !node_.log.is_hard_state_durable())) {
+    reset_election_deadline(node_.options.election_timeout);
+  } else if (!campaign_ || !campaign_->is_pre_vote()) {
+    start_campaign(Campaign::Phase::pre_vote);
+  } else if (node_.now - campaign_->get_start_time() < node_.options.forced_recovery_delay) {
+    campaign_->send_requests();
+    reset_election_deadline(get_pre_vote_interval());
+  } else {
+    // Every member that is present has answered by now. A new pre-vote discards outdated answers.
+    start_campaign(campaign_->can_force_recovery() ? Campaign::Phase::forced_election
+                                                   : Campaign::Phase::pre_vote);
+  }
+}
+
+void Consensus::advance_campaign() {
+  const std::optional<Quorum> quorum = campaign_->find_quorum();
+  if (!quorum) return;
+  if (campaign_->is_pre_vote()) {
+    start_campaign(Campaign::Phase::election);
+  } else {
+    become_leader(*quorum);
+  }
+}
+
+void Consensus::become_leader(Quorum quorum) {
+  std::vector<NodeId> voters;
+  for (NodeId member = 1; member <= node_.membership.node_count; ++member) {
+    const Incarnation incarnation = campaign_->get_voter_incarnation(member);
+    if (incarnation != 0) voters.push_back(member);
+    if (quorum != Quorum::majority) node_.admitted_incarnations[member - 1] = incarnation;
+  }
+  node_.admitted_incarnations[node_.membership.node - 1] = node_.incarnation;
+  node_.callbacks.log_event(fmt::format("elected leader of term={} by nodes {} at index={}",
+                                        node_.get_term(), voters, node_.log.get_last_index()));
+  if (quorum == Quorum::forced) {
+    node_.set_forced_recovery_term(node_.get_term());
+    const LogPosition last = node_.log.get_last_position();
+    node_.callbacks.log_event(fmt::format(
+        "forced recovery from the best log of nodes {}: any write after index={} of term={} is "
+        "lost, even if it was acknowledged; the other nodes discard their data when they return",
+        voters, last.index, last.term));
+  }
+  node_.finish_recovery();
+  campaign_.reset();
+  leader_id_ = node_.membership.node;
+  failed_election_count_ = 0;
+  leader_.emplace(node_, applier_, quorum);
+}
+
+void Consensus::advance() {
+  follower_.advance_snapshot();
+  if (campaign_) advance_campaign();
+  if (leader_) {
+    leader_->advance_commit_index();
+    if (leader_->has_quorum()) return;
+    node_.callbacks.log_event(
+        fmt::format("resigned as leader of term={}: no majority responds", node_.get_term()));
+    become_follower();
+  } else if (node_.now >= election_deadline_) {
+    handle_election_timeout();
+    if (campaign_) advance_campaign();  // A site of one node needs no response.
+  }
+}
+
+void Consensus::flush() {
+  if (leader_) {
+    leader_->send_messages();
+    return;
+  }
+  node_.log.flush();
+  if (pending_vote_ && node_.log.is_hard_state_durable()) {
+    node_.send_message(pending_vote_->candidate, std::move(pending_vote_->response));
+    pending_vote_.reset();
+    reset_election_deadline(node_.options.election_timeout);
+  }
+  follower_.send_responses();
+}
+
+}  // namespace interlock::raft

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/random.h"
+#include "kv/row_store.h"
+#include "proto/raft.pb.h"
+#include "raft/applier.h"
+#include "raft/campaign.h"
+#include "raft/follower.h"
+#include "raft/leader.h"
+#include "raft/node_state.h"
+#include "raft/status.h"
+
+namespace interlock::raft {
+
+// Terms, votes and the transitions between the roles. Dispatches messages to the current role.
+class Consensus {
+ public:
+  Consensus(NodeState& node, Applier& applier, kv::RowStore& row_store, std::uint64_t seed);
+
+  Role get_role() const;
+  NodeId get_leader_id() const { return leader_id_; }
+  // Returns null unless this node leads.
+  Leader* get_leader() { return leader_ ? &*leader_ : nullptr; }
+  const Leader* get_leader() const { return leader_ ? &*leader_ : nullptr; }
+  bool is_installing_snapshot() const { return follower_.is_installing_snapshot(); }
+  TimePoint get_next_deadline() const;
+
+  void receive_message(NodeId source, proto::RaftMessage& message);
+  // Acts on timers and on completed store operations.
+  void advance();
+  // Starts the log write, and sends the messages that are due.
+  void flush();
+
+ private:
+  struct PendingVote {
+    NodeId candidate = 0;
+    proto::RaftMessage response;
+  };
+
+  void start_incarnation();
+  void enter_term(Term term);
+  void become_follower();
+  void become_leader(Quorum quorum);
+  void reset_election_deadline(Duration timeout);
+  Duration get_pre_vote_interval() const;
+  void start_campaign(Campaign::Phase phase);
+  void advance_campaign();
+  void handle_election_timeout();
+
+  void receive_leader_message(NodeId source, proto::RaftMessage& message);
+  void receive_vote_request(NodeId source, const proto::RaftMessage& message);
+  bool should_grant_vote(NodeId source, const proto::RaftMessage& message) const;
+
+  NodeState& node_;
+  Applier& applier_;
+  Random random_;
+  Follower follower_;
+  std::optional<Campaign> campaign_;
+  std::optional<Leader> leader_;
+
+  NodeId leader_id_ = 0;
+  TimePoint leader_contact_time_;
+  TimePoint election_deadline_;
+  std::uint64_t campaign_count_ = 0;
+  int failed_election_count_ = 0;
+  bool has_voted_ = true;  // In the current term. The previous incarnation may have.
+  // This node voted in a forced election of the current term, with the candidate's history.
+  bool has_joined_forced_recovery_ = false;
+  std::optional<PendingVote> pending_vote_;  // Waits until the term is durable.
+};
+
+}  // namespace interlock::raft

@@ -1,0 +1,175 @@
+#include "raft/follower.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <memory>
+#include <string>
+#include <utility>
+
+namespace interlock::raft {
+
+bool Follower::is_installing_snapshot() const {
+  return snapshot_ && snapshot_->get_phase() >= SnapshotReceiver::Phase::written;
+}
+
+void Follower::reset_session() {
+  session_ = {};
+  if (snapshot_ && snapshot_->get_phase() < SnapshotReceiver::Phase::installing) snapshot_.reset();
+}
+
+bool Follower::has_divergent_history() const {
+  return session_.forced_recovery_term != node_.log.get_hard_state().forced_recovery_term;
+}
+
+bool Follower::receive_leader_state(NodeId leader, const proto::RaftLeaderState& state) {
+  session_.leader = leader;
+  if (state.sequence() < session_.sequence) return true;
+  session_.sequence = state.sequence();
+  session_.forced_recovery_term = state.forced_recovery_term();
+  node_.admitted_incarnations.assign(state.incarnations().begin(), state.incarnations().end());
+  const bool is_named = node_.admitted_incarnations[node_.membership.node - 1] == node_.incarnation;
+  session_.admission_index = is_named ? state.admission_index() : 0;
+  if (node_.is_recovering || (is_named && !has_divergent_history())) return true;
+  session_.admission_index = 0;
+  return false;
+}
+
+void Follower::receive_request(proto::RaftMessage& message) {
+  if (message.has_snapshot_chunk()) {
+    receive_snapshot_chunk(*message.mutable_snapshot_chunk());
+  } else if (message.has_append_request() && !is_installing_snapshot() &&
+             !has_divergent_history()) {
+    receive_entries(*message.mutable_append_request());
+  } else {
+    session_.is_response_due = true;
+  }
+  node_.commit_index = std::max(
+      node_.commit_index, std::min(message.leader_state().commit_index(), session_.matched_index));
+  // Entries are acknowledged when they are durable, but a slow disk must not look like a failure.
+  if (node_.now - session_.response_time >= node_.options.heartbeat_interval) {
+    session_.is_response_due = true;
+  }
+}
+
+void Follower::receive_entries(proto::RaftAppendRequest& request) {
+  Log& log = node_.log;
+  LogIndex index = request.previous_index();
+  if (!log.contains({request.previous_term(), index})) {
+    if (session_.rejection) return;  // The first of a series of rejections is the informative one.
+    session_.rejection.emplace();
+    session_.rejection->set_previous_index(index);
+    session_.rejection->set_hint_index(find_hint_index(index));
+    session_.is_response_due = true;
+    return;
+  }
+  for (std::string& payload : *request.mutable_payloads()) {
+    ++index;
+    if (index <= log.get_last_index()) {
+      if (log.get_term(index) == request.entry_term()) continue;
+      // A deposed leader can reach a node whose old disk has an outdated term.
+      if (index <= node_.commit_index) return;
+      log.truncate_suffix(index);
+    }
+    log.append({request.entry_term(), std::make_shared<const std::string>(std::move(payload))});
+  }
+  session_.matched_index = std::max(session_.matched_index, index);
+  if (request.payloads().empty()) session_.is_response_due = true;
+}
+
+LogIndex Follower::find_hint_index(LogIndex previous_index) const {
+  const Log& log = node_.log;
+  if (previous_index > log.get_last_index()) return log.get_last_index();
+  if (previous_index <= node_.commit_index) return node_.commit_index;
+  // Skip the whole conflicting term.
+  return std::max(log.get_term_start(previous_index).index, node_.commit_index + 1) - 1;
+}
+
+void Follower::receive_snapshot_chunk(proto::RaftSnapshotChunk& chunk) {
+  if (is_installing_snapshot()) return;
+  if (!has_divergent_history()) {
+    if (node_.log.contains({chunk.snapshot_term(), chunk.snapshot_index()})) {
+      session_.matched_index = std::max(session_.matched_index, chunk.snapshot_index());
+      session_.is_response_due = true;
+      return;
+    }
+    if (chunk.snapshot_index() <= node_.commit_index) {
+      session_.rejection.emplace();
+      session_.rejection->set_previous_index(chunk.snapshot_index());
+      session_.rejection->set_hint_index(node_.commit_index);
+      session_.is_response_due = true;
+      return;
+    }
+  }
+  if (chunk.transfer_id() > session_.transfer_id) {
+    session_.transfer_id = chunk.transfer_id();
+    snapshot_.emplace(row_store_, chunk);
+    snapshot_leader_term_ = node_.get_term();
+    snapshot_forced_recovery_term_ = session_.forced_recovery_term;
+  }
+  if (snapshot_) snapshot_->receive_chunk(chunk);
+}
+
+void Follower::advance_snapshot() {
+  if (!snapshot_) return;
+  const SnapshotReceiver::Phase phase = snapshot_->get_phase();
+  if (phase == SnapshotReceiver::Phase::installed) {
+    finish_install();
+  } else if (phase == SnapshotReceiver::Phase::installing) {
+    return;
+  } else if (!has_divergent_history() &&
+             session_.matched_index >= snapshot_->get_position().index) {
+    snapshot_.reset();  // Delayed entries have made it unnecessary.
+  } else if (phase == SnapshotReceiver::Phase::written && !applier_.is_saving_checkpoint()) {
+    snapshot_->start_install();
+  }
+}
+
+void Follower::finish_install() {
+  const LogPosition position = snapshot_->get_position();
+  snapshot_.reset();
+  node_.log.reset(position);
+  node_.set_forced_recovery_term(snapshot_forced_recovery_term_);
+  node_.commit_index = position.index;
+  applier_.restore_checkpoint();
+  // The snapshot proves a match only with the log of the leader that sent it.
+  if (snapshot_leader_term_ == node_.get_term()) session_.matched_index = position.index;
+  session_.is_response_due = true;
+  node_.callbacks.log_event(fmt::format("installed a snapshot at index={}", position.index));
+}
+
+void Follower::send_responses() {
+  if (session_.leader == 0) return;
+  if (snapshot_ && !is_installing_snapshot()) {
+    proto::RaftMessage message;
+    if (snapshot_->poll_response(*message.mutable_snapshot_response())) {
+      node_.send_message(session_.leader, std::move(message));
+    }
+  }
+
+  const LogIndex durable_index = std::min(session_.matched_index, node_.log.get_durable_index());
+  if (node_.is_recovering && session_.admission_index != 0 &&
+      durable_index >= session_.admission_index) {
+    node_.finish_recovery();
+    node_.log.flush();
+    session_.is_response_due = true;
+    node_.callbacks.log_event(
+        fmt::format("caught up with leader={} at index={}", session_.leader, durable_index));
+  }
+  if (!session_.is_response_due && durable_index == session_.reported_durable_index) return;
+
+  proto::RaftMessage message;
+  proto::RaftFollowerResponse& response = *message.mutable_follower_response();
+  response.set_sequence(session_.sequence);
+  response.set_durable_index(durable_index);
+  response.set_received_index(session_.matched_index);
+  response.set_needs_snapshot(has_divergent_history());
+  if (session_.rejection) *response.mutable_rejection() = *session_.rejection;
+  node_.send_message(session_.leader, std::move(message));
+  session_.rejection.reset();
+  session_.is_response_due = false;
+  session_.reported_durable_index = durable_index;
+  session_.response_time = node_.now;
+}
+
+}  // namespace interlock::raft

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "kv/row_store.h"
+#include "proto/raft.pb.h"
+#include "raft/applier.h"
+#include "raft/node_state.h"
+#include "raft/snapshot_receiver.h"
+
+namespace interlock::raft {
+
+// The receiving side of replication: accepts a leader's entries and snapshots, acknowledges them,
+// and ends this node's recovery.
+class Follower {
+ public:
+  Follower(NodeState& node, Applier& applier, kv::RowStore& row_store)
+      : node_(node), applier_(applier), row_store_(row_store) {}
+
+  // While true, the node must not apply entries, change its log or campaign.
+  bool is_installing_snapshot() const;
+
+  // Call it when the term changes. An installation that has started still completes.
+  void reset_session();
+
+  // Adopts `state` unless it is outdated. Returns false if it shows that this node, though not
+  // recovering, has been replaced by another incarnation or left out of a forced recovery.
+  [[nodiscard]] bool receive_leader_state(NodeId leader, const proto::RaftLeaderState& state);
+  // Takes an append request, a heartbeat or a snapshot chunk, after receive_leader_state().
+  void receive_request(proto::RaftMessage& message);
+
+  void advance_snapshot();
+  void send_responses();
+
+ private:
+  // What this node knows about the leader of the current term.
+  struct Session {
+    NodeId leader = 0;
+    std::uint64_t sequence = 0;
+    Term forced_recovery_term = 0;
+    LogIndex admission_index = 0;
+    LogIndex matched_index = 0;
+    LogIndex reported_durable_index = 0;
+    std::uint64_t transfer_id = 0;
+    std::optional<proto::RaftFollowerResponse::Rejection> rejection;
+    bool is_response_due = false;
+    TimePoint response_time;
+  };
+
+  bool has_divergent_history() const;
+  void receive_entries(proto::RaftAppendRequest& request);
+  LogIndex find_hint_index(LogIndex previous_index) const;
+  void receive_snapshot_chunk(proto::RaftSnapshotChunk& chunk);
+  void finish_install();
+
+  NodeState& node_;
+  Applier& applier_;
+  kv::RowStore& row_store_;
+  Session session_;
+  std::optional<SnapshotReceiver> snapshot_;
+  Term snapshot_leader_term_ = 0;
+  Term snapshot_forced_recovery_term_ = 0;
+};
+
+}  // namespace interlock::raft

@@ -1,0 +1,156 @@
+#include "raft/leader.h"
+
+#include <absl/container/inlined_vector.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+namespace interlock::raft {
+
+Leader::Leader(NodeState& node, Applier& applier, Quorum quorum)
+    : node_(node), applier_(applier), start_time_(node.now), next_batch_time_(node.now) {
+  first_index_ = append_entry("");
+  for (NodeId member = 1; member <= node.membership.node_count; ++member) {
+    if (member == node.membership.node) continue;
+    const Admission admission{.index = first_index_, .requires_commit = quorum == Quorum::majority};
+    replicators_.push_back(
+        std::make_unique<Replicator>(node, applier, counters_, member, admission));
+  }
+}
+
+std::unique_ptr<Replicator>& Leader::get_replicator(NodeId follower) {
+  return *std::ranges::find(replicators_, follower, &Replicator::get_follower);
+}
+
+std::uint64_t Leader::get_majority_value(std::uint64_t own_value, CountGetter get_value) const {
+  absl::InlinedVector<std::uint64_t, 7> values = {own_value};
+  for (const auto& replicator : replicators_) values.push_back(std::invoke(get_value, replicator));
+  std::ranges::sort(values, std::greater{});
+  return values[node_.get_majority_count() - 1];
+}
+
+std::uint64_t Leader::get_confirmed_sequence() const {
+  return std::min(required_sequence_,
+                  get_majority_value(counters_.sequence, &Replicator::get_counted_sequence));
+}
+
+bool Leader::has_quorum() const {
+  return node_.now - start_time_ < node_.options.quorum_timeout ||
+         1 + std::ranges::count_if(replicators_, &Replicator::supports_quorum) >=
+             node_.get_majority_count();
+}
+
+LogIndex Leader::get_retained_index() const {
+  LogIndex index = node_.log.get_last_index();
+  for (const auto& replicator : replicators_) {
+    index = std::min(index, replicator->get_retained_index());
+  }
+  return index;
+}
+
+bool Leader::has_entries_to_flush() const {
+  // Entries proposed during a transfer wait, so that the target's log stays up to date.
+  return node_.log.get_flushed_index() < node_.log.get_last_index() && !transfer_;
+}
+
+TimePoint Leader::get_next_deadline() const {
+  TimePoint deadline = TimePoint::max();
+  if (has_entries_to_flush() || requested_sequence_ > required_sequence_) {
+    deadline = next_batch_time_;
+  }
+  if (transfer_) deadline = std::min(deadline, transfer_->request_time);
+  for (const auto& replicator : replicators_) {
+    deadline = std::min(deadline, replicator->get_heartbeat_deadline());
+  }
+  return deadline;
+}
+
+LogIndex Leader::append_entry(std::string payload) {
+  return node_.log.append(
+      {node_.get_term(), std::make_shared<const std::string>(std::move(payload))});
+}
+
+std::uint64_t Leader::request_confirmation() {
+  requested_sequence_ = counters_.sequence + 1;
+  return requested_sequence_;
+}
+
+bool Leader::start_transfer() {
+  if (transfer_) return true;
+  const Replicator* target = nullptr;
+  for (const auto& replicator : replicators_) {
+    if (replicator->is_responsive() &&
+        replicator->get_counted_index() > (target ? target->get_counted_index() : 0)) {
+      target = replicator.get();
+    }
+  }
+  if (target == nullptr) return false;
+  node_.log.flush();
+  transfer_ = {.target = target->get_follower(),
+               .last_index = node_.log.get_last_index(),
+               .deadline = node_.now + node_.options.quorum_timeout,
+               .request_time = node_.now};
+  return true;
+}
+
+void Leader::receive_response(NodeId source, const proto::RaftMessage& message) {
+  if (message.incarnation() == node_.admitted_incarnations[source - 1]) {
+    get_replicator(source)->receive_response(message);
+  } else if (message.is_recovering() && message.follower_response().sequence() >=
+                                            get_replicator(source)->get_first_sequence()) {
+    admit_incarnation(source, message.incarnation());
+  }
+}
+
+// Forgets everything that the follower's previous incarnation acknowledged. The new entry can
+// commit only without the follower, which confirms this leader after the restart. It also defeats
+// every candidate that holds a vote of the previous incarnation, whose log cannot include it.
+void Leader::admit_incarnation(NodeId follower, Incarnation incarnation) {
+  node_.admitted_incarnations[follower - 1] = incarnation;
+  ++counters_.sequence;
+  const Admission admission{.index = append_entry("")};
+  get_replicator(follower) =
+      std::make_unique<Replicator>(node_, applier_, counters_, follower, admission);
+  node_.callbacks.log_event(fmt::format("node={} has restarted and must catch up to index={}",
+                                        follower, admission.index));
+}
+
+void Leader::advance_commit_index() {
+  const LogIndex index =
+      get_majority_value(node_.log.get_durable_index(), &Replicator::get_counted_index);
+  // Counting replicas commits only entries of this term (Figure 8 of the Raft paper).
+  if (index >= first_index_) node_.commit_index = std::max(node_.commit_index, index);
+}
+
+void Leader::advance_transfer() {
+  if (node_.now >= transfer_->deadline) {
+    transfer_.reset();
+    return;
+  }
+  const bool is_ready =
+      get_replicator(transfer_->target)->get_counted_index() >= transfer_->last_index &&
+      applier_.get_applied_index() >= transfer_->last_index;
+  if (node_.now < transfer_->request_time) return;
+  transfer_->request_time =
+      node_.now + (is_ready ? node_.options.retransmission_timeout : Duration(1ms));
+  if (!is_ready) return;
+  proto::RaftMessage message;
+  message.mutable_timeout_now();
+  node_.send_message(transfer_->target, std::move(message));
+}
+
+void Leader::send_messages() {
+  if (transfer_) advance_transfer();
+  const bool is_confirmation_pending = requested_sequence_ > required_sequence_;
+  if (node_.now >= next_batch_time_ && (has_entries_to_flush() || is_confirmation_pending)) {
+    next_batch_time_ = node_.now + node_.options.batch_interval;
+    if (has_entries_to_flush()) node_.log.flush();
+    required_sequence_ = requested_sequence_;
+    counters_.sequence = std::max(counters_.sequence, required_sequence_);
+  }
+  for (const auto& replicator : replicators_) replicator->send_messages(required_sequence_);
+}
+
+}  // namespace interlock::raft

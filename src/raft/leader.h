@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "proto/raft.pb.h"
+#include "raft/applier.h"
+#include "raft/campaign.h"
+#include "raft/node_state.h"
+#include "raft/replicator.h"
+
+namespace interlock::raft {
+
+// One term of leadership: batches entries, commits them, confirms the leadership, admits restarted
+// followers and hands over.
+class Leader {
+ public:
+  // Appends the first entry of the term. `quorum` elected this node.
+  Leader(NodeState& node, Applier& applier, Quorum quorum);
+  Leader(const Leader&) = delete;
+  Leader& operator=(const Leader&) = delete;
+
+  LogIndex get_first_index() const { return first_index_; }
+  // Returns the largest requested sequence that a majority has acknowledged.
+  std::uint64_t get_confirmed_sequence() const;
+  bool has_quorum() const;
+  // Returns the index after which some follower needs entries.
+  LogIndex get_retained_index() const;
+  TimePoint get_next_deadline() const;
+
+  LogIndex append_entry(std::string payload);
+  std::uint64_t request_confirmation();
+  bool start_transfer();
+
+  void receive_response(NodeId source, const proto::RaftMessage& message);
+  void advance_commit_index();
+  // Starts the log write and the messages for the next batch together.
+  void send_messages();
+
+ private:
+  struct Transfer {
+    NodeId target = 0;
+    LogIndex last_index = 0;
+    TimePoint deadline;
+    TimePoint request_time;
+  };
+
+  using CountGetter = std::uint64_t (Replicator::*)() const;
+
+  std::unique_ptr<Replicator>& get_replicator(NodeId follower);
+  std::uint64_t get_majority_value(std::uint64_t own_value, CountGetter get_value) const;
+  bool has_entries_to_flush() const;
+  void admit_incarnation(NodeId follower, Incarnation incarnation);
+  void advance_transfer();
+
+  NodeState& node_;
+  Applier& applier_;
+  LeaderCounters counters_;
+  LogIndex first_index_ = 0;
+  std::vector<std::unique_ptr<Replicator>> replicators_;
+  std::uint64_t requested_sequence_ = 0;
+  std::uint64_t required_sequence_ = 0;  // The latest requested sequence that has been started.
+  TimePoint start_time_;
+  TimePoint next_batch_time_;
+  std::optional<Transfer> transfer_;
+};
+
+}  // namespace interlock::raft

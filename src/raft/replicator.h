@@ -1,0 +1,96 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <optional>
+
+#include "proto/raft.pb.h"
+#include "raft/applier.h"
+#include "raft/log.h"
+#include "raft/node_state.h"
+#include "raft/snapshot_sender.h"
+
+namespace interlock::raft {
+
+// The part of a leader's state that its replicators read and update.
+struct LeaderCounters {
+  std::uint64_t sequence = 1;
+  std::uint64_t transfer_count = 0;
+};
+
+// How one incarnation of a follower comes to count toward majorities.
+struct Admission {
+  // An entry appended after the incarnation started, which it must hold.
+  LogIndex index = 0;
+  // False if the incarnation voted in a unanimous or forced election of this leader.
+  bool requires_commit = true;
+};
+
+// Replicates the leader's log to one incarnation of one follower. It probes for the point where
+// the logs match, then pipelines entries within a window, or streams a snapshot.
+class Replicator {
+ public:
+  // Assumes at first that the follower holds every flushed entry.
+  Replicator(NodeState& node, Applier& applier, LeaderCounters& counters, NodeId follower,
+             Admission admission);
+
+  NodeId get_follower() const { return follower_; }
+  // Responses with a lower sequence may come from an earlier incarnation.
+  std::uint64_t get_first_sequence() const { return first_sequence_; }
+  // Both return 0 while the follower is recovering.
+  LogIndex get_counted_index() const { return is_recovering_ ? 0 : durable_index_; }
+  std::uint64_t get_counted_sequence() const { return is_recovering_ ? 0 : acknowledged_sequence_; }
+  bool is_responsive() const;
+  // True if the follower is responsive, and counts toward majorities or will once it catches up.
+  bool supports_quorum() const;
+  // Returns the index after which the follower needs entries.
+  LogIndex get_retained_index() const;
+  TimePoint get_heartbeat_deadline() const;
+
+  void receive_response(const proto::RaftMessage& message);
+  // Sends flushed entries, snapshot chunks and a heartbeat, as far as each is due. The follower
+  // gets a message if it has not had one with at least `required_sequence`.
+  void send_messages(std::uint64_t required_sequence);
+
+ private:
+  struct InflightMessage {
+    LogIndex last_index = 0;
+    std::size_t byte_count = 0;
+  };
+
+  LogIndex get_confirmed_admission_index() const;
+  void receive_rejection(const proto::RaftFollowerResponse::Rejection& rejection);
+  void start_snapshot();
+  proto::RaftMessage create_probe() const;
+  bool send_entries();
+  void send_message(proto::RaftMessage message, bool is_bulk);
+
+  NodeState& node_;
+  Applier& applier_;
+  LeaderCounters& counters_;
+  NodeId follower_;
+  Admission admission_;
+  std::uint64_t first_sequence_;
+  LogCursor cursor_;
+  std::optional<SnapshotSender> snapshot_;
+
+  bool is_recovering_ = true;
+  bool has_responded_ = false;
+  bool needs_snapshot_ = false;
+  bool is_probing_ = false;  // No entries are sent until the follower confirms `sent_index_`.
+  LogIndex sent_index_;
+  LogIndex received_index_ = 0;
+  LogIndex durable_index_ = 0;
+  LogIndex last_bulk_index_ = 0;  // Later entries use the bulk lane too, until this one arrives.
+  LogIndex sent_admission_index_ = 0;
+  std::uint64_t sent_sequence_ = 0;
+  std::uint64_t acknowledged_sequence_ = 0;
+  std::deque<InflightMessage> inflight_;  // Sent, and not durable at the follower.
+  std::size_t inflight_bytes_ = 0;
+  TimePoint response_time_;
+  TimePoint heartbeat_deadline_;
+  TimePoint probe_deadline_;
+};
+
+}  // namespace interlock::raft
