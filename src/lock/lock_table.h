@@ -72,11 +72,13 @@ class LockTable {
   void restore_lock(TransactionId transaction, const LockRequest& request);
   void restore_reservation(TransactionId transaction, const proto::Reservation& reservation);
 
+  // Must end every transaction that made a request, even a refused one.
   // Cancels the transaction's wait and releases all its locks. If `is_committed`, its writes must
   // already be visible to the CounterReader. An unknown transaction is ignored.
   [[nodiscard]] std::vector<Wakeup> release_locks(TransactionId transaction, bool is_committed);
 
   // Releases only the transaction's shared locks that were requested without is_logged.
+  // The transaction must not be waiting.
   [[nodiscard]] std::vector<Wakeup> release_unlogged_locks(TransactionId transaction);
 
   // Removes the transaction's waiting request, if any. It keeps the locks that it holds.

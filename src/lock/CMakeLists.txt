@@ -1,0 +1,1 @@
+interlock_add_library(lock interlock_kv absl::int128)

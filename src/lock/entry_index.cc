@@ -1,0 +1,80 @@
+#include "lock/entry_index.h"
+
+#include "base/check.h"
+#include "kv/key_range.h"
+
+namespace interlock::lock {
+namespace {
+
+// Debian's Abseil has a string_view type of its own.
+absl::string_view get_key_space_prefix(std::string_view key) {
+  return {key.data(), std::min(key.size(), kv::key_space_size)};
+}
+
+// Returns whether every key in [key, end_key) has the key space prefix of `key`.
+bool is_within_key_space(std::string_view key, std::string_view end_key) {
+  std::string prefix(get_key_space_prefix(key));
+  if (end_key.starts_with(prefix)) return true;
+  // Otherwise `end_key` may be the successor of the prefix, with or without trailing zeros.
+  for (auto byte = prefix.rbegin(); byte != prefix.rend(); ++byte) {
+    *byte = static_cast<char>(*byte + 1);
+    if (*byte != 0) break;
+  }
+  return end_key <= prefix;
+}
+
+void add_to_tree(KeySpace& space, LockEntry& entry) {
+  if (space.range_count > 0) {
+    space.insertions_since_range = 0;
+  } else if (space.has_tree && ++space.insertions_since_range > space.entries.size()) {
+    space.tree.clear();
+    space.has_tree = false;
+  }
+
+  if (space.has_tree) {
+    space.tree.insert(entry.get_interval(), &entry);
+  } else if (entry.is_range) {
+    for (const auto& [bounds, other] : space.entries) {
+      space.tree.insert(other->get_interval(), other.get());
+    }
+    space.has_tree = true;
+  }
+}
+
+}  // namespace
+
+LockEntry& EntryIndex::find_or_create_entry(std::string_view key, std::string_view end_key) {
+  // A range that ends at its key's successor is that key; the tree needs distinct intervals.
+  if (end_key.size() == key.size() + 1 && end_key.back() == 0 && end_key.starts_with(key)) {
+    end_key = {};
+  }
+  KeySpace& space = key_spaces_[get_key_space_prefix(key)];
+  if (const auto found = space.entries.find({key, end_key}); found != space.entries.end()) {
+    return *found->second;
+  }
+
+  auto owner = std::make_unique<LockEntry>(space, key, end_key);
+  LockEntry& entry = *owner;
+  space.entries.emplace(std::pair(entry.get_key(), entry.get_end_key()), std::move(owner));
+  if (entry.is_range) {
+    CHECK(key < end_key);
+    CHECK(is_within_key_space(key, end_key));
+    ++space.range_count;
+  }
+  add_to_tree(space, entry);
+  return entry;
+}
+
+void EntryIndex::erase_if_unused(LockEntry& entry) {
+  if (!entry.holders.empty() || !entry.waiters.empty()) return;
+  KeySpace& space = entry.key_space;
+  if (space.entries.size() == 1) {
+    key_spaces_.erase(key_spaces_.find(get_key_space_prefix(entry.get_key())));
+    return;
+  }
+  if (space.has_tree) space.tree.erase(entry.get_interval());
+  space.range_count -= entry.is_range;
+  space.entries.erase(space.entries.find({entry.get_key(), entry.get_end_key()}));
+}
+
+}  // namespace interlock::lock

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "lock/escrow.h"
+#include "lock/interval_tree.h"
+#include "lock/lock_table.h"
+
+namespace interlock::lock {
+
+inline constexpr std::array lock_modes = {LockMode::shared, LockMode::exclusive,
+                                          LockMode::reservation};
+
+constexpr bool is_conflict(LockMode first, LockMode second) {
+  return first != second || first == LockMode::exclusive;
+}
+
+// One value for each LockMode.
+template <typename Value>
+class ByMode {
+ public:
+  Value& operator[](LockMode mode) { return values_[static_cast<std::size_t>(mode)]; }
+  const Value& operator[](LockMode mode) const { return values_[static_cast<std::size_t>(mode)]; }
+
+  // Returns the sum of the values of the modes that conflict with `mode`.
+  int count_conflicts(LockMode mode) const {
+    int count = 0;
+    for (const LockMode other : lock_modes) count += is_conflict(mode, other) ? (*this)[other] : 0;
+    return count;
+  }
+
+  bool operator==(const ByMode&) const = default;
+
+ private:
+  std::array<Value, lock_modes.size()> values_{};
+};
+
+// What one transaction holds on one entry.
+struct Holder {
+  ByMode<bool> modes;
+  bool is_logged = false;          // Of the shared lock.
+  std::unique_ptr<Claims> claims;  // Set with the reservation mode.
+};
+
+struct Waiter {
+  TransactionId transaction{};
+  LockMode mode = LockMode::shared;
+  bool is_logged = false;
+  // The order of arrival in the whole table. An upgrade has 0, so that it precedes all others.
+  std::uint64_t sequence = 0;
+  const proto::Reservation* reservation = nullptr;  // Set with the reservation mode.
+};
+
+struct KeySpace;
+
+// A key or a range that has holders or waiters.
+struct LockEntry {
+  using Interval = IntervalTree<LockEntry*>::Interval;
+
+  // An empty `end_key` makes the entry of a single key.
+  LockEntry(KeySpace& space, std::string_view key, std::string_view end_key)
+      : key_space(space), key_size(key.size()), is_range(!end_key.empty()) {
+    bounds.reserve(key.size() + end_key.size() + 1);
+    bounds.append(key).append(is_range ? end_key : std::string_view("\0", 1));
+  }
+
+  std::string_view get_key() const { return std::string_view(bounds).substr(0, key_size); }
+  std::string_view get_end_key() const {
+    return is_range ? std::string_view(bounds).substr(key_size) : std::string_view();
+  }
+  // The interval of a single key ends at its successor, the key followed by a zero byte.
+  Interval get_interval() const { return {get_key(), is_range ? get_end_key() : bounds}; }
+
+  const Holder* find_holder(TransactionId transaction) const {
+    const auto position = holders.find(transaction);
+    return position == holders.end() ? nullptr : &position->second;
+  }
+
+  KeySpace& key_space;
+  std::string bounds;  // The key, followed by the end key or a zero byte.
+  std::size_t key_size;
+  bool is_range;
+  bool is_marked = false;  // Scratch space for visiting each entry once.
+
+  absl::flat_hash_map<TransactionId, Holder> holders;
+  ByMode<int> holder_counts;
+  std::list<Waiter> waiters;  // In order of sequence.
+  ByMode<int> waiter_counts;
+  std::unique_ptr<Escrow> escrow;  // Set while reservations are outstanding.
+};
+
+}  // namespace interlock::lock

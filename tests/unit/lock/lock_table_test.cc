@@ -1,0 +1,181 @@
+#include "lock/lock_table.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <map>
+#include <string>
+
+namespace interlock::lock {
+namespace {
+
+using enum LockMode;
+using enum LockStatus;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr TransactionId t1{1}, t2{2}, t3{3}, t4{4};
+
+std::string make_key(std::string_view suffix) { return "table001" + std::string(suffix); }
+
+class LockTableTest : public ::testing::Test {
+ protected:
+  LockStatus lock_key(TransactionId id, std::string_view key, LockMode mode,
+                      bool is_logged = false) {
+    return table.acquire_lock(id, {make_key(key), {}, mode, is_logged});
+  }
+
+  LockStatus lock_range(TransactionId id, std::string_view begin, std::string_view end,
+                        LockMode mode) {
+    return table.acquire_lock(id, {make_key(begin), make_key(end), mode});
+  }
+
+  // Defaults to the bounds of CHECK (value >= 0) on a bigint.
+  static proto::Reservation make_reservation(std::int64_t delta,
+                                             std::optional<std::int64_t> min_value = {}) {
+    proto::Reservation reservation;
+    reservation.set_key(make_key("slot"));
+    proto::CounterChange& change = *reservation.add_changes();
+    change.set_delta(delta);
+    change.set_min_value(min_value.value_or(-delta));
+    change.set_max_value(INT64_MAX - std::max<std::int64_t>(delta, 0));
+    return reservation;
+  }
+
+  LockStatus reserve_delta(TransactionId id, std::int64_t delta,
+                           std::optional<std::int64_t> min_value = {}) {
+    return table.acquire_reservation(id, make_reservation(delta, min_value));
+  }
+
+  std::vector<Wakeup> abort_transaction(TransactionId id) { return table.release_locks(id, false); }
+
+  std::vector<Wakeup> commit_delta(TransactionId id, std::int64_t delta) {
+    *counter += delta;
+    return table.release_locks(id, true);
+  }
+
+  std::optional<std::int64_t> counter = 10;
+  int read_count = 0;
+  LockTable table{[this](std::string_view, std::uint32_t) {
+    ++read_count;
+    return counter;
+  }};
+};
+
+TEST_F(LockTableTest, QueuesAreFifo) {
+  EXPECT_EQ(lock_key(t1, "a", shared), granted);
+  EXPECT_EQ(lock_key(t2, "a", exclusive), waiting);
+  EXPECT_EQ(lock_key(t3, "a", shared), waiting);
+  EXPECT_EQ(lock_key(t4, "a", shared), waiting);
+  EXPECT_THAT(table.get_blocking_holders(t2), ElementsAre(t1));
+  EXPECT_THAT(table.get_blocking_holders(t3), IsEmpty());
+  EXPECT_THAT(table.get_blocking_waiters(t4), ElementsAre(t2));
+  EXPECT_THAT(abort_transaction(t1), ElementsAre(Wakeup{t2, granted}));
+  EXPECT_THAT(abort_transaction(t2), ElementsAre(Wakeup{t3, granted}, Wakeup{t4, granted}));
+  EXPECT_EQ(table.get_total_lock_count(), 2);
+}
+
+TEST_F(LockTableTest, CancellingAWaiterUnblocksThoseBehindIt) {
+  EXPECT_EQ(lock_key(t1, "a", shared), granted);
+  EXPECT_EQ(lock_key(t2, "b", exclusive), granted);
+  EXPECT_EQ(lock_key(t2, "a", exclusive), waiting);
+  EXPECT_EQ(lock_key(t3, "a", shared), waiting);
+  EXPECT_THAT(table.cancel_wait(t2), ElementsAre(Wakeup{t3, granted}));
+  EXPECT_EQ(table.get_lock_count(t2), 1);
+}
+
+TEST_F(LockTableTest, UpgradesPrecedeTheQueue) {
+  EXPECT_EQ(lock_key(t1, "a", shared), granted);
+  EXPECT_EQ(lock_key(t2, "a", shared), granted);
+  EXPECT_EQ(lock_key(t3, "a", exclusive), waiting);
+  EXPECT_EQ(lock_key(t1, "a", exclusive), waiting);
+  EXPECT_EQ(lock_key(t2, "a", exclusive), deadlock);
+  EXPECT_THAT(abort_transaction(t2), ElementsAre(Wakeup{t1, granted}));
+}
+
+TEST_F(LockTableTest, RangesBlockPhantomsAndExcludeTheirEnd) {
+  EXPECT_EQ(lock_range(t1, "b", "d", shared), granted);
+  EXPECT_EQ(lock_key(t2, "d", exclusive), granted);
+  EXPECT_EQ(lock_key(t2, "b", exclusive), waiting);
+  EXPECT_EQ(lock_range(t3, "a", "c", shared), waiting);
+  EXPECT_THAT(abort_transaction(t1), ElementsAre(Wakeup{t2, granted}));
+  EXPECT_THAT(abort_transaction(t2), ElementsAre(Wakeup{t3, granted}));
+}
+
+TEST_F(LockTableTest, HolderOvertakesTheScanThatWaitsForIt) {
+  EXPECT_EQ(lock_key(t1, "b", exclusive), granted);
+  EXPECT_EQ(table.acquire_lock(t2, {"table001", "table002", shared}), waiting);
+  EXPECT_EQ(lock_key(t1, "c", exclusive), granted);
+  EXPECT_EQ(lock_key(t3, "d", exclusive), waiting);
+  EXPECT_EQ(table.acquire_lock(t4, {"table002a", {}, exclusive}), granted);
+}
+
+TEST_F(LockTableTest, LeaseExpiryKeepsLoggedAndWriteLocks) {
+  EXPECT_EQ(lock_key(t1, "version", shared, true), granted);
+  EXPECT_EQ(lock_key(t1, "read", shared), granted);
+  EXPECT_EQ(lock_key(t1, "written", shared), granted);
+  EXPECT_EQ(lock_key(t1, "written", exclusive), granted);
+  EXPECT_EQ(lock_key(t2, "version", exclusive), waiting);
+  EXPECT_EQ(lock_key(t3, "read", exclusive), waiting);
+  EXPECT_EQ(lock_key(t4, "written", shared), waiting);
+  EXPECT_THAT(table.release_unlogged_locks(t1), ElementsAre(Wakeup{t3, granted}));
+  EXPECT_EQ(table.get_held_locks(t1).size(), 2);
+}
+
+TEST_F(LockTableTest, UncertainReservationWaitsForTheOutcome) {
+  EXPECT_EQ(reserve_delta(t1, -6), granted);
+  EXPECT_EQ(reserve_delta(t2, -6), waiting);
+  EXPECT_EQ(reserve_delta(t3, -11), refused);
+  EXPECT_THAT(table.get_blocking_holders(t2), ElementsAre(t1));
+  EXPECT_THAT(abort_transaction(t1), ElementsAre(Wakeup{t2, granted}));
+  EXPECT_EQ(reserve_delta(t3, -5), waiting);
+  EXPECT_EQ(reserve_delta(t4, -4), granted);
+  EXPECT_THAT(commit_delta(t2, -6), ElementsAre(Wakeup{t3, refused}));
+}
+
+TEST_F(LockTableTest, ReservationRespectsTheGuardOfAnEarlierHolder) {
+  EXPECT_EQ(reserve_delta(t1, -1, 8), granted);
+  EXPECT_EQ(reserve_delta(t2, -3), waiting);
+  EXPECT_EQ(reserve_delta(t3, -2), granted);
+  EXPECT_THAT(commit_delta(t1, -1), ElementsAre(Wakeup{t2, granted}));
+}
+
+TEST_F(LockTableTest, OwnDeltasAreCertain) {
+  EXPECT_EQ(reserve_delta(t1, 5), granted);
+  EXPECT_EQ(reserve_delta(t2, -15), waiting);
+  EXPECT_EQ(reserve_delta(t1, -15), granted);
+  EXPECT_EQ(reserve_delta(t1, -1), refused);
+  EXPECT_EQ(lock_key(t1, "slot", exclusive), granted);
+  EXPECT_EQ(reserve_delta(t1, 1), refused);
+}
+
+TEST_F(LockTableTest, ReservationsCannotOverflow) {
+  counter = INT64_MAX - 1;
+  EXPECT_EQ(reserve_delta(t1, 1), granted);
+  EXPECT_EQ(reserve_delta(t2, 1), waiting);
+  EXPECT_EQ(reserve_delta(t3, INT64_MAX), refused);
+}
+
+TEST_F(LockTableTest, CounterIsCachedOnlyWhileReservationsAreOutstanding) {
+  EXPECT_EQ(reserve_delta(t1, -1), granted);
+  EXPECT_EQ(reserve_delta(t2, -1), granted);
+  EXPECT_EQ(read_count, 1);
+  EXPECT_EQ(lock_key(t3, "slot", exclusive), waiting);
+  EXPECT_EQ(reserve_delta(t4, -1), waiting);
+  EXPECT_THAT(commit_delta(t1, -1), IsEmpty());
+  EXPECT_THAT(commit_delta(t2, -1), ElementsAre(Wakeup{t3, granted}));
+  counter.reset();
+  EXPECT_THAT(table.release_locks(t3, true), ElementsAre(Wakeup{t4, refused}));
+}
+
+TEST_F(LockTableTest, RestoredReservationBlocksOnlyItsAmount) {
+  table.restore_reservation(t1, make_reservation(-7));
+  table.restore_lock(t1, {make_key("wagon"), {}, exclusive});
+  EXPECT_EQ(reserve_delta(t2, -3), granted);
+  EXPECT_EQ(reserve_delta(t3, -1), waiting);
+  EXPECT_EQ(lock_key(t4, "wagon", shared), waiting);
+  EXPECT_THAT(abort_transaction(t1), ElementsAre(Wakeup{t3, granted}, Wakeup{t4, granted}));
+}
+
+}  // namespace
+}  // namespace interlock::lock

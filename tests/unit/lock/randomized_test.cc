@@ -1,0 +1,251 @@
+// Runs random requests against the lock table, and checks each state against a naive model.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <set>
+#include <string>
+
+#include "base/random.h"
+#include "lock/interval_tree.h"
+#include "lock/lock_table.h"
+
+namespace interlock::lock {
+namespace {
+
+constexpr int key_count = 6;
+constexpr int transaction_count = 6;
+constexpr std::int64_t max_counter_value = 12;
+
+std::string make_key(int index) { return "table001" + std::to_string(index); }
+
+struct Request {
+  int begin = 0;
+  int end = 0;
+  bool is_range = false;
+  LockMode mode = LockMode::shared;
+  std::int64_t delta = 0;
+  std::int64_t min_value = 0;
+
+  bool allows_value(std::int64_t value) const {
+    return min_value <= value && value + delta <= max_counter_value;
+  }
+  bool conflicts_with(const Request& other) const {
+    return begin < other.end && other.begin < end &&
+           (mode != other.mode || mode == LockMode::exclusive);
+  }
+};
+
+struct ModelTransaction {
+  std::vector<Request> granted;
+  std::optional<Request> waiting;
+};
+
+class Model {
+ public:
+  explicit Model(std::uint64_t seed) : random_(seed), range_share_(seed % 3 * 0.1) {
+    counters_.fill(6);
+  }
+
+  void run_step() {
+    const int index = static_cast<int>(random_.draw_below(transaction_count));
+    if (random_.draw_chance(0.2)) {
+      end_transaction(index, !transactions_[index].waiting && random_.draw_chance(0.7));
+    } else if (!transactions_[index].waiting) {
+      submit_request(index, draw_request());
+    } else if (random_.draw_chance(0.2)) {
+      transactions_[index].waiting.reset();
+      apply_wakeups(table_.cancel_wait(get_id(index)));
+    }
+    check_state();
+  }
+
+  void end_all_transactions() {
+    for (int index = 0; index < transaction_count; ++index) end_transaction(index, false);
+    EXPECT_EQ(table_.get_total_lock_count(), 0);
+  }
+
+  std::map<LockStatus, int> status_counts;
+
+ private:
+  static TransactionId get_id(int index) { return TransactionId(index); }
+
+  Request draw_request() {
+    Request request{.begin = static_cast<int>(random_.draw_below(key_count))};
+    request.is_range = random_.draw_chance(range_share_);
+    request.end = request.begin + 1;
+    request.mode = random_.draw_chance(0.6) ? LockMode::shared : LockMode::exclusive;
+    if (request.is_range) {
+      request.end += static_cast<int>(random_.draw_below(3));
+    } else if (random_.draw_chance(0.6)) {
+      request = {.begin = request.begin % 2, .end = request.begin % 2 + 1};
+      request.mode = LockMode::reservation;
+      request.delta = static_cast<std::int64_t>(random_.draw_below(9)) - 4;
+      request.min_value = -request.delta + (random_.draw_chance(0.2) ? 3 : 0);
+    }
+    return request;
+  }
+
+  void submit_request(int index, const Request& request) {
+    LockStatus status{};
+    if (request.mode == LockMode::reservation) {
+      proto::Reservation reservation;
+      reservation.set_key(make_key(request.begin));
+      proto::CounterChange& change = *reservation.add_changes();
+      change.set_delta(request.delta);
+      change.set_min_value(request.min_value);
+      change.set_max_value(max_counter_value - request.delta);
+      status = table_.acquire_reservation(get_id(index), reservation);
+    } else {
+      const std::string end_key = request.is_range ? make_key(request.end) : "";
+      status = table_.acquire_lock(get_id(index), {make_key(request.begin), end_key, request.mode});
+    }
+    transactions_[index].waiting = request;
+    apply_status(index, status);
+  }
+
+  void apply_status(int index, LockStatus status) {
+    ++status_counts[status];
+    if (status == LockStatus::waiting) return;
+    ModelTransaction& transaction = transactions_[index];
+    ASSERT_TRUE(transaction.waiting);
+    const Request request = *std::exchange(transaction.waiting, std::nullopt);
+    if (status == LockStatus::granted) transaction.granted.push_back(request);
+    if (status == LockStatus::deadlock) EXPECT_TRUE(has_conflicting_holder(index, request));
+    if (status != LockStatus::refused) return;
+    Request read = request;
+    read.mode = LockMode::shared;
+    const bool holds_exclusive_lock = std::ranges::any_of(transaction.granted, [&](auto& held) {
+      return held.mode == LockMode::exclusive && held.conflicts_with(read);
+    });
+    if (holds_exclusive_lock) return;
+    for (const std::int64_t value : get_possible_values(index, request.begin)) {
+      EXPECT_FALSE(request.allows_value(value + get_delta(index, request.begin)));
+    }
+  }
+
+  void apply_wakeups(const std::vector<Wakeup>& wakeups) {
+    for (const Wakeup& wakeup : wakeups) {
+      apply_status(static_cast<int>(wakeup.transaction), wakeup.status);
+    }
+  }
+
+  void end_transaction(int index, bool is_committed) {
+    for (int key = 0; is_committed && key < key_count; ++key) {
+      counters_[key] += get_delta(index, key);
+    }
+    for (const Request& held : transactions_[index].granted) {
+      if (is_committed && held.mode == LockMode::exclusive) {
+        counters_[held.begin] = static_cast<std::int64_t>(random_.draw_below(max_counter_value));
+      }
+    }
+    transactions_[index] = {};
+    apply_wakeups(table_.release_locks(get_id(index), is_committed));
+  }
+
+  std::int64_t get_delta(int index, int key) const {
+    std::int64_t delta = 0;
+    for (const Request& held : transactions_[index].granted) {
+      if (held.begin == key) delta += held.delta;
+    }
+    return delta;
+  }
+
+  // Returns the counter's value under every outcome of the transactions other than `index`.
+  std::set<std::int64_t> get_possible_values(int index, int key) const {
+    std::set<std::int64_t> values = {counters_[key]};
+    for (int other = 0; other < transaction_count; ++other) {
+      if (other == index) continue;
+      for (const std::int64_t value : std::set(values))
+        values.insert(value + get_delta(other, key));
+    }
+    return values;
+  }
+
+  bool has_conflicting_holder(int index, const Request& request) const {
+    for (int other = 0; other < transaction_count; ++other) {
+      for (const Request& held : transactions_[other].granted) {
+        if (other != index && held.conflicts_with(request)) return true;
+      }
+    }
+    return false;
+  }
+
+  void check_state() {
+    for (int index = 0; index < transaction_count; ++index) {
+      std::array<std::int64_t, key_count> own_deltas{};
+      for (const Request& held : transactions_[index].granted) {
+        ASSERT_FALSE(has_conflicting_holder(index, held));
+        if (held.mode != LockMode::reservation) continue;
+        for (const std::int64_t value : get_possible_values(index, held.begin)) {
+          ASSERT_TRUE(held.allows_value(value + own_deltas[held.begin]));
+        }
+        own_deltas[held.begin] += held.delta;
+      }
+      const std::optional<Request>& waiting = transactions_[index].waiting;
+      ASSERT_EQ(table_.get_waiting_request(get_id(index)).has_value(), waiting.has_value());
+      if (!waiting) continue;
+      // No wakeup was lost: something is in the way of every waiter.
+      const bool has_holders = !table_.get_blocking_holders(get_id(index)).empty();
+      ASSERT_TRUE(has_holders || !table_.get_blocking_waiters(get_id(index)).empty());
+      if (waiting->mode != LockMode::reservation) {
+        ASSERT_EQ(has_holders, has_conflicting_holder(index, *waiting));
+      }
+    }
+  }
+
+  Random random_;
+  double range_share_;
+  std::array<std::int64_t, key_count> counters_{};
+  std::array<ModelTransaction, transaction_count> transactions_;
+  LockTable table_{[this](std::string_view key, std::uint32_t) {
+    return std::optional(counters_[key.back() - '0']);
+  }};
+};
+
+TEST(RandomizedLockTableTest, MatchesTheModel) {
+  std::map<LockStatus, int> status_counts;
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    Model model(seed);
+    for (int step = 0; step < 1000; ++step) {
+      model.run_step();
+      ASSERT_FALSE(HasFailure()) << "seed=" << seed << " step=" << step;
+    }
+    model.end_all_transactions();
+    status_counts.merge(model.status_counts);
+  }
+  EXPECT_EQ(status_counts.size(), 4) << "every LockStatus must occur";
+}
+
+TEST(RandomizedIntervalTreeTest, FindsExactlyTheOverlaps) {
+  using Interval = IntervalTree<int>::Interval;
+  std::vector<std::string> keys;
+  for (int key = 100; key < 200; ++key) keys.push_back(std::to_string(key));
+  Random random(1);
+  IntervalTree<int> tree;
+  std::map<Interval, int> intervals;
+  for (int step = 0; step < 5000; ++step) {
+    const std::size_t begin = random.draw_below(90);
+    const Interval interval{keys[begin], keys[begin + 1 + random.draw_below(9)]};
+    std::vector<int> expected;
+    for (const auto& [other, value] : intervals) {
+      if (other.overlaps(interval)) expected.push_back(value);
+    }
+    std::vector<int> actual;
+    tree.has_overlap(interval, [&](int value) {
+      actual.push_back(value);
+      return false;
+    });
+    ASSERT_EQ(actual, expected);
+    if (intervals.erase(interval) > 0) {
+      tree.erase(interval);
+    } else {
+      intervals[interval] = step;
+      tree.insert(interval, step);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace interlock::lock
