@@ -112,7 +112,7 @@ class Model {
     ASSERT_TRUE(transaction.waiting);
     const Request request = *std::exchange(transaction.waiting, std::nullopt);
     if (status == LockStatus::granted) transaction.granted.push_back(request);
-    if (status == LockStatus::deadlock) EXPECT_TRUE(has_conflicting_holder(index, request));
+    EXPECT_TRUE(status != LockStatus::deadlock || has_conflicting_holder(index, request));
     if (status != LockStatus::refused) return;
     Request read = request;
     read.mode = LockMode::shared;
