@@ -1,0 +1,38 @@
+# A compiler or clang-tidy process needs up to 1.5 GiB of memory.
+JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { jobs = int($$2 / 1572864); \
+                print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
+# Each cluster test runs several servers.
+TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+PYTHON := /usr/bin/python3
+CXX_FILES = $(shell find src tests -name '*.cc' -o -name '*.h')
+PYTHON_TOOLS = $(shell find tools -name '*.py') tools/benchmark
+
+.PHONY: build demo test lint package configure
+.NOTPARALLEL:
+
+build: configure
+	cmake --build build --parallel $(JOBS) --target interlock
+
+demo: build
+	build/interlock demo
+
+test: packages-test configure
+	cmake --build build --parallel $(JOBS)
+	ctest --test-dir build --parallel $(JOBS) --output-on-failure
+	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS)
+
+lint: packages-lint configure
+	clang-format-19 --dry-run --Werror $(CXX_FILES)
+	$(PYTHON) -m flake8 . tools/benchmark
+	$(PYTHON) -m mypy $(PYTHON_TOOLS)
+	cmake --build build --parallel $(JOBS) --target interlock_proto
+	run-clang-tidy-19 -p build -quiet -j $(JOBS) '^$(CURDIR)/(src|tests)/'
+
+package: packages-test build
+	cd build && cpack
+
+configure: packages-build
+	test -f build/build.ninja || cmake -S . -B build -G Ninja
+
+packages-%:
+	tools/install_packages $*

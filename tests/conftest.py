@@ -1,0 +1,34 @@
+"""Fixtures for every test that needs a running server. See cluster/servers.py."""
+import contextlib
+import uuid
+
+import pytest
+
+from servers import run_cluster, run_postgresql
+
+
+@pytest.fixture(scope="session")
+def cluster():
+    """3 sites of 3 nodes, 4 to 8 ms apart. It is shared: use unique names and inject no faults."""
+    with run_cluster() as shared_cluster:
+        yield shared_cluster
+
+
+@pytest.fixture
+def create_cluster():
+    """A function that returns a private cluster for this test. It takes run_cluster's options."""
+    with contextlib.ExitStack() as stack:
+        yield lambda **options: stack.enter_context(run_cluster(**options))
+
+
+@pytest.fixture(scope="session")
+def postgresql():
+    """A shared PostgreSQL 15 server, as the reference for results."""
+    with run_postgresql() as server:
+        yield server
+
+
+@pytest.fixture
+def table_name():
+    """A name that no other test uses."""
+    return f"t_{uuid.uuid4().hex[:12]}"

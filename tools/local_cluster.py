@@ -1,0 +1,99 @@
+"""Controls a cluster on this machine through `interlock local`."""
+import json
+import os
+import subprocess
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeVar
+
+REPOSITORY = Path(__file__).resolve().parents[1]
+EXECUTABLE = Path(os.environ.get("INTERLOCK_EXECUTABLE", REPOSITORY / "build" / "interlock"))
+T = TypeVar("T")
+
+
+def wait_until(condition: Callable[[], T | None], timeout_seconds: float = 60) -> T:
+    """Polls `condition` and returns its first true result. Raises TimeoutError."""
+    deadline = time.monotonic() + timeout_seconds
+    while not (result := condition()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{condition} is still false after {timeout_seconds} s")
+        time.sleep(0.05)
+    return result
+
+
+def compute_port_count(site_count: int, nodes_per_site: int) -> int:
+    return 3 * site_count * nodes_per_site + 1
+
+
+@dataclass
+class LocalCluster:
+    directory: Path
+    base_port: int
+    site_count: int = 8
+    nodes_per_site: int = 3
+    rtt_ms: str = "80:120"
+    settings: tuple[str, ...] = ()  # KEY=VALUE
+
+    @property
+    def sites(self) -> range:
+        return range(1, self.site_count + 1)
+
+    def run_command(self, command: str, *arguments: object, site: int | None = None,
+                    node: int | None = None) -> str:
+        """Runs `interlock local COMMAND` and returns its output. Raises RuntimeError."""
+        selection = [f"--{name}={value}" for name, value in (("site", site), ("node", node))
+                     if value is not None]
+        result = subprocess.run(
+            [EXECUTABLE, "local", command, "--data-dir", self.directory, *selection,
+             *map(str, arguments)], capture_output=True, text=True)
+        if result.returncode != 0:
+            raise RuntimeError(f"interlock local {command} failed: {result.stderr}")
+        return result.stdout
+
+    def start(self) -> None:
+        """Starts every process that is not running, and waits until all sites commit."""
+        self.run_command("up", "--sites", self.site_count, "--nodes-per-site", self.nodes_per_site,
+                         "--rtt-ms", self.rtt_ms, "--base-port", self.base_port,
+                         *(f"--set={setting}" for setting in self.settings))
+
+    def stop(self) -> None:
+        self.run_command("down")
+
+    def get_status(self) -> dict[str, Any]:
+        status: dict[str, Any] = json.loads(self.run_command("status", "--json"))
+        return status
+
+    def get_nodes(self, site: int) -> list[dict[str, Any]]:
+        """Returns the status of the nodes of `site`, with the leader first."""
+        return [node for node in self.get_status()["nodes"] if node["site"] == site]
+
+    def wait_for_leader(self, site: int) -> dict[str, Any]:
+        return wait_until(lambda: next((node for node in self.get_nodes(site)
+                                        if node["role"] == "leader" and node["is_serving"]), None))
+
+    def wait_until_serving(self) -> None:
+        wait_until(lambda: all(node["is_serving"] for node in self.get_status()["nodes"]))
+
+    def get_endpoints(self) -> list[str]:
+        """Returns host:port of each site's leader, in site order."""
+        nodes = {node["site"]: node for node in reversed(self.get_status()["nodes"])}
+        return [f"{nodes[site]['host']}:{nodes[site]['sql_port']}" for site in self.sites]
+
+    def get_connection_parameters(self, site: int = 1, node: int | None = None) -> dict[str, Any]:
+        """Returns the libpq parameters for `node`, or for the leader of `site`."""
+        status = self.get_status()
+        entry = next(entry for entry in status["nodes"]
+                     if entry["site"] == site and node in (None, entry["node"]))
+        return {"host": entry["host"], "port": entry["sql_port"], "user": status["user"],
+                "password": status["password"], "dbname": status["database"]}
+
+    def get_environment(self, site: int = 1, node: int | None = None) -> dict[str, str]:
+        return build_environment(self.get_connection_parameters(site, node))
+
+
+def build_environment(parameters: dict[str, Any]) -> dict[str, str]:
+    """Returns this process's environment with the libpq `parameters` as PG* variables."""
+    return os.environ | {"PGDATABASE" if name == "dbname" else f"PG{name.upper()}": str(value)
+                         for name, value in parameters.items()}
