@@ -30,13 +30,10 @@ class DataDirectory {
 
   std::filesystem::path get_log_path() const { return path_ / "log"; }
   std::filesystem::path get_rows_path() const { return path_ / "rows"; }
-  // True if initialize_data_directory() created the directory.
-  bool is_initialized() const { return is_initialized_; }
 
  private:
   std::filesystem::path path_;
   File lock_file_;
-  bool is_initialized_ = false;
 };
 
 }  // namespace interlock::storage

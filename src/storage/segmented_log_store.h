@@ -20,4 +20,7 @@ struct LogStoreOptions {
 std::unique_ptr<raft::LogStore> open_log_store(const std::filesystem::path& directory,
                                                const LogStoreOptions& options, PostFunction post);
 
+// Creates an empty log whose HardState::is_initialized is true. Throws Error.
+void create_initialized_log(const std::filesystem::path& directory);
+
 }  // namespace interlock::storage

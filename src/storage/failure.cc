@@ -1,0 +1,39 @@
+#include "storage/failure.h"
+
+#include <fmt/format.h>
+
+#include <cstdio>
+#include <cstdlib>
+
+namespace interlock::storage {
+
+Error make_io_error(std::string_view cause) {
+  return {error_code::io_error,
+          fmt::format("{}. Check the disk and the permissions, then restart the node. If the disk "
+                      "is damaged, restart the node with an empty data directory; it then copies "
+                      "the data from the other nodes of its site",
+                      cause)};
+}
+
+Error make_disk_full_error(std::string_view cause) {
+  return {error_code::disk_full,
+          fmt::format("{}. Free disk space outside the data directory or enlarge the disk, then "
+                      "restart the node. No acknowledged data is lost",
+                      cause)};
+}
+
+Error make_corruption_error(std::string_view cause) {
+  return {
+      error_code::data_corrupted,
+      fmt::format("{}. The data directory is corrupt. Move it away and restart the node with an "
+                  "empty one; it then copies the data from the other nodes of its site. If the "
+                  "site has no other node, restore a backup",
+                  cause)};
+}
+
+void stop_process(const std::exception& failure) {
+  std::fprintf(stderr, "fatal storage failure: %s\n", failure.what());
+  std::_Exit(storage_failure_exit_status);
+}
+
+}  // namespace interlock::storage

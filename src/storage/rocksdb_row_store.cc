@@ -1,0 +1,212 @@
+#include "storage/rocksdb_row_store.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <atomic>
+#include <future>
+#include <utility>
+#include <vector>
+
+#include "proto/storage.pb.h"
+#include "storage/checksummed_message.h"
+#include "storage/failure.h"
+#include "storage/file.h"
+#include "storage/rows/layer_stack.h"
+#include "storage/rows/snapshot_transfer.h"
+
+namespace interlock::storage {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view manifest_name = "checkpoint";
+// The share of RowStoreOptions::memory_bytes that caches blocks for range scans.
+constexpr std::size_t block_cache_divisor = 16;
+
+fs::path get_database_path(const fs::path& directory, std::uint64_t database_number) {
+  return directory / fmt::format("database-{}", database_number);
+}
+
+proto::RowStoreManifest read_manifest(const fs::path& directory) {
+  const fs::path path = directory / manifest_name;
+  proto::RowStoreManifest manifest;
+  decode_checksummed(read_file(path), fmt::format("\"{}\"", path.native()), manifest);
+  return manifest;
+}
+
+void write_manifest(const fs::path& directory, std::uint64_t database_number,
+                    const kv::Checkpoint& checkpoint) {
+  proto::RowStoreManifest manifest;
+  manifest.set_database_number(database_number);
+  manifest.set_index(checkpoint.index);
+  manifest.set_term(checkpoint.term);
+  manifest.set_state(checkpoint.state);
+  replace_file(directory / manifest_name, encode_checksummed(manifest));
+}
+
+kv::Checkpoint take_checkpoint(proto::RowStoreManifest manifest) {
+  return {manifest.index(), manifest.term(), std::move(*manifest.mutable_state())};
+}
+
+// Creates the store under another name, so that a directory without a manifest is always corrupt.
+void create_store(const fs::path& directory) {
+  const fs::path temporary = directory.native() + ".tmp";
+  fs::remove_all(temporary);
+  create_durable_directory(temporary);
+  {
+    const Database database(get_database_path(temporary, 1), Database::OpenMode::create, 0);
+  }
+  write_manifest(temporary, 1, {});
+  fs::rename(temporary, directory);
+  sync_directory(directory / "..");
+}
+
+class RocksdbRowStore final : public kv::RowStore {
+ public:
+  RocksdbRowStore(fs::path directory, const RowStoreOptions& options, PostFunction post,
+                  proto::RowStoreManifest manifest)
+      : directory_(std::move(directory)),
+        options_(options),
+        post_(std::move(post)),
+        scope_(post_),
+        database_number_(manifest.database_number()),
+        next_directory_number_(database_number_ + 1),
+        checkpoint_(take_checkpoint(std::move(manifest))),
+        layers_(open_database(database_number_),
+                options.memory_bytes - options.memory_bytes / block_cache_divisor, flush_thread_) {}
+
+  bool read_row(std::string_view key, std::string& row) const override {
+    return layers_.read_row(key, row);
+  }
+
+  void scan_rows(const kv::KeyRange& range, kv::ScanOrder order,
+                 kv::RowVisitor visitor) const override {
+    const std::shared_ptr<const Version> version = layers_.get_version();
+    version->database->scan_rows(version->collect_runs(), range, order, visitor);
+  }
+
+  void scan_partitions(const kv::KeyRange& range, std::size_t partition_count,
+                       kv::PartitionVisitor visitor) const override {
+    const std::vector<kv::KeyRange> partitions =
+        layers_.get_version()->database->split_range(range, partition_count);
+    std::atomic<std::size_t> next_partition = 0;
+    std::atomic<bool> has_failed = false;
+    const auto scan_remaining_partitions = [&] {
+      try {
+        for (std::size_t index = 0; (index = next_partition++) < partitions.size();) {
+          scan_rows(partitions[index], kv::ScanOrder::ascending,
+                    [&](std::string_view key, std::string_view row) {
+                      visitor(index, key, row);
+                      return !has_failed.load(std::memory_order_relaxed);
+                    });
+        }
+      } catch (...) {
+        has_failed = true;
+        throw;
+      }
+    };
+    std::vector<std::future<void>> helpers;  // Each waits for its thread when it is destroyed.
+    while (helpers.size() + 1 < std::min(partitions.size(), options_.scan_thread_count)) {
+      helpers.push_back(std::async(std::launch::async, scan_remaining_partitions));
+    }
+    scan_remaining_partitions();
+    for (std::future<void>& helper : helpers) helper.get();
+  }
+
+  void apply_writes(std::string batch) override { layers_.apply_writes(std::move(batch)); }
+  bool is_overloaded() const override { return layers_.is_overloaded(); }
+  kv::Checkpoint get_checkpoint() const override { return checkpoint_; }
+
+  void save_checkpoint(kv::Checkpoint checkpoint, std::function<void()> on_durable) override {
+    flush_thread_.add_task([this, version = layers_.get_version(), number = database_number_,
+                            saved = std::make_shared<kv::Checkpoint>(std::move(checkpoint)),
+                            on_durable = std::move(on_durable)]() mutable {
+      // A snapshot that was installed in the meantime supersedes the checkpoint.
+      const bool is_current = number == installed_number_;
+      if (is_current) {
+        layers_.flush_version(*version);
+        write_manifest(directory_, number, *saved);
+      }
+      scope_.create_post_function()([this, is_current, saved, on_durable = std::move(on_durable)] {
+        if (is_current) checkpoint_ = std::move(*saved);
+        on_durable();
+      });
+    });
+  }
+
+  std::unique_ptr<kv::SnapshotReader> create_snapshot(kv::Checkpoint checkpoint) override {
+    const fs::path path = directory_ / fmt::format("snapshot-{}", next_directory_number_++);
+    flush_thread_.add_task(
+        [this, path, version = layers_.seal_version(), checkpoint = std::move(checkpoint)] {
+          layers_.flush_version(*version);
+          version->database->create_copy(path);
+          write_manifest(path, 0, checkpoint);
+        });
+    return create_directory_reader(path, flush_thread_, post_);
+  }
+
+  std::unique_ptr<kv::SnapshotWriter> receive_snapshot() override {
+    const std::uint64_t number = next_directory_number_++;
+    return create_directory_writer(get_database_path(directory_, number), flush_thread_, post_,
+                                   [this, number] { return install_database(number); });
+  }
+
+ private:
+  std::shared_ptr<Database> open_database(std::uint64_t number) const {
+    return std::make_shared<Database>(get_database_path(directory_, number),
+                                      Database::OpenMode::open_existing,
+                                      options_.memory_bytes / block_cache_divisor);
+  }
+
+  // Runs on the flush thread. Returns the part that belongs on the replica thread.
+  std::function<void()> install_database(std::uint64_t number) {
+    const fs::path path = get_database_path(directory_, number);
+    auto checkpoint = std::make_shared<kv::Checkpoint>(take_checkpoint(read_manifest(path)));
+    fs::remove(path / manifest_name);
+    std::shared_ptr<Database> database = open_database(number);
+    write_manifest(directory_, number, *checkpoint);
+    installed_number_ = number;
+    layers_.replace_database(std::move(database))->mark_obsolete();
+    return [this, number, checkpoint] {
+      database_number_ = number;
+      checkpoint_ = std::move(*checkpoint);
+    };
+  }
+
+  const fs::path directory_;
+  const RowStoreOptions options_;
+  const PostFunction post_;
+  CallbackScope scope_;
+  // Used only on the replica thread.
+  std::uint64_t database_number_;
+  std::uint64_t next_directory_number_;
+  kv::Checkpoint checkpoint_;
+
+  // Used only on the flush thread. It is ahead of database_number_ while an installation ends.
+  std::uint64_t installed_number_ = database_number_;
+
+  mutable LayerStack layers_;
+  WorkerThread flush_thread_{"row-flush"};  // Last, so that it stops first.
+};
+
+}  // namespace
+
+std::unique_ptr<kv::RowStore> open_row_store(const fs::path& directory,
+                                             const RowStoreOptions& options, PostFunction post) {
+  if (!fs::exists(directory) || fs::is_empty(directory)) create_store(directory);
+  if (!fs::exists(directory / manifest_name)) {
+    throw make_corruption_error(
+        fmt::format("\"{}\" is missing", (directory / manifest_name).native()));
+  }
+  proto::RowStoreManifest manifest = read_manifest(directory);
+  // Snapshots in transfer, and a replaced database, do not survive a restart.
+  const fs::path database_path = get_database_path(directory, manifest.database_number());
+  for (const fs::path& path : std::vector<fs::path>(fs::directory_iterator(directory), {})) {
+    if (path != database_path && path.filename() != manifest_name) fs::remove_all(path);
+  }
+  return std::make_unique<RocksdbRowStore>(directory, options, std::move(post),
+                                           std::move(manifest));
+}
+
+}  // namespace interlock::storage

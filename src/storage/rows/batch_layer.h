@@ -1,0 +1,34 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "storage/rows/layer.h"
+
+namespace interlock::storage {
+
+// One write batch that is large or erases ranges. Construction takes constant time: the batch is
+// parsed and sorted on first use, normally by the flush thread.
+class BatchLayer final : public Layer {
+ public:
+  explicit BatchLayer(std::string batch) : batch_(std::move(batch)) {}
+
+  LookupResult find_row(const HashedKey& key, std::string& row) override;
+  void collect_runs(RunList& runs) override;
+  void begin_flush(RunList& runs) override { collect_runs(runs); }
+  void finish_flush() override { is_flushed_ = true; }
+  std::size_t get_unflushed_bytes() const override { return is_flushed_ ? 0 : batch_.size(); }
+  bool is_cache() const override { return false; }
+
+ private:
+  const std::shared_ptr<const SortedRun>& get_run();
+
+  const std::string batch_;
+  std::once_flag sort_flag_;
+  std::shared_ptr<const SortedRun> run_;
+  std::atomic<bool> is_flushed_ = false;
+};
+
+}  // namespace interlock::storage

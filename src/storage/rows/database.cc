@@ -1,0 +1,237 @@
+#include "storage/rows/database.h"
+
+#include <fmt/format.h>
+#include <rocksdb/cache.h>
+#include <rocksdb/convenience.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
+#include <rocksdb/perf_level.h>
+#include <rocksdb/sst_file_writer.h>
+#include <rocksdb/table.h>
+#include <rocksdb/utilities/checkpoint.h>
+
+#include <algorithm>
+#include <climits>
+#include <optional>
+
+#include "storage/failure.h"
+#include "storage/file.h"
+
+namespace interlock::storage {
+namespace {
+
+constexpr std::uint64_t target_file_bytes = std::uint64_t{32} << 20;
+// A flush that touches more key spaces than this shares files between them.
+constexpr std::size_t max_key_space_file_count = 16;
+
+Error convert_status(const rocksdb::Status& status, const std::filesystem::path& path) {
+  const std::string cause = fmt::format("RocksDB in \"{}\": {}", path.native(), status.ToString());
+  if (status.IsNoSpace()) return make_disk_full_error(cause);
+  const bool is_corrupt =
+      status.IsCorruption() || status.IsPathNotFound() || status.IsInvalidArgument();
+  return is_corrupt ? make_corruption_error(cause) : make_io_error(cause);
+}
+
+void check_status(const rocksdb::Status& status, const std::filesystem::path& path) {
+  if (!status.ok()) throw convert_status(status, path);
+}
+
+// Without it, RocksDB would turn read-only after a failed compaction and the node would go on.
+class FailureListener final : public rocksdb::EventListener {
+ public:
+  explicit FailureListener(std::filesystem::path path) : path_(std::move(path)) {}
+
+  void OnBackgroundError(rocksdb::BackgroundErrorReason, rocksdb::Status* status) override {
+    stop_process(convert_status(*status, path_));
+  }
+
+ private:
+  std::filesystem::path path_;
+};
+
+// journal/row_store.md has the measurements behind these values.
+rocksdb::Options make_options(const std::filesystem::path& path, std::size_t block_cache_bytes) {
+  rocksdb::BlockBasedTableOptions table;
+  table.format_version = 5;
+  table.checksum = rocksdb::kXXH3;
+  table.block_size = 4096;
+  table.block_cache = rocksdb::NewLRUCache(block_cache_bytes, /*num_shard_bits=*/3);
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+
+  rocksdb::Options options;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.compression = rocksdb::kLZ4Compression;
+  options.target_file_size_base = target_file_bytes;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.max_bytes_for_level_base = std::uint64_t{512} << 20;
+  options.max_bytes_for_level_multiplier = 8;
+  options.level0_file_num_compaction_trigger = 6;
+  // RowStore::is_overloaded() is the only flow control.
+  options.level0_slowdown_writes_trigger = INT_MAX / 4;
+  options.level0_stop_writes_trigger = INT_MAX / 4;
+  options.soft_pending_compaction_bytes_limit = 0;
+  options.hard_pending_compaction_bytes_limit = 0;
+  options.max_background_jobs = 3;
+  options.write_buffer_size = std::size_t{1} << 20;  // The memtable holds only range tombstones.
+  options.compaction_readahead_size = std::size_t{2} << 20;
+  options.bytes_per_sync = std::uint64_t{1} << 20;  // Keeps the log's fdatasync queue short.
+  options.allow_fallocate = false;
+  options.max_manifest_file_size = std::uint64_t{16} << 20;
+  options.info_log_level = rocksdb::WARN_LEVEL;
+  options.max_log_file_size = std::size_t{4} << 20;
+  options.keep_log_file_num = 2;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  options.listeners.push_back(std::make_shared<FailureListener>(path));
+  return options;
+}
+
+}  // namespace
+
+Database::Database(std::filesystem::path path, OpenMode mode, std::size_t block_cache_bytes)
+    : path_(std::move(path)) {
+  rocksdb::Options options = make_options(path_, block_cache_bytes);
+  options.create_if_missing = mode == OpenMode::create;
+  rocksdb::DB* opened = nullptr;
+  check_status(rocksdb::DB::Open(options, path_, &opened), path_);
+  rocksdb_.reset(opened);
+  std::filesystem::remove_all(path_ / "ingest");
+  std::filesystem::create_directory(path_ / "ingest");
+}
+
+Database::~Database() {
+  rocksdb_.reset();
+  std::error_code ignored;  // The next start removes what is left.
+  if (is_obsolete_) std::filesystem::remove_all(path_, ignored);
+}
+
+bool Database::read_row(std::string_view key, std::string& row) const {
+  rocksdb::SetPerfLevel(rocksdb::kDisable);
+  rocksdb::ReadOptions options;
+  options.fill_cache = false;  // The write buffer caches the row, in a fraction of the space.
+  const rocksdb::Status status = rocksdb_->Get(options, key, &row);
+  if (!status.ok() && !status.IsNotFound()) stop_process(convert_status(status, path_));
+  return status.ok();
+}
+
+void Database::scan_rows(const RunList& runs, const kv::KeyRange& range, kv::ScanOrder order,
+                         kv::RowVisitor visitor) const {
+  if (range.begin >= range.end) return;
+  rocksdb::SetPerfLevel(rocksdb::kDisable);
+  const rocksdb::Slice lower_bound(range.begin);
+  const rocksdb::Slice upper_bound(range.end);
+  rocksdb::ReadOptions options;
+  options.iterate_lower_bound = &lower_bound;
+  options.iterate_upper_bound = &upper_bound;
+  const std::unique_ptr<rocksdb::Iterator> iterator(rocksdb_->NewIterator(options));
+  const bool is_ascending = order == kv::ScanOrder::ascending;
+
+  RunMerger merger(runs, &range, order);
+  const kv::Write* write = merger.take_write();
+  const auto visit_write = [&] {
+    const kv::Write& current = *std::exchange(write, merger.take_write());
+    return current.kind != kv::WriteKind::put || visitor(current.key, current.value);
+  };
+  for (is_ascending ? iterator->SeekToFirst() : iterator->SeekToLast(); iterator->Valid();
+       is_ascending ? iterator->Next() : iterator->Prev()) {
+    const std::string_view key = iterator->key().ToStringView();
+    bool is_hidden = merger.is_in_erased_range(key);
+    while (write != nullptr && (is_ascending ? write->key <= key : write->key >= key)) {
+      is_hidden = is_hidden || write->key == key;
+      if (!visit_write()) return;
+    }
+    if (!is_hidden && !visitor(key, iterator->value().ToStringView())) return;
+  }
+  if (!iterator->status().ok()) stop_process(convert_status(iterator->status(), path_));
+  while (write != nullptr) {
+    if (!visit_write()) return;
+  }
+}
+
+std::vector<kv::KeyRange> Database::split_range(const kv::KeyRange& range,
+                                                std::size_t part_count) const {
+  std::vector<rocksdb::LiveFileMetaData> files;
+  rocksdb_->GetLiveFilesMetaData(&files);
+  std::vector<std::string_view> bounds = {range.begin};
+  for (const rocksdb::LiveFileMetaData& file : files) {
+    if (range.contains(file.smallestkey)) bounds.emplace_back(file.smallestkey);
+  }
+  std::ranges::sort(bounds);
+  bounds.erase(std::unique(bounds.begin(), bounds.end()), bounds.end());
+  const std::size_t interval_count = bounds.size();
+  bounds.emplace_back(range.end);
+
+  part_count = std::clamp<std::size_t>(part_count, 1, interval_count);
+  std::vector<kv::KeyRange> parts;
+  parts.reserve(part_count);
+  for (std::size_t part = 0; part < part_count; ++part) {
+    parts.push_back({std::string(bounds[part * interval_count / part_count]),
+                     std::string(bounds[(part + 1) * interval_count / part_count])});
+  }
+  return parts;
+}
+
+void Database::write_runs(const RunList& runs, bool is_bulk) {
+  erase_ranges(runs);
+
+  rocksdb::SstFileWriter writer(rocksdb::EnvOptions(), rocksdb_->GetOptions(),
+                                /*column_family=*/nullptr, /*invalidate_page_cache=*/false);
+  std::vector<std::string> file_paths;
+  RunMerger merger(runs);
+  for (const kv::Write* write = merger.take_write(); write != nullptr;) {
+    file_paths.push_back(path_ / "ingest" / fmt::format("{}.sst", file_paths.size()));
+    check_status(writer.Open(file_paths.back()), path_);
+    const bool has_one_key_space = is_bulk && file_paths.size() <= max_key_space_file_count;
+    const std::string_view key_prefix =
+        write->key.substr(0, has_one_key_space ? kv::key_space_size : 0);
+    do {
+      check_status(write->kind == kv::WriteKind::put ? writer.Put(write->key, write->value)
+                                                     : writer.Delete(write->key),
+                   path_);
+      write = merger.take_write();
+    } while (write != nullptr && write->key.starts_with(key_prefix) &&
+             writer.FileSize() < 2 * target_file_bytes);
+    check_status(writer.Finish(), path_);
+  }
+  if (file_paths.empty()) return;
+
+  rocksdb::IngestExternalFileOptions options;
+  options.move_files = true;
+  options.write_global_seqno = false;  // Files stay immutable, so snapshots can share them.
+  options.snapshot_consistency = false;
+  check_status(rocksdb_->IngestExternalFile(file_paths, options), path_);
+}
+
+void Database::erase_ranges(const RunList& runs) {
+  rocksdb::WriteBatch tombstones;
+  for (const auto& run : runs) {
+    for (const kv::KeyRange& range : run->erased_ranges) {
+      check_status(tombstones.DeleteRange(range.begin, range.end), path_);
+    }
+  }
+  if (tombstones.Count() == 0) return;
+  rocksdb::WriteOptions options;
+  options.disableWAL = true;
+  check_status(rocksdb_->Write(options, &tombstones), path_);
+  check_status(rocksdb_->Flush(rocksdb::FlushOptions()), path_);
+
+  // Frees the space now: size-based compaction might never reach the range.
+  for (const auto& run : runs) {
+    for (const kv::KeyRange& range : run->erased_ranges) {
+      const rocksdb::Slice begin(range.begin);
+      const rocksdb::Slice end(range.end);
+      check_status(rocksdb_->SuggestCompactRange(rocksdb_->DefaultColumnFamily(), &begin, &end),
+                   path_);
+    }
+  }
+}
+
+void Database::create_copy(const std::filesystem::path& target) const {
+  rocksdb::Checkpoint* created = nullptr;
+  check_status(rocksdb::Checkpoint::Create(rocksdb_.get(), &created), path_);
+  const std::unique_ptr<rocksdb::Checkpoint> checkpoint(created);
+  check_status(checkpoint->CreateCheckpoint(target), path_);
+}
+
+}  // namespace interlock::storage

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "kv/row_store.h"
+#include "storage/rows/sorted_run.h"
+
+namespace rocksdb {
+class DB;
+}  // namespace rocksdb
+
+namespace interlock::storage {
+
+// One RocksDB directory. Rows enter it only as sorted files, so it needs neither a write-ahead log
+// nor a memtable for them. Reads are thread-safe and stop the process on failure; the other methods
+// run on one thread and throw Error.
+class Database {
+ public:
+  enum class OpenMode { create, open_existing };
+
+  Database(std::filesystem::path path, OpenMode mode, std::size_t block_cache_bytes);
+  ~Database();
+
+  bool read_row(std::string_view key, std::string& row) const;
+  // Visits `range` as it is after the writes of `runs`.
+  void scan_rows(const RunList& runs, const kv::KeyRange& range, kv::ScanOrder order,
+                 kv::RowVisitor visitor) const;
+  // Returns at most `part_count` adjacent ranges that cover `range` and hold similar numbers of
+  // files.
+  std::vector<kv::KeyRange> split_range(const kv::KeyRange& range, std::size_t part_count) const;
+
+  // Applies `runs` durably. With `is_bulk`, each key space gets its own files, which can then enter
+  // the last level without a compaction.
+  void write_runs(const RunList& runs, bool is_bulk);
+
+  // Creates the directory `target` with hard links to the current files.
+  void create_copy(const std::filesystem::path& target) const;
+
+  // Makes the destructor remove the directory.
+  void mark_obsolete() { is_obsolete_ = true; }
+
+ private:
+  void erase_ranges(const RunList& runs);
+
+  const std::filesystem::path path_;
+  std::unique_ptr<rocksdb::DB> rocksdb_;
+  std::atomic<bool> is_obsolete_ = false;
+};
+
+}  // namespace interlock::storage

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "storage/rows/sorted_run.h"
+
+namespace interlock::storage {
+
+enum class LookupResult { unknown, present, absent };
+
+// A key with its hash, which one lookup computes once for all layers.
+struct HashedKey {
+  explicit HashedKey(std::string_view bytes);
+
+  std::string_view key;
+  std::uint32_t hash;
+};
+
+// Writes held in memory above RocksDB. A newer layer hides older ones. Thread-safe, except where a
+// subclass says otherwise.
+class Layer {
+ public:
+  virtual ~Layer() = default;
+
+  // Sets `row` if the result is `present`.
+  virtual LookupResult find_row(const HashedKey& key, std::string& row) = 0;
+
+  // Appends the unflushed writes to `runs`, and sorts those that are not yet sorted.
+  virtual void collect_runs(RunList& runs) = 0;
+
+  // As collect_runs(), and selects those writes for finish_flush(). One flush at a time.
+  virtual void begin_flush(RunList& runs) = 0;
+  // Call once RocksDB has the selected writes, on the oldest layer first.
+  virtual void finish_flush() = 0;
+
+  virtual std::size_t get_unflushed_bytes() const = 0;
+  // True if the layer is worth keeping as a row cache after its flush.
+  virtual bool is_cache() const = 0;
+};
+
+}  // namespace interlock::storage

@@ -1,0 +1,187 @@
+#include "storage/rows/layer_stack.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "storage/rows/batch_layer.h"
+
+namespace interlock::storage {
+namespace {
+
+// The memory budget is divided into units of one write buffer: the active buffer, the cached
+// buffers, the unflushed backlog, and one unit for their indexes.
+constexpr std::size_t cached_buffer_count = 3;
+constexpr std::size_t backlog_buffer_count = 2;
+constexpr std::size_t budget_buffer_count = 2 + cached_buffer_count + backlog_buffer_count;
+constexpr std::size_t max_buffer_bytes = std::size_t{1} << 30;
+
+// Hashing a batch of this size takes about a millisecond. A larger one becomes a layer of its own.
+constexpr std::size_t max_hashed_batch_bytes = std::size_t{512} << 10;
+constexpr std::size_t max_cached_row_bytes = std::size_t{16} << 10;
+// The flush thread sorts at this interval, which bounds the sorting that can fall on a scan.
+constexpr std::size_t sort_interval_bytes = std::size_t{2} << 20;
+// Sealed layers wait for more writes, to give larger files, until they reach one of these limits.
+constexpr std::size_t max_unscheduled_bytes = std::size_t{16} << 20;
+constexpr std::size_t max_unscheduled_layer_count = 12;
+
+}  // namespace
+
+RunList Version::collect_runs() const {
+  // Newest first, while a flush finishes oldest first: if one layer's writes have left for the
+  // database, then no older layer still offers a stale row.
+  RunList runs;
+  for (const auto& layer : layers) layer->collect_runs(runs);
+  return runs;
+}
+
+LayerStack::LayerStack(std::shared_ptr<Database> database, std::size_t memory_bytes,
+                       WorkerThread& flush_thread)
+    : buffer_bytes_(
+          std::clamp(memory_bytes / budget_buffer_count, max_hashed_batch_bytes, max_buffer_bytes)),
+      flush_thread_(flush_thread),
+      active_buffer_(std::make_shared<WriteBuffer>(buffer_bytes_)),
+      version_(std::make_shared<Version>(Version{std::move(database), {active_buffer_}})) {}
+
+bool LayerStack::read_row(std::string_view key, std::string& row) {
+  const HashedKey hashed_key(key);
+  std::unique_lock lock(mutex_);
+  LookupResult result = active_buffer_->find_row(hashed_key, row);
+  if (result != LookupResult::unknown) return result == LookupResult::present;
+  const std::shared_ptr<const Version> version = version_;
+  lock.unlock();
+
+  for (const auto& layer : version->layers | std::views::drop(1)) {
+    result = layer->find_row(hashed_key, row);
+    if (result != LookupResult::unknown) break;
+  }
+  const bool is_present = result == LookupResult::unknown ? version->database->read_row(key, row)
+                                                          : result == LookupResult::present;
+
+  const std::size_t cached_bytes = key.size() + (is_present ? row.size() : 0);
+  lock.lock();
+  // While the active buffer is the same, it has every write made since the first lookup.
+  if (version->layers.front() == active_buffer_ && cached_bytes <= max_cached_row_bytes) {
+    if (cached_bytes > active_buffer_->get_free_bytes()) {
+      push_layers(nullptr);
+    } else {
+      active_buffer_->cache_row(hashed_key,
+                                is_present ? std::optional<std::string_view>(row) : std::nullopt);
+    }
+  }
+  return is_present;
+}
+
+void LayerStack::apply_writes(std::string batch) {
+  absl::InlinedVector<kv::Write, 32> writes;
+  bool needs_own_layer = batch.size() > max_hashed_batch_bytes;
+  if (!needs_own_layer) {
+    kv::visit_writes(batch, [&](const kv::Write& write) {
+      writes.push_back(write);
+      needs_own_layer = needs_own_layer || write.kind == kv::WriteKind::erase_range;
+    });
+  }
+  const std::lock_guard lock(mutex_);
+  if (needs_own_layer) {
+    push_layers(std::make_shared<BatchLayer>(std::move(batch)));
+    return;
+  }
+  if (batch.size() > active_buffer_->get_free_bytes()) push_layers(nullptr);
+  active_buffer_->append_batch(batch, writes);
+  unsorted_bytes_ += batch.size();
+  if (unsorted_bytes_ >= sort_interval_bytes) schedule_sort();
+}
+
+bool LayerStack::is_overloaded() const {
+  std::size_t backlog_bytes = 0;
+  const std::lock_guard lock(mutex_);
+  for (const auto& layer : version_->layers | std::views::drop(1)) {
+    backlog_bytes += layer->get_unflushed_bytes();
+  }
+  return backlog_bytes > backlog_buffer_count * buffer_bytes_;
+}
+
+std::shared_ptr<const Version> LayerStack::get_version() const {
+  const std::lock_guard lock(mutex_);
+  return version_;
+}
+
+std::shared_ptr<const Version> LayerStack::seal_version() {
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<const Version> sealed = version_;
+  push_layers(nullptr);
+  return sealed;
+}
+
+void LayerStack::flush_version(const Version& version) {
+  RunList runs;
+  bool is_bulk = false;
+  for (const auto& layer : version.layers) {
+    is_bulk = is_bulk || (!layer->is_cache() && layer->get_unflushed_bytes() > 0);
+    layer->begin_flush(runs);
+  }
+  version.database->write_runs(runs, is_bulk);
+  for (const auto& layer : version.layers | std::views::reverse) layer->finish_flush();
+  drop_flushed_layers();
+}
+
+std::shared_ptr<Database> LayerStack::replace_database(std::shared_ptr<Database> database) {
+  auto buffer = std::make_shared<WriteBuffer>(buffer_bytes_);
+  std::shared_ptr<const Version> version =
+      std::make_shared<Version>(Version{std::move(database), {buffer}});
+  const std::lock_guard lock(mutex_);
+  active_buffer_.swap(buffer);
+  version_.swap(version);
+  return version->database;
+}
+
+void LayerStack::push_layers(std::shared_ptr<Layer> batch_layer) {
+  auto sealed = std::make_shared<Version>(*version_);
+  unscheduled_bytes_ += active_buffer_->get_unflushed_bytes();
+  ++unscheduled_layer_count_;
+  if (batch_layer != nullptr) {
+    unscheduled_bytes_ += batch_layer->get_unflushed_bytes();
+    ++unscheduled_layer_count_;
+    sealed->layers.insert(sealed->layers.begin(), std::move(batch_layer));
+  }
+  auto version = std::make_shared<Version>(*sealed);
+  const bool is_buffer_full = active_buffer_->get_free_bytes() < max_hashed_batch_bytes;
+  active_buffer_ = std::make_shared<WriteBuffer>(buffer_bytes_);
+  version->layers.insert(version->layers.begin(), active_buffer_);
+  version_ = std::move(version);
+
+  if (is_buffer_full || unscheduled_bytes_ >= std::min(max_unscheduled_bytes, buffer_bytes_) ||
+      unscheduled_layer_count_ >= max_unscheduled_layer_count) {
+    unscheduled_bytes_ = unscheduled_layer_count_ = 0;
+    flush_thread_.add_task([this, sealed] { flush_version(*sealed); });
+  }
+  schedule_sort();
+}
+
+void LayerStack::schedule_sort() {
+  unsorted_bytes_ = 0;
+  flush_thread_.add_task([this] { get_version()->collect_runs(); });
+}
+
+void LayerStack::drop_flushed_layers() {
+  std::shared_ptr<const Version> previous;  // Frees the layers after the lock is released.
+  const std::lock_guard lock(mutex_);
+  auto version = std::make_shared<Version>(*version_);
+  auto& layers = version->layers;
+  auto first_dropped = layers.end();
+  while (first_dropped > layers.begin() + 1 && first_dropped[-1]->get_unflushed_bytes() == 0) {
+    --first_dropped;
+  }
+  // A cached row is valid only while every newer layer remains above it.
+  for (std::size_t count = 0;
+       count < cached_buffer_count && first_dropped != layers.end() && (*first_dropped)->is_cache();
+       ++count) {
+    ++first_dropped;
+  }
+  layers.erase(first_dropped, layers.end());
+  previous = std::exchange(version_, std::move(version));
+}
+
+}  // namespace interlock::storage

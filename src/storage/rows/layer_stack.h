@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "storage/rows/database.h"
+#include "storage/rows/layer.h"
+#include "storage/rows/write_buffer.h"
+#include "storage/worker_thread.h"
+
+namespace interlock::storage {
+
+// An immutable list of layers above a database. Holding it keeps them all alive, so a reader is
+// unaffected by flushes and by the installation of a snapshot.
+struct Version {
+  std::shared_ptr<Database> database;
+  std::vector<std::shared_ptr<Layer>> layers;  // Newest first. The first takes new writes.
+
+  // Returns the unflushed writes. Read the database only afterwards, so that a concurrent flush
+  // cannot hide a write from both.
+  RunList collect_runs() const;
+};
+
+// The write-back cache above RocksDB. Repeated writes of a row cost one flushed write, and flushed
+// layers stay as a row cache until newer ones displace them. Thread-safe.
+class LayerStack {
+ public:
+  // `flush_thread` sorts and flushes. It must stop before the stack is destroyed.
+  LayerStack(std::shared_ptr<Database> database, std::size_t memory_bytes,
+             WorkerThread& flush_thread);
+
+  bool read_row(std::string_view key, std::string& row);
+  void apply_writes(std::string batch);
+  bool is_overloaded() const;
+
+  std::shared_ptr<const Version> get_version() const;
+  // Returns a version that later writes do not change.
+  std::shared_ptr<const Version> seal_version();
+
+  // Makes the writes of `version` durable. Only on the flush thread.
+  void flush_version(const Version& version);
+  // Drops all layers and returns the previous database.
+  std::shared_ptr<Database> replace_database(std::shared_ptr<Database> database);
+
+ private:
+  // Seals the active buffer and starts another above `batch_layer`, if that is not null. Requires
+  // mutex_.
+  void push_layers(std::shared_ptr<Layer> batch_layer);
+  void schedule_sort();
+  void drop_flushed_layers();
+
+  const std::size_t buffer_bytes_;
+  WorkerThread& flush_thread_;
+
+  mutable std::mutex mutex_;
+  // The following members, and the contents of *active_buffer_, are guarded by mutex_.
+  std::shared_ptr<WriteBuffer> active_buffer_;
+  std::shared_ptr<const Version> version_;
+  std::size_t unsorted_bytes_ = 0;
+  std::size_t unscheduled_bytes_ = 0;  // In sealed layers that no flush task covers.
+  std::size_t unscheduled_layer_count_ = 0;
+};
+
+}  // namespace interlock::storage

@@ -1,0 +1,135 @@
+#include "storage/rows/write_buffer.h"
+
+#include <absl/container/inlined_vector.h>
+#include <absl/hash/hash.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cstring>
+#include <new>
+
+#include "base/check.h"
+
+namespace interlock::storage {
+namespace {
+
+// Runs are merged only up to this size, which bounds the work that falls on one scan.
+constexpr std::size_t max_merged_write_count = 8192;
+
+char* map_arena(std::size_t size) {
+  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (address == MAP_FAILED) throw std::bad_alloc();
+  madvise(address, size, MADV_HUGEPAGE);  // Only a hint: lookups touch the arena at random.
+  return static_cast<char*>(address);
+}
+
+}  // namespace
+
+HashedKey::HashedKey(std::string_view bytes)
+    : key(bytes), hash(static_cast<std::uint32_t>(absl::Hash<std::string_view>()(bytes))) {}
+
+WriteBuffer::WriteBuffer(std::size_t capacity)
+    : capacity_(capacity), arena_(map_arena(capacity)), cache_offset_(capacity) {
+  CHECK(capacity < absent_row_size);
+  shards_.fill(Shard(0, SlotHash(), SlotEqual{arena_}));
+}
+
+WriteBuffer::~WriteBuffer() { munmap(arena_, capacity_); }
+
+void WriteBuffer::append_batch(std::string_view batch, std::span<const kv::Write> writes) {
+  CHECK(batch.size() <= get_free_bytes());
+  absl::InlinedVector<HashedKey, 32> keys;
+  for (const kv::Write& write : writes) {
+    const HashedKey& key = keys.emplace_back(write.key);
+    get_shard(key).prefetch(key);
+  }
+  const std::size_t batch_offset = written_bytes_;
+  std::memcpy(arena_ + batch_offset, batch.data(), batch.size());
+  const auto get_offset = [&](std::string_view field) {
+    return static_cast<std::uint32_t>(batch_offset + (field.data() - batch.data()));
+  };
+  for (std::size_t index = 0; index < writes.size(); ++index) {
+    const kv::Write& write = writes[index];
+    const HashedKey& key = keys[index];
+    const Slot& slot = *get_shard(key).lazy_emplace(key, [&](const Shard::constructor& construct) {
+      construct(Slot{key.hash, get_offset(write.key), static_cast<std::uint32_t>(key.key.size())});
+    });
+    slot.row_offset = get_offset(write.value);
+    slot.row_size = write.kind == kv::WriteKind::put ? write.value.size() : absent_row_size;
+  }
+  written_bytes_ = batch_offset + batch.size();
+}
+
+void WriteBuffer::cache_row(const HashedKey& key, std::optional<std::string_view> row) {
+  get_shard(key).lazy_emplace(key, [&](const Shard::constructor& construct) {
+    construct(Slot{.hash = key.hash,
+                   .key_offset = copy_to_cache(key.key),
+                   .key_size = static_cast<std::uint32_t>(key.key.size()),
+                   .row_offset = row ? copy_to_cache(*row) : 0,
+                   .row_size = row ? static_cast<std::uint32_t>(row->size()) : absent_row_size});
+  });
+}
+
+std::uint32_t WriteBuffer::copy_to_cache(std::string_view bytes) {
+  CHECK(bytes.size() <= get_free_bytes());
+  cache_offset_ -= bytes.size();
+  std::ranges::copy(bytes, arena_ + cache_offset_);
+  return cache_offset_;
+}
+
+LookupResult WriteBuffer::find_row(const HashedKey& key, std::string& row) {
+  const Shard& shard = get_shard(key);
+  const auto slot = shard.find(key);
+  if (slot == shard.end()) return LookupResult::unknown;
+  if (slot->row_size == absent_row_size) return LookupResult::absent;
+  row.assign(arena_ + slot->row_offset, slot->row_size);
+  return LookupResult::present;
+}
+
+void WriteBuffer::collect_runs(RunList& runs) {
+  const std::lock_guard lock(run_mutex_);
+  sort_new_writes();
+  runs.insert(runs.end(), runs_.rbegin(), runs_.rend());
+}
+
+void WriteBuffer::begin_flush(RunList& runs) {
+  const std::lock_guard lock(run_mutex_);
+  sort_new_writes();
+  runs.insert(runs.end(), runs_.rbegin(), runs_.rend());
+  flushing_run_count_ = runs_.size();
+  flushing_end_offset_ = sorted_bytes_;
+}
+
+void WriteBuffer::finish_flush() {
+  const std::lock_guard lock(run_mutex_);
+  runs_.erase(runs_.begin(), runs_.begin() + std::exchange(flushing_run_count_, 0));
+  flushed_bytes_ = flushing_end_offset_;
+}
+
+std::size_t WriteBuffer::get_unflushed_bytes() const {
+  const std::size_t flushed_bytes = flushed_bytes_;  // Read first: it never passes written_bytes_.
+  return written_bytes_ - flushed_bytes;
+}
+
+void WriteBuffer::sort_new_writes() {
+  const std::size_t written_bytes = written_bytes_;
+  if (written_bytes == sorted_bytes_) return;
+  runs_.push_back(sort_batch({arena_ + sorted_bytes_, written_bytes - sorted_bytes_}));
+  sorted_bytes_ = written_bytes;
+
+  // Frequent scans produce small runs. Merging those of similar size keeps their count logarithmic.
+  while (runs_.size() >= flushing_run_count_ + 2) {
+    const std::array pair = {runs_.back(), runs_[runs_.size() - 2]};
+    const std::size_t older_size = pair[1]->writes.size();
+    const std::size_t newer_size = pair[0]->writes.size();
+    if (older_size > 2 * newer_size || older_size > max_merged_write_count / 2) break;
+    auto merged = std::make_shared<SortedRun>();
+    merged->writes.reserve(older_size + newer_size);
+    RunMerger merger(pair);
+    while (const kv::Write* write = merger.take_write()) merged->writes.push_back(*write);
+    runs_.pop_back();
+    runs_.back() = std::move(merged);
+  }
+}
+
+}  // namespace interlock::storage

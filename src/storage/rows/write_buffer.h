@@ -1,0 +1,94 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "storage/rows/layer.h"
+
+namespace interlock::storage {
+
+// Small write batches and cached rows in one fixed arena, with a hash index for point reads.
+//
+// Batches are appended at the start of the arena, so that part is itself a write batch. Cached rows
+// grow down from the end. Bytes never change once written, so runs can point to them without a
+// lock. A write costs a copy and a hash insertion; sorting waits for a scan or the flush thread.
+//
+// The caller excludes append_batch() and cache_row() from each other and from find_row().
+class WriteBuffer final : public Layer {
+ public:
+  explicit WriteBuffer(std::size_t capacity);
+  ~WriteBuffer() override;
+
+  std::size_t get_free_bytes() const { return cache_offset_ - written_bytes_; }
+
+  // `writes` are all those of `batch`, and include no erase_range. `batch` must fit.
+  void append_batch(std::string_view batch, std::span<const kv::Write> writes);
+  // Records what an older layer or RocksDB holds for `key`, unless this layer knows the key. The
+  // key and the row must fit.
+  void cache_row(const HashedKey& key, std::optional<std::string_view> row);
+
+  LookupResult find_row(const HashedKey& key, std::string& row) override;
+  void collect_runs(RunList& runs) override;
+  void begin_flush(RunList& runs) override;
+  void finish_flush() override;
+  std::size_t get_unflushed_bytes() const override;
+  bool is_cache() const override { return true; }
+
+ private:
+  static constexpr std::uint32_t absent_row_size = UINT32_MAX;
+
+  // Holds the hash, so that growing the index does not read the arena.
+  struct Slot {
+    std::uint32_t hash;
+    std::uint32_t key_offset;
+    std::uint32_t key_size;
+    mutable std::uint32_t row_offset;
+    mutable std::uint32_t row_size;
+  };
+  struct SlotHash {
+    using is_transparent = void;
+    std::size_t operator()(const auto& slot_or_key) const { return slot_or_key.hash; }
+  };
+  struct SlotEqual {
+    using is_transparent = void;
+    bool operator()(const Slot& slot, const HashedKey& key) const {
+      return slot.hash == key.hash &&
+             std::string_view(arena + slot.key_offset, slot.key_size) == key.key;
+    }
+    bool operator()(const Slot& left, const Slot& right) const {
+      return left.key_offset == right.key_offset && left.key_size == right.key_size;
+    }
+    const char* arena;
+  };
+  using Shard = absl::flat_hash_set<Slot, SlotHash, SlotEqual>;
+
+  // Shards grow one at a time, which keeps each rehash far below a millisecond.
+  static constexpr int shard_bits = 6;
+
+  Shard& get_shard(const HashedKey& key) { return shards_[key.hash >> (32 - shard_bits)]; }
+  std::uint32_t copy_to_cache(std::string_view bytes);
+  void sort_new_writes();
+
+  const std::size_t capacity_;
+  char* const arena_;
+  std::atomic<std::size_t> written_bytes_ = 0;
+  std::atomic<std::size_t> flushed_bytes_ = 0;
+  std::size_t cache_offset_;
+  std::array<Shard, 1 << shard_bits> shards_;
+
+  std::mutex run_mutex_;
+  // The following members are guarded by run_mutex_.
+  RunList runs_;  // Oldest first. They cover the arena from flushed_bytes_ to sorted_bytes_.
+  std::size_t sorted_bytes_ = 0;
+  std::size_t flushing_run_count_ = 0;
+  std::size_t flushing_end_offset_ = 0;
+};
+
+}  // namespace interlock::storage

@@ -1,0 +1,40 @@
+#include "storage/worker_thread.h"
+
+#include <pthread.h>
+
+#include <utility>
+
+#include "storage/failure.h"
+
+namespace interlock::storage {
+
+WorkerThread::WorkerThread(const char* name)
+    : thread_([this](const std::stop_token& stop_token) { run_tasks(stop_token); }) {
+  pthread_setname_np(thread_.native_handle(), name);
+}
+
+void WorkerThread::add_task(std::function<void()> task) {
+  {
+    const std::lock_guard lock(mutex_);
+    tasks_.push_back(std::move(task));
+  }
+  has_task_.notify_one();
+}
+
+void WorkerThread::run_tasks(const std::stop_token& stop_token) {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    has_task_.wait(lock, stop_token, [this] { return !tasks_.empty(); });
+    if (stop_token.stop_requested()) return;
+    const std::function<void()> task = std::move(tasks_.front());
+    tasks_.pop_front();
+    lock.unlock();
+    try {
+      task();
+    } catch (const std::exception& failure) {
+      stop_process(failure);
+    }
+  }
+}
+
+}  // namespace interlock::storage

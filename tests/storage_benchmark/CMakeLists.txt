@@ -1,0 +1,3 @@
+add_executable(storage_benchmark main.cc)
+target_compile_options(storage_benchmark PRIVATE ${INTERLOCK_WARNINGS})
+target_link_libraries(storage_benchmark PRIVATE interlock_storage jemalloc)

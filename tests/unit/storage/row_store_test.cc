@@ -1,0 +1,270 @@
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <csignal>
+#include <map>
+#include <thread>
+#include <vector>
+
+#include "base/random.h"
+#include "kv/write_batch.h"
+#include "storage/failure.h"
+#include "storage/file.h"
+#include "storage/rocksdb_row_store.h"
+#include "unit/storage/storage_fixture.h"
+
+namespace interlock::storage {
+namespace {
+
+using Rows = std::vector<std::pair<std::string, std::string>>;
+
+const kv::KeyRange all_keys{"", "\xff"};
+
+std::string make_key(std::uint64_t number) {
+  return fmt::format("space-{:02}{:08}", number / 1000, number);
+}
+
+std::string make_puts(std::uint64_t first_number, std::uint64_t count, std::string_view row) {
+  std::string batch;
+  for (std::uint64_t number = first_number; number < first_number + count; ++number) {
+    kv::append_write(batch, {kv::WriteKind::put, make_key(number), row});
+  }
+  return batch;
+}
+
+Rows scan_rows(const kv::RowStore& store, const kv::KeyRange& range,
+               kv::ScanOrder order = kv::ScanOrder::ascending, std::size_t limit = SIZE_MAX) {
+  Rows rows;
+  store.scan_rows(range, order, [&](std::string_view key, std::string_view row) {
+    rows.emplace_back(key, row);
+    return rows.size() < limit;
+  });
+  return rows;
+}
+
+class RowStoreTest : public StorageFixture {
+ protected:
+  std::unique_ptr<kv::RowStore> open_store(const std::string& name = "rows") {
+    return open_row_store(directory / name, {.memory_bytes = 4 << 20}, get_post_function());
+  }
+
+  void save_checkpoint(kv::RowStore& store, LogIndex index) {
+    wait_for_callback([&](auto on_done) { store.save_checkpoint({index, 7, "state"}, on_done); });
+  }
+
+  void copy_chunks(kv::SnapshotReader& reader, kv::SnapshotWriter& writer) {
+    for (bool has_ended = false; !has_ended;) {
+      wait_for_callback([&](auto on_done) {
+        reader.read_chunk([&, on_done](std::optional<std::string> chunk) {
+          has_ended = !chunk;
+          has_ended ? on_done() : writer.write_chunk(std::move(*chunk), on_done);
+        });
+      });
+    }
+  }
+};
+
+TEST_F(RowStoreTest, MatchesModel) {
+  constexpr std::uint64_t key_count = 3000;
+  Random random(1);
+  std::map<std::string, std::string> expected;
+  auto store = open_store();
+  const auto draw_range = [&] {
+    const std::uint64_t first = random.draw_below(key_count);
+    return kv::KeyRange{make_key(first), make_key(first + random.draw_below(300))};
+  };
+  for (LogIndex step = 1; step <= 3000; ++step) {
+    std::string batch;
+    const std::uint64_t write_count = random.draw_chance(0.005) ? 4000 : random.draw_below(20);
+    for (std::uint64_t index = 0; index < write_count; ++index) {
+      const std::string key = make_key(random.draw_below(key_count));
+      if (random.draw_chance(0.001)) {
+        const kv::KeyRange range = draw_range();
+        kv::append_write(batch, {kv::WriteKind::erase_range, range.begin, range.end});
+        expected.erase(expected.lower_bound(range.begin), expected.lower_bound(range.end));
+      } else if (random.draw_chance(0.2)) {
+        kv::append_write(batch, {kv::WriteKind::erase, key});
+        expected.erase(key);
+      } else {
+        expected[key] = std::string(random.draw_below(400), static_cast<char>(random.draw_bits()));
+        kv::append_write(batch, {kv::WriteKind::put, key, expected[key]});
+      }
+    }
+    store->apply_writes(batch);
+
+    for (int read = 0; read < 10; ++read) {
+      const std::string key = make_key(random.draw_below(key_count));
+      std::string row;
+      ASSERT_EQ(store->read_row(key, row), expected.contains(key)) << "step=" << step;
+      ASSERT_TRUE(!expected.contains(key) || row == expected[key]) << "step=" << step;
+    }
+    if (random.draw_chance(0.3)) {
+      const kv::KeyRange range = draw_range();
+      Rows rows(expected.lower_bound(range.begin), expected.lower_bound(range.end));
+      const auto order = static_cast<kv::ScanOrder>(random.draw_below(2));
+      if (order == kv::ScanOrder::descending) std::ranges::reverse(rows);
+      const std::size_t limit = 1 + random.draw_below(300);
+      rows.resize(std::min(limit, rows.size()));
+      ASSERT_TRUE(scan_rows(*store, range, order, limit) == rows) << "step=" << step;
+    }
+    if (random.draw_chance(0.01)) store->save_checkpoint({step}, [] {});
+    if (random.draw_chance(0.002)) {
+      save_checkpoint(*store, step);
+      store.reset();
+      store = open_store();
+      ASSERT_EQ(store->get_checkpoint().index, step);
+      ASSERT_TRUE(scan_rows(*store, all_keys) == Rows(expected.begin(), expected.end()));
+    }
+  }
+}
+
+TEST_F(RowStoreTest, PartitionsCoverRangeOnceAndInOrder) {
+  const auto store = open_store();
+  store->apply_writes(make_puts(0, 9000, std::string(100, 'x')));
+  save_checkpoint(*store, 1);
+  store->apply_writes(make_puts(8990, 20, "new"));
+  const kv::KeyRange range{make_key(500), make_key(9005)};
+  std::array<Rows, 4> partitions;
+  store->scan_partitions(range, partitions.size(), [&](std::size_t index, auto key, auto row) {
+    partitions.at(index).emplace_back(key, row);
+  });
+  Rows rows;
+  for (const Rows& partition : partitions) {
+    EXPECT_FALSE(partition.empty());
+    rows.insert(rows.end(), partition.begin(), partition.end());
+  }
+  EXPECT_EQ(rows.size(), 8505);
+  EXPECT_TRUE(rows == scan_rows(*store, range));
+
+  const auto throw_in_last_partition = [](std::size_t index, auto, auto) {
+    if (index == 3) throw Error(error_code::division_by_zero, "from the visitor");
+  };
+  EXPECT_EQ(get_error_message([&] { store->scan_partitions(range, 4, throw_in_last_partition); }),
+            "from the visitor");
+}
+
+TEST_F(RowStoreTest, ConcurrentReadersSeeEveryEarlierWrite) {
+  const auto store = open_store();
+  const auto make_row = [](int version) { return fmt::format("{:0500}", version); };
+  store->apply_writes(make_puts(0, 50, make_row(0)));
+  std::atomic<int> applied_version = 0;
+  const auto check_rows = [&](const std::stop_token& stop_token) {
+    for (std::uint64_t step = 0; !stop_token.stop_requested(); ++step) {
+      const std::string minimum = make_row(applied_version);
+      std::string row;
+      ASSERT_TRUE(store->read_row(make_key(step % 50), row));
+      ASSERT_GE(row, minimum);
+      const Rows rows = scan_rows(*store, {make_key(0), make_key(50)});
+      ASSERT_EQ(rows.size(), 50);
+      for (const auto& entry : rows) ASSERT_GE(entry.second, minimum);
+    }
+  };
+  const std::array readers = {std::jthread(check_rows), std::jthread(check_rows)};
+  for (int version = 1; version <= 1000; ++version) {
+    store->apply_writes(make_puts(0, version % 100 == 0 ? 2000 : 50, make_row(version)));
+    applied_version = version;
+    if (version % 70 == 0) save_checkpoint(*store, version);
+  }
+}
+
+TEST_F(RowStoreTest, SnapshotHasExactlyTheEarlierWrites) {
+  const auto source = open_store("source");
+  auto target = open_store("target");
+  target->apply_writes(make_puts(90000, 10, "replaced"));
+  save_checkpoint(*target, 1);
+  source->apply_writes(make_puts(0, 20000, std::string(100, 'x')));
+  source->apply_writes(make_puts(5, 10, "before"));
+  const Rows expected = scan_rows(*source, all_keys);
+  const std::string large_state(3 << 20, 's');
+  const auto reader = source->create_snapshot({42, 3, large_state});
+  source->apply_writes(make_puts(0, 10, "after"));
+  source->save_checkpoint({43}, [] {});
+  {
+    const std::jthread concurrent_reader([&](const std::stop_token& stop_token) {
+      while (!stop_token.stop_requested()) {
+        ASSERT_THAT(scan_rows(*target, all_keys).size(), testing::AnyOf(10, 20000));
+      }
+    });
+    const auto writer = target->receive_snapshot();
+    copy_chunks(*reader, *writer);
+    wait_for_callback([&](auto on_done) { writer->install(on_done); });
+  }
+  for (int opening = 0; opening < 2; ++opening) {
+    EXPECT_EQ(target->get_checkpoint().index, 42);
+    EXPECT_EQ(target->get_checkpoint().term, 3);
+    EXPECT_TRUE(target->get_checkpoint().state == large_state);
+    EXPECT_TRUE(scan_rows(*target, all_keys) == expected);
+    target.reset();
+    target = open_store("target");
+  }
+}
+
+TEST_F(RowStoreTest, AbandonedSnapshotLeavesNothing) {
+  const auto store = open_store();
+  store->apply_writes(make_puts(0, 10, "row"));
+  copy_chunks(*store->create_snapshot({1}), *store->receive_snapshot());
+  save_checkpoint(*store, 2);
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(directory / "rows"), {}), 2);
+  EXPECT_EQ(scan_rows(*store, all_keys).size(), 10);
+}
+
+// RocksDB's thread pools do not survive fork(), so these tests run their child from the start.
+class RowStoreProcessTest : public RowStoreTest {
+ protected:
+  RowStoreProcessTest() {
+    GTEST_FLAG_SET(death_test_style, "threadsafe");
+    if (const char* inherited = std::getenv(variable_name)) {
+      std::filesystem::remove(std::exchange(directory, inherited));
+    }
+    setenv(variable_name, directory.c_str(), 1);
+  }
+  ~RowStoreProcessTest() override { unsetenv(variable_name); }
+
+ private:
+  static constexpr const char* variable_name = "INTERLOCK_TEST_DIRECTORY";
+};
+
+TEST_F(RowStoreProcessTest, KilledProcessKeepsCheckpointedWrites) {
+  const auto write_until_killed = [&] {
+    const auto store = open_store();
+    for (LogIndex index = 1; index <= 40; ++index) {
+      store->apply_writes(make_puts(index * 1000, 1000, std::string(index * 20, 'x')));
+      index == 10 ? save_checkpoint(*store, index) : store->save_checkpoint({index}, [] {});
+    }
+    std::raise(SIGKILL);
+  };
+  EXPECT_EXIT(write_until_killed(), testing::KilledBySignal(SIGKILL), "");
+  const auto store = open_store();
+  const LogIndex index = store->get_checkpoint().index;
+  EXPECT_GE(index, 10);
+  EXPECT_EQ(scan_rows(*store, {"", make_key((index + 1) * 1000)}).size(), index * 1000);
+}
+
+TEST_F(RowStoreProcessTest, CorruptBlockStopsProcess) {
+  const auto read_corrupt_block = [&] {
+    const auto store = open_store();
+    store->apply_writes(make_puts(0, 1000, "row"));
+    save_checkpoint(*store, 1);
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
+      if (entry.path().extension() == ".sst") File(entry, O_WRONLY).write_at(20, "????");
+    }
+    scan_rows(*store, all_keys);
+  };
+  EXPECT_EXIT(read_corrupt_block(), testing::ExitedWithCode(storage_failure_exit_status),
+              "checksum mismatch.*data directory is corrupt");
+}
+
+TEST_F(RowStoreTest, RefusesCorruptOrMissingCheckpoint) {
+  save_checkpoint(*open_store(), 1);
+  File(directory / "rows/checkpoint", O_WRONLY).write_at(13, "?");
+  EXPECT_THAT(get_error_message([&] { open_store(); }), testing::HasSubstr("checksum mismatch"));
+  std::filesystem::remove(directory / "rows/checkpoint");
+  EXPECT_THAT(get_error_message([&] { open_store(); }), testing::HasSubstr("is missing"));
+}
+
+}  // namespace
+}  // namespace interlock::storage
