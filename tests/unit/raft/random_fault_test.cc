@@ -1,0 +1,169 @@
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "unit/raft/test_site.h"
+
+namespace interlock::raft {
+namespace {
+
+// Runs a workload under random faults. TestProcess checks safety throughout.
+class FaultRun {
+ public:
+  explicit FaultRun(std::uint64_t seed)
+      : random_(seed),
+        node_count_(std::vector<NodeId>{3, 5, 3, 5, 3, 4, 3, 2, 3, 1}[seed % 10]),
+        site_(node_count_, create_small_options(), seed) {
+    site_.loss_probability = random_.draw_chance(0.5) ? random_.draw_uniform(0, 0.15) : 0;
+    site_.duplicate_probability = random_.draw_uniform(0, 0.1);
+    site_.delay_probability = random_.draw_chance(0.5) ? random_.draw_uniform(0, 0.2) : 0;
+    site_.disk_step_probability = random_.draw_uniform(0.1, 0.9);
+    site_.filter = [this](const Envelope& envelope) {
+      return !cut_links_.contains({envelope.source, envelope.destination});
+    };
+    for (NodeId node = 1; node <= node_count_; ++node) old_images_.push_back(site_.get_image(node));
+  }
+
+  void run_faults() {
+    for (int fault_count = 0; fault_count < 60; ++fault_count) {
+      inject_fault();
+      const std::uint64_t step_count = random_.draw_below(random_.draw_chance(0.5) ? 10 : 300);
+      for (std::uint64_t step = 0; step < step_count; ++step) run_workload_step();
+    }
+  }
+
+  void check_liveness() {
+    repair_faults();
+    site_.loss_probability = site_.delay_probability = 0;
+    site_.run_for(3s);  // Delayed messages arrive.
+    site_.wait_for_convergence();
+    site_.commit_entries(1);
+    site_.wait_for_convergence();
+  }
+
+  std::size_t get_committed_count() const { return site_.history.digests.size(); }
+
+ private:
+  NodeId draw_node() { return static_cast<NodeId>(1 + random_.draw_below(node_count_)); }
+
+  void run_workload_step() {
+    const NodeId node = draw_node();
+    if (site_.is_running(node) && site_.get_process(node).is_leading()) {
+      site_.get_process(node).propose(std::to_string(random_.draw_bits()));
+      if (random_.draw_chance(0.3)) site_.get_process(node).request_confirmation();
+    }
+    site_.run_for(5ms);
+    std::erase_if(damaged_nodes_, [&](NodeId damaged_node) {
+      return site_.is_running(damaged_node) && !site_.get_status(damaged_node).is_recovering &&
+             site_.get_image(damaged_node).hard_state.is_initialized;
+    });
+  }
+
+  // No protocol can survive the loss of a majority of the disks, so at most a minority is damaged.
+  void damage_disk(NodeId node, const DiskImage& image) {
+    if (!damaged_nodes_.contains(node) && damaged_nodes_.size() >= (node_count_ - 1) / 2) return;
+    damaged_nodes_.insert(node);
+    site_.get_image(node) = image;
+    site_.start_node(node);
+  }
+
+  void repair_faults() {
+    cut_links_.clear();
+    for (NodeId node = 1; node <= node_count_; ++node) {
+      if (!site_.is_running(node)) site_.start_node(node);
+      TestProcess& process = site_.get_process(node);
+      process.is_paused = process.is_log_stalled = process.are_rows_stalled = false;
+    }
+  }
+
+  void partition_network() {
+    const std::uint64_t side_bits = random_.draw_bits();
+    cut_links_.clear();
+    for (NodeId source = 1; source <= node_count_; ++source) {
+      for (NodeId destination = 1; destination <= node_count_; ++destination) {
+        if ((((side_bits >> source) ^ (side_bits >> destination)) & 1) != 0) {
+          cut_links_.emplace(source, destination);
+        }
+      }
+    }
+  }
+
+  void inject_fault() {
+    const NodeId leader = site_.find_leader();
+    const NodeId node = leader != 0 && random_.draw_chance(0.3) ? leader : draw_node();
+    if (!site_.is_running(node)) return site_.start_node(node);
+    TestProcess& process = site_.get_process(node);
+    switch (random_.draw_below(18)) {
+      case 0:
+        return site_.crash_node(node);
+      case 1:
+        return site_.start_node(node);
+      case 2:
+        return damage_disk(node, {});
+      case 3:
+      case 4:
+        return damage_disk(node, old_images_[node - 1]);
+      case 5:
+        old_images_[node - 1] = site_.get_image(node);
+        return;
+      case 6:
+      case 7:
+        return partition_network();
+      case 8:
+        cut_links_.emplace(node, draw_node());
+        return;
+      case 9:
+        process.is_paused = true;
+        return;
+      case 10:
+        process.is_log_stalled = true;
+        return;
+      case 11:
+        process.are_rows_stalled = true;
+        return;
+      case 12:
+        process.log->transfer_leadership();
+        return;
+      case 13:
+        for (NodeId member = 1; member <= node_count_; ++member) site_.start_node(member);
+        return;
+      default:
+        return repair_faults();
+    }
+  }
+
+  Random random_;
+  NodeId node_count_;
+  TestSite site_;
+  std::set<std::pair<NodeId, NodeId>> cut_links_;
+  std::vector<DiskImage> old_images_;
+  std::set<NodeId> damaged_nodes_;  // They have lost data, and have not caught up since.
+};
+
+std::uint64_t read_environment_number(const char* name, std::uint64_t default_value) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? default_value : std::stoull(text);
+}
+
+TEST(RandomFaults, SiteStaysSafeAndRecovers) {
+  const std::uint64_t first_seed = read_environment_number("RAFT_FIRST_SEED", 0);
+  const std::uint64_t seed_count = read_environment_number("RAFT_SEED_COUNT", 500);
+  std::size_t committed_count = 0;
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("RAFT_FIRST_SEED={}", seed));
+    FaultRun run(seed);
+    run.run_faults();
+    run.check_liveness();
+    committed_count += run.get_committed_count();
+  }
+  EXPECT_GT(committed_count, 100 * seed_count) << "the faults left too little progress to check";
+}
+
+}  // namespace
+}  // namespace interlock::raft

@@ -1,0 +1,193 @@
+#include <gtest/gtest.h>
+
+#include <string>
+
+#include "unit/raft/test_site.h"
+
+namespace interlock::raft {
+namespace {
+
+TEST(Replication, SingleNodeCommitsConfirmsAndReplays) {
+  TestSite site(1, create_small_options());
+  site.commit_entries(95);
+  site.get_process(1).request_confirmation();
+  site.run_for(5ms);
+  EXPECT_EQ(site.get_process(1).get_confirmed_count(), 1);
+  site.start_node(1);
+  site.wait_for_convergence();
+  EXPECT_EQ(site.get_process(1).get_applied_count(), 95);
+}
+
+TEST(Replication, BatchCostsTwoMessagesForEachFollower) {
+  TestSite site(3);
+  TestProcess& leader = site.get_process(site.wait_for_convergence());
+  site.commit_entries(1);
+  site.run_for(10ms);
+  int message_count = 0;
+  site.filter = [&](const Envelope&) { return ++message_count > 0; };
+  for (int count = 0; count < 100; ++count) leader.propose("payload");
+  leader.request_confirmation();
+  site.run_for(30ms);
+  EXPECT_EQ(leader.get_applied_count(), 101);
+  EXPECT_EQ(leader.get_confirmed_count(), 1);
+  EXPECT_EQ(message_count, 4);
+}
+
+TEST(Replication, LeaderSendsBeforeItsOwnWriteIsDurable) {
+  TestSite site(3);
+  TestProcess& leader = site.get_process(site.wait_for_convergence());
+  leader.is_log_stalled = true;
+  const LogIndex index = leader.propose("payload");
+  site.run_for(20ms);
+  EXPECT_EQ(site.get_status(1).commit_index, index);
+  EXPECT_EQ(leader.get_applied_count(), 0);
+  leader.is_log_stalled = false;
+  site.wait_for_convergence();
+}
+
+TEST(Replication, EntryDoesNotCommitUntilDurableOnMajority) {
+  TestSite site(3);
+  site.wait_for_convergence();
+  const Term term = site.get_status(1).term;
+  site.get_process(2).is_log_stalled = site.get_process(3).is_log_stalled = true;
+  const LogIndex index = site.get_process(1).propose("payload");
+  site.run_for(5s);
+  EXPECT_LT(site.get_status(1).commit_index, index);
+  site.get_process(2).is_log_stalled = false;
+  site.run_for(20ms);
+  EXPECT_EQ(site.get_status(1).commit_index, index);
+  EXPECT_EQ(site.get_status(1).term, term) << "slow disks caused an election";
+}
+
+TEST(Replication, WindowBoundsBytesSentToStalledFollower) {
+  Options options;
+  options.max_inflight_bytes = 10'000;
+  TestSite site(3, options);
+  site.wait_for_convergence();
+  site.get_process(3).is_log_stalled = true;
+  site.commit_entries(500);
+  EXPECT_LT(site.get_status(3).last_index, 200);
+  site.get_process(3).is_log_stalled = false;
+  site.wait_for_convergence();
+}
+
+TEST(Replication, LeaderWithoutAcknowledgementsReportsOverload) {
+  TestSite site(3, create_small_options());
+  TestProcess& leader = site.get_process(site.wait_for_convergence());
+  leader.propose(std::string(2000, 'x'));
+  EXPECT_TRUE(leader.log->is_overloaded());
+  site.wait_for_convergence();
+  EXPECT_FALSE(leader.log->is_overloaded());
+}
+
+TEST(Replication, SlowLargeEntryIsSentOnceAndCausesNoElection) {
+  TestSite site(3);
+  site.wait_for_convergence();
+  const Term term = site.get_status(1).term;
+  std::vector<Envelope> bulk_lane;
+  site.filter = [&](const Envelope& envelope) {
+    if (envelope.is_bulk) bulk_lane.push_back(envelope);
+    return !envelope.is_bulk;
+  };
+  site.get_process(1).propose(std::string(std::size_t{2} << 20, 'x'));
+  site.get_process(1).propose("follows on the same lane");
+  site.run_for(3s);
+  int payload_count = 0;
+  for (const Envelope& envelope : bulk_lane) {
+    payload_count += envelope.message.append_request().payloads_size();
+    site.deliver_message(envelope);
+  }
+  EXPECT_EQ(payload_count, 4);
+  site.heal_network();
+  site.wait_for_convergence();
+  EXPECT_EQ(site.get_status(1).term, term);
+}
+
+TEST(Replication, LogIsTruncatedOnlyBelowDurableCheckpoint) {
+  TestSite site(3, create_small_options());
+  site.wait_for_convergence();
+  site.get_process(1).are_rows_stalled = true;
+  site.commit_entries(200);
+  EXPECT_EQ(site.get_image(1).first_index, 1);
+  EXPECT_LT(site.get_image(2).entries.size(), 50);
+  EXPECT_GT(site.get_image(2).entries.size(), 10);
+}
+
+TEST(Replication, IsolatedLeaderIsNotConfirmedAndResigns) {
+  TestSite site(3);
+  TestProcess& leader = site.get_process(site.wait_for_convergence());
+  site.isolate_node(1);
+  leader.request_confirmation();
+  site.run_for(2s);
+  EXPECT_EQ(leader.get_confirmed_count(), 0);
+  EXPECT_FALSE(leader.is_leading());
+}
+
+// Figure 8 of the Raft paper, which libraft 0.15 gets wrong.
+TEST(Replication, EarlierTermEntryOnMajorityIsNotCommitted) {
+  TestSite site(3);
+  site.wait_for_convergence();
+  site.isolate_node(1);
+  const LogIndex index = site.get_process(1).propose("earlier term");
+  const Term earlier_term = site.get_status(1).term;
+
+  // Another node is elected, and writes a conflicting entry to its own log only.
+  site.filter = [](const Envelope& envelope) {
+    return envelope.source != 1 && envelope.destination != 1 &&
+           !envelope.message.has_append_request();
+  };
+  const auto leads = [&](NodeId node) { return site.get_status(node).role == Role::leader; };
+  ASSERT_TRUE(site.run_until([&] { return leads(2) || leads(3); }));
+  const NodeId rival = leads(2) ? 2 : 3;
+  const NodeId follower = 5 - rival;
+
+  // Node 1 is elected again, and replicates only the earlier entry.
+  site.filter = [&](const Envelope& envelope) {
+    return envelope.source != rival && envelope.destination != rival &&
+           envelope.message.append_request().entry_term() <= earlier_term;
+  };
+  ASSERT_TRUE(site.run_until([&] { return site.get_status(follower).last_index == index; }));
+  site.run_for(300ms);
+  ASSERT_TRUE(leads(1));
+  EXPECT_LT(site.get_status(1).commit_index, index);
+
+  site.crash_node(1);
+  site.heal_network();
+  EXPECT_EQ(site.wait_for_convergence(), rival);
+  EXPECT_EQ(site.get_process(follower).get_applied_count(), 0);
+}
+
+// libraft 0.15 mishandles a change of term during the installation.
+TEST(Replication, TermChangeDuringSnapshotInstallation) {
+  TestSite site(3, create_small_options());
+  site.wait_for_convergence();
+  site.isolate_node(3);
+  site.run_for(2s);
+  site.commit_entries(100);
+  site.heal_network();
+  ASSERT_TRUE(site.run_until([&] { return site.get_process(3).disk.is_installing(); }));
+  site.get_process(3).are_rows_stalled = true;
+  ASSERT_TRUE(site.get_process(1).log->transfer_leadership());
+  ASSERT_TRUE(site.run_until([&] { return site.find_leader() == 2; }));
+  site.commit_entries(5);
+  site.get_process(3).are_rows_stalled = false;
+  site.wait_for_convergence();
+  EXPECT_EQ(site.get_process(3).get_applied_count(), 105);
+}
+
+TEST(Replication, CrashBetweenSnapshotInstallationAndLogReset) {
+  TestSite site(3, create_small_options());
+  site.wait_for_convergence();
+  site.crash_node(3);
+  site.run_for(2s);
+  site.commit_entries(100);
+  site.start_node(3);
+  site.get_process(3).is_log_stalled = true;
+  ASSERT_TRUE(site.run_until([&] { return site.get_image(3).checkpoint.index > 100; }));
+  site.start_node(3);
+  site.wait_for_convergence();
+  EXPECT_EQ(site.get_process(3).get_applied_count(), 100);
+}
+
+}  // namespace
+}  // namespace interlock::raft
