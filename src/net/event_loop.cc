@@ -1,0 +1,97 @@
+#include "net/event_loop.h"
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <optional>
+#include <thread>
+
+namespace interlock::net {
+namespace asio = boost::asio;
+
+namespace {
+
+// Bounds a turn, so that a stream of events cannot starve timers and writes.
+constexpr int max_events_per_turn = 256;
+constexpr Duration max_wait = 1s;
+// A plain wait is rounded up to milliseconds. A timer is exact, but costs two system calls.
+constexpr Duration max_precise_wait = 2ms;
+
+}  // namespace
+
+TimePoint read_clock() {
+  return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
+}
+
+WallTime read_wall_clock() {
+  return std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
+}
+
+struct EventLoop::State {
+  asio::io_context context{1};
+  asio::executor_work_guard<asio::io_context::executor_type> work{context.get_executor()};
+  std::optional<asio::signal_set> signals;
+  asio::steady_timer precise_timer{context};
+
+  void wait_for_event(TimePoint deadline) {
+    const TimePoint now = read_clock();
+    if (deadline <= now) return;
+    const bool is_timer_earlier =
+        precise_timer.expiry() > now && precise_timer.expiry() <= deadline;
+    if (deadline < now + max_precise_wait && !is_timer_earlier) {
+      precise_timer.expires_at(deadline);
+      precise_timer.async_wait([](const boost::system::error_code&) {});
+    }
+    context.run_one_until(std::min(deadline, now + max_wait));
+  }
+};
+
+EventLoop::EventLoop() : state_(std::make_unique<State>()) {}
+
+// Deferred callbacks own sockets, which must not outlive the context.
+EventLoop::~EventLoop() { deferred_.clear(); }
+
+void EventLoop::run(const std::function<TimePoint()>& finish_turn) {
+  asio::io_context& context = state_->context;
+  while (!context.stopped()) {
+    const TimePoint turn_start = read_clock();
+    int event_count = 0;
+    while (event_count < max_events_per_turn && context.poll_one() > 0) ++event_count;
+    const TimePoint deadline = finish_turn();
+    run_deferred_callbacks();
+    if (event_count == max_events_per_turn) continue;
+    if (turn_interval_ > 0us) std::this_thread::sleep_until(turn_start + turn_interval_);
+    state_->wait_for_event(deadline);
+  }
+}
+
+void EventLoop::run_deferred_callbacks() {
+  // A callback may defer another, which invalidates iterators.
+  for (std::size_t index = 0; index < deferred_.size(); ++index) {
+    const std::function<void()> callback = std::move(deferred_[index]);
+    callback();
+  }
+  deferred_.clear();
+}
+
+void EventLoop::stop() { state_->context.stop(); }
+
+void EventLoop::post(std::function<void()> callback) {
+  asio::post(state_->context, std::move(callback));
+}
+
+void EventLoop::handle_stop_signals(std::function<void()> callback) {
+  if (!state_->signals) state_->signals.emplace(state_->context, SIGTERM, SIGINT);
+  state_->signals->async_wait(
+      [this, callback = std::move(callback)](const boost::system::error_code& error, int) {
+        if (error) return;
+        handle_stop_signals(callback);
+        callback();
+      });
+}
+
+asio::io_context& EventLoop::get_context() { return state_->context; }
+
+}  // namespace interlock::net

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "net/endpoint.h"
+#include "net/event_loop.h"
+
+namespace interlock::net {
+
+// A new connection, which can move to another thread. Its receiver passes it to a Stream or to
+// close_socket().
+struct AcceptedSocket {
+  int descriptor = -1;
+  bool is_ipv6 = false;
+  bool is_loopback = false;
+  std::string remote_host;
+};
+
+void close_socket(const AcceptedSocket& socket);
+
+// Accepts TCP connections until it is destroyed. Belongs to the thread of `loop`.
+class Listener {
+ public:
+  // Throws Error if it cannot bind `endpoint`. Port 0 selects a free port.
+  Listener(EventLoop& loop, const Endpoint& endpoint,
+           std::function<void(const AcceptedSocket&)> on_accepted);
+  Listener(const Listener&) = delete;
+  Listener& operator=(const Listener&) = delete;
+  ~Listener();
+
+  std::uint16_t get_port() const;
+
+ private:
+  class State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace interlock::net

@@ -1,0 +1,25 @@
+#include "net/openssl.h"
+
+#include <fmt/format.h>
+#include <openssl/err.h>
+
+#include <system_error>
+
+#include "base/error.h"
+
+namespace interlock::net {
+
+std::string take_openssl_error() {
+  const unsigned long error = ERR_get_error();
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(error)) return std::generic_category().message(ERR_GET_REASON(error));
+  const char* reason = ERR_reason_error_string(error);
+  return reason != nullptr ? reason : "unknown TLS error";
+}
+
+void check_openssl(bool has_succeeded, std::string_view operation) {
+  if (has_succeeded) return;
+  throw Error(error_code::io_error, fmt::format("cannot {}: {}", operation, take_openssl_error()));
+}
+
+}  // namespace interlock::net

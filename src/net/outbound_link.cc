@@ -1,0 +1,133 @@
+#include "net/outbound_link.h"
+
+#include <spdlog/spdlog.h>
+
+#include "net/framing.h"
+
+namespace interlock::net {
+namespace {
+
+// Further messages are dropped while this much is unsent.
+constexpr std::size_t max_queued_bytes = std::size_t{96} << 20;
+constexpr Duration acknowledgement_timeout = 1500ms;
+constexpr Duration connect_timeout = 3s;
+constexpr Duration attempt_interval = 400ms;
+// The interval if the last attempt has already failed, as when the peer's process is down.
+constexpr Duration retry_interval = 50ms;
+
+}  // namespace
+
+class OutboundLink::Connection final : public StreamHandler {
+ public:
+  Connection(OutboundLink& link, TimePoint now)
+      : link_(link),
+        stream_(link.loop_, link.options_.endpoint, link.options_.stream, *this),
+        deadline_(now + connect_timeout) {
+    const EncodedPreamble preamble = encode_preamble(link.options_.preamble);
+    stream_.get_output_buffer().append(preamble.begin(), preamble.end());
+    stream_.start_tls(link.tls_, TlsRole::peer_dialer);
+  }
+
+  // Returns the buffer to which the caller appends `size` bytes.
+  std::string& prepare_output(std::size_t size) {
+    sent_byte_count_ += size;
+    return stream_.get_output_buffer();
+  }
+
+  std::size_t get_unsent_byte_count() const { return stream_.get_unsent_byte_count(); }
+
+  bool check_timeout(TimePoint now) {
+    const bool has_progressed = std::exchange(has_new_acknowledgement_, false);
+    if (link_.is_established_ && (has_progressed || acknowledged_byte_count_ == sent_byte_count_)) {
+      deadline_ = now + acknowledgement_timeout;
+    }
+    return now >= deadline_;
+  }
+
+  void handle_tls_established() override {
+    const std::string identity = stream_.get_peer_identity();
+    if (identity != link_.options_.expected_identity) {
+      return handle_closed(fmt::format("its certificate names {}", identity));
+    }
+    has_new_acknowledgement_ = true;
+    link_.adopt_connection(*this);
+  }
+
+  void receive_bytes(std::string_view bytes) override {
+    const bool is_valid = reader_.read_frames(bytes, [&](std::string_view payload) {
+      acknowledged_byte_count_ = decode_acknowledgement(payload);
+      has_new_acknowledgement_ = true;
+    });
+    if (!is_valid) return handle_closed("it sent an oversized frame");
+    if (std::exchange(link_.is_failure_logged_, false)) {
+      spdlog::info("reconnected to {}", link_.options_.expected_identity);
+    }
+  }
+
+  void handle_closed(std::string_view reason) override { link_.remove_connection(*this, reason); }
+
+ private:
+  OutboundLink& link_;
+  Stream stream_;
+  FrameReader reader_;
+  TimePoint deadline_;
+  std::uint64_t sent_byte_count_ = 0;
+  std::uint64_t acknowledged_byte_count_ = 0;
+  bool has_new_acknowledgement_ = false;
+};
+
+OutboundLink::OutboundLink(EventLoop& loop, const TlsContext& tls, LinkOptions options)
+    : loop_(loop), tls_(tls), options_(std::move(options)) {}
+
+OutboundLink::~OutboundLink() = default;
+
+std::size_t OutboundLink::send_message(const google::protobuf::MessageLite& message) {
+  const std::size_t payload_size = message.ByteSizeLong();
+  const std::size_t frame_size = frame_header_size + payload_size;
+  const std::size_t queued_size =
+      is_established_ ? connections_.front().get_unsent_byte_count() : waiting_frames_.size();
+  if (payload_size > max_payload_size || queued_size >= max_queued_bytes) return 0;
+
+  std::string& buffer =
+      is_established_ ? connections_.front().prepare_output(frame_size) : waiting_frames_;
+  message.SerializeWithCachedSizesToArray(
+      reinterpret_cast<std::uint8_t*>(append_frame(buffer, payload_size)));
+  if (!is_established_) {
+    last_waiting_frame_time_ = read_clock();
+    if (last_waiting_frame_time_ >= next_attempt_time_) start_attempt(last_waiting_frame_time_);
+  }
+  return frame_size;
+}
+
+void OutboundLink::run_timers(TimePoint now) {
+  while (!connections_.empty() && connections_.front().check_timeout(now)) {
+    remove_connection(connections_.front(), "it does not answer");
+  }
+  const bool is_in_use = now < last_waiting_frame_time_ + connect_timeout;
+  if (!is_established_ && is_in_use && now >= next_attempt_time_) start_attempt(now);
+}
+
+void OutboundLink::start_attempt(TimePoint now) {
+  connections_.emplace_back(*this, now);
+  next_attempt_time_ = now + attempt_interval;
+}
+
+void OutboundLink::adopt_connection(Connection& connection) {
+  connections_.remove_if([&](const Connection& other) { return &other != &connection; });
+  is_established_ = true;
+  const std::string frames = std::exchange(waiting_frames_, {});
+  connection.prepare_output(frames.size()).append(frames);
+}
+
+void OutboundLink::remove_connection(Connection& connection, std::string_view reason) {
+  if (!std::exchange(is_failure_logged_, true)) {
+    spdlog::warn("no connection to {} at {}:{}: {}", options_.expected_identity,
+                 options_.endpoint.host, options_.endpoint.port, reason);
+  }
+  connections_.remove_if([&](const Connection& other) { return &other == &connection; });
+  is_established_ = false;
+  std::string().swap(waiting_frames_);
+  if (connections_.empty()) next_attempt_time_ = read_clock() + retry_interval;
+}
+
+}  // namespace interlock::net

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <string>
+
+#include "base/time.h"
+#include "net/preamble.h"
+#include "net/stream.h"
+
+namespace interlock::net {
+
+struct LinkOptions {
+  Preamble preamble;
+  Endpoint endpoint;
+  std::string expected_identity;
+  StreamOptions stream;
+};
+
+// The sending side of one stream to one peer. It connects on demand and drops what it cannot
+// deliver.
+//
+// TCP alone recovers slowly from a partition, because its retransmission timeout doubles. So the
+// receiver acknowledges bytes, and the link replaces a connection whose acknowledgements stop.
+// Attempts to connect overlap, so that one starts soon after the partition ends.
+class OutboundLink {
+ public:
+  // `loop` and `tls` must outlive the link.
+  OutboundLink(EventLoop& loop, const TlsContext& tls, LinkOptions options);
+  ~OutboundLink();
+
+  // Returns the size of the queued frame, or 0 if `message` was dropped.
+  std::size_t send_message(const google::protobuf::MessageLite& message);
+  // Call it about every 100 ms.
+  void run_timers(TimePoint now);
+
+ private:
+  class Connection;
+
+  void start_attempt(TimePoint now);
+  void adopt_connection(Connection& connection);
+  void remove_connection(Connection& connection, std::string_view reason);
+
+  EventLoop& loop_;
+  const TlsContext& tls_;
+  const LinkOptions options_;
+  // The attempts, oldest first, or only the established connection.
+  std::list<Connection> connections_;
+  bool is_established_ = false;
+  bool is_failure_logged_ = false;
+  std::string waiting_frames_;  // For the next established connection.
+  TimePoint next_attempt_time_;
+  TimePoint last_waiting_frame_time_;
+};
+
+}  // namespace interlock::net

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <google/protobuf/message_lite.h>
+
+#include <cstdint>
+#include <functional>
+#include <list>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "net/listener.h"
+#include "net/outbound_link.h"
+#include "net/tls.h"
+
+namespace interlock::net {
+
+struct PeerNetworkOptions {
+  std::string cluster_id;
+  NodeAddress address;
+  Endpoint listen_endpoint;
+  absl::btree_map<NodeAddress, Endpoint> peers;  // Where this node connects to each other node.
+  std::string wan_congestion_control;            // For connections to other sites.
+};
+
+// Totals since the start.
+struct PeerCounters {
+  std::uint64_t sent_messages = 0;
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t overflow_messages = 0;  // Dropped because a queue was full.
+  std::uint64_t received_messages = 0;
+  std::uint64_t received_bytes = 0;
+  std::uint64_t rejected_connections = 0;
+};
+
+// Carries messages between nodes over mutually authenticated TLS. Each connection carries one
+// stream in one direction. Messages may be lost, and after a reconnection reordered. Belongs to
+// the thread of its loop.
+class PeerNetwork {
+ public:
+  // `source` is authenticated. `payload` is valid during the call.
+  using MessageHandler = std::function<void(NodeAddress source, std::string_view payload)>;
+
+  // Throws Error if it cannot listen.
+  PeerNetwork(EventLoop& loop, TlsContext tls, PeerNetworkOptions options,
+              MessageHandler on_message);
+  ~PeerNetwork();
+
+  // Sends `message` at the end of the turn. `stream_index` is below stream_count. A message to a
+  // node that is not a peer is dropped.
+  void send_message(NodeAddress destination, std::uint8_t stream_index,
+                    const google::protobuf::MessageLite& message);
+
+  // Runs the timers that are due, and returns the next deadline.
+  TimePoint run_timers(TimePoint now);
+
+  const PeerCounters& get_counters() const { return counters_; }
+
+ private:
+  class InboundConnection;
+
+  void accept_connection(const AcceptedSocket& socket);
+  void admit_connection(InboundConnection& connection);
+  void reject_connection(InboundConnection& connection, std::string_view reason);
+  void remove_connection(InboundConnection& connection);
+
+  EventLoop& loop_;
+  const TlsContext tls_;
+  const PeerNetworkOptions options_;
+  const MessageHandler on_message_;
+  absl::btree_map<std::pair<NodeAddress, std::uint8_t>, std::unique_ptr<OutboundLink>> links_;
+  std::list<InboundConnection> unauthenticated_;  // Oldest first.
+  std::list<InboundConnection> authenticated_;
+  Listener listener_;
+  PeerCounters counters_;
+  TimePoint next_timer_time_;
+  TimePoint next_rejection_log_time_;
+};
+
+}  // namespace interlock::net

@@ -1,0 +1,25 @@
+#include "net/secrets.h"
+
+#include <absl/strings/escaping.h>
+#include <openssl/rand.h>
+
+#include "base/check.h"
+#include "storage/file.h"
+
+namespace interlock::net {
+
+std::string generate_random_bytes(std::size_t size) {
+  std::string bytes(size, '\0');
+  CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), static_cast<int>(size)) == 1);
+  return bytes;
+}
+
+std::string generate_random_hex(std::size_t size) {
+  return absl::BytesToHexString(generate_random_bytes(size));
+}
+
+void write_private_file(const std::filesystem::path& path, std::string_view contents) {
+  storage::replace_file(std::filesystem::absolute(path), contents);
+}
+
+}  // namespace interlock::net

@@ -1,0 +1,141 @@
+#include "net/tls.h"
+
+#include <fmt/format.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <array>
+
+#include "base/check.h"
+#include "base/error.h"
+#include "net/certificates.h"
+#include "net/openssl.h"
+
+namespace interlock::net {
+namespace {
+
+std::string get_common_name(const X509* certificate) {
+  if (certificate == nullptr) return {};
+  std::array<char, 128> name{};
+  const int size = X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName,
+                                             name.data(), name.size());
+  return size < 0 ? std::string() : std::string(name.data(), size);
+}
+
+[[noreturn]] void throw_session_error() {
+  throw Error(error_code::connection_failure,
+              fmt::format("{}{}", tls_failure_prefix, take_openssl_error()));
+}
+
+// Reports at start-up what peers would otherwise report as failed handshakes.
+void verify_own_certificate(SSL_CTX* context, const std::filesystem::path& path,
+                            const std::string& expected_identity) {
+  X509* certificate = SSL_CTX_get0_certificate(context);
+  if (const std::string identity = get_common_name(certificate); identity != expected_identity) {
+    throw Error(error_code::invalid_parameter_value,
+                fmt::format("{} has common name \"{}\", expected \"{}\"", path.string(), identity,
+                            expected_identity));
+  }
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context, &chain);
+  const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
+  X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context), certificate, chain);
+  if (X509_verify_cert(verifier.get()) != 1) {
+    throw Error(
+        error_code::invalid_parameter_value,
+        fmt::format("{} is not valid: {}", path.string(),
+                    X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get()))));
+  }
+}
+
+}  // namespace
+
+TlsContext::TlsContext(const std::filesystem::path& certificate_directory,
+                       std::string_view cluster_id, NodeAddress address)
+    : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
+  SSL_CTX* context = context_.get();
+  check_openssl(context != nullptr, "create a TLS context");
+  const CertificatePaths paths = get_node_paths(certificate_directory, address);
+  const std::filesystem::path authority = get_authority_paths(certificate_directory).certificate;
+  check_openssl(SSL_CTX_use_certificate_chain_file(context, paths.certificate.c_str()) == 1,
+                "load " + paths.certificate.string());
+  check_openssl(
+      SSL_CTX_use_PrivateKey_file(context, paths.private_key.c_str(), SSL_FILETYPE_PEM) == 1,
+      "load " + paths.private_key.string());
+  check_openssl(SSL_CTX_load_verify_file(context, authority.c_str()) == 1,
+                "load " + authority.string());
+  verify_own_certificate(context, paths.certificate, format_node_identity(cluster_id, address));
+
+  SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
+  SSL_CTX_set_options(context,
+                      SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET | SSL_OP_CIPHER_SERVER_PREFERENCE);
+  SSL_CTX_set_ciphersuites(
+      context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+}
+
+TlsSession::TlsSession(const TlsContext& context, TlsRole role)
+    : session_(SSL_new(context.context_.get()), SSL_free) {
+  SSL* session = session_.get();
+  CHECK(session != nullptr);
+  SSL_set_bio(session, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  if (role != TlsRole::server) {
+    SSL_set_min_proto_version(session, TLS1_3_VERSION);
+    SSL_set_verify(session, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  }
+  if (role == TlsRole::peer_dialer) {
+    SSL_set_connect_state(session);
+    SSL_do_handshake(session);
+  } else {
+    SSL_set_accept_state(session);
+  }
+}
+
+bool TlsSession::decrypt(std::string_view ciphertext, std::string& plaintext) {
+  SSL* session = session_.get();
+  BIO* input = SSL_get_rbio(session);
+  BIO_write(input, ciphertext.data(), static_cast<int>(ciphertext.size()));
+  // The buffer holds any record, so no plaintext stays inside the session.
+  std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
+  while (BIO_ctrl_pending(input) > 0) {
+    const int size = SSL_read(session, record.data(), record.size());
+    if (size > 0) {
+      plaintext.append(record.data(), size);
+      continue;
+    }
+    const int error = SSL_get_error(session, size);
+    if (error == SSL_ERROR_WANT_READ) break;
+    if (error == SSL_ERROR_ZERO_RETURN) return false;
+    throw_session_error();
+  }
+  return true;
+}
+
+void TlsSession::encrypt(std::string_view plaintext) {
+  if (SSL_write(session_.get(), plaintext.data(), static_cast<int>(plaintext.size())) <= 0) {
+    throw_session_error();
+  }
+}
+
+void TlsSession::send_close_notification() {
+  SSL_shutdown(session_.get());
+  ERR_clear_error();
+}
+
+void TlsSession::take_output(std::string& ciphertext) {
+  BIO* output = SSL_get_wbio(session_.get());
+  const std::size_t size = BIO_ctrl_pending(output);
+  if (size == 0) return;
+  ciphertext.resize(ciphertext.size() + size);
+  BIO_read(output, ciphertext.data() + ciphertext.size() - size, static_cast<int>(size));
+}
+
+bool TlsSession::is_established() const { return SSL_is_init_finished(session_.get()) == 1; }
+
+std::string TlsSession::get_peer_identity() const {
+  return get_common_name(SSL_get0_peer_certificate(session_.get()));
+}
+
+}  // namespace interlock::net

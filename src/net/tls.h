@@ -1,0 +1,59 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+
+namespace interlock::net {
+
+// Starts the message of every error that a TlsSession throws.
+inline constexpr std::string_view tls_failure_prefix = "TLS failed: ";
+
+enum class TlsRole {
+  peer_dialer,    // Mutual authentication against the cluster's authority.
+  peer_acceptor,  // Likewise.
+  server,         // For SQL and HTTP clients, which present no certificate.
+};
+
+// A node's certificate, key and authority. Thread-safe, and cheap to copy.
+class TlsContext {
+ public:
+  // Reads the files of `address` from `certificate_directory`. Throws Error if they are missing,
+  // do not match, or are not valid for that node of `cluster_id`.
+  TlsContext(const std::filesystem::path& certificate_directory, std::string_view cluster_id,
+             NodeAddress address);
+
+ private:
+  friend class TlsSession;
+  std::shared_ptr<SSL_CTX> context_;
+};
+
+// One TLS connection, as a transformation of bytes. Performs no I/O. Not thread-safe.
+class TlsSession {
+ public:
+  TlsSession(const TlsContext& context, TlsRole role);
+
+  // Takes `ciphertext` from the socket, advances the handshake, and appends to `plaintext`. Throws
+  // Error if the session has failed. Returns false once the other side has closed the session.
+  bool decrypt(std::string_view ciphertext, std::string& plaintext);
+  // Requires is_established().
+  void encrypt(std::string_view plaintext);
+  // Tells the other side that no more data follows.
+  void send_close_notification();
+  // Appends the bytes that the other calls produced for the socket.
+  void take_output(std::string& ciphertext);
+
+  bool is_established() const;
+  // Returns the common name in the other side's verified certificate.
+  std::string get_peer_identity() const;
+
+ private:
+  std::unique_ptr<SSL, void (*)(SSL*)> session_;
+};
+
+}  // namespace interlock::net
