@@ -22,6 +22,8 @@ struct NodeConfig {
   // Where nodes of other sites connect, if it is not host:peer_port. A proxy there reads the
   // source and destination from each connection's net::Preamble, and forwards it unchanged.
   std::optional<net::Endpoint> wan_address;
+
+  std::string get_listen_host() const { return listen_host.value_or(host); }
   bool operator==(const NodeConfig&) const = default;
 };
 

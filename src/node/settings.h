@@ -1,18 +1,42 @@
 #pragma once
 
+#include <cstddef>
 #include <map>
 #include <string>
 #include <string_view>
 
 #include "base/ids.h"
+#include "base/time.h"
+#include "raft/options.h"
+#include "storage/rocksdb_row_store.h"
+#include "tuner/tuner_options.h"
 
 namespace interlock::node {
 
 // Settings as written, by key: "tuner.mode", or "site.3.tuner.mode" for one site.
 using SettingValues = std::map<std::string, std::string>;
 
+// The settings of one site. docs/configuration.md describes each.
+struct Settings {
+  tuner::TunerOptions tuner;
+  raft::Options raft;
+  storage::RowStoreOptions row_store;
+  std::size_t gateway_thread_count = 0;  // 0 derives it from the core count.
+  std::size_t worker_thread_count = 4;
+  std::size_t max_connection_count = 5000;
+  Duration batch_interval = 500us;
+  std::string wan_congestion_control = "bbr";
+  bool is_tls_required_on_loopback = false;
+};
+
 // Adds `assignment`, which has the form KEY=VALUE, to `values`. Throws Error if the key is unknown
 // or the value is invalid.
 void assign_setting(SettingValues& values, std::string_view assignment);
+
+// Throws Error if a key is unknown, names a site above `site_count`, or has an invalid value.
+void validate_settings(const SettingValues& values, SiteId site_count);
+
+// Applies the general `values` to the defaults, then those of `site`. Throws Error.
+Settings resolve_settings(const SettingValues& values, SiteId site);
 
 }  // namespace interlock::node

@@ -1,0 +1,138 @@
+#include "node/gateway_thread.h"
+
+#include <algorithm>
+
+#include "net/secrets.h"
+#include "net/stream.h"
+
+namespace interlock::node {
+namespace {
+
+// A client whose requests are this far apart does not notice a paced loop.
+constexpr Duration min_delay_tolerant_gap = 20ms;
+
+}  // namespace
+
+// Joins a socket to a pgwire::Connection.
+class GatewayThread::Client final : private net::StreamHandler, private pgwire::Transport {
+ public:
+  Client(GatewayThread& owner, std::uint64_t id, const AdmittedClient& client)
+      : owner_(owner),
+        id_(id),
+        is_counted_(!client.options.is_over_connection_limit),
+        stream_(owner.loop_, client.socket, {}, *this),
+        connection_(owner.server_->accept_connection(*this, client.options)) {}
+
+  ~Client() override {
+    end_connection();
+    --owner_.socket_count_;
+  }
+
+  void shut_down() {
+    if (connection_ != nullptr) connection_->shut_down();
+  }
+
+ private:
+  void end_connection() {
+    connection_.reset();
+    if (std::exchange(is_counted_, false)) --owner_.connection_count_;
+  }
+
+  void receive_bytes(std::string_view bytes) override {
+    const TimePoint now = net::read_clock();
+    owner_.pacer_.record_event(now - std::exchange(last_read_time_, now) >= min_delay_tolerant_gap);
+    connection_->receive_bytes(bytes);
+  }
+
+  void handle_output_drained() override { connection_->notify_output_drained(); }
+  void handle_closed(std::string_view) override { owner_.clients_.erase(std::uint64_t{id_}); }
+
+  void send_bytes(std::string_view bytes) override {
+    stream_.send_bytes(bytes);
+    // A connection waits for this notification only when its output is large.
+    if (stream_.get_unsent_byte_count() >= min_notified_output_size) {
+      stream_.request_drain_notification();
+    }
+  }
+
+  std::size_t get_unsent_byte_count() const override { return stream_.get_unsent_byte_count(); }
+  void set_reading_paused(bool is_paused) override { stream_.set_reading_paused(is_paused); }
+  void start_tls() override { stream_.start_tls(owner_.tls_, net::TlsRole::server); }
+
+  void close() override {
+    stream_.close_after_sending();
+    owner_.loop_.post([&clients = owner_.clients_, id = id_] {
+      if (const auto entry = clients.find(id); entry != clients.end()) {
+        entry->second->end_connection();
+      }
+    });
+  }
+
+  static constexpr std::size_t min_notified_output_size = 4096;
+
+  GatewayThread& owner_;
+  const std::uint64_t id_;
+  bool is_counted_;
+  TimePoint last_read_time_;
+  net::Stream stream_;
+  std::unique_ptr<pgwire::Connection> connection_;  // Null once the stream is closing.
+};
+
+GatewayThread::GatewayThread(ReplicaThread& replica, const NodeOptions& options,
+                             const Settings& settings, net::TlsContext tls,
+                             std::function<void(pgwire::CancelKey)> broadcast_cancel)
+    : tls_(std::move(tls)),
+      broadcast_cancel_(std::move(broadcast_cancel)),
+      pacer_(settings.batch_interval),
+      gateway_(loop_, replica, options, settings) {
+  server_ = pgwire::create_server({.database_name = options.config.database,
+                                   .administrator_name = options.config.administrator_name,
+                                   .administrator_verifier = options.config.administrator_verifier,
+                                   .gateway_index = gateway_.get_index()},
+                                  gateway_.get_service(), *this);
+}
+
+GatewayThread::~GatewayThread() { stop(); }
+
+void GatewayThread::start() {
+  thread_ = start_thread("gateway", [this] { loop_.run([this] { return finish_turn(); }); });
+}
+
+void GatewayThread::stop() {
+  if (!thread_.joinable()) return;
+  loop_.post([this] { loop_.stop(); });
+  thread_.join();
+}
+
+void GatewayThread::add_client(const AdmittedClient& client) {
+  ++socket_count_;
+  if (!client.options.is_over_connection_limit) ++connection_count_;
+  loop_.post([this, client] {
+    const std::uint64_t id = next_client_id_++;
+    clients_.emplace(id, std::make_unique<Client>(*this, id, client));
+  });
+}
+
+void GatewayThread::cancel_request(pgwire::CancelKey key) {
+  loop_.post([this, key] { server_->cancel_request(key); });
+}
+
+void GatewayThread::shut_down_clients() {
+  loop_.post([this] {
+    for (const auto& [id, client] : clients_) client->shut_down();
+  });
+}
+
+void GatewayThread::fill_secure_random(std::span<char> bytes) {
+  std::ranges::copy(net::generate_random_bytes(bytes.size()), bytes.begin());
+}
+
+TimePoint GatewayThread::finish_turn() {
+  const TimePoint now = get_time();
+  gateway_.run_timers(now);
+  if (now >= server_->get_next_deadline()) server_->run_timers();
+  loop_.set_turn_interval(pacer_.update_interval(now));
+  return std::min(gateway_.flush_requests(), server_->get_next_deadline());
+}
+
+}  // namespace interlock::node

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <thread>
+
+#include "net/listener.h"
+#include "net/tls.h"
+#include "node/local_gateway.h"
+#include "node/turn_pacer.h"
+#include "pgwire/connection.h"
+
+namespace interlock::node {
+
+// A client's socket, and the terms on which the node admitted it.
+struct AdmittedClient {
+  net::AcceptedSocket socket;
+  pgwire::ConnectionOptions options;
+};
+
+// A thread that serves a share of the node's SQL connections: TLS, protocol, planning and results.
+// Its methods are for the main thread.
+class GatewayThread final : private pgwire::ServerEnvironment {
+ public:
+  // `broadcast_cancel` runs on this thread, and must call cancel_request() on every gateway thread.
+  GatewayThread(ReplicaThread& replica, const NodeOptions& options, const Settings& settings,
+                net::TlsContext tls, std::function<void(pgwire::CancelKey)> broadcast_cancel);
+  ~GatewayThread() override;
+
+  void start();
+  // Ends the thread, after it has handled what was posted to it, and waits for it.
+  void stop();
+
+  void add_client(const AdmittedClient& client);
+  // Thread-safe.
+  void cancel_request(pgwire::CancelKey key);
+  // Closes each connection as soon as it is outside a transaction.
+  void shut_down_clients();
+
+  // Counts sockets, also those that are being refused or closed.
+  std::size_t get_socket_count() const { return socket_count_; }
+  // Counts the connections that were admitted within the limit and have not ended.
+  std::size_t get_connection_count() const { return connection_count_; }
+
+ private:
+  class Client;
+
+  TimePoint get_time() const override { return net::read_clock(); }
+  WallTime get_wall_time() const override { return net::read_wall_clock(); }
+  void fill_secure_random(std::span<char> bytes) override;
+  void broadcast_cancel(pgwire::CancelKey key) override { broadcast_cancel_(key); }
+
+  TimePoint finish_turn();
+
+  net::EventLoop loop_;
+  const net::TlsContext tls_;
+  const std::function<void(pgwire::CancelKey)> broadcast_cancel_;
+  TurnPacer pacer_;
+  std::atomic<std::size_t> socket_count_ = 0;
+  std::atomic<std::size_t> connection_count_ = 0;
+  LocalGateway gateway_;
+  std::unique_ptr<pgwire::Server> server_;
+  std::uint64_t next_client_id_ = 0;
+  absl::flat_hash_map<std::uint64_t, std::unique_ptr<Client>> clients_;
+  std::jthread thread_;
+};
+
+}  // namespace interlock::node

@@ -1,0 +1,31 @@
+#include "node/local_gateway.h"
+
+namespace interlock::node {
+
+LocalGateway::LocalGateway(net::EventLoop& loop, ReplicaThread& replica, const NodeOptions& options,
+                           const Settings& settings)
+    : index_(replica.add_gateway(
+          loop, [this](proto::GatewayReply reply) { gateway_->receive_reply(std::move(reply)); })),
+      requests_(replica.create_request_channel()) {
+  gateway_ = txn::create_gateway({.address = options.address,
+                                  .site_count = static_cast<SiteId>(options.config.sites.size()),
+                                  .gateway_index = index_,
+                                  .is_retry_backoff_enabled = settings.tuner.retry_backoff_enabled,
+                                  .seed = generate_seed()},
+                                 *this);
+}
+
+void LocalGateway::run_timers(TimePoint now) {
+  if (now >= gateway_->get_next_deadline()) gateway_->run_timers();
+}
+
+TimePoint LocalGateway::flush_requests() {
+  requests_.flush_messages();
+  return gateway_->get_next_deadline();
+}
+
+void LocalGateway::send_request(proto::GatewayRequest request) {
+  requests_.push_message(std::move(request));
+}
+
+}  // namespace interlock::node

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+
+#include "node/batch_channel.h"
+#include "node/node.h"
+#include "node/replica_thread.h"
+#include "txn/gateway.h"
+
+namespace interlock::node {
+
+// A txn::Gateway on one loop, connected to this node's replica thread.
+class LocalGateway final : private txn::GatewayEnvironment {
+ public:
+  // Only before `replica` starts. It must stop before this object is destroyed.
+  LocalGateway(net::EventLoop& loop, ReplicaThread& replica, const NodeOptions& options,
+               const Settings& settings);
+
+  kv::TransactionService& get_service() { return *gateway_; }
+  std::uint32_t get_index() const { return index_; }
+
+  void run_timers(TimePoint now);
+  // Hands the turn's requests to the replica thread, and returns the next deadline.
+  TimePoint flush_requests();
+
+ private:
+  TimePoint get_time() const override { return net::read_clock(); }
+  void send_request(proto::GatewayRequest request) override;
+
+  const std::uint32_t index_;
+  BatchChannel<proto::GatewayRequest> requests_;
+  std::unique_ptr<txn::Gateway> gateway_;
+};
+
+}  // namespace interlock::node

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string_view>
+
+#include "node/replica_thread.h"
+#include "node/sql_server.h"
+
+namespace interlock::node {
+
+// What a node knows about itself, without asking another node.
+struct NodeReport {
+  NodeAddress address;
+  ReplicaReport replica;
+  SqlCounters sql;
+  bool is_stopping = false;
+
+  bool is_serving() const { return replica.status.is_serving && !is_stopping; }
+
+  // Returns "leader", "follower", "candidate" or "recovering".
+  std::string_view get_role() const {
+    const raft::Status& status = replica.status.raft;
+    if (status.role == raft::Role::leader) return "leader";
+    if (status.is_recovering) return "recovering";
+    return status.role == raft::Role::follower ? "follower" : "candidate";
+  }
+};
+
+}  // namespace interlock::node

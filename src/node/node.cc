@@ -1,0 +1,106 @@
+#include "node/node.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <csignal>
+
+#include "node/logging.h"
+#include "node/monitor/monitor.h"
+#include "node/replica_thread.h"
+#include "node/sql_server.h"
+#include "storage/data_directory.h"
+
+namespace interlock::node {
+namespace {
+
+// How long open transactions may run after a stop signal.
+constexpr Duration client_drain_timeout = 5s;
+constexpr Duration client_drain_poll_interval = 10ms;
+
+void configure_process() {
+  umask(S_IRWXG | S_IRWXO);
+  std::signal(SIGPIPE, SIG_IGN);
+  rlimit descriptor_limit{};
+  getrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &descriptor_limit);
+}
+
+// The main thread. It owns the other threads, accepts clients, serves HTTP and orders the stop.
+class Node {
+ public:
+  Node(const NodeOptions& options, const Settings& settings, const net::TlsContext& tls)
+      : address_(options.address),
+        replica_(options, settings, tls),
+        sql_server_(loop_, replica_, options, settings, tls),
+        monitor_(loop_, replica_, options, settings, tls, [this] { return get_report(); }) {}
+
+  void run() {
+    loop_.handle_stop_signals([this] { start_draining(); });
+    replica_.start();
+    sql_server_.start();
+    loop_.run([this] { return finish_turn(); });
+    // The replica's last replies must reach the gateways before they stop.
+    replica_.stop();
+    sql_server_.stop();
+  }
+
+ private:
+  enum class Phase { running, draining_clients, stopping_replica };
+
+  NodeReport get_report() const {
+    return {address_, replica_.get_report(), sql_server_.get_counters(), phase_ != Phase::running};
+  }
+
+  void start_draining() {
+    if (phase_ != Phase::running) return;
+    spdlog::info("stopping: {} SQL connections are open",
+                 sql_server_.get_counters().open_connections);
+    phase_ = Phase::draining_clients;
+    drain_deadline_ = net::read_clock() + client_drain_timeout;
+    sql_server_.shut_down_clients();
+  }
+
+  TimePoint finish_turn() {
+    const TimePoint now = net::read_clock();
+    const TimePoint deadline = monitor_.finish_turn(now);
+    if (phase_ != Phase::draining_clients) return deadline;
+    if (now >= drain_deadline_ || sql_server_.get_counters().open_connections == 0) {
+      phase_ = Phase::stopping_replica;
+      replica_.stop_gracefully([this] { loop_.stop(); });
+    }
+    return std::min(deadline, now + client_drain_poll_interval);
+  }
+
+  const NodeAddress address_;
+  net::EventLoop loop_;
+  ReplicaThread replica_;
+  SqlServer sql_server_;
+  Monitor monitor_;
+  Phase phase_ = Phase::running;
+  TimePoint drain_deadline_;
+};
+
+}  // namespace
+
+void initialize_data_directory(const NodeOptions& options) {
+  storage::initialize_data_directory(options.data_directory,
+                                     {options.config.cluster_id, options.address});
+}
+
+void run_node(const NodeOptions& options) {
+  const ClusterConfig& config = options.config;
+  const NodeConfig& self = config.get_node(options.address);
+  configure_process();
+  configure_logging(options.address);
+  const net::TlsContext tls(config.certificate_directory, config.cluster_id, options.address);
+  Node node(options, resolve_settings(config.settings, options.address.site), tls);
+  spdlog::info("listening on {}: sql_port={} peer_port={} http_port={}", self.get_listen_host(),
+               self.sql_port, self.peer_port, self.http_port);
+  node.run();
+  spdlog::info("stopped");
+}
+
+}  // namespace interlock::node

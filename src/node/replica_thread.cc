@@ -1,0 +1,144 @@
+#include "node/replica_thread.h"
+
+#include <spdlog/spdlog.h>
+
+#include "sql/execute/operation_executor.h"
+#include "storage/rocksdb_row_store.h"
+#include "storage/segmented_log_store.h"
+
+namespace interlock::node {
+namespace {
+
+net::PeerNetworkOptions make_network_options(const NodeOptions& options, const Settings& settings) {
+  const NodeConfig& self = options.config.get_node(options.address);
+  net::PeerNetworkOptions result{.cluster_id = options.config.cluster_id,
+                                 .address = options.address,
+                                 .listen_endpoint = {self.get_listen_host(), self.peer_port},
+                                 .wan_congestion_control = settings.wan_congestion_control};
+  for (const NodeAddress address : options.config.list_nodes()) {
+    if (address == options.address) continue;
+    const NodeConfig& peer = options.config.get_node(address);
+    const bool uses_wan_address = peer.wan_address && address.site != options.address.site;
+    result.peers[address] =
+        uses_wan_address ? *peer.wan_address : net::Endpoint{peer.host, peer.peer_port};
+  }
+  return result;
+}
+
+site::ReplicaOptions make_replica_options(const NodeOptions& options, const Settings& settings) {
+  site::ReplicaOptions result{.address = options.address,
+                              .raft = settings.raft,
+                              .tuner = settings.tuner,
+                              .seed = generate_seed()};
+  result.raft.force_recovery = options.is_recovery_forced;
+  for (const SiteConfig& site : options.config.sites) {
+    result.node_counts.push_back(static_cast<NodeId>(site.nodes.size()));
+  }
+  return result;
+}
+
+storage::PostFunction make_post_function(net::EventLoop& loop) {
+  return [&loop](std::function<void()> callback) { loop.post(std::move(callback)); };
+}
+
+}  // namespace
+
+ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& settings,
+                             const net::TlsContext& tls)
+    : address_(options.address),
+      pacer_(settings.batch_interval),
+      directory_(options.data_directory, {options.config.cluster_id, options.address}),
+      network_(loop_, tls, make_network_options(options, settings),
+               std::bind_front(&ReplicaThread::receive_message, this)),
+      log_store_(storage::open_log_store(directory_.get_log_path(), {}, make_post_function(loop_))),
+      row_store_(storage::open_row_store(directory_.get_rows_path(), settings.row_store,
+                                         make_post_function(loop_))),
+      executor_(sql::create_operation_executor()),
+      workers_(settings.worker_thread_count) {
+  replica_ = site::create_replica(make_replica_options(options, settings), *log_store_, *row_store_,
+                                  *executor_, *this);
+}
+
+ReplicaThread::~ReplicaThread() { stop(); }
+
+std::uint32_t ReplicaThread::add_gateway(net::EventLoop& loop,
+                                         std::function<void(proto::GatewayReply)> receive_reply) {
+  reply_channels_.emplace_back(loop, std::move(receive_reply));
+  return static_cast<std::uint32_t>(reply_channels_.size() - 1);
+}
+
+BatchChannel<proto::GatewayRequest> ReplicaThread::create_request_channel() {
+  return {loop_, [this](proto::GatewayRequest request) {
+            pacer_.record_event(false);
+            replica_->receive_gateway_request(std::move(request));
+          }};
+}
+
+void ReplicaThread::start() {
+  thread_ = start_thread("replica", [this] { loop_.run([this] { return finish_turn(); }); });
+}
+
+void ReplicaThread::stop_gracefully(std::function<void()> on_stopped) {
+  loop_.post([this, on_stopped = std::move(on_stopped)] {
+    // Deferring it puts it behind the replies of the same turn.
+    replica_->stop_gracefully([this, on_stopped] { loop_.defer(on_stopped); });
+  });
+}
+
+void ReplicaThread::stop() {
+  loop_.stop();
+  if (thread_.joinable()) thread_.join();
+}
+
+ReplicaReport ReplicaThread::get_report() const {
+  const std::lock_guard lock(report_mutex_);
+  return report_;
+}
+
+void ReplicaThread::send_message(NodeAddress destination, site::Lane lane,
+                                 const proto::PeerMessage& message) {
+  network_.send_message(destination, static_cast<std::uint8_t>(lane), message);
+}
+
+void ReplicaThread::send_gateway_reply(proto::GatewayReply reply) {
+  // A late reply can name a gateway of an earlier start that had more threads.
+  if (reply.gateway_index() >= reply_channels_.size()) return;
+  BatchChannel<proto::GatewayReply>& channel = reply_channels_[reply.gateway_index()];
+  channel.push_message(std::move(reply));
+}
+
+void ReplicaThread::run_in_background(std::function<void()> work, std::function<void()> on_done) {
+  workers_.post([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
+    work();
+    // What `work` captured is destroyed on the replica thread too.
+    loop_.post([work = std::move(work), on_done = std::move(on_done)] { on_done(); });
+  });
+}
+
+void ReplicaThread::log_event(std::string_view message) { spdlog::info("{}", message); }
+
+void ReplicaThread::receive_message(NodeAddress source, std::string_view payload) {
+  proto::PeerMessage message;
+  if (!message.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+    spdlog::error("dropped a malformed message of {} bytes from site {} node {}", payload.size(),
+                  source.site, source.node);
+    return;
+  }
+  pacer_.record_event(source.site != address_.site);
+  replica_->receive_message(source, std::move(message));
+}
+
+TimePoint ReplicaThread::finish_turn() {
+  replica_->process_pending_work();
+  for (auto& channel : reply_channels_) channel.flush_messages();
+  const TimePoint now = get_time();
+  const TimePoint network_deadline = network_.run_timers(now);
+  loop_.set_turn_interval(pacer_.update_interval(now));
+  {
+    const std::lock_guard lock(report_mutex_);
+    report_ = {replica_->get_status(), network_.get_counters()};
+  }
+  return std::min(replica_->get_next_deadline(), network_deadline);
+}
+
+}  // namespace interlock::node

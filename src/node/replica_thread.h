@@ -1,0 +1,74 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "net/peer_network.h"
+#include "node/batch_channel.h"
+#include "node/node.h"
+#include "node/threads.h"
+#include "node/turn_pacer.h"
+#include "site/replica.h"
+#include "storage/data_directory.h"
+
+namespace interlock::node {
+
+struct ReplicaReport {
+  site::ReplicaStatus status;
+  net::PeerCounters peer_counters;
+};
+
+// The thread that runs a node's site::Replica, with its stores and its peer connections.
+class ReplicaThread final : private site::ReplicaEnvironment {
+ public:
+  // Opens the data directory and the peer port. Throws Error.
+  ReplicaThread(const NodeOptions& options, const Settings& settings, const net::TlsContext& tls);
+  ~ReplicaThread() override;
+
+  // Registers a gateway and returns its index. `receive_reply` runs on `loop`. Only before start().
+  std::uint32_t add_gateway(net::EventLoop& loop,
+                            std::function<void(proto::GatewayReply)> receive_reply);
+  // Returns a channel on which one gateway sends its requests.
+  BatchChannel<proto::GatewayRequest> create_request_channel();
+
+  void start();
+  // Thread-safe. `on_stopped` runs on the replica thread, which goes on until stop().
+  void stop_gracefully(std::function<void()> on_stopped);
+  // Ends the thread and waits for it.
+  void stop();
+
+  // Thread-safe. The report is as of the last turn.
+  ReplicaReport get_report() const;
+
+ private:
+  TimePoint get_time() const override { return net::read_clock(); }
+  void send_message(NodeAddress destination, site::Lane lane,
+                    const proto::PeerMessage& message) override;
+  void send_gateway_reply(proto::GatewayReply reply) override;
+  void run_in_background(std::function<void()> work, std::function<void()> on_done) override;
+  void log_event(std::string_view message) override;
+
+  void receive_message(NodeAddress source, std::string_view payload);
+  TimePoint finish_turn();
+
+  const NodeAddress address_;
+  net::EventLoop loop_;
+  TurnPacer pacer_;
+  const storage::DataDirectory directory_;
+  net::PeerNetwork network_;
+  const std::unique_ptr<raft::LogStore> log_store_;
+  const std::unique_ptr<kv::RowStore> row_store_;
+  const std::unique_ptr<kv::OperationExecutor> executor_;
+  std::deque<BatchChannel<proto::GatewayReply>> reply_channels_;
+  std::unique_ptr<site::Replica> replica_;
+  WorkerPool workers_;  // Destroyed before the replica, whose state its work may use.
+  std::jthread thread_;
+
+  mutable std::mutex report_mutex_;
+  ReplicaReport report_;  // Guarded by report_mutex_.
+};
+
+}  // namespace interlock::node

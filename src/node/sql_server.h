@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "net/listener.h"
+#include "node/gateway_thread.h"
+
+namespace interlock::node {
+
+struct SqlCounters {
+  std::size_t gateway_thread_count = 0;
+  std::size_t open_connections = 0;
+  std::uint64_t accepted_connections = 0;
+  std::uint64_t refused_connections = 0;
+};
+
+// The SQL port: it enforces the connection limit and spreads clients over the gateway threads.
+// Belongs to the thread of `loop`.
+class SqlServer {
+ public:
+  // Throws Error if it cannot listen.
+  SqlServer(net::EventLoop& loop, ReplicaThread& replica, const NodeOptions& options,
+            const Settings& settings, const net::TlsContext& tls);
+  ~SqlServer();
+
+  void start();
+  // Closes the port, and each connection as soon as it is outside a transaction.
+  void shut_down_clients();
+  // Ends the gateway threads and waits for them.
+  void stop();
+
+  SqlCounters get_counters() const;
+
+ private:
+  void accept_client(const net::AcceptedSocket& socket);
+
+  const std::size_t max_connection_count_;
+  const bool is_tls_required_on_loopback_;
+  std::vector<std::unique_ptr<GatewayThread>> threads_;
+  std::optional<net::Listener> listener_;
+  std::uint64_t accepted_count_ = 0;
+  std::uint64_t refused_count_ = 0;
+};
+
+}  // namespace interlock::node

@@ -1,0 +1,39 @@
+#include "node/threads.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <cstring>
+
+#include "net/secrets.h"
+
+namespace interlock::node {
+
+std::jthread start_thread(const char* name, std::function<void()> body) {
+  return std::jthread([name, body = std::move(body)] {
+    pthread_setname_np(pthread_self(), name);
+    try {
+      body();
+    } catch (const std::exception& error) {
+      spdlog::critical("the {} thread failed: {}", name, error.what());
+      std::abort();
+    }
+  });
+}
+
+std::uint64_t generate_seed() {
+  std::uint64_t seed = 0;
+  std::memcpy(&seed, net::generate_random_bytes(sizeof(seed)).data(), sizeof(seed));
+  return seed;
+}
+
+WorkerPool::WorkerPool(std::size_t thread_count)
+    : pool_(std::make_unique<boost::asio::thread_pool>(thread_count)) {}
+
+WorkerPool::~WorkerPool() = default;
+
+void WorkerPool::post(std::function<void()> work) { boost::asio::post(*pool_, std::move(work)); }
+
+}  // namespace interlock::node

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <thread>
+
+namespace boost::asio {
+class thread_pool;
+}
+
+namespace interlock::node {
+
+// Starts a thread whose `name` appears in top and in profiles. An exception that leaves `body` is
+// logged and aborts the process.
+std::jthread start_thread(const char* name, std::function<void()> body);
+
+// Returns a seed from a secure source. Thread-safe.
+std::uint64_t generate_seed();
+
+// Runs functions on a fixed number of threads. Thread-safe. The destructor waits for the running
+// functions and discards the queued ones.
+class WorkerPool {
+ public:
+  explicit WorkerPool(std::size_t thread_count);
+  ~WorkerPool();
+
+  void post(std::function<void()> work);
+
+ private:
+  std::unique_ptr<boost::asio::thread_pool> pool_;
+};
+
+}  // namespace interlock::node
