@@ -180,14 +180,11 @@ class GatewayImpl final : public Gateway {
 
   void send_round(Attempt& attempt) {
     const TimePoint now = environment_.get_time();
-    std::size_t byte_count = 0;
-    for (const proto::Part& part : attempt.round.parts()) {
-      for (const auto& operation : part.operations()) byte_count += operation.arguments().size();
-    }
     attempt.phase = Phase::sent;
     attempt.is_commit_sent = attempt.round.commit();
     attempt.next_probe_time = now + probe_delay;
-    attempt.progress_deadline = now + progress_timeout + get_transfer_allowance(byte_count);
+    attempt.progress_deadline =
+        now + progress_timeout + get_transfer_allowance(estimate_size(attempt.round));
 
     proto::GatewayRequest request = make_request();
     proto::RoundRequest& body = *request.mutable_round();
@@ -359,17 +356,19 @@ class GatewayImpl final : public Gateway {
       abort_attempt(attempt, make_deadline_error());
     }
     if (attempt.phase == Phase::sent && now >= attempt.progress_deadline) {
-      abort_attempt(attempt, Error(error_code::serialization_failure,
-                                   fmt::format("the leader of site {} did not answer within {} ms",
-                                               get_home_site(), to_milliseconds(progress_timeout))));
+      abort_attempt(attempt,
+                    Error(error_code::serialization_failure,
+                          fmt::format("the leader of site {} did not answer within {} ms",
+                                      get_home_site(), to_milliseconds(progress_timeout))));
     }
     if (attempt.phase == Phase::resolving && now >= attempt.start_time + outcome_timeout) {
-      attempt.error = Error(
-          error_code::statement_completion_unknown,
-          fmt::format("the outcome of transaction {} is unknown: this node cannot reach a "
-                      "majority of site {}",
-                      to_integer(*attempt.id), get_home_site()));
-      attempt.error->hint = fmt::format("Call pg_xact_status('{}') later.", to_integer(*attempt.id));
+      attempt.error =
+          Error(error_code::statement_completion_unknown,
+                fmt::format("the outcome of transaction {} is unknown: this node cannot reach a "
+                            "majority of site {}",
+                            to_integer(*attempt.id), get_home_site()));
+      attempt.error->hint =
+          fmt::format("Call pg_xact_status('{}') later.", to_integer(*attempt.id));
       schedule_failure(attempt);
     }
     if ((attempt.phase == Phase::sent || attempt.phase == Phase::resolving) &&

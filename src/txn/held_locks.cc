@@ -5,20 +5,13 @@
 #include <algorithm>
 
 namespace interlock::txn {
-namespace {
 
-kv::Access get_access(const proto::Lock& lock) {
-  return lock.is_exclusive() ? kv::Access::exclusive : kv::Access::shared;
-}
-
-}  // namespace
-
-void HeldLocks::add_lock(const proto::Lock& lock) {
-  if (lock.end_key().empty()) {
-    kv::Access& access = keys_[lock.key()];
-    access = std::max(access, get_access(lock));
+void HeldLocks::add_lock(std::string_view key, std::string_view end_key, kv::Access access) {
+  if (end_key.empty()) {
+    kv::Access& held = keys_[absl::string_view(key.data(), key.size())];
+    held = std::max(held, access);
   } else {
-    ranges_.emplace_back(kv::KeyRange{lock.key(), lock.end_key()}, get_access(lock));
+    ranges_.emplace_back(kv::KeyRange{std::string(key), std::string(end_key)}, access);
   }
 }
 
@@ -36,15 +29,11 @@ bool HeldLocks::covers_range(std::string_view begin, std::string_view end,
          });
 }
 
-bool HeldLocks::covers_lock(const proto::Lock& lock) const {
-  return lock.end_key().empty() ? covers_key(lock.key(), get_access(lock))
-                                : covers_range(lock.key(), lock.end_key(), get_access(lock));
-}
-
 void escalate_locks(std::vector<proto::Lock>& locks) {
   absl::btree_map<std::string, proto::Lock> spans;
   for (const proto::Lock& lock : locks) {
-    proto::Lock& span = spans.try_emplace(lock.key().substr(0, kv::key_space_size), lock).first->second;
+    proto::Lock& span =
+        spans.try_emplace(lock.key().substr(0, kv::key_space_size), lock).first->second;
     if (lock.key() < span.key()) span.set_key(lock.key());
     if (lock.end_key().empty()) {
       if (lock.key() >= span.end_key()) span.set_end_key(lock.key() + '\0');

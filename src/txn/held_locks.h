@@ -20,11 +20,11 @@ inline constexpr std::size_t max_row_lock_count = 10000;
 // read on a worker thread.
 class HeldLocks {
  public:
-  void add_lock(const proto::Lock& lock);
+  // An empty `end_key` means the single `key`.
+  void add_lock(std::string_view key, std::string_view end_key, kv::Access access);
 
   bool covers_key(std::string_view key, kv::Access access) const;
   bool covers_range(std::string_view begin, std::string_view end, kv::Access access) const;
-  bool covers_lock(const proto::Lock& lock) const;
 
   std::size_t size() const { return keys_.size() + ranges_.size(); }
 

@@ -15,7 +15,9 @@ class LogicalClock {
   }
 
   // Starts at `time`, whatever the monotonic clock's epoch.
-  void start_at(LogicalTime time, TimePoint now) { offset_ = time - now.time_since_epoch().count(); }
+  void start_at(LogicalTime time, TimePoint now) {
+    offset_ = time - now.time_since_epoch().count();
+  }
 
  private:
   LogicalTime offset_ = 0;  // Modulo 2^64.

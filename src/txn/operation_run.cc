@@ -20,6 +20,7 @@ class View final : public kv::TransactionView {
       : workspace_(workspace), store_(store), inline_rows_(inline_rows), executor_(executor) {}
 
   OperationRun run_operation(const proto::Operation& operation) && {
+    reservation_key_ = operation.reservation().key();
     try {
       run_.result = executor_.execute_operation(operation, *this);
     } catch (Error& error) {
@@ -31,7 +32,8 @@ class View final : public kv::TransactionView {
   }
 
   bool read_row(std::string_view key, kv::Access access, std::string& row) override {
-    require_key_lock(key, access);
+    // A refused reservation usually writes nothing. Such refusals must not exclude each other.
+    require_key_lock(key, key == reservation_key_ ? kv::Access::shared : access);
     if (const auto* written = find_written_row(key)) {
       if (*written) row = **written;
       return written->has_value();
@@ -163,6 +165,7 @@ class View final : public kv::TransactionView {
   const kv::RowReader& store_;
   const CommittedRows* inline_rows_;
   kv::OperationExecutor& executor_;
+  std::string_view reservation_key_;
   OperationRun run_;
 };
 

@@ -5,6 +5,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "proto/operation.pb.h"
 
 // Constants that both ends of the commit protocol share. Safety depends on none of the durations.
 namespace interlock::txn {
@@ -43,5 +44,23 @@ constexpr Duration get_transfer_allowance(std::size_t byte_count) {
 
 // Larger messages use the bulk stream.
 inline constexpr std::size_t max_control_bytes = std::size_t{64} << 10;
+
+// Return the size of the fields that can be large, without the cost of ByteSizeLong().
+inline std::size_t estimate_size(const proto::Part& part) {
+  std::size_t byte_count = 0;
+  for (const auto& operation : part.operations()) byte_count += operation.arguments().size();
+  return byte_count;
+}
+inline std::size_t estimate_size(const proto::PartResult& part) {
+  std::size_t byte_count = 0;
+  for (const auto& result : part.results()) byte_count += result.data().size();
+  return byte_count;
+}
+template <typename RoundOrResult>
+std::size_t estimate_size(const RoundOrResult& round) {
+  std::size_t byte_count = 0;
+  for (const auto& part : round.parts()) byte_count += estimate_size(part);
+  return byte_count;
+}
 
 }  // namespace interlock::txn

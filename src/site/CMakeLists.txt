@@ -1,0 +1,1 @@
+interlock_add_library(site interlock_txn interlock_raft)

@@ -1,0 +1,292 @@
+#include "site/leader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "kv/error_conversion.h"
+#include "txn/errors.h"
+
+namespace interlock::site {
+namespace {
+
+// The logged bound stays this far ahead of the clock. It is the length of a lease, and the most
+// that the clock jumps in a failover.
+constexpr Duration min_clock_bound_lead = 2500ms;
+constexpr Duration max_clock_bound_lead = 3s;
+
+}  // namespace
+
+Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
+    : resources_(resources),
+      log_(resources.raft_log, resources.state, resources.row_store),
+      context_{
+          .site = resources.options.address.site,
+          .term = term,
+          .log = log_,
+          .directory = resources.directory,
+          .run_in_background =
+              [this](std::function<void()> work, std::function<void()> on_done) {
+                resources_.environment.run_in_background(
+                    std::move(work),
+                    [this, lifetime = std::weak_ptr(lifetime_), on_done = std::move(on_done)] {
+                      if (lifetime.expired()) return;
+                      update_time();
+                      on_done();
+                    });
+              },
+          .random = Random(seed),
+          .outbox = txn::Outbox(resources.directory.get_site_count()),
+          .now = resources.environment.get_time(),
+      },
+      tuner_(resources.options.tuner, context_.site, resources.directory.get_site_count(),
+             resources.state.get_tuner_state(), context_.random.draw_bits(), context_.now),
+      participant_(context_, resources.row_store, resources.executor),
+      delivery_(context_),
+      coordinator_(context_, participant_, delivery_, tuner_, resources.send_to_gateway),
+      call_handler_{resources.options.address.node, context_, coordinator_, participant_, tuner_} {
+  context_.clock.start_at(resources.state.get_clock_bound() + 1, context_.now);
+  renew_clock_bound();
+  for (const auto& [id, record] : resources.state.get_prepared()) {
+    participant_.restore_prepared(record);
+  }
+  for (const auto& [id, prepared_sites] : resources.state.get_unacknowledged_commits()) {
+    delivery_.deliver_commit(id, prepared_sites);
+  }
+}
+
+void Leader::update_time() {
+  context_.now = resources_.environment.get_time();
+  renew_clock_bound();
+}
+
+void Leader::renew_clock_bound() {
+  const txn::LogicalTime clock = context_.read_clock();
+  if (clock + min_clock_bound_lead.count() <= proposed_clock_bound_) return;
+  proposed_clock_bound_ = clock + max_clock_bound_lead.count();
+  proto::Record record;
+  record.set_clock_bound(proposed_clock_bound_);
+  log_.append_record(std::move(record), nullptr);
+}
+
+void Leader::receive_site_message(SiteId source, proto::SiteMessage message, bool is_new_leader) {
+  update_time();
+  context_.clock.move_past(message.clock(), context_.now);
+  renew_clock_bound();
+  if (is_new_leader) {
+    send_heartbeat(source);
+    delivery_.expedite_site(source);
+    next_sweep_time_ = context_.now;
+  }
+  dispatch_message(source, message);
+}
+
+void Leader::dispatch_message(SiteId source, proto::SiteMessage& message) {
+  const auto is_from_home = [&](const auto& body) {
+    return get_home_site(TransactionId{body.transaction_id()}) == source;
+  };
+  participant_.receive_watermark(source, message.term(), message.watermark());
+  for (const proto::Decision& decision : message.decisions()) receive_decision(decision);
+  for (proto::Execute& execute : *message.mutable_executes()) {
+    if (is_from_home(execute)) participant_.receive_execute(std::move(execute));
+  }
+  for (proto::ExecuteReply& reply : *message.mutable_execute_replies()) {
+    coordinator_.receive_execute_reply(source, reply);
+  }
+  for (const std::uint64_t id : message.acknowledged_ids()) {
+    delivery_.receive_acknowledgement(source, TransactionId{id});
+  }
+  for (const proto::LeaseRequest& request : message.lease_requests()) {
+    if (is_from_home(request)) participant_.receive_lease_request(request);
+  }
+  for (const proto::LeaseReply& reply : message.lease_replies()) {
+    coordinator_.receive_lease_reply(source, reply);
+  }
+  for (const proto::Inquiry& inquiry : message.inquiries()) receive_inquiry(source, inquiry);
+  for (const proto::RemoteCall& call : message.calls()) receive_call(source, call);
+  for (const proto::TunerMessage& tuner_message : message.tuner_messages()) {
+    tuner_.receive_message(context_.now, source, tuner_message);
+  }
+}
+
+void Leader::receive_decision(const proto::Decision& decision) {
+  if (!context_.is_valid_site(get_home_site(TransactionId{decision.transaction_id()}))) return;
+  if (decision.forward_to() == 0) return participant_.receive_decision(decision);
+  if (!context_.is_valid_site(decision.forward_to())) return;
+  proto::Decision& forwarded = *context_.outbox.get_message(decision.forward_to()).add_decisions();
+  forwarded = decision;
+  forwarded.clear_forward_to();
+}
+
+// Answers as the home site, or as a third site that knows the decision or can reach the home site.
+void Leader::receive_inquiry(SiteId source, const proto::Inquiry& inquiry) {
+  const TransactionId id{inquiry.transaction_id()};
+  const SiteId home_site = get_home_site(id);
+  const SiteId forward_to = inquiry.origin_site() == source ? 0 : inquiry.origin_site();
+  const auto send_decision = [this, source, id, forward_to](bool is_committed) {
+    proto::Decision& decision = *context_.outbox.get_message(source).add_decisions();
+    decision.set_transaction_id(to_integer(id));
+    decision.set_is_committed(is_committed);
+    decision.set_forward_to(forward_to);
+  };
+  if (home_site == context_.site) {
+    // Past the horizon, a commit would still be on record until the inquirer acknowledged it.
+    return coordinator_.resolve_status(id, [send_decision](proto::TransactionStatus status) {
+      if (status != proto::TRANSACTION_PENDING) {
+        send_decision(status == proto::TRANSACTION_COMMITTED);
+      }
+    });
+  }
+  if (!context_.is_valid_site(home_site)) return;
+  if (const std::optional<bool> is_committed = participant_.find_decision(id)) {
+    send_decision(*is_committed);
+  } else if (context_.is_reachable(home_site)) {
+    *context_.outbox.get_message(home_site).add_inquiries() = inquiry;
+  }
+}
+
+void Leader::receive_gateway_request(proto::GatewayRequest request) {
+  update_time();
+  if (!request.has_call()) return coordinator_.receive_gateway_request(std::move(request));
+  const SiteId site = request.call().call().site();
+  const bool is_reachable = context_.is_valid_site(site) && context_.is_reachable(site);
+  proto::RemoteCall& call =
+      *context_.outbox.get_message(is_reachable ? site : context_.site).add_calls();
+  *call.mutable_gateway() = request.gateway();
+  if (is_reachable) {
+    *call.mutable_request() = request.call();
+    return;
+  }
+  call.mutable_reply()->set_call_id(request.call().call_id());
+  *call.mutable_reply()->mutable_error() = kv::encode_error(
+      context_.is_valid_site(site) ? txn::make_unreachable_error(site)
+                                   : Error(error_code::invalid_parameter_value,
+                                           fmt::format("site {} does not exist", site)));
+}
+
+void Leader::receive_call(SiteId source, const proto::RemoteCall& call) {
+  if (call.has_reply()) {
+    proto::GatewayReply reply;
+    *reply.mutable_call() = call.reply();
+    return resources_.send_to_gateway(call.gateway(), std::move(reply));
+  }
+  call_handler_.run_call(call.request().call(), [this, source, call](auto result) {
+    const std::size_t byte_count = result.has_value() ? result->ByteSizeLong() : 0;
+    proto::RemoteCall& answer = *context_.outbox.get_message(source, byte_count).add_calls();
+    *answer.mutable_gateway() = call.gateway();
+    answer.mutable_reply()->set_call_id(call.request().call_id());
+    if (result.has_value()) {
+      *answer.mutable_reply()->mutable_table() = std::move(*result);
+    } else {
+      *answer.mutable_reply()->mutable_error() = kv::encode_error(result.error());
+    }
+  });
+}
+
+void Leader::on_records_applied(std::size_t record_count) {
+  update_time();
+  participant_.on_records_applied(log_.get_applied_count() + record_count);
+  log_.complete_records(record_count);
+}
+
+void Leader::on_leadership_confirmed(std::uint64_t sequence) {
+  update_time();
+  log_.complete_confirmations(sequence);
+}
+
+void Leader::run_pending_work() {
+  update_time();
+  if (context_.now >= next_sweep_time_) sweep();
+  if (context_.now >= next_heartbeat_time_) {
+    next_heartbeat_time_ = context_.now + txn::heartbeat_interval;
+    for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+      if (site != context_.site) send_heartbeat(site);
+    }
+  }
+  // The coordinator and the participant of this site exchange messages without the network.
+  const auto dispatch = [this](SiteId site, proto::SiteMessage message, bool /*is_bulk*/) {
+    stamp_message(message);
+    dispatch_message(site, message);
+  };
+  do {
+    coordinator_.admit_transactions();
+    participant_.run_pending_work();
+  } while (context_.outbox.take_messages(txn::get_site_bit(context_.site), dispatch));
+  advance_tuner();
+  log_.propose_records();
+}
+
+void Leader::sweep() {
+  next_sweep_time_ = context_.now + txn::sweep_interval;
+  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+    const bool is_reachable = context_.is_reachable(site);
+    if (is_reachable == ((reachable_sites_ & txn::get_site_bit(site)) != 0)) continue;
+    reachable_sites_ ^= txn::get_site_bit(site);
+    tuner_.set_site_reachable(site, is_reachable);
+    if (is_reachable) delivery_.expedite_site(site);
+    resources_.environment.log_event(
+        fmt::format("site {} is {}", site, is_reachable ? "reachable" : "unreachable"));
+  }
+  coordinator_.sweep();
+  delivery_.sweep();
+  participant_.sweep();
+  if (coordinator_.needs_new_term()) resources_.raft_log.transfer_leadership();
+}
+
+void Leader::advance_tuner() {
+  tuner::TunerOutput output = tuner_.advance_time(context_.now);
+  for (SiteId site = 1; output.broadcast && context_.is_valid_site(site); ++site) {
+    if (site != context_.site) {
+      *context_.outbox.get_message(site).add_tuner_messages() = *output.broadcast;
+    }
+  }
+  if (output.state) {
+    proto::Record record;
+    *record.mutable_tuner_state() = std::move(*output.state);
+    log_.append_record(std::move(record), nullptr);
+  }
+}
+
+// Followers get heartbeats too: one of them may be a leader that this node has not yet heard.
+void Leader::send_heartbeat(SiteId site) {
+  proto::SiteMessage message;
+  message.mutable_heartbeat()->set_heard_sites(context_.directory.get_heard_sites(context_.now));
+  *context_.outbox.get_message(site).mutable_heartbeat() = message.heartbeat();
+  for (NodeId node = 1; node <= resources_.options.node_counts[site - 1]; ++node) {
+    if (node != context_.directory.get_leader(site)) {
+      send_to_node({site, node}, Lane::control, message);
+    }
+  }
+}
+
+void Leader::send_messages() {
+  context_.outbox.take_messages(
+      ~txn::get_site_bit(context_.site), [this](SiteId site, auto message, bool is_bulk) {
+        const NodeId leader = context_.directory.get_leader(site);
+        if (leader == 0) return;
+        send_to_node({site, leader}, is_bulk ? Lane::bulk : Lane::control, std::move(message));
+      });
+}
+
+void Leader::send_to_node(NodeAddress destination, Lane lane, proto::SiteMessage message) {
+  stamp_message(message);
+  proto::PeerMessage envelope;
+  *envelope.mutable_site() = std::move(message);
+  resources_.environment.send_message(destination, lane, envelope);
+}
+
+void Leader::stamp_message(proto::SiteMessage& message) const {
+  message.set_term(context_.term);
+  message.set_clock(context_.read_clock());
+  message.set_watermark(coordinator_.get_watermark());
+}
+
+TimePoint Leader::get_next_deadline() const {
+  if (log_.has_unproposed_records() || context_.outbox.has_due_messages()) return context_.now;
+  return std::max(context_.now,
+                  std::min({next_sweep_time_, next_heartbeat_time_,
+                            participant_.get_next_deadline(), tuner_.get_next_deadline()}));
+}
+
+}  // namespace interlock::site

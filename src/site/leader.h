@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+
+#include "raft/replicated_log.h"
+#include "site/leader_log.h"
+#include "site/replica.h"
+#include "site/replicated_state.h"
+#include "site/site_call_handler.h"
+#include "tuner/tuner.h"
+#include "txn/commit_delivery.h"
+#include "txn/coordinator.h"
+#include "txn/leader_context.h"
+#include "txn/participant.h"
+
+namespace interlock::site {
+
+// What a replica lends to its Leader.
+struct LeaderResources {
+  const ReplicaOptions& options;
+  ReplicaEnvironment& environment;
+  raft::ReplicatedLog& raft_log;
+  const ReplicatedState& state;
+  const kv::RowStore& row_store;
+  kv::OperationExecutor& executor;
+  const txn::SiteDirectory& directory;
+  txn::GatewaySender send_to_gateway;
+};
+
+// Everything that exists only while a node leads its site, for one term. It routes messages to the
+// coordinator, the participant and the tuner, and keeps the logical clock and its logged bound.
+class Leader {
+ public:
+  Leader(const LeaderResources& resources, Term term, std::uint64_t seed);
+
+  // `is_new_leader` is true for the first message of a term of `source`.
+  void receive_site_message(SiteId source, proto::SiteMessage message, bool is_new_leader);
+  void receive_gateway_request(proto::GatewayRequest request);
+  void on_records_applied(std::size_t record_count);
+  void on_leadership_confirmed(std::uint64_t sequence);
+
+  // Runs timers and the work within this site, and proposes the resulting records.
+  void run_pending_work();
+  void send_messages();
+  TimePoint get_next_deadline() const;
+
+  void stop_admission() { coordinator_.stop_admission(); }
+  // True if no transaction of this site is running, and every commit has been acknowledged.
+  bool is_drained() const { return coordinator_.get_running_count() == 0 && delivery_.empty(); }
+
+ private:
+  void update_time();
+  void renew_clock_bound();
+  void dispatch_message(SiteId source, proto::SiteMessage& message);
+  void receive_decision(const proto::Decision& decision);
+  void receive_inquiry(SiteId source, const proto::Inquiry& inquiry);
+  void receive_call(SiteId source, const proto::RemoteCall& call);
+  void sweep();
+  void advance_tuner();
+  void send_heartbeat(SiteId site);
+  void send_to_node(NodeAddress destination, Lane lane, proto::SiteMessage message);
+  void stamp_message(proto::SiteMessage& message) const;
+
+  const LeaderResources resources_;
+  // Expires with this object, to drop the callbacks of background work.
+  const std::shared_ptr<int> lifetime_ = std::make_shared<int>();
+  LeaderLog log_;
+  txn::LeaderContext context_;
+  tuner::Tuner tuner_;
+  txn::Participant participant_;
+  txn::CommitDelivery delivery_;
+  txn::Coordinator coordinator_;
+  const SiteCallHandler call_handler_;
+
+  txn::LogicalTime proposed_clock_bound_ = 0;
+  txn::SiteMask reachable_sites_ = ~txn::SiteMask{0};
+  TimePoint next_sweep_time_;
+  TimePoint next_heartbeat_time_;
+};
+
+}  // namespace interlock::site

@@ -1,0 +1,58 @@
+#include "site/leader_log.h"
+
+#include "base/check.h"
+
+namespace interlock::site {
+namespace {
+
+// A large record gets an entry of its own, so that its sorted rows reach the store as one batch.
+constexpr std::size_t max_batch_bytes = std::size_t{256} << 10;
+
+}  // namespace
+
+void LeaderLog::append_record(proto::Record record, std::function<void()> on_applied) {
+  const std::size_t write_bytes =
+      record.prepare().writes().size() + record.commit().writes().size();
+  if (batch_write_bytes_ + write_bytes > max_batch_bytes) propose_records();
+  batch_write_bytes_ += write_bytes;
+  *batch_.add_records() = std::move(record);
+  apply_callbacks_.push_back(std::move(on_applied));
+}
+
+void LeaderLog::confirm_leadership(std::function<void()> on_confirmed) {
+  confirmation_callbacks_.emplace_back(raft_log_.request_leadership_confirmation(),
+                                       std::move(on_confirmed));
+}
+
+const proto::PrepareRecord* LeaderLog::find_prepare_record(TransactionId id) const {
+  const auto found = state_.get_prepared().find(id);
+  return found == state_.get_prepared().end() ? nullptr : &found->second;
+}
+
+void LeaderLog::propose_records() {
+  if (!has_unproposed_records()) return;
+  batch_.set_format_version(record_format_version);
+  raft_log_.propose(batch_.SerializeAsString());
+  batch_.Clear();
+  batch_write_bytes_ = 0;
+}
+
+void LeaderLog::complete_records(std::size_t record_count) {
+  CHECK(record_count <= apply_callbacks_.size());
+  for (; record_count > 0; --record_count) {
+    const std::function<void()> on_applied = std::move(apply_callbacks_.front());
+    apply_callbacks_.pop_front();
+    ++applied_count_;
+    if (on_applied) on_applied();
+  }
+}
+
+void LeaderLog::complete_confirmations(std::uint64_t sequence) {
+  while (!confirmation_callbacks_.empty() && confirmation_callbacks_.front().first <= sequence) {
+    const std::function<void()> on_confirmed = std::move(confirmation_callbacks_.front().second);
+    confirmation_callbacks_.pop_front();
+    on_confirmed();
+  }
+}
+
+}  // namespace interlock::site

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <utility>
+
+#include "kv/row_store.h"
+#include "raft/replicated_log.h"
+#include "site/replicated_state.h"
+#include "txn/site_log.h"
+
+namespace interlock::site {
+
+// Implements txn::SiteLog for one term. The records of one event-loop turn form one Raft entry.
+class LeaderLog final : public txn::SiteLog {
+ public:
+  LeaderLog(raft::ReplicatedLog& raft_log, const ReplicatedState& state,
+            const kv::RowStore& row_store)
+      : raft_log_(raft_log), state_(state), row_store_(row_store) {}
+
+  void append_record(proto::Record record, std::function<void()> on_applied) override;
+  std::uint64_t get_next_record_number() const override {
+    return applied_count_ + apply_callbacks_.size() + 1;
+  }
+  void append_acknowledgement(TransactionId id) override {
+    batch_.add_acknowledged_ids(to_integer(id));
+  }
+  void confirm_leadership(std::function<void()> on_confirmed) override;
+  bool is_overloaded() const override {
+    return raft_log_.is_overloaded() || row_store_.is_overloaded();
+  }
+  txn::LogicalTime get_clock_bound() const override { return state_.get_clock_bound(); }
+  const proto::PrepareRecord* find_prepare_record(TransactionId id) const override;
+  proto::TransactionStatus get_logged_status(TransactionId id) const override {
+    return state_.get_logged_status(id);
+  }
+
+  bool has_unproposed_records() const { return !batch_.records().empty(); }
+  void propose_records();
+
+  std::uint64_t get_applied_count() const { return applied_count_; }
+  // Run the callbacks of the next `record_count` records, and of the requests through `sequence`.
+  void complete_records(std::size_t record_count);
+  void complete_confirmations(std::uint64_t sequence);
+
+ private:
+  raft::ReplicatedLog& raft_log_;
+  const ReplicatedState& state_;
+  const kv::RowStore& row_store_;
+  proto::RecordBatch batch_;
+  std::size_t batch_write_bytes_ = 0;
+  std::uint64_t applied_count_ = 0;
+  std::deque<std::function<void()>> apply_callbacks_;  // One for each unapplied record.
+  std::deque<std::pair<std::uint64_t, std::function<void()>>> confirmation_callbacks_;
+};
+
+}  // namespace interlock::site

@@ -1,0 +1,215 @@
+#include "site/replica.h"
+
+#include <absl/container/btree_map.h>
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "base/random.h"
+#include "site/leader.h"
+#include "site/replicated_state.h"
+#include "txn/protocol.h"
+#include "txn/site_directory.h"
+
+namespace interlock::site {
+namespace {
+
+// A graceful stop waits this long for running transactions, and as long again for the handover.
+constexpr Duration drain_timeout = 1500ms;
+
+Lane choose_lane(std::size_t byte_count) {
+  return byte_count > txn::max_control_bytes ? Lane::bulk : Lane::control;
+}
+
+class ReplicaImpl final : public Replica, private raft::StateMachine {
+ public:
+  ReplicaImpl(const ReplicaOptions& options, raft::LogStore& log_store, kv::RowStore& row_store,
+              kv::OperationExecutor& executor, ReplicaEnvironment& environment)
+      : options_(options),
+        environment_(environment),
+        row_store_(row_store),
+        executor_(executor),
+        random_(options.seed),
+        state_(row_store),
+        directory_(options.address.site, options.node_counts.size()),
+        raft_log_(raft::create_replicated_log(
+            options.raft, {options.address.node, options.node_counts[options.address.site - 1]},
+            random_.draw_bits(), log_store, row_store, *this,
+            {[this](NodeId node, proto::RaftMessage message, bool is_bulk) {
+               proto::PeerMessage envelope;
+               *envelope.mutable_raft() = std::move(message);
+               send_within_site(node, is_bulk ? Lane::bulk : Lane::control, envelope);
+             },
+             [this](std::string_view message) { environment_.log_event(message); }})) {}
+
+  void receive_message(NodeAddress source, proto::PeerMessage message) override {
+    if (source.site != options_.address.site) {
+      if (message.has_site()) receive_site_message(source, std::move(*message.mutable_site()));
+    } else if (message.has_raft()) {
+      raft_log_->receive(source.node, std::move(*message.mutable_raft()));
+    } else if (message.has_gateway_reply()) {
+      send_to_local_gateway(std::move(*message.mutable_gateway_reply()));
+    } else if (leader_ && message.gateway_request().gateway().node() == source.node) {
+      leader_->receive_gateway_request(std::move(*message.mutable_gateway_request()));
+    }
+  }
+
+  void receive_gateway_request(proto::GatewayRequest request) override {
+    gateway_incarnations_[request.gateway().index()] = request.gateway().incarnation();
+    if (leader_) return leader_->receive_gateway_request(std::move(request));
+    if (leader_node_ == 0 || leader_node_ == options_.address.node) return;
+    const Lane lane = choose_lane(txn::estimate_size(request.round().round()));
+    proto::PeerMessage envelope;
+    *envelope.mutable_gateway_request() = std::move(request);
+    send_within_site(leader_node_, lane, envelope);
+  }
+
+  void process_pending_work() override {
+    if (leader_) leader_->run_pending_work();
+    raft_log_->process_pending_work(environment_.get_time());
+    if (leader_) {
+      leader_->run_pending_work();
+      leader_->send_messages();
+    }
+    if (on_stopped_) continue_stop();
+  }
+
+  TimePoint get_next_deadline() const override {
+    return std::min(raft_log_->get_next_deadline(),
+                    leader_ ? leader_->get_next_deadline() : TimePoint::max());
+  }
+
+  void stop_gracefully(std::function<void()> on_stopped) override {
+    on_stopped_ = std::move(on_stopped);
+    stop_time_ = environment_.get_time();
+    continue_stop();
+  }
+
+  ReplicaStatus get_status() const override {
+    const raft::Status status = raft_log_->get_status();
+    const bool has_leader =
+        status.leader == options_.address.node ? leader_ != nullptr : status.leader != 0;
+    return {status, has_leader && !status.is_recovering};
+  }
+
+ private:
+  void apply_entry(LogIndex /*index*/, std::string_view payload) override {
+    proto::RecordBatch batch = ReplicatedState::parse_batch(payload);
+    state_.apply_batch(batch);
+    for (proto::Record& record : *batch.mutable_records()) {
+      if (record.has_commit()) send_commit_reply(*record.mutable_commit());
+    }
+    if (leader_) leader_->on_records_applied(batch.records_size());
+  }
+
+  std::string serialize_state() override { return state_.serialize_state(); }
+  void restore_state(std::string_view state) override { state_.restore_state(state); }
+
+  void on_leadership_acquired(Term term) override {
+    const LeaderResources resources{
+        options_,   environment_, *raft_log_, state_,
+        row_store_, executor_,    directory_, std::bind_front(&ReplicaImpl::send_to_gateway, this)};
+    leader_ = std::make_unique<Leader>(resources, term, random_.draw_bits());
+    announce_term(term);
+  }
+
+  void on_leadership_lost() override { leader_.reset(); }
+
+  void on_leader_changed(NodeId leader, Term term) override {
+    leader_node_ = leader;
+    if (leader != 0 && leader != options_.address.node) announce_term(term);
+  }
+
+  void on_leadership_confirmed(std::uint64_t sequence) override {
+    if (leader_) leader_->on_leadership_confirmed(sequence);
+  }
+
+  void receive_site_message(NodeAddress source, proto::SiteMessage message) {
+    using Sender = txn::SiteDirectory::Sender;
+    if (source.site < 1 || source.site > directory_.get_site_count()) return;
+    const Sender sender = directory_.record_message(source, message, environment_.get_time());
+    if (leader_ && sender != Sender::deposed_leader) {
+      leader_->receive_site_message(source.site, std::move(message), sender == Sender::new_leader);
+    }
+  }
+
+  // The gateway's own node replies too, so the client gets its result even if the leader fails.
+  void send_commit_reply(proto::CommitRecord& commit) {
+    if (!leader_ && commit.gateway().node() != options_.address.node) return;
+    proto::GatewayReply reply;
+    reply.mutable_round()->set_transaction_id(commit.transaction_id());
+    reply.mutable_round()->set_round_number(commit.round_number());
+    *reply.mutable_round()->mutable_result() = std::move(*commit.mutable_result());
+    send_to_gateway(commit.gateway(), std::move(reply));
+  }
+
+  void announce_term(Term term) {
+    for (const auto& [index, incarnation] : gateway_incarnations_) {
+      proto::GatewayReply reply;
+      reply.set_gateway_index(index);
+      reply.set_incarnation(incarnation);
+      reply.set_leader_term(term);
+      environment_.send_gateway_reply(std::move(reply));
+    }
+  }
+
+  void send_to_gateway(const proto::GatewayAddress& gateway, proto::GatewayReply reply) {
+    reply.set_gateway_index(gateway.index());
+    reply.set_incarnation(gateway.incarnation());
+    if (gateway.node() == options_.address.node) return send_to_local_gateway(std::move(reply));
+    const Lane lane = choose_lane(txn::estimate_size(reply.round().result()));
+    proto::PeerMessage envelope;
+    *envelope.mutable_gateway_reply() = std::move(reply);
+    send_within_site(gateway.node(), lane, envelope);
+  }
+
+  // Drops the replies for gateways from before a restart, which a log replay produces.
+  void send_to_local_gateway(proto::GatewayReply reply) {
+    const auto found = gateway_incarnations_.find(reply.gateway_index());
+    if (found != gateway_incarnations_.end() && found->second == reply.incarnation()) {
+      environment_.send_gateway_reply(std::move(reply));
+    }
+  }
+
+  void send_within_site(NodeId node, Lane lane, const proto::PeerMessage& message) {
+    environment_.send_message({options_.address.site, node}, lane, message);
+  }
+
+  void continue_stop() {
+    const Duration elapsed = environment_.get_time() - stop_time_;
+    if (leader_ && elapsed < 2 * drain_timeout) {
+      leader_->stop_admission();
+      if (is_handing_over_ || (!leader_->is_drained() && elapsed < drain_timeout)) return;
+      is_handing_over_ = raft_log_->transfer_leadership();
+      if (is_handing_over_) return;
+    }
+    std::exchange(on_stopped_, nullptr)();
+  }
+
+  const ReplicaOptions options_;
+  ReplicaEnvironment& environment_;
+  kv::RowStore& row_store_;
+  kv::OperationExecutor& executor_;
+  Random random_;
+  ReplicatedState state_;
+  txn::SiteDirectory directory_;
+  const std::unique_ptr<raft::ReplicatedLog> raft_log_;
+  std::unique_ptr<Leader> leader_;
+  NodeId leader_node_ = 0;
+  absl::btree_map<std::uint32_t, std::uint32_t> gateway_incarnations_;  // By gateway index.
+
+  std::function<void()> on_stopped_;
+  TimePoint stop_time_;
+  bool is_handing_over_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Replica> create_replica(const ReplicaOptions& options, raft::LogStore& log_store,
+                                        kv::RowStore& row_store, kv::OperationExecutor& executor,
+                                        ReplicaEnvironment& environment) {
+  return std::make_unique<ReplicaImpl>(options, log_store, row_store, executor, environment);
+}
+
+}  // namespace interlock::site

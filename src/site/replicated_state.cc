@@ -1,0 +1,123 @@
+#include "site/replicated_state.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "base/error.h"
+
+namespace interlock::site {
+namespace {
+
+template <typename Message>
+Message parse_versioned(std::string_view bytes, std::string_view description) {
+  Message message;
+  if (!message.ParseFromArray(bytes.data(), bytes.size())) {
+    throw Error(error_code::data_corrupted, fmt::format("a {} is malformed", description));
+  }
+  if (message.format_version() != record_format_version) {
+    throw Error(error_code::data_corrupted,
+                fmt::format("a {} has format_version={}, but this build reads only {}", description,
+                            message.format_version(), record_format_version));
+  }
+  return message;
+}
+
+void append_batch(std::string& writes, std::string& batch) {
+  if (writes.empty()) {
+    writes = std::move(batch);
+  } else {
+    writes += batch;
+  }
+}
+
+}  // namespace
+
+proto::RecordBatch ReplicatedState::parse_batch(std::string_view payload) {
+  return parse_versioned<proto::RecordBatch>(payload, "log entry");
+}
+
+void ReplicatedState::apply_batch(proto::RecordBatch& batch) {
+  std::string writes;
+  for (proto::Record& record : *batch.mutable_records()) apply_record(record, writes);
+  if (!writes.empty()) row_store_.apply_writes(std::move(writes));
+  for (const std::uint64_t id : batch.acknowledged_ids()) {
+    unacknowledged_commits_.erase(TransactionId{id});
+  }
+}
+
+void ReplicatedState::apply_record(proto::Record& record, std::string& writes) {
+  switch (record.body_case()) {
+    case proto::Record::kPrepare: {
+      const TransactionId id{record.prepare().transaction_id()};
+      prepared_[id] = std::move(*record.mutable_prepare());
+      break;
+    }
+    case proto::Record::kDecision: {
+      proto::DecisionRecord& decision = *record.mutable_decision();
+      const auto prepare = prepared_.find(TransactionId{decision.transaction_id()});
+      CHECK(prepare != prepared_.end());
+      if (decision.is_committed()) {
+        append_batch(writes, *decision.mutable_counter_writes());
+        append_batch(writes, *prepare->second.mutable_writes());
+      }
+      prepared_.erase(prepare);
+      break;
+    }
+    case proto::Record::kCommit: {
+      proto::CommitRecord& commit = *record.mutable_commit();
+      const TransactionId id{commit.transaction_id()};
+      append_batch(writes, *commit.mutable_writes());
+      outcomes_.record_commit(id);
+      if (commit.prepared_sites() != 0) unacknowledged_commits_[id] = commit.prepared_sites();
+      break;
+    }
+    case proto::Record::kClockBound:
+      clock_bound_ = std::max(clock_bound_, record.clock_bound());
+      break;
+    case proto::Record::kTunerState:
+      tuner_state_ = record.tuner_state();
+      break;
+    case proto::Record::BODY_NOT_SET:
+      break;
+  }
+}
+
+proto::TransactionStatus ReplicatedState::get_logged_status(TransactionId id) const {
+  return unacknowledged_commits_.contains(id) ? proto::TRANSACTION_COMMITTED
+                                              : outcomes_.get_status(id);
+}
+
+std::string ReplicatedState::serialize_state() const {
+  proto::SiteState state;
+  state.set_format_version(record_format_version);
+  for (const auto& [id, record] : prepared_) *state.add_prepared() = record;
+  for (const auto& [id, prepared_sites] : unacknowledged_commits_) {
+    proto::UnacknowledgedCommit& commit = *state.add_unacknowledged_commits();
+    commit.set_transaction_id(to_integer(id));
+    commit.set_prepared_sites(prepared_sites);
+  }
+  state.set_clock_bound(clock_bound_);
+  *state.mutable_tuner_state() = tuner_state_;
+  outcomes_.save_state(state);
+  return state.SerializeAsString();
+}
+
+void ReplicatedState::restore_state(std::string_view serialized) {
+  const auto state = parse_versioned<proto::SiteState>(serialized, "checkpoint");
+  prepared_.clear();
+  for (const proto::PrepareRecord& record : state.prepared()) {
+    prepared_[TransactionId{record.transaction_id()}] = record;
+  }
+  unacknowledged_commits_.clear();
+  for (const proto::UnacknowledgedCommit& commit : state.unacknowledged_commits()) {
+    unacknowledged_commits_[TransactionId{commit.transaction_id()}] = commit.prepared_sites();
+  }
+  clock_bound_ = state.clock_bound();
+  tuner_state_ = state.tuner_state();
+  outcomes_.restore_state(state);
+}
+
+}  // namespace interlock::site

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "kv/row_store.h"
+#include "proto/records.pb.h"
+#include "site/outcome_history.h"
+#include "txn/protocol.h"
+
+namespace interlock::site {
+
+// Of log entries and checkpoints; see docs/formats.md.
+inline constexpr std::uint32_t record_format_version = 1;
+
+// The state that a site's log builds, the same on every replica: the rows, and in memory whatever
+// a new leader needs to finish earlier transactions.
+class ReplicatedState {
+ public:
+  explicit ReplicatedState(kv::RowStore& row_store) : row_store_(row_store) {}
+
+  // Throws Error if `payload` is malformed or of another format version.
+  static proto::RecordBatch parse_batch(std::string_view payload);
+  // Moves from the prepare records and the writes of `batch`.
+  void apply_batch(proto::RecordBatch& batch);
+
+  std::string serialize_state() const;
+  void restore_state(std::string_view serialized);
+
+  const absl::btree_map<TransactionId, proto::PrepareRecord>& get_prepared() const {
+    return prepared_;
+  }
+  const absl::btree_map<TransactionId, txn::SiteMask>& get_unacknowledged_commits() const {
+    return unacknowledged_commits_;
+  }
+  proto::TransactionStatus get_logged_status(TransactionId id) const;
+  txn::LogicalTime get_clock_bound() const { return clock_bound_; }
+  const proto::TunerState& get_tuner_state() const { return tuner_state_; }
+
+ private:
+  void apply_record(proto::Record& record, std::string& writes);
+
+  kv::RowStore& row_store_;
+  absl::btree_map<TransactionId, proto::PrepareRecord> prepared_;
+  absl::btree_map<TransactionId, txn::SiteMask> unacknowledged_commits_;
+  OutcomeHistory outcomes_;
+  txn::LogicalTime clock_bound_ = 0;
+  proto::TunerState tuner_state_;
+};
+
+}  // namespace interlock::site

@@ -1,0 +1,118 @@
+#include "site/site_call_handler.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "kv/site_calls.h"
+#include "kv/text_table.h"
+
+namespace interlock::site {
+namespace {
+
+proto::TextTable get_site_rows(const SiteCallHandler& handler) {
+  const txn::LeaderContext& context = handler.context;
+  const txn::CoordinatorStatistics& statistics = handler.coordinator.get_statistics();
+  std::vector latencies(statistics.recent_commit_latencies.begin(),
+                        statistics.recent_commit_latencies.end());
+  std::ranges::sort(latencies);
+  const auto format_percentile = [&](std::size_t percent) {
+    return latencies.empty()
+               ? std::string()
+               : fmt::to_string(to_milliseconds(latencies[(latencies.size() - 1) * percent / 100]));
+  };
+  std::vector<SiteId> unreachable_sites;
+  for (SiteId site = 1; context.is_valid_site(site); ++site) {
+    if (!context.is_reachable(site)) unreachable_sites.push_back(site);
+  }
+  proto::TextTable table;
+  kv::add_text_row(table, context.site, handler.node, context.term, statistics.commit_count,
+                   statistics.lock_timeout_count, statistics.other_abort_count,
+                   handler.coordinator.get_running_count(),
+                   handler.participant.get_prepared_count(), handler.participant.get_lock_count(),
+                   format_percentile(50), format_percentile(99),
+                   fmt::format("{}", fmt::join(unreachable_sites, ",")));
+  return table;
+}
+
+std::optional<proto::TextTable> read_view(const SiteCallHandler& handler, std::string_view name) {
+  const txn::RoundExecutor& rounds = handler.participant.get_round_executor();
+  const txn::ContentionStatistics& statistics = rounds.get_statistics();
+  const auto describe_key = [&](std::string_view key) { return rounds.describe_key(key); };
+  if (name == "interlock_sites") return get_site_rows(handler);
+  if (name == "interlock_lock_waits") return rounds.get_lock_wait_rows();
+  if (name == "interlock_recent_timeouts") {
+    return statistics.get_recent_timeout_rows(handler.context.now, describe_key);
+  }
+  if (name == "interlock_hot_rows") return statistics.get_hot_row_rows(describe_key);
+  if (name == "interlock_abort_causes") return statistics.get_abort_cause_rows();
+  if (name == "interlock_in_doubt") return handler.participant.get_in_doubt_rows();
+  if (name == "interlock_timeouts") return handler.tuner.get_timeout_rows();
+  if (name == "interlock_trials") return handler.tuner.get_trial_rows();
+  return std::nullopt;
+}
+
+void report_transaction_status(const SiteCallHandler& handler, const proto::SiteCall& call,
+                               const SiteCallHandler::Callback& on_result) {
+  std::uint64_t id = 0;
+  if (call.arguments_size() != 1 || !absl::SimpleAtoi(call.arguments(0), &id) ||
+      get_home_site(TransactionId{id}) != handler.context.site) {
+    return on_result(Error(error_code::invalid_parameter_value,
+                           fmt::format("expected a transaction id of site {}", call.site())));
+  }
+  handler.coordinator.resolve_status(TransactionId{id}, [on_result](auto status) {
+    std::string_view text;
+    if (status == proto::TRANSACTION_COMMITTED) text = "committed";
+    if (status == proto::TRANSACTION_ABORTED) text = "aborted";
+    if (status == proto::TRANSACTION_PENDING) text = "in progress";
+    proto::TextTable table;
+    kv::add_text_row(table, text);
+    on_result(std::move(table));
+  });
+}
+
+std::optional<Error> run_tuner_command(tuner::Tuner& tuner, const proto::SiteCall& call) {
+  if (call.name() == kv::site_call::reset_timeouts) {
+    tuner.reset_timeouts();
+    return std::nullopt;
+  }
+  if (call.name() == kv::site_call::resume_tuning) {
+    tuner.resume_tuning();
+    return std::nullopt;
+  }
+  if (call.name() != kv::site_call::pin_timeouts) {
+    return Error(error_code::undefined_function,
+                 fmt::format("site call \"{}\" does not exist", call.name()));
+  }
+  std::vector<double> timeouts_ms;
+  for (const std::string& argument : call.arguments()) {
+    if (!absl::SimpleAtod(argument, &timeouts_ms.emplace_back())) {
+      return Error(error_code::invalid_parameter_value,
+                   fmt::format("timeout \"{}\" is not a number of milliseconds", argument));
+    }
+  }
+  return tuner.pin_timeouts(timeouts_ms);
+}
+
+}  // namespace
+
+void SiteCallHandler::run_call(const proto::SiteCall& call, const Callback& on_result) const {
+  if (std::optional<proto::TextTable> rows = read_view(*this, call.name())) {
+    return on_result(std::move(*rows));
+  }
+  if (call.name() == kv::site_call::get_transaction_status) {
+    return report_transaction_status(*this, call, on_result);
+  }
+  if (std::optional<Error> error = run_tuner_command(tuner, call)) {
+    return on_result(std::move(*error));
+  }
+  // The tuner's new state is logged in this turn. The second barrier follows it.
+  context.log.append_record({}, [&log = context.log, on_result] {
+    log.append_record({}, [on_result] { on_result(proto::TextTable()); });
+  });
+}
+
+}  // namespace interlock::site

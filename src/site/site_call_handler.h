@@ -1,0 +1,28 @@
+#pragma once
+
+#include <functional>
+
+#include "base/error.h"
+#include "proto/operation.pb.h"
+#include "tuner/tuner.h"
+#include "txn/coordinator.h"
+#include "txn/leader_context.h"
+#include "txn/participant.h"
+
+namespace interlock::site {
+
+// Answers the calls of kv/site_calls.h for this site.
+struct SiteCallHandler {
+  using Callback = std::function<void(Result<proto::TextTable>)>;
+
+  // May run `on_result` before it returns.
+  void run_call(const proto::SiteCall& call, const Callback& on_result) const;
+
+  NodeId node;
+  txn::LeaderContext& context;
+  txn::Coordinator& coordinator;
+  const txn::Participant& participant;
+  tuner::Tuner& tuner;
+};
+
+}  // namespace interlock::site

@@ -1,0 +1,1 @@
+interlock_add_library(txn interlock_kv interlock_lock interlock_tuner)

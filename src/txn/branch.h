@@ -1,0 +1,79 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "lock/lock_table.h"
+#include "proto/site.pb.h"
+#include "txn/operation_run.h"
+#include "txn/protocol.h"
+
+namespace interlock::txn {
+
+// One lock to acquire. The request's views point into RoundProgress.
+struct LockStep {
+  lock::LockRequest request;
+  int operation_index = 0;  // For a reservation.
+};
+
+struct LockWait {
+  TimePoint start_time;
+  Duration timeout;
+  std::size_t held_lock_count;
+};
+
+// The state of a round that is being executed.
+struct RoundProgress {
+  std::shared_ptr<const proto::Execute> request;  // Shared with a worker thread.
+  TimePoint deadline;
+  std::vector<proto::Lock> owned_locks;  // Those of `steps` that `request` does not declare.
+  absl::InlinedVector<LockStep, 8> steps;
+  std::size_t next_step = 0;
+  std::optional<LockWait> wait;
+  absl::InlinedVector<bool, 16> is_reserved;  // By operation.
+  proto::PartResult result;                   // Its size is the index of the next operation.
+  std::size_t result_byte_count = 0;
+};
+
+// A transaction at one participant.
+struct Branch {
+  enum class State {
+    executing,  // A round runs, or its reply waits for a confirmation of leadership.
+    idle,
+    prepared,    // Its prepare record is proposed. Only the coordinator's decision ends it.
+    committing,  // At the home site: the commit record with its writes is proposed.
+    decided,     // Its decision record is proposed.
+  };
+
+  TransactionId id{};
+  std::uint64_t serial = 0;  // 0 if it was restored from the log.
+  State state = State::executing;
+  std::uint32_t round_number = 0;
+  std::optional<RoundProgress> round;
+  std::shared_ptr<Workspace> workspace;
+  absl::InlinedVector<std::string, 4> version_keys;
+
+  LogicalTime lease = 0;  // The largest that was promised.
+  bool has_lost_locks = false;
+  TimePoint reply_arrival_time;  // When the last reply has surely been transferred.
+  TimePoint prepare_time;
+  TimePoint next_inquiry_time;
+};
+
+using BranchMap = absl::btree_map<TransactionId, std::unique_ptr<Branch>>;
+
+inline Branch* find_branch(const BranchMap& branches, TransactionId id) {
+  const auto found = branches.find(id);
+  return found == branches.end() ? nullptr : found->second.get();
+}
+
+}  // namespace interlock::txn

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "base/ids.h"
+#include "txn/leader_context.h"
+
+namespace interlock::txn {
+
+// Tells the prepared participants of each commit, until all have acknowledged it.
+class CommitDelivery {
+ public:
+  explicit CommitDelivery(LeaderContext& context) : context_(context) {}
+
+  void deliver_commit(TransactionId id, SiteMask prepared_sites);
+  void receive_acknowledgement(SiteId source, TransactionId id);
+  // Resends the commits whose acknowledgement is overdue.
+  void sweep();
+  // Makes the next sweep resend every commit that `site` has not acknowledged.
+  void expedite_site(SiteId site);
+
+  bool empty() const { return deliveries_.empty(); }
+
+ private:
+  struct Delivery {
+    SiteMask pending_sites = 0;
+    TimePoint resend_time;
+  };
+
+  void send_commit(TransactionId id, Delivery& delivery);
+
+  LeaderContext& context_;
+  absl::btree_map<TransactionId, Delivery> deliveries_;
+};
+
+}  // namespace interlock::txn

@@ -1,0 +1,430 @@
+#include "txn/coordinator.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "kv/error_conversion.h"
+#include "txn/errors.h"
+
+namespace interlock::txn {
+namespace {
+
+using tuner::AttemptOutcome;
+
+// A lease with less than this left is renewed in the background, so that no round waits for it.
+constexpr Duration lease_renewal_margin = 1s;
+constexpr std::size_t latency_sample_count = 2048;
+
+auto get_gateway_key(const proto::GatewayAddress& gateway) {
+  return std::tuple(gateway.node(), gateway.index(), gateway.incarnation());
+}
+
+std::uint32_t count_declared_locks(const proto::Part& part) {
+  std::uint32_t lock_count = 0;
+  for (const proto::Operation& operation : part.operations()) {
+    lock_count += operation.locks_size() + (operation.has_reservation() ? 1 : 0);
+  }
+  return lock_count;
+}
+
+bool has_operation_error(const proto::RoundResult& result) {
+  return std::ranges::any_of(result.parts(), &proto::PartResult::has_error);
+}
+
+proto::Error make_abandoned_error() {
+  return kv::encode_error(Error(error_code::serialization_failure, "the transaction was aborted"));
+}
+
+}  // namespace
+
+Coordinator::SiteState* Coordinator::Transaction::find_site(SiteId site) {
+  auto* const found = std::ranges::find(sites, site, &SiteState::site);
+  return found == sites.end() ? nullptr : found;
+}
+
+Coordinator::Coordinator(LeaderContext& context, Participant& home_participant,
+                         CommitDelivery& delivery, tuner::Tuner& tuner,
+                         GatewaySender send_to_gateway)
+    : context_(context),
+      home_participant_(home_participant),
+      delivery_(delivery),
+      tuner_(tuner),
+      send_to_gateway_(std::move(send_to_gateway)),
+      ids_(context.site, context.term) {}
+
+Coordinator::Transaction* Coordinator::find_transaction(TransactionId id) const {
+  const auto found = transactions_.find(id);
+  return found == transactions_.end() ? nullptr : found->second.get();
+}
+
+void Coordinator::receive_gateway_request(proto::GatewayRequest request) {
+  const proto::GatewayAddress& gateway = request.gateway();
+  gateway_heard_times_[get_gateway_key(gateway)] = context_.now;
+  if (request.has_round()) return receive_round(gateway, std::move(*request.mutable_round()));
+  if (request.has_status()) return receive_status_request(gateway, request.status());
+  if (request.has_abandoned_id()) return abandon_transaction(TransactionId{request.abandoned_id()});
+  if (!request.has_id_block() || is_admission_stopped_) return;
+  if (const std::optional<TransactionId> first_id = ids_.issue_block(context_.now)) {
+    proto::GatewayReply reply;
+    reply.set_first_id(to_integer(*first_id));
+    send_to_gateway_(gateway, std::move(reply));
+  }
+}
+
+void Coordinator::receive_round(const proto::GatewayAddress& gateway, proto::RoundRequest request) {
+  const TransactionId id{request.transaction_id()};
+  if (get_home_term(id) != context_.term) {
+    proto::GatewayReply reply;
+    reply.set_leader_term(context_.term);
+    return send_to_gateway_(gateway, std::move(reply));
+  }
+  if (Transaction* transaction = find_transaction(id)) {
+    if (transaction->phase != Phase::idle ||
+        request.round_number() != transaction->request.round_number() + 1) {
+      return;  // A duplicate.
+    }
+    transaction->request = std::move(request);
+    return start_round(*transaction);
+  }
+  if (!ids_.claim_id(id) || request.round_number() != 1) {
+    // Only this leader can commit the id, so its own log is enough to tell.
+    if (context_.log.get_logged_status(id) == proto::TRANSACTION_ABORTED) {
+      send_abort_reply(gateway, id, make_abandoned_error());
+    }
+    return;
+  }
+  Transaction& transaction = *(transactions_[id] = std::make_unique<Transaction>());
+  transaction.id = id;
+  transaction.gateway = gateway;
+  transaction.start_time = context_.now;
+  transaction.deadline = context_.now + Duration(request.remaining_us());
+  transaction.request = std::move(request);
+  tuner_.record_attempt_start(context_.now, transaction.request.retry_count());
+  admission_queue_.push_back(id);
+}
+
+void Coordinator::receive_status_request(const proto::GatewayAddress& gateway,
+                                         const proto::StatusRequest& request) {
+  const TransactionId id{request.transaction_id()};
+  const auto send_status = [this, gateway, id](proto::TransactionStatus status) {
+    proto::GatewayReply reply;
+    reply.mutable_status()->set_transaction_id(to_integer(id));
+    reply.mutable_status()->set_status(status);
+    send_to_gateway_(gateway, std::move(reply));
+  };
+  if (request.abort()) {
+    abandon_transaction(id);
+    return resolve_status(id, send_status);
+  }
+  const Transaction* transaction = find_transaction(id);
+  if (transaction != nullptr && transaction->phase != Phase::idle &&
+      transaction->request.round_number() == request.round_number()) {
+    send_status(proto::TRANSACTION_PENDING);
+  }
+}
+
+void Coordinator::abandon_transaction(TransactionId id) {
+  ids_.claim_id(id);
+  Transaction* transaction = find_transaction(id);
+  if (transaction != nullptr && transaction->phase != Phase::committing) {
+    abort_transaction(*transaction, make_abandoned_error());
+  }
+}
+
+void Coordinator::resolve_status(TransactionId id,
+                                 std::function<void(proto::TransactionStatus)> on_status) {
+  context_.log.confirm_leadership([this, id, on_status = std::move(on_status)] {
+    if (transactions_.contains(id)) return on_status(proto::TRANSACTION_PENDING);
+    if (ids_.is_future_id(id)) return on_status(proto::TRANSACTION_PENDING);
+    ids_.claim_id(id);
+    on_status(context_.log.get_logged_status(id));
+  });
+}
+
+void Coordinator::admit_transactions() {
+  while (!admission_queue_.empty() && !is_admission_stopped_ &&
+         get_running_count() < tuner_.get_admission_limit()) {
+    Transaction* transaction = find_transaction(admission_queue_.front());
+    admission_queue_.pop_front();
+    if (transaction == nullptr) continue;
+    transaction->serial = next_serial_++;
+    running_serials_.insert(transaction->serial);
+    start_round(*transaction);
+  }
+}
+
+std::uint64_t Coordinator::get_watermark() const {
+  return running_serials_.empty() ? next_serial_ : *running_serials_.begin();
+}
+
+void Coordinator::start_round(Transaction& transaction) {
+  transaction.phase = Phase::executing;
+  if (const std::optional<Error> error = enlist_sites(transaction)) {
+    return abort_transaction(transaction, kv::encode_error(*error));
+  }
+  const proto::Round& round = transaction.request.round();
+  std::uint32_t total_lock_count = 0;
+  for (SiteState& site : transaction.sites) {
+    if (site.part_index >= 0) site.lock_count += count_declared_locks(round.parts(site.part_index));
+    total_lock_count += site.lock_count;
+  }
+  for (SiteState& site : transaction.sites) {
+    const bool must_prepare = round.commit() && site.has_writes && site.site != context_.site;
+    if (site.part_index >= 0 || must_prepare) send_execute(transaction, site, total_lock_count);
+  }
+  try_finish_round(transaction);
+}
+
+// Assigns the round's parts to sites. Fails, before any lock is taken, if one is unreachable.
+std::optional<Error> Coordinator::enlist_sites(Transaction& transaction) {
+  for (SiteState& site : transaction.sites) site.part_index = -1;
+  const auto& parts = transaction.request.round().parts();
+  for (int index = 0; index < parts.size(); ++index) {
+    const SiteId site_id = parts[index].site();
+    SiteState* site = transaction.find_site(site_id);
+    if (!context_.is_valid_site(site_id) || (site != nullptr && site->part_index >= 0)) {
+      return Error(error_code::internal_error,
+                   fmt::format("the round has an unknown or repeated site={}", site_id));
+    }
+    if (!context_.is_reachable(site_id)) return make_unreachable_error(site_id);
+    if (site == nullptr) {
+      const bool is_home = site_id == context_.site;
+      site = &transaction.sites.emplace_back(
+          SiteState{site_id, is_home ? context_.term : context_.directory.get_term(site_id)});
+    }
+    site->part_index = index;
+    transaction.result.add_parts();
+  }
+  return std::nullopt;
+}
+
+void Coordinator::send_execute(Transaction& transaction, SiteState& site,
+                               std::uint32_t total_lock_count) {
+  proto::Round& round = *transaction.request.mutable_round();
+  const std::size_t byte_count =
+      site.part_index >= 0 ? estimate_size(round.parts(site.part_index)) : 0;
+  site.is_reply_pending = true;
+  site.next_probe_time = context_.now + probe_delay;
+  site.progress_deadline = context_.now + progress_timeout + get_transfer_allowance(byte_count);
+
+  proto::Execute& execute = *context_.outbox.get_message(site.site, byte_count).add_executes();
+  execute.set_transaction_id(to_integer(transaction.id));
+  execute.set_serial(transaction.serial);
+  execute.set_round_number(++site.round_number);
+  execute.set_participant_term(site.term);
+  execute.set_prepare(round.commit());
+  execute.set_remaining_us(std::max(transaction.deadline - context_.now, Duration{}).count());
+  if (site.part_index < 0) return;
+  *execute.mutable_part() = std::move(*round.mutable_parts(site.part_index));
+  execute.set_other_lock_count(total_lock_count - site.lock_count);
+  const auto add_timeout = [&](Duration timeout) {
+    execute.add_timeouts_us(std::min(timeout, 2 * kv::transaction_timeout).count());
+  };
+  if (round.lock_timeout_us() != 0) return add_timeout(Duration(round.lock_timeout_us()));
+  execute.mutable_timeouts_us()->Reserve(tuner::timeout_table_size);
+  std::ranges::for_each(tuner_.get_timeouts(transaction.request.retry_count()), add_timeout);
+}
+
+void Coordinator::receive_execute_reply(SiteId source, proto::ExecuteReply& reply) {
+  Transaction* transaction = find_transaction(TransactionId{reply.transaction_id()});
+  SiteState* site = transaction == nullptr ? nullptr : transaction->find_site(source);
+  if (site == nullptr || !site->is_reply_pending || reply.round_number() != site->round_number) {
+    return;
+  }
+  if (reply.has_abort()) return abort_transaction(*transaction, reply.abort());
+  site->is_reply_pending = false;
+  site->next_probe_time = {};
+  site->lease = std::max(site->lease, reply.lease());
+  site->lock_count = reply.lock_count();
+  site->has_writes = reply.has_writes();
+  transaction->timestamp = std::max(transaction->timestamp, reply.clock());
+  if (site->part_index >= 0) {
+    *transaction->result.mutable_parts(site->part_index) = std::move(*reply.mutable_result());
+  }
+  try_finish_round(*transaction);
+}
+
+void Coordinator::send_lease_request(const Transaction& transaction, SiteState& site) {
+  if (context_.now < site.next_probe_time) return;
+  site.next_probe_time = context_.now + probe_interval;
+  proto::LeaseRequest& request = *context_.outbox.get_message(site.site).add_lease_requests();
+  request.set_transaction_id(to_integer(transaction.id));
+  request.set_round_number(site.round_number);
+  request.set_participant_term(site.term);
+}
+
+void Coordinator::receive_lease_reply(SiteId source, const proto::LeaseReply& reply) {
+  Transaction* transaction = find_transaction(TransactionId{reply.transaction_id()});
+  SiteState* site = transaction == nullptr ? nullptr : transaction->find_site(source);
+  if (site == nullptr || transaction->phase == Phase::committing) return;
+  if (reply.lease() == 0) {
+    // In the first round, the probe may have overtaken the request.
+    if (reply.round_number() == 1 && (site->is_reply_pending || site->round_number > 1)) return;
+    return abort_transaction(*transaction, kv::encode_error(make_lost_locks_error(source)));
+  }
+  site->lease = std::max(site->lease, reply.lease());
+  if (reply.is_executing()) {
+    site->progress_deadline = std::max(site->progress_deadline, context_.now + progress_timeout);
+  }
+  try_finish_round(*transaction);
+}
+
+void Coordinator::try_finish_round(Transaction& transaction) {
+  if (transaction.phase != Phase::executing ||
+      std::ranges::any_of(transaction.sites, &SiteState::is_reply_pending) ||
+      !check_leases(transaction)) {
+    return;
+  }
+  const proto::Round& round = transaction.request.round();
+  if (round.commit() && !has_operation_error(transaction.result) &&
+      (round.record_outcome() || std::ranges::any_of(transaction.sites, &SiteState::has_writes))) {
+    return propose_commit(transaction);
+  }
+  const SiteState* home = transaction.find_site(context_.site);
+  if (home == nullptr || home->part_index < 0) return send_result(transaction);
+  transaction.phase = Phase::confirming;
+  context_.log.confirm_leadership([this, id = transaction.id] {
+    if (Transaction* confirmed = find_transaction(id)) send_result(*confirmed);
+  });
+}
+
+// Returns true if every site guarantees the transaction's locks at its timestamp. Otherwise asks
+// for the renewals, each of which leads back to try_finish_round().
+bool Coordinator::check_leases(Transaction& transaction) {
+  bool is_within_leases = true;
+  for (SiteState& site : transaction.sites) {
+    if (site.site == context_.site || transaction.timestamp <= site.lease) continue;
+    is_within_leases = false;
+    send_lease_request(transaction, site);
+  }
+  // The home site's lease is its bound, even if the transaction has no locks here: a later leader
+  // may report it as aborted, and the participants then release it at that leader's clock.
+  if (transaction.timestamp <= context_.log.get_clock_bound()) return is_within_leases;
+  context_.log.append_record({}, [this, id = transaction.id] {
+    if (Transaction* waiting = find_transaction(id)) try_finish_round(*waiting);
+  });
+  return false;
+}
+
+void Coordinator::propose_commit(Transaction& transaction) {
+  transaction.phase = Phase::committing;
+  proto::Record record;
+  proto::CommitRecord& commit = *record.mutable_commit();
+  SiteMask prepared_sites = 0;
+  for (const SiteState& site : transaction.sites) {
+    if (!site.has_writes) continue;
+    if (site.site == context_.site) {
+      commit.set_writes(home_participant_.begin_home_commit(transaction.id));
+    } else {
+      prepared_sites |= get_site_bit(site.site);
+    }
+  }
+  commit.set_transaction_id(to_integer(transaction.id));
+  commit.set_prepared_sites(prepared_sites);
+  *commit.mutable_gateway() = transaction.gateway;
+  commit.set_round_number(transaction.request.round_number());
+  *commit.mutable_result() = std::move(transaction.result);
+  context_.log.append_record(std::move(record), [this, &transaction, prepared_sites] {
+    delivery_.deliver_commit(transaction.id, prepared_sites);
+    end_transaction(transaction, AttemptOutcome::committed);
+  });
+}
+
+// Answers a round that logs no commit record.
+void Coordinator::send_result(Transaction& transaction) {
+  const bool has_failed = has_operation_error(transaction.result);
+  proto::GatewayReply reply;
+  reply.mutable_round()->set_transaction_id(to_integer(transaction.id));
+  reply.mutable_round()->set_round_number(transaction.request.round_number());
+  *reply.mutable_round()->mutable_result() = std::exchange(transaction.result, {});
+  send_to_gateway_(transaction.gateway, std::move(reply));
+  transaction.phase = Phase::idle;
+  if (has_failed) return end_transaction(transaction, AttemptOutcome::other_abort);
+  if (transaction.request.round().commit()) end_transaction(transaction, AttemptOutcome::committed);
+}
+
+void Coordinator::abort_transaction(Transaction& transaction, const proto::Error& error) {
+  send_abort_reply(transaction.gateway, transaction.id, error);
+  end_transaction(transaction, error.code() == error_code::deadlock_detected
+                                   ? AttemptOutcome::lock_timeout
+                                   : AttemptOutcome::other_abort);
+}
+
+void Coordinator::send_abort_reply(const proto::GatewayAddress& gateway, TransactionId id,
+                                   const proto::Error& error) {
+  proto::GatewayReply reply;
+  reply.mutable_round()->set_transaction_id(to_integer(id));
+  *reply.mutable_round()->mutable_error() = error;
+  reply.mutable_round()->set_backoff_us(tuner_.get_retry_backoff().count());
+  send_to_gateway_(gateway, std::move(reply));
+}
+
+// Releases every participant that CommitDelivery does not. The message carries this site's clock,
+// which is past the transaction's timestamp.
+void Coordinator::end_transaction(Transaction& transaction, AttemptOutcome outcome) {
+  const bool is_committed = outcome == AttemptOutcome::committed;
+  for (const SiteState& site : transaction.sites) {
+    if (site.round_number == 0) continue;
+    if (is_committed && site.has_writes && site.site != context_.site) continue;
+    proto::Decision& decision = *context_.outbox.get_message(site.site).add_decisions();
+    decision.set_transaction_id(to_integer(transaction.id));
+    decision.set_serial(transaction.serial);
+  }
+  if (is_committed) {
+    ++statistics_.commit_count;
+    auto& latencies = statistics_.recent_commit_latencies;
+    if (latencies.size() == latency_sample_count) latencies.pop_front();
+    latencies.push_back(context_.now - transaction.start_time);
+  } else if (outcome == AttemptOutcome::lock_timeout) {
+    ++statistics_.lock_timeout_count;
+  } else {
+    ++statistics_.other_abort_count;
+  }
+  tuner_.record_attempt_end(context_.now, outcome);
+  running_serials_.erase(transaction.serial);
+  transactions_.erase(TransactionId{transaction.id});
+}
+
+std::optional<Error> Coordinator::find_abort_cause(const Transaction& transaction) const {
+  if (context_.now >= transaction.deadline) return make_deadline_error();
+  if (!gateway_heard_times_.contains(get_gateway_key(transaction.gateway))) {
+    return make_site_error(context_.site, "lost contact with the transaction's node");
+  }
+  for (const SiteState& site : transaction.sites) {
+    if (site.site == context_.site) continue;
+    if (!context_.is_reachable(site.site)) return make_unreachable_error(site.site);
+    if (context_.directory.get_term(site.site) != site.term) {
+      return make_leader_change_error(site.site);
+    }
+    if (site.is_reply_pending && context_.now >= site.progress_deadline) {
+      return make_site_error(site.site, "did not answer a request");
+    }
+  }
+  return std::nullopt;
+}
+
+void Coordinator::sweep() {
+  absl::erase_if(gateway_heard_times_, [&](const auto& entry) {
+    return context_.now - entry.second >= progress_timeout;
+  });
+  const LogicalTime renewal_time = context_.read_clock() + lease_renewal_margin.count();
+  std::vector<std::pair<Transaction*, Error>> aborts;
+  for (const auto& [id, transaction] : transactions_) {
+    if (transaction->phase == Phase::committing) continue;
+    if (std::optional<Error> error = find_abort_cause(*transaction)) {
+      aborts.emplace_back(transaction.get(), std::move(*error));
+      continue;
+    }
+    for (SiteState& site : transaction->sites) {
+      if (site.site != context_.site && (site.is_reply_pending || site.lease < renewal_time)) {
+        send_lease_request(*transaction, site);
+      }
+    }
+  }
+  for (const auto& [transaction, error] : aborts) {
+    abort_transaction(*transaction, kv::encode_error(error));
+  }
+}
+
+}  // namespace interlock::txn

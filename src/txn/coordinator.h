@@ -1,0 +1,144 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <tuple>
+
+#include "base/error.h"
+#include "proto/gateway.pb.h"
+#include "proto/site.pb.h"
+#include "tuner/tuner.h"
+#include "txn/commit_delivery.h"
+#include "txn/id_allocator.h"
+#include "txn/leader_context.h"
+#include "txn/participant.h"
+
+namespace interlock::txn {
+
+using GatewaySender = std::function<void(const proto::GatewayAddress&, proto::GatewayReply)>;
+
+// Counts since the start of the term.
+struct CoordinatorStatistics {
+  std::uint64_t commit_count = 0;
+  std::uint64_t lock_timeout_count = 0;
+  std::uint64_t other_abort_count = 0;
+  std::deque<Duration> recent_commit_latencies;
+};
+
+// Runs the rounds of the transactions whose home is this site, and decides their outcome. See
+// docs/architecture.md. Not thread-safe. Performs no I/O.
+//
+// The reply to a logged commit is sent by whoever applies its record, not by this class.
+class Coordinator {
+ public:
+  Coordinator(LeaderContext& context, Participant& home_participant, CommitDelivery& delivery,
+              tuner::Tuner& tuner, GatewaySender send_to_gateway);
+
+  // Handles every body but a call.
+  void receive_gateway_request(proto::GatewayRequest request);
+  void receive_execute_reply(SiteId source, proto::ExecuteReply& reply);
+  void receive_lease_reply(SiteId source, const proto::LeaseReply& reply);
+
+  // Reports the final or pending status of `id`, a transaction of this site, once this leadership
+  // is confirmed. An id that has not started never will.
+  void resolve_status(TransactionId id, std::function<void(proto::TransactionStatus)> on_status);
+
+  // Starts the queued transactions that the admission limit allows.
+  void admit_transactions();
+  // Admits no more transactions, so that the running ones can finish before a handover.
+  void stop_admission() { is_admission_stopped_ = true; }
+  // Enforces deadlines and renews leases. Call it every sweep_interval, and when a site's leader
+  // has changed.
+  void sweep();
+
+  std::uint64_t get_watermark() const;
+  std::size_t get_running_count() const { return running_serials_.size(); }
+  bool needs_new_term() const { return ids_.is_nearly_exhausted(); }
+  const CoordinatorStatistics& get_statistics() const { return statistics_; }
+
+ private:
+  // A transaction's state at one participant.
+  struct SiteState {
+    SiteId site = 0;
+    Term term = 0;
+    std::uint32_t round_number = 0;
+    bool is_reply_pending = false;
+    int part_index = -1;  // In the current round; -1 if it only prepares.
+    LogicalTime lease = 0;
+    std::uint32_t lock_count = 0;
+    bool has_writes = false;
+    TimePoint next_probe_time;
+    TimePoint progress_deadline;
+  };
+
+  enum class Phase {
+    queued,      // The first round waits for admission.
+    executing,   // The round waits for replies or leases.
+    confirming,  // The result waits for a confirmation of leadership.
+    idle,
+    committing,  // The commit record is proposed, so the transaction can no longer be aborted.
+  };
+
+  struct Transaction {
+    TransactionId id{};
+    std::uint64_t serial = 0;  // 0 until it is admitted.
+    proto::GatewayAddress gateway;
+    Phase phase = Phase::queued;
+    TimePoint start_time;
+    TimePoint deadline;
+    proto::RoundRequest request;
+    proto::RoundResult result;
+    LogicalTime timestamp = 0;
+    absl::InlinedVector<SiteState, 4> sites;
+
+    SiteState* find_site(SiteId site);
+  };
+
+  using GatewayKey = std::tuple<NodeId, std::uint32_t, std::uint32_t>;
+
+  Transaction* find_transaction(TransactionId id) const;
+  void receive_round(const proto::GatewayAddress& gateway, proto::RoundRequest request);
+  void receive_status_request(const proto::GatewayAddress& gateway,
+                              const proto::StatusRequest& request);
+  void abandon_transaction(TransactionId id);
+
+  void start_round(Transaction& transaction);
+  std::optional<Error> enlist_sites(Transaction& transaction);
+  void send_execute(Transaction& transaction, SiteState& site, std::uint32_t total_lock_count);
+  void send_lease_request(const Transaction& transaction, SiteState& site);
+  void try_finish_round(Transaction& transaction);
+  bool check_leases(Transaction& transaction);
+  void propose_commit(Transaction& transaction);
+  void send_result(Transaction& transaction);
+
+  std::optional<Error> find_abort_cause(const Transaction& transaction) const;
+  void abort_transaction(Transaction& transaction, const proto::Error& error);
+  void send_abort_reply(const proto::GatewayAddress& gateway, TransactionId id,
+                        const proto::Error& error);
+  void end_transaction(Transaction& transaction, tuner::AttemptOutcome outcome);
+
+  LeaderContext& context_;
+  Participant& home_participant_;
+  CommitDelivery& delivery_;
+  tuner::Tuner& tuner_;
+  GatewaySender send_to_gateway_;
+
+  IdAllocator ids_;
+  absl::btree_map<TransactionId, std::unique_ptr<Transaction>> transactions_;
+  std::deque<TransactionId> admission_queue_;
+  bool is_admission_stopped_ = false;
+  std::uint64_t next_serial_ = 1;
+  absl::btree_set<std::uint64_t> running_serials_;
+  absl::btree_map<GatewayKey, TimePoint> gateway_heard_times_;
+  CoordinatorStatistics statistics_;
+};
+
+}  // namespace interlock::txn

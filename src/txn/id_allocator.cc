@@ -1,0 +1,42 @@
+#include "txn/id_allocator.h"
+
+#include "base/check.h"
+#include "kv/transaction_service.h"
+
+namespace interlock::txn {
+namespace {
+
+constexpr std::uint64_t ids_per_term = std::uint64_t{1} << transaction_sequence_bits;
+
+}  // namespace
+
+IdAllocator::IdAllocator(SiteId site, Term term)
+    : first_id_(to_integer(make_transaction_id(site, term, 0))), end_id_(first_id_ + ids_per_term) {
+  CHECK(term < Term{1} << transaction_term_bits);
+}
+
+std::optional<TransactionId> IdAllocator::issue_block(TimePoint now) {
+  while (!blocks_.empty() && blocks_.front().expiry <= now) {
+    blocks_.pop_front();
+    first_id_ += id_block_size;
+  }
+  const std::uint64_t block_start = get_next_id();
+  if (block_start == end_id_) return std::nullopt;
+  blocks_.push_back({now + id_block_lifetime + kv::transaction_timeout});
+  return TransactionId{block_start};
+}
+
+bool IdAllocator::claim_id(TransactionId id) {
+  if (to_integer(id) < first_id_ || is_future_id(id)) return false;
+  const std::uint64_t offset = to_integer(id) - first_id_;
+  auto is_claimed = blocks_[offset / id_block_size].is_claimed[offset % id_block_size];
+  if (is_claimed) return false;
+  is_claimed = true;
+  return true;
+}
+
+bool IdAllocator::is_nearly_exhausted() const {
+  return end_id_ - get_next_id() < ids_per_term / 16;
+}
+
+}  // namespace interlock::txn

@@ -1,0 +1,85 @@
+#include "txn/lock_plan.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+namespace interlock::txn {
+namespace {
+
+using lock::LockMode;
+
+void add_step(RoundProgress& round, const proto::Lock& lock) {
+  if (!lock.end_key().empty() && lock.end_key() <= lock.key()) return;
+  round.steps.push_back(
+      {{lock.key(), lock.end_key(), lock.is_exclusive() ? LockMode::exclusive : LockMode::shared}});
+}
+
+void add_owned_steps(Branch& branch, std::vector<proto::Lock> locks) {
+  if (branch.workspace->locks.size() + locks.size() > max_row_lock_count) escalate_locks(locks);
+  branch.round->owned_locks = std::move(locks);
+  for (const proto::Lock& lock : branch.round->owned_locks) add_step(*branch.round, lock);
+}
+
+// Sorts the steps, and merges those for one key so that the round never upgrades its own lock.
+void order_steps(RoundProgress& round) {
+  const auto get_target = [](const LockStep& step) {
+    return std::tuple(!step.request.is_logged, step.request.key, step.request.end_key);
+  };
+  auto& steps = round.steps;
+  std::ranges::sort(steps, {}, [&](const LockStep& step) {
+    return std::tuple(get_target(step), step.request.mode, step.operation_index);
+  });
+  std::size_t kept_count = 0;
+  for (const LockStep& step : steps) {
+    if (kept_count > 0 && get_target(steps[kept_count - 1]) == get_target(step)) {
+      LockMode& mode = steps[kept_count - 1].request.mode;
+      if (mode != LockMode::reservation) {  // Reservations sort last.
+        if (mode != step.request.mode) mode = LockMode::exclusive;
+        continue;
+      }
+    }
+    steps[kept_count++] = step;
+  }
+  steps.resize(kept_count);
+  round.next_step = 0;
+}
+
+}  // namespace
+
+void plan_declared_locks(Branch& branch) {
+  RoundProgress& round = *branch.round;
+  const auto& operations = round.request->part().operations();
+  std::size_t lock_count = branch.workspace->locks.size();
+  for (const proto::Operation& operation : operations) lock_count += operation.locks_size();
+
+  std::vector<proto::Lock> escalated_locks;
+  for (int index = 0; index < operations.size(); ++index) {
+    const proto::Operation& operation = operations[index];
+    for (const proto::VersionCheck& check : operation.version_checks()) {
+      if (std::ranges::find(branch.version_keys, check.key()) != branch.version_keys.end())
+        continue;
+      round.steps.push_back({{check.key(), {}, LockMode::shared, true}});
+    }
+    if (operation.has_reservation()) {
+      round.steps.push_back({{operation.reservation().key(), {}, LockMode::reservation}, index});
+    }
+    for (const proto::Lock& lock : operation.locks()) {
+      if (lock_count > max_row_lock_count) {
+        escalated_locks.push_back(lock);
+      } else {
+        add_step(round, lock);
+      }
+    }
+  }
+  if (!escalated_locks.empty()) add_owned_steps(branch, std::move(escalated_locks));
+  order_steps(round);
+}
+
+void plan_missing_locks(Branch& branch, std::vector<proto::Lock> locks) {
+  branch.round->steps.clear();
+  add_owned_steps(branch, std::move(locks));
+  order_steps(*branch.round);
+}
+
+}  // namespace interlock::txn

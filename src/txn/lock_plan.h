@@ -1,0 +1,17 @@
+#pragma once
+
+#include <vector>
+
+#include "proto/operation.pb.h"
+#include "txn/branch.h"
+
+namespace interlock::txn {
+
+// Sets the steps of `branch.round` to the locks that its request declares: table versions first,
+// then rows in key order, so that two single-round transactions cannot deadlock within a site.
+void plan_declared_locks(Branch& branch);
+
+// Sets the steps of `branch.round` to `locks`, in key order.
+void plan_missing_locks(Branch& branch, std::vector<proto::Lock> locks);
+
+}  // namespace interlock::txn

@@ -1,0 +1,332 @@
+#include "txn/participant.h"
+
+#include <algorithm>
+#include <memory>
+#include <ranges>
+
+#include "base/check.h"
+#include "kv/error_conversion.h"
+#include "kv/text_table.h"
+#include "kv/write_batch.h"
+#include "txn/errors.h"
+
+namespace interlock::txn {
+namespace {
+
+using State = Branch::State;
+
+constexpr std::size_t recent_decision_count = 4096;
+constexpr std::size_t max_listed_row_count = 10;
+// The locks of a larger commit are released when it is applied, which saves copying its rows.
+constexpr std::size_t max_early_release_bytes = std::size_t{64} << 10;
+
+bool allows_early_release(std::string_view writes) {
+  if (writes.size() > max_early_release_bytes) return false;
+  bool erases_range = false;
+  kv::visit_writes(writes, [&](const kv::Write& write) {
+    erases_range = erases_range || write.kind == kv::WriteKind::erase_range;
+  });
+  return !erases_range;
+}
+
+}  // namespace
+
+Participant::Participant(LeaderContext& context, const kv::RowReader& store,
+                         kv::OperationExecutor& executor)
+    : context_(context),
+      executor_(executor),
+      rows_(store),
+      lock_table_([this, row = std::string()](std::string_view key, std::uint32_t column) mutable {
+        return rows_.read_row(key, row) ? executor_.get_counter(row, column) : std::nullopt;
+      }),
+      rounds_(context, branches_, lock_table_, rows_, executor, *this),
+      duplicate_filters_(context.directory.get_site_count() + 1),
+      recent_decisions_(context.directory.get_site_count() + 1) {}
+
+void Participant::restore_prepared(const proto::PrepareRecord& record) {
+  const TransactionId id{record.transaction_id()};
+  Branch& branch = *(branches_[id] = std::make_unique<Branch>());
+  branch.id = id;
+  branch.state = State::prepared;
+  branch.has_lost_locks = true;
+  branch.prepare_time = context_.now;
+  for (const std::string& key : record.version_keys()) {
+    lock_table_.restore_lock(id, {key, {}, lock::LockMode::shared, true});
+  }
+  kv::visit_writes(record.writes(), [&](const kv::Write& write) {
+    if (write.kind == kv::WriteKind::erase_range) return;
+    lock_table_.restore_lock(id, {write.key, {}, lock::LockMode::exclusive});
+  });
+  for (const proto::Reservation& reservation : record.reservations()) {
+    lock_table_.restore_reservation(id, reservation);
+  }
+}
+
+void Participant::receive_watermark(SiteId source, Term term, std::uint64_t watermark) {
+  duplicate_filters_[source].advance_watermark(term, watermark);
+}
+
+void Participant::receive_execute(proto::Execute request) {
+  const TransactionId id{request.transaction_id()};
+  const std::uint32_t round_number = request.round_number();
+  if (request.participant_term() != context_.term) {
+    return send_abort_reply(id, round_number, make_leader_change_error(context_.site));
+  }
+  Branch* branch = find_branch(branches_, id);
+  if (branch == nullptr) {
+    if (round_number != 1 ||
+        duplicate_filters_[get_home_site(id)].has_ended(id, request.serial())) {
+      return send_abort_reply(id, round_number, make_lost_locks_error(context_.site));
+    }
+    branch = (branches_[id] = std::make_unique<Branch>()).get();
+    branch->id = id;
+    branch->serial = request.serial();
+    branch->workspace = std::make_shared<Workspace>();
+  } else if (branch->state != State::idle || round_number != branch->round_number + 1) {
+    return;  // A duplicate.
+  }
+  branch->state = State::executing;
+  branch->round_number = round_number;
+  branch->next_inquiry_time = context_.now + probe_delay;
+  rounds_.start_round(*branch, std::move(request));
+}
+
+void Participant::on_round_finished(Branch& branch) {
+  // The coordinator confirms this leadership itself, or logs a commit, which implies it.
+  if (get_home_site(branch.id) == context_.site) return send_round_reply(branch.id);
+  const RoundProgress& round = *branch.round;
+  if (round.request->prepare() && !round.result.has_error() && !branch.workspace->writes.empty()) {
+    return prepare_branch(branch);
+  }
+  context_.log.confirm_leadership([this, id = branch.id] { send_round_reply(id); });
+}
+
+void Participant::on_round_aborted(Branch& branch, const Error& error) {
+  send_abort_reply(branch.id, branch.round_number, error);
+  end_branch(branch, false);
+}
+
+void Participant::prepare_branch(Branch& branch) {
+  branch.state = State::prepared;
+  branch.prepare_time = context_.now;
+  const WriteBuffer& writes = branch.workspace->writes;
+  proto::Record record;
+  proto::PrepareRecord& prepare = *record.mutable_prepare();
+  prepare.set_transaction_id(to_integer(branch.id));
+  prepare.set_writes(writes.encode_writes());
+  for (const auto& [key, reservation] : writes.get_reservations()) {
+    *prepare.add_reservations() = reservation;
+  }
+  for (const std::string& key : branch.version_keys) prepare.add_version_keys(key);
+  context_.log.append_record(std::move(record), [this, id = branch.id] { send_round_reply(id); });
+}
+
+void Participant::send_round_reply(TransactionId id) {
+  Branch* branch = find_branch(branches_, id);
+  if (branch == nullptr || branch->state == State::decided) return;
+  if (branch->has_lost_locks) {
+    branch->round.reset();
+    return send_abort_reply(id, branch->round_number, make_lost_locks_error(context_.site));
+  }
+  const std::size_t byte_count = branch->round->result_byte_count;
+  proto::ExecuteReply& reply =
+      *context_.outbox.get_message(get_home_site(id), byte_count).add_execute_replies();
+  reply.set_transaction_id(to_integer(id));
+  reply.set_round_number(branch->round_number);
+  *reply.mutable_result() = std::move(branch->round->result);
+  reply.set_clock(context_.read_clock());
+  reply.set_lease(extend_lease(*branch));
+  reply.set_lock_count(rounds_.get_row_lock_count(*branch));
+  reply.set_has_writes(!branch->workspace->writes.empty());
+  branch->round.reset();
+  branch->reply_arrival_time = context_.now + get_transfer_allowance(byte_count);
+  if (branch->state == State::executing) branch->state = State::idle;
+}
+
+void Participant::send_abort_reply(TransactionId id, std::uint32_t round_number,
+                                   const Error& error) {
+  proto::ExecuteReply& reply =
+      *context_.outbox.get_message(get_home_site(id)).add_execute_replies();
+  reply.set_transaction_id(to_integer(id));
+  reply.set_round_number(round_number);
+  *reply.mutable_abort() = kv::encode_error(error);
+}
+
+// The next leader's clock starts above the bound, so the lease outlives a failover.
+LogicalTime Participant::extend_lease(Branch& branch) {
+  branch.lease = context_.log.get_clock_bound();
+  return branch.lease;
+}
+
+void Participant::receive_lease_request(const proto::LeaseRequest& request) {
+  if (context_.read_clock() <= context_.log.get_clock_bound()) return send_lease_reply(request);
+  context_.log.append_record({}, [this, request] { send_lease_reply(request); });
+}
+
+void Participant::send_lease_reply(const proto::LeaseRequest& request) {
+  const TransactionId id{request.transaction_id()};
+  proto::LeaseReply& reply = *context_.outbox.get_message(get_home_site(id)).add_lease_replies();
+  reply.set_transaction_id(request.transaction_id());
+  reply.set_round_number(request.round_number());
+  Branch* branch = find_branch(branches_, id);
+  if (branch == nullptr || branch->has_lost_locks || request.participant_term() != context_.term) {
+    return;
+  }
+  reply.set_lease(extend_lease(*branch));
+  reply.set_is_executing(branch->round_number == request.round_number() &&
+                         (branch->round || context_.now < branch->reply_arrival_time));
+}
+
+void Participant::receive_decision(const proto::Decision& decision) {
+  const TransactionId id{decision.transaction_id()};
+  Branch* branch = find_branch(branches_, id);
+  if (branch == nullptr) {
+    duplicate_filters_[get_home_site(id)].record_end(id, decision.serial());
+    // A deposed leader may never have seen the prepare.
+    if (decision.is_committed()) {
+      context_.log.confirm_leadership([this, id] { acknowledge_commit(id); });
+    }
+  } else if (branch->state == State::prepared) {
+    decide_prepared(*branch, decision.is_committed());
+  } else if (branch->state != State::decided) {
+    end_branch(*branch, branch->state == State::committing);
+  }
+}
+
+void Participant::decide_prepared(Branch& branch, bool is_committed) {
+  const TransactionId id = branch.id;
+  branch.state = State::decided;
+  branch.has_lost_locks = true;
+  auto& decisions = recent_decisions_[get_home_site(id)];
+  if (decisions.size() == recent_decision_count) decisions.pop_front();
+  decisions.emplace_back(id, is_committed);
+
+  proto::Record record;
+  record.mutable_decision()->set_transaction_id(to_integer(id));
+  record.mutable_decision()->set_is_committed(is_committed);
+  bool releases_early = true;
+  if (is_committed) {
+    const proto::PrepareRecord* prepare = context_.log.find_prepare_record(id);
+    CHECK(prepare != nullptr);
+    record.mutable_decision()->set_counter_writes(commit_reservations(prepare->reservations()));
+    releases_early = allows_early_release(prepare->writes());
+    if (releases_early) rows_.add_writes(prepare->writes(), context_.log.get_next_record_number());
+  }
+  context_.log.append_record(std::move(record), [this, id, is_committed] {
+    end_branch(*find_branch(branches_, id), is_committed);
+    if (is_committed) acknowledge_commit(id);
+  });
+  // If this record is lost, the next leader restores the locks and learns the same decision, and
+  // every record that depends on this one is lost with it.
+  if (releases_early) rounds_.add_wakeups(lock_table_.release_locks(id, is_committed));
+}
+
+void Participant::acknowledge_commit(TransactionId id) {
+  context_.outbox.get_deferred_message(get_home_site(id)).add_acknowledged_ids(to_integer(id));
+}
+
+// Returns the reserved rows after their deltas, as a write batch for the next record.
+template <typename Reservations>
+std::string Participant::commit_reservations(const Reservations& reservations) {
+  std::string batch;
+  std::string row;
+  for (const proto::Reservation& reservation : reservations) {
+    CHECK(rows_.read_row(reservation.key(), row));
+    apply_reservation(reservation, executor_, row);
+    const std::size_t offset = batch.size();
+    kv::append_write(batch, {kv::WriteKind::put, reservation.key(), row});
+    rows_.add_writes(std::string_view(batch).substr(offset), context_.log.get_next_record_number());
+  }
+  return batch;
+}
+
+std::string Participant::begin_home_commit(TransactionId id) {
+  Branch* branch = find_branch(branches_, id);
+  CHECK(branch != nullptr && branch->state == State::idle);
+  branch->state = State::committing;
+  const WriteBuffer& writes = branch->workspace->writes;
+  if (writes.get_reservations().empty()) return writes.encode_writes();
+  return commit_reservations(std::views::values(writes.get_reservations())) +
+         writes.encode_writes();
+}
+
+void Participant::end_branch(Branch& branch, bool is_committed) {
+  const TransactionId id = branch.id;
+  rounds_.stop_round(branch);
+  rounds_.add_wakeups(lock_table_.release_locks(id, is_committed));
+  duplicate_filters_[get_home_site(id)].record_end(id, branch.serial);
+  branches_.erase(id);
+}
+
+std::optional<bool> Participant::find_decision(TransactionId id) const {
+  const auto& decisions = recent_decisions_[get_home_site(id)];
+  const auto found = std::ranges::find(decisions, id, &std::pair<TransactionId, bool>::first);
+  return found == decisions.end() ? std::nullopt : std::optional(found->second);
+}
+
+void Participant::sweep() {
+  std::vector<Branch*> expired_branches;
+  for (const auto& [id, branch] : branches_) {
+    const SiteId home_site = get_home_site(id);
+    if (home_site == context_.site || branch->state == State::decided) continue;
+    if (!branch->has_lost_locks && context_.read_clock() > branch->lease &&
+        context_.directory.is_silent(home_site, context_.now)) {
+      expired_branches.push_back(branch.get());
+    } else if (context_.now >= branch->next_inquiry_time) {
+      send_inquiry(*branch);
+    }
+  }
+  for (Branch* branch : expired_branches) expire_lease(*branch);
+  rounds_.sweep();
+}
+
+void Participant::expire_lease(Branch& branch) {
+  if (branch.state != State::prepared) {
+    return on_round_aborted(branch, make_lost_locks_error(context_.site));
+  }
+  branch.has_lost_locks = true;
+  rounds_.add_wakeups(lock_table_.release_unlogged_locks(branch.id));
+}
+
+// Asks the home site for the decision or, if it is unreachable, every site that is reachable.
+void Participant::send_inquiry(Branch& branch) {
+  branch.next_inquiry_time = context_.now + probe_interval;
+  const SiteId home_site = get_home_site(branch.id);
+  const bool is_direct = context_.is_reachable(home_site);
+  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+    if (is_direct ? site != home_site : site == context_.site || !context_.is_reachable(site)) {
+      continue;
+    }
+    proto::Inquiry& inquiry = *context_.outbox.get_message(site).add_inquiries();
+    inquiry.set_transaction_id(to_integer(branch.id));
+    inquiry.set_origin_site(context_.site);
+  }
+}
+
+std::size_t Participant::get_prepared_count() const {
+  return std::ranges::count_if(
+      branches_, [](const auto& entry) { return entry.second->state == State::prepared; });
+}
+
+proto::TextTable Participant::get_in_doubt_rows() const {
+  proto::TextTable table;
+  for (const auto& [id, branch] : branches_) {
+    const proto::PrepareRecord* prepare = context_.log.find_prepare_record(id);
+    const Duration age = context_.now - branch->prepare_time;
+    if (branch->state != State::prepared || prepare == nullptr || age < probe_delay) continue;
+    std::size_t row_count = 0;
+    std::string rows;
+    const auto add_row = [&](std::string_view key) {
+      if (++row_count > max_listed_row_count) return;
+      const kv::KeyDescription description = rounds_.describe_key(key);
+      rows += (rows.empty() ? "" : ", ") + description.table_name + description.key_text;
+    };
+    kv::visit_writes(prepare->writes(), [&](const kv::Write& write) { add_row(write.key); });
+    for (const auto& reservation : prepare->reservations()) add_row(reservation.key());
+    kv::add_text_row(table, context_.site, to_integer(id), get_home_site(id), to_milliseconds(age),
+                     row_count, rows);
+  }
+  return table;
+}
+
+}  // namespace interlock::txn

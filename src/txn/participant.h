@@ -1,0 +1,87 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "kv/operation_executor.h"
+#include "kv/row_store.h"
+#include "lock/lock_table.h"
+#include "proto/records.pb.h"
+#include "proto/site.pb.h"
+#include "txn/branch.h"
+#include "txn/committed_rows.h"
+#include "txn/duplicate_filter.h"
+#include "txn/leader_context.h"
+#include "txn/round_executor.h"
+
+namespace interlock::txn {
+
+// The side of the commit protocol that owns a site's rows and locks: votes, leases, decisions and
+// in-doubt transactions. See docs/architecture.md. Not thread-safe. Performs no I/O.
+class Participant final : private RoundExecutor::Listener {
+ public:
+  Participant(LeaderContext& context, const kv::RowReader& store, kv::OperationExecutor& executor);
+
+  // Reinstates the locks of a transaction that an earlier leader prepared.
+  void restore_prepared(const proto::PrepareRecord& record);
+
+  // Call for each message, before its bodies.
+  void receive_watermark(SiteId source, Term term, std::uint64_t watermark);
+  void receive_execute(proto::Execute request);
+  void receive_lease_request(const proto::LeaseRequest& request);
+  void receive_decision(const proto::Decision& decision);
+  // Returns the decision on a transaction that was prepared here, if it is recent.
+  std::optional<bool> find_decision(TransactionId id) const;
+
+  // Returns the write batch of a transaction of this site, which must go into the next record.
+  std::string begin_home_commit(TransactionId id);
+  // The row store now holds the writes of the records through `record_number`.
+  void on_records_applied(std::uint64_t record_number) {
+    rows_.remove_applied_writes(record_number);
+  }
+
+  void run_pending_work() { rounds_.run_pending_work(); }
+  TimePoint get_next_deadline() const { return rounds_.get_next_deadline(); }
+  // Expires leases and inquires about overdue decisions. Call it every sweep_interval.
+  void sweep();
+
+  const RoundExecutor& get_round_executor() const { return rounds_; }
+  std::size_t get_lock_count() const { return lock_table_.get_total_lock_count(); }
+  std::size_t get_prepared_count() const;
+  proto::TextTable get_in_doubt_rows() const;
+
+ private:
+  void on_round_finished(Branch& branch) override;
+  void on_round_aborted(Branch& branch, const Error& error) override;
+
+  void prepare_branch(Branch& branch);
+  void send_round_reply(TransactionId id);
+  void send_abort_reply(TransactionId id, std::uint32_t round_number, const Error& error);
+  void send_lease_reply(const proto::LeaseRequest& request);
+  LogicalTime extend_lease(Branch& branch);
+
+  void decide_prepared(Branch& branch, bool is_committed);
+  void acknowledge_commit(TransactionId id);
+  template <typename Reservations>
+  std::string commit_reservations(const Reservations& reservations);
+  void end_branch(Branch& branch, bool is_committed);
+
+  void expire_lease(Branch& branch);
+  void send_inquiry(Branch& branch);
+
+  LeaderContext& context_;
+  kv::OperationExecutor& executor_;
+  CommittedRows rows_;
+  lock::LockTable lock_table_;
+  BranchMap branches_;
+  RoundExecutor rounds_;
+  std::vector<DuplicateFilter> duplicate_filters_;  // By home site.
+  // By home site: the latest decisions on prepared transactions, and whether each committed.
+  std::vector<std::deque<std::pair<TransactionId, bool>>> recent_decisions_;
+};
+
+}  // namespace interlock::txn

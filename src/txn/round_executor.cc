@@ -1,0 +1,328 @@
+#include "txn/round_executor.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "base/check.h"
+#include "kv/error_conversion.h"
+#include "kv/text_table.h"
+#include "kv/transaction_service.h"
+#include "txn/errors.h"
+#include "txn/lock_plan.h"
+
+namespace interlock::txn {
+namespace {
+
+using lock::LockMode;
+using lock::LockStatus;
+
+// Spreads timeouts, so that both sides of a cycle rarely abort.
+constexpr double timeout_jitter = 0.25;
+
+const proto::Operation& get_next_operation(const RoundProgress& round) {
+  return round.request->part().operations(round.result.results_size());
+}
+
+const lock::LockRequest& get_next_request(const RoundProgress& round) {
+  return round.steps[round.next_step].request;
+}
+
+std::string_view get_mode_name(LockMode mode) {
+  if (mode == LockMode::reservation) return "reservation";
+  return mode == LockMode::shared ? "shared" : "exclusive";
+}
+
+}  // namespace
+
+RoundExecutor::RoundExecutor(LeaderContext& context, const BranchMap& branches,
+                             lock::LockTable& lock_table, const CommittedRows& rows,
+                             kv::OperationExecutor& executor, Listener& listener)
+    : context_(context),
+      branches_(branches),
+      lock_table_(lock_table),
+      rows_(rows),
+      executor_(executor),
+      listener_(listener),
+      statistics_(context.site) {}
+
+void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
+  RoundProgress& round = branch.round.emplace();
+  round.deadline = context_.now + Duration(request.remaining_us());
+  round.is_reserved.resize(request.part().operations_size());
+  round.request = std::make_shared<proto::Execute>(std::move(request));
+  plan_declared_locks(branch);
+  continue_round(branch);
+}
+
+void RoundExecutor::stop_round(Branch& branch) {
+  if (!branch.round) return;
+  end_wait(branch);
+  branch.workspace->is_aborted = true;
+  branch.round.reset();
+}
+
+void RoundExecutor::continue_round(Branch& branch) {
+  const RoundProgress& round = *branch.round;
+  while (!round.result.has_error() &&
+         round.result.results_size() < round.request->part().operations_size()) {
+    if (!acquire_locks(branch) || !run_next_operation(branch)) return;
+  }
+  listener_.on_round_finished(branch);
+}
+
+bool RoundExecutor::acquire_locks(Branch& branch) {
+  RoundProgress& round = *branch.round;
+  while (round.next_step < round.steps.size()) {
+    const LockStep& step = round.steps[round.next_step];
+    const LockStatus status =
+        step.request.mode == LockMode::reservation
+            ? lock_table_.acquire_reservation(
+                  branch.id, round.request->part().operations(step.operation_index).reservation())
+            : lock_table_.acquire_lock(branch.id, step.request);
+    if (status == LockStatus::waiting) {
+      begin_wait(branch);
+      return false;
+    }
+    if (status == LockStatus::deadlock) {
+      const kv::KeyDescription key = describe_key(step.request.key);
+      listener_.on_round_aborted(
+          branch, Error(error_code::deadlock_detected,
+                        fmt::format("deadlock detected: two transactions upgrade their locks on "
+                                    "table \"{}\", key {}, at site {}",
+                                    key.table_name, key.key_text, context_.site)));
+      return false;
+    }
+    finish_lock_step(branch, status);
+  }
+  return true;
+}
+
+void RoundExecutor::finish_lock_step(Branch& branch, LockStatus status) {
+  RoundProgress& round = *branch.round;
+  const auto& [request, operation_index] = round.steps[round.next_step++];
+  if (request.mode == LockMode::reservation) {
+    round.is_reserved[operation_index] = status == LockStatus::granted;
+    return;
+  }
+  CHECK(status == LockStatus::granted);
+  if (request.is_logged) branch.version_keys.emplace_back(request.key);
+  branch.workspace->locks.add_lock(
+      request.key, request.end_key,
+      request.mode == LockMode::exclusive ? kv::Access::exclusive : kv::Access::shared);
+}
+
+bool RoundExecutor::run_next_operation(Branch& branch) {
+  RoundProgress& round = *branch.round;
+  WriteBuffer& writes = branch.workspace->writes;
+  const proto::Operation& operation = get_next_operation(round);
+  if (!has_current_versions(branch, operation)) {
+    *round.result.mutable_error() = kv::encode_error(
+        Error(error_code::stale_catalog, "a table changed after the statement was planned"));
+    return true;
+  }
+  // A reservation was checked against the committed row, so it is void if the row was rewritten.
+  if (round.is_reserved[round.result.results_size()] &&
+      !writes.get_rows().contains(operation.reservation().key())) {
+    writes.add_reservation(operation.reservation());
+    round.result.add_results()->set_row_count(1);
+    return true;
+  }
+  if (!operation.is_bulk()) {
+    OperationRun run = run_operation_inline(operation, *branch.workspace, rows_, executor_);
+    if (!run.needs_worker || !run.missing_locks.empty()) {
+      accept_run(branch, std::move(run));
+      return true;
+    }
+  }
+  run_on_worker(branch);
+  return false;
+}
+
+bool RoundExecutor::has_current_versions(const Branch& branch,
+                                         const proto::Operation& operation) const {
+  const WriteBuffer::RowMap& written_rows = branch.workspace->writes.get_rows();
+  std::string version;
+  return std::ranges::all_of(operation.version_checks(), [&](const proto::VersionCheck& check) {
+    const auto written = written_rows.find(check.key());
+    if (written != written_rows.end()) return written->second == check.expected_value();
+    return rows_.read_row(check.key(), version) && version == check.expected_value();
+  });
+}
+
+void RoundExecutor::run_on_worker(Branch& branch) {
+  const proto::Operation& operation = get_next_operation(*branch.round);
+  if (operation.is_bulk() && context_.log.is_overloaded()) {
+    delayed_bulk_ids_.push_back(branch.id);
+    return;
+  }
+  // An id never gets a second branch, and a branch that exists is still at this operation.
+  if (rows_.has_unapplied_writes(branch.workspace->locks)) {
+    context_.log.append_record({}, [this, id = branch.id] {
+      if (Branch* waiting = find_branch(branches_, id)) run_on_worker(*waiting);
+    });
+    return;
+  }
+  auto run = std::make_shared<OperationRun>();
+  context_.run_in_background(
+      [run, &operation, request = branch.round->request, workspace = branch.workspace,
+       &store = rows_.get_store(), &executor = executor_] {
+        *run = run_operation_on_store(operation, *workspace, store, executor);
+      },
+      [this, run, id = branch.id] {
+        Branch* waiting = find_branch(branches_, id);
+        if (waiting == nullptr) return;
+        accept_run(*waiting, std::move(*run));
+        continue_round(*waiting);
+      });
+}
+
+void RoundExecutor::accept_run(Branch& branch, OperationRun run) {
+  if (!run.missing_locks.empty()) return plan_missing_locks(branch, std::move(run.missing_locks));
+  RoundProgress& round = *branch.round;
+  round.result_byte_count += run.result.data().size();
+  if (round.result_byte_count > kv::max_transaction_bytes) {
+    run.error = Error(error_code::program_limit_exceeded,
+                      fmt::format("the batch returns more than {} bytes from site {}",
+                                  kv::max_transaction_bytes, context_.site));
+  }
+  if (run.error) {
+    *round.result.mutable_error() = kv::encode_error(*run.error);
+    return;
+  }
+  branch.workspace->writes.merge_buffer(std::move(run.writes));
+  *round.result.add_results() = std::move(run.result);
+}
+
+void RoundExecutor::begin_wait(Branch& branch) {
+  RoundProgress& round = *branch.round;
+  const auto& timeouts = round.request->timeouts_us();
+  const std::size_t held_count = round.request->other_lock_count() + get_row_lock_count(branch);
+  const double timeout_us =
+      timeouts.empty() ? 0 : timeouts[std::min<std::size_t>(held_count, timeouts.size() - 1)];
+  const Duration timeout(static_cast<Duration::rep>(
+      timeout_us * context_.random.draw_uniform(1 - timeout_jitter, 1 + timeout_jitter)));
+  round.wait = {context_.now, std::min(timeout, round.deadline - context_.now), held_count};
+  wait_deadlines_.emplace(context_.now + round.wait->timeout, branch.id);
+  statistics_.record_wait(get_next_request(round).key);
+  if (has_unreachable_site_) abort_if_blocked_by_in_doubt(branch);
+}
+
+void RoundExecutor::end_wait(Branch& branch) {
+  const std::optional<LockWait> wait = std::exchange(branch.round->wait, std::nullopt);
+  if (wait) wait_deadlines_.erase({wait->start_time + wait->timeout, branch.id});
+}
+
+void RoundExecutor::expire_wait(Branch& branch) {
+  const LockWait& wait = *branch.round->wait;
+  const lock::LockRequest& request = get_next_request(*branch.round);
+  const TransactionId holder = get_blocker(branch.id);
+  const kv::KeyDescription key = describe_key(request.key);
+  Error error(error_code::deadlock_detected,
+              fmt::format("lock wait timed out on table \"{}\", key {}, at site {}", key.table_name,
+                          key.key_text, context_.site));
+  error.detail = fmt::format(
+      "Waited {:.1f} ms for a {} lock behind transaction {} of site {}; timeout_ms={:.1f}, "
+      "locks_held={}.",
+      to_milliseconds(context_.now - wait.start_time), get_mode_name(request.mode),
+      to_integer(holder), get_home_site(holder), to_milliseconds(wait.timeout),
+      wait.held_lock_count);
+  error.hint = "Retry the transaction.";
+  error.table_name = key.table_name;
+  statistics_.record_timeout({context_.now, branch.id, holder, std::string(request.key),
+                              wait.held_lock_count, wait.timeout});
+  listener_.on_round_aborted(branch, error);
+}
+
+// The wait would last until the holder's site is reachable, and would block the queue behind it.
+void RoundExecutor::abort_if_blocked_by_in_doubt(Branch& branch) {
+  for (const TransactionId holder : lock_table_.get_blocking_holders(branch.id)) {
+    const SiteId home_site = get_home_site(holder);
+    if (context_.is_reachable(home_site)) continue;
+    if (find_branch(branches_, holder)->state != Branch::State::prepared) continue;
+    const kv::KeyDescription key = describe_key(get_next_request(*branch.round).key);
+    return listener_.on_round_aborted(
+        branch,
+        make_site_error(home_site, fmt::format("is unreachable, and its in-doubt transaction {} "
+                                               "locks table \"{}\", key {}, at site {}",
+                                               to_integer(holder), key.table_name, key.key_text,
+                                               context_.site)));
+  }
+}
+
+TransactionId RoundExecutor::get_blocker(TransactionId waiter) const {
+  std::vector<TransactionId> blockers = lock_table_.get_blocking_holders(waiter);
+  if (blockers.empty()) blockers = lock_table_.get_blocking_waiters(waiter);
+  return blockers.empty() ? TransactionId{} : blockers.front();
+}
+
+void RoundExecutor::add_wakeups(const std::vector<lock::Wakeup>& wakeups) {
+  for (const lock::Wakeup& wakeup : wakeups) {
+    end_wait(*find_branch(branches_, wakeup.transaction));
+    wakeups_.push_back(wakeup);
+  }
+}
+
+void RoundExecutor::run_pending_work() {
+  while (get_next_deadline() <= context_.now) {
+    if (wakeups_.empty()) {
+      expire_wait(*find_branch(branches_, wait_deadlines_.begin()->second));
+      continue;
+    }
+    const lock::Wakeup wakeup = wakeups_.front();
+    wakeups_.pop_front();
+    if (Branch* branch = find_branch(branches_, wakeup.transaction)) {
+      finish_lock_step(*branch, wakeup.status);
+      continue_round(*branch);
+    }
+  }
+}
+
+TimePoint RoundExecutor::get_next_deadline() const {
+  if (!wakeups_.empty()) return TimePoint::min();
+  return wait_deadlines_.empty() ? TimePoint::max() : wait_deadlines_.begin()->first;
+}
+
+void RoundExecutor::sweep() {
+  has_unreachable_site_ = false;
+  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+    has_unreachable_site_ = has_unreachable_site_ || !context_.is_reachable(site);
+  }
+  if (has_unreachable_site_) {
+    for (const auto& [deadline, id] : std::vector(wait_deadlines_.begin(), wait_deadlines_.end())) {
+      Branch* branch = find_branch(branches_, id);
+      if (branch != nullptr && branch->round->wait) abort_if_blocked_by_in_doubt(*branch);
+    }
+  }
+  for (const TransactionId id : std::exchange(delayed_bulk_ids_, {})) {
+    if (Branch* branch = find_branch(branches_, id)) run_on_worker(*branch);
+  }
+}
+
+std::size_t RoundExecutor::get_row_lock_count(const Branch& branch) const {
+  const std::size_t lock_count = lock_table_.get_lock_count(branch.id);
+  return lock_count - std::min(lock_count, branch.version_keys.size());
+}
+
+kv::KeyDescription RoundExecutor::describe_key(std::string_view key) const {
+  return executor_.describe_key(key, rows_.get_store());
+}
+
+proto::TextTable RoundExecutor::get_lock_wait_rows() const {
+  proto::TextTable table;
+  for (const auto& [deadline, id] : wait_deadlines_) {
+    const RoundProgress& round = *find_branch(branches_, id)->round;
+    const lock::LockRequest& request = get_next_request(round);
+    const kv::KeyDescription key = describe_key(request.key);
+    const TransactionId holder = get_blocker(id);
+    kv::add_text_row(table, context_.site, to_integer(id), get_home_site(id), key.table_name,
+                     key.key_text, get_mode_name(request.mode), to_integer(holder),
+                     get_home_site(holder), round.wait->held_lock_count,
+                     to_milliseconds(context_.now - round.wait->start_time),
+                     to_milliseconds(round.wait->timeout));
+  }
+  return table;
+}
+
+}  // namespace interlock::txn

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <cstddef>
+#include <deque>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/error.h"
+#include "kv/operation_executor.h"
+#include "lock/lock_table.h"
+#include "txn/branch.h"
+#include "txn/committed_rows.h"
+#include "txn/contention_statistics.h"
+#include "txn/leader_context.h"
+
+namespace interlock::txn {
+
+// Executes a participant's rounds: acquires their locks, enforces lock-wait timeouts, and runs
+// their operations in order.
+class RoundExecutor {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // branch.round->result is complete. It may hold an operation's error.
+    virtual void on_round_finished(Branch& branch) = 0;
+    // The listener must end the branch.
+    virtual void on_round_aborted(Branch& branch, const Error& error) = 0;
+  };
+
+  RoundExecutor(LeaderContext& context, const BranchMap& branches, lock::LockTable& lock_table,
+                const CommittedRows& rows, kv::OperationExecutor& executor, Listener& listener);
+
+  // May call the listener before it returns.
+  void start_round(Branch& branch, proto::Execute request);
+  // Drops the branch's round, if any. The caller releases its locks next.
+  void stop_round(Branch& branch);
+
+  // Queues the waiters that a release has unblocked, for run_pending_work().
+  void add_wakeups(const std::vector<lock::Wakeup>& wakeups);
+  // Resumes unblocked waiters and expires overdue ones.
+  void run_pending_work();
+  TimePoint get_next_deadline() const;
+  // Aborts the waiters of in-doubt transactions, and resumes delayed bulk operations.
+  void sweep();
+
+  // Does not count the locks on table versions.
+  std::size_t get_row_lock_count(const Branch& branch) const;
+
+  kv::KeyDescription describe_key(std::string_view key) const;
+  const ContentionStatistics& get_statistics() const { return statistics_; }
+  proto::TextTable get_lock_wait_rows() const;
+
+ private:
+  void continue_round(Branch& branch);
+  // These return false if the round must not continue now: it waits, or it has been aborted.
+  bool acquire_locks(Branch& branch);
+  bool run_next_operation(Branch& branch);
+
+  void finish_lock_step(Branch& branch, lock::LockStatus status);
+  bool has_current_versions(const Branch& branch, const proto::Operation& operation) const;
+  void run_on_worker(Branch& branch);
+  void accept_run(Branch& branch, OperationRun run);
+
+  void begin_wait(Branch& branch);
+  void end_wait(Branch& branch);
+  void expire_wait(Branch& branch);
+  void abort_if_blocked_by_in_doubt(Branch& branch);
+  TransactionId get_blocker(TransactionId waiter) const;
+
+  LeaderContext& context_;
+  const BranchMap& branches_;
+  lock::LockTable& lock_table_;
+  const CommittedRows& rows_;
+  kv::OperationExecutor& executor_;
+  Listener& listener_;
+
+  std::deque<lock::Wakeup> wakeups_;
+  absl::btree_set<std::pair<TimePoint, TransactionId>> wait_deadlines_;
+  std::vector<TransactionId> delayed_bulk_ids_;
+  bool has_unreachable_site_ = false;
+  ContentionStatistics statistics_;
+};
+
+}  // namespace interlock::txn
