@@ -10,9 +10,11 @@
 namespace interlock::sql {
 
 inline constexpr std::size_t max_query_bytes = std::size_t{16} << 20;
-// Bounds the depth of a parse tree: open parentheses plus the operators and keywords of the
-// enclosing list items. AND and OR produce flat lists and do not count.
-inline constexpr std::size_t max_nesting_depth = 400;
+inline constexpr std::size_t max_token_count = 1'000'000;
+// Bounds the depth of a parse tree, which the parser and the binder walk recursively. Each word,
+// operator and bracket of an expression counts, as do those of the expressions that enclose it.
+// Commas, AND, OR and WHEN separate the items of flat lists, so they restart the count.
+inline constexpr std::size_t max_nesting_depth = 600;
 
 struct ParsedStatement {
   const PgQuery__Node* node = nullptr;

@@ -1,0 +1,137 @@
+#include "sql/parse/nodes.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <pg_query.h>
+
+#include <cstring>
+
+namespace interlock::sql {
+namespace {
+
+// Returns the field of Node's oneof that is set, or nullptr.
+const ProtobufCFieldDescriptor* find_active_field(const Node& node) {
+  return protobuf_c_message_descriptor_get_field(&pg_query__node__descriptor, node.node_case);
+}
+
+std::string_view find_construct_name(const Node& node) {
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_A_ARRAY_EXPR:
+      return "ARRAY";
+    case PG_QUERY__NODE__NODE_A_INDIRECTION:
+      return "a subscript or field selection";
+    case PG_QUERY__NODE__NODE_COLLATE_CLAUSE:
+      return "COLLATE";
+    case PG_QUERY__NODE__NODE_COMPOSITE_TYPE_STMT:
+    case PG_QUERY__NODE__NODE_CREATE_ENUM_STMT:
+      return "CREATE TYPE";
+    case PG_QUERY__NODE__NODE_CREATE_SEQ_STMT:
+      return "CREATE SEQUENCE";
+    case PG_QUERY__NODE__NODE_CREATE_TRIG_STMT:
+      return "CREATE TRIGGER";
+    case PG_QUERY__NODE__NODE_CREATEDB_STMT:
+      return "CREATE DATABASE";
+    case PG_QUERY__NODE__NODE_NAMED_ARG_EXPR:
+      return "a named argument";
+    case PG_QUERY__NODE__NODE_RANGE_TABLE_SAMPLE:
+      return "TABLESAMPLE";
+    case PG_QUERY__NODE__NODE_ROW_EXPR:
+      return "a row constructor outside a comparison";
+    case PG_QUERY__NODE__NODE_TABLE_LIKE_CLAUSE:
+      return "CREATE TABLE LIKE";
+    case PG_QUERY__NODE__NODE_VIEW_STMT:
+      return "CREATE VIEW";
+    default:
+      return {};
+  }
+}
+
+}  // namespace
+
+void throw_unsupported(std::string_view construct) {
+  throw_error(error_code::feature_not_supported, "{} is not supported", construct);
+}
+
+std::vector<std::string_view> get_strings(NodeList nodes) {
+  std::vector<std::string_view> strings;
+  for (const Node* node : nodes) strings.push_back(get_string(*node));
+  return strings;
+}
+
+std::string_view get_object_name(NodeList qualified_name) {
+  refuse_if(qualified_name.size() > 2, "a name qualified by a database");
+  const std::string_view schema = get_string(*qualified_name.front());
+  if (qualified_name.size() == 2 && schema != "public" && schema != "pg_catalog") {
+    throw_error(error_code::invalid_schema_name, "schema \"{}\" does not exist", schema);
+  }
+  return get_string(*qualified_name.back());
+}
+
+std::string_view get_relation_name(const PgQuery__RangeVar& relation) {
+  refuse_if(is_set(relation.catalogname), "a name qualified by a database");
+  const std::string_view schema = relation.schemaname;
+  if (!schema.empty() && schema != "public") {
+    throw_error(error_code::undefined_table, "relation \"{}.{}\" does not exist", schema,
+                relation.relname);
+  }
+  return relation.relname;
+}
+
+int get_location(const Node& node) {
+  const ProtobufCFieldDescriptor* active_field = find_active_field(node);
+  if (active_field == nullptr) return -1;
+  const ProtobufCFieldDescriptor* field = protobuf_c_message_descriptor_get_field_by_name(
+      static_cast<const ProtobufCMessageDescriptor*>(active_field->descriptor), "location");
+  if (field == nullptr) return -1;
+  // Every member of the oneof is a pointer to a message.
+  const char* message = reinterpret_cast<const char*>(node.list);
+  std::int32_t location = 0;
+  std::memcpy(&location, message + field->offset, sizeof(location));
+  return location;
+}
+
+std::string describe_node(const Node& node) {
+  if (const std::string_view name = find_construct_name(node); !name.empty()) {
+    return std::string(name);
+  }
+  const ProtobufCFieldDescriptor* field = find_active_field(node);
+  if (field == nullptr) return "an empty element";
+  return absl::AsciiStrToUpper(
+      absl::StrReplaceAll(field->name, {{"_stmt", ""}, {"_expr", ""}, {"_", " "}}));
+}
+
+std::string deparse_expression(const Node& expression) {
+  // libpg_query deparses only statements, so wrap the expression in "SELECT".
+  PgQuery__ResTarget target = PG_QUERY__RES_TARGET__INIT;
+  target.val = const_cast<Node*>(&expression);
+  Node target_node = PG_QUERY__NODE__INIT;
+  target_node.node_case = PG_QUERY__NODE__NODE_RES_TARGET;
+  target_node.res_target = &target;
+  Node* targets = &target_node;
+
+  PgQuery__SelectStmt select = PG_QUERY__SELECT_STMT__INIT;
+  select.op = PG_QUERY__SET_OPERATION__SETOP_NONE;
+  select.limit_option = PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_DEFAULT;
+  select.n_target_list = 1;
+  select.target_list = &targets;
+  Node select_node = PG_QUERY__NODE__INIT;
+  select_node.node_case = PG_QUERY__NODE__NODE_SELECT_STMT;
+  select_node.select_stmt = &select;
+
+  PgQuery__RawStmt raw = PG_QUERY__RAW_STMT__INIT;
+  raw.stmt = &select_node;
+  PgQuery__RawStmt* statements = &raw;
+  PgQuery__ParseResult root = PG_QUERY__PARSE_RESULT__INIT;
+  root.version = PG_VERSION_NUM;
+  root.n_stmts = 1;
+  root.stmts = &statements;
+
+  std::string bytes(pg_query__parse_result__get_packed_size(&root), '\0');
+  pg_query__parse_result__pack(&root, reinterpret_cast<std::uint8_t*>(bytes.data()));
+  const PgQueryDeparseResult result = pg_query_deparse_protobuf({bytes.size(), bytes.data()});
+  std::string text = result.error == nullptr ? result.query : "";
+  pg_query_free_deparse_result(result);
+  return text.erase(0, std::strlen("SELECT "));
+}
+
+}  // namespace interlock::sql

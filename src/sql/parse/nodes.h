@@ -1,0 +1,54 @@
+#pragma once
+
+#include <fmt/format.h>
+#include <pg_query/pg_query.pb-c.h>
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/error.h"
+
+// Helpers for libpg_query's parse trees.
+namespace interlock::sql {
+
+using Node = PgQuery__Node;
+using NodeList = std::span<Node* const>;
+
+template <typename... Arguments>
+[[noreturn]] void throw_error(std::string_view code, fmt::format_string<Arguments...> format,
+                              Arguments&&... arguments) {
+  throw Error(code, fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+// Throws 0A000, naming `construct`.
+[[noreturn]] void throw_unsupported(std::string_view construct);
+inline void refuse_if(bool is_present, std::string_view construct) {
+  if (is_present) throw_unsupported(construct);
+}
+
+// An absent string field is an empty string.
+inline bool is_set(const char* text) { return *text != '\0'; }
+
+// `node` must be a List.
+inline NodeList get_items(const Node& node) { return {node.list->items, node.list->n_items}; }
+// `node` must be a String.
+inline std::string_view get_string(const Node& node) { return node.string->sval; }
+std::vector<std::string_view> get_strings(NodeList nodes);
+
+// Returns the last part of a possibly qualified name. Throws Error unless its schema is public or
+// pg_catalog.
+std::string_view get_object_name(NodeList qualified_name);
+// As get_object_name(), for a name in the schema public.
+std::string_view get_relation_name(const PgQuery__RangeVar& relation);
+
+// Returns the byte offset of `node` in its query, or -1.
+int get_location(const Node& node);
+// Returns a name for error messages, such as "CREATE TRIGGER" or "array expression".
+std::string describe_node(const Node& node);
+// Returns the SQL text of `expression`.
+std::string deparse_expression(const Node& expression);
+
+}  // namespace interlock::sql

@@ -1,0 +1,146 @@
+#include "sql/parse/normalizer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <cstdint>
+#include <limits>
+#include <optional>
+
+#include "sql/parse/lexer.h"
+
+namespace interlock::sql {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr std::size_t max_literal_count = 16384;
+
+constexpr std::array data_commands = {"select"sv, "update"sv, "insert"sv, "delete"sv, "call"sv};
+constexpr std::array control_commands = {"begin"sv, "commit"sv, "end"sv, "start"sv, "rollback"sv};
+// Words whose parenthesized arguments are type modifiers.
+constexpr std::array modified_types = {"varchar"sv, "char"sv,    "character"sv, "varying"sv,
+                                       "numeric"sv, "decimal"sv, "timestamp"sv, "timestamptz"sv};
+
+template <std::size_t Size>
+bool is_any_keyword(const Token& token, const std::array<std::string_view, Size>& keywords) {
+  return std::ranges::any_of(keywords, [&](auto keyword) { return token.is_keyword(keyword); });
+}
+
+// Returns nullopt for the two integers whose type depends on a preceding minus sign.
+std::optional<LiteralKind> classify_number(std::string_view text) {
+  constexpr std::uint64_t int4_limit = std::uint64_t{1} << 31;
+  constexpr std::uint64_t int8_limit = std::uint64_t{1} << 63;
+  std::uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc{} || end != text.end()) return LiteralKind::numeric;
+  if (value == int4_limit || value == int8_limit) return std::nullopt;
+  if (value < int4_limit) return LiteralKind::int4;
+  return value < int8_limit ? LiteralKind::int8 : LiteralKind::numeric;
+}
+
+std::string unquote_string(std::string_view literal) {
+  std::string content;
+  content.reserve(literal.size() - 2);
+  for (std::size_t index = 1; index + 1 < literal.size(); ++index) {
+    content += literal[index];
+    if (literal[index] == '\'') ++index;
+  }
+  return content;
+}
+
+class StatementNormalizer {
+ public:
+  StatementNormalizer(const Token& command, NormalizedStatement& statement)
+      : statement_(statement), first_(command), previous_(command), copied_(command.text.begin()) {}
+
+  // Returns false if the statement cannot be normalized.
+  bool add_token(const Token& token) {
+    if (token.kind == TokenKind::parameter || token.kind == TokenKind::special_string) return false;
+    if (are_adjacent_operands(previous_, token)) return false;
+    if (token.kind == TokenKind::word) {
+      // ORDER BY 1 is a position, and GROUP BY compares its expressions with the select list.
+      if (token.is_keyword("group")) return false;
+      if (token.is_keyword("by")) is_in_order_by_ = true;
+      if (token.is_keyword("limit") && depth_ == 0 && !previous_.is_symbol('.')) {
+        is_in_order_by_ = false;
+      }
+    } else if (token.is_symbol('(')) {
+      ++depth_;
+      is_in_type_modifier_ = is_any_keyword(previous_, modified_types);
+    } else if (token.is_symbol(')')) {
+      --depth_;
+      is_in_type_modifier_ = false;
+    } else if (!is_in_order_by_ && !is_in_type_modifier_) {
+      replace_literal(token);
+    }
+    previous_ = token;
+    return statement_.literals.size() <= max_literal_count;
+  }
+
+  void finish() {
+    statement_.original_text = {first_.text.begin(), previous_.text.end()};
+    statement_.text.append(copied_, previous_.text.end());
+    if (statement_.literals.empty()) return;
+    statement_.text += " --";
+    for (const Literal& literal : statement_.literals) {
+      statement_.text += static_cast<char>(literal.kind);
+    }
+  }
+
+ private:
+  // Detects B'01', U&'a', 1e and the like, whose parts are not separate tokens.
+  static bool are_adjacent_operands(const Token& left, const Token& right) {
+    if (left.text.end() != right.text.begin() || right.kind == TokenKind::symbol) return false;
+    return left.kind != TokenKind::symbol || left.is_symbol('&') || left.is_symbol('$');
+  }
+
+  void replace_literal(const Token& token) {
+    if (token.kind == TokenKind::string) {
+      statement_.literals.push_back({LiteralKind::string, unquote_string(token.text)});
+    } else if (token.kind == TokenKind::number) {
+      const std::optional<LiteralKind> kind = classify_number(token.text);
+      if (!kind) return;
+      statement_.literals.push_back({*kind, std::string(token.text)});
+    } else {
+      return;
+    }
+    statement_.text.append(copied_, token.text.begin());
+    statement_.text += '$';
+    const fmt::format_int number(statement_.literals.size());
+    statement_.text.append(number.data(), number.size());
+    copied_ = token.text.end();
+  }
+
+  NormalizedStatement& statement_;
+  Token first_;
+  Token previous_;
+  const char* copied_;  // The end of the text that statement_.text covers.
+  int depth_ = 0;
+  bool is_in_order_by_ = false;
+  bool is_in_type_modifier_ = false;
+};
+
+}  // namespace
+
+bool normalize_query(std::string_view query, std::vector<NormalizedStatement>& statements) {
+  statements.clear();
+  Lexer lexer(query);
+  for (Token token = lexer.read_token(); token.kind != TokenKind::end; token = lexer.read_token()) {
+    if (token.is_symbol(';')) continue;
+    if (!is_any_keyword(token, data_commands) && !is_any_keyword(token, control_commands)) {
+      return false;
+    }
+    StatementNormalizer normalizer(token, statements.emplace_back());
+    for (token = lexer.read_token(); token.kind != TokenKind::end && !token.is_symbol(';');
+         token = lexer.read_token()) {
+      if (!normalizer.add_token(token)) return false;
+    }
+    normalizer.finish();
+  }
+  return !statements.empty();
+}
+
+}  // namespace interlock::sql
