@@ -30,6 +30,11 @@ inline constexpr std::string_view get_transaction_status = "get_transaction_stat
 inline constexpr std::string_view pin_timeouts = "pin_timeouts";
 inline constexpr std::string_view reset_timeouts = "reset_timeouts";
 inline constexpr std::string_view resume_tuning = "resume_tuning";
+// Returns one value: an id, in decimal, for a new backup.
+inline constexpr std::string_view get_next_backup_id = "get_next_backup_id";
+// Arguments: a backup id and a page index, which ascends from 0. Returns one value: a
+// proto::BackupPage in Base64, or NULL after the last.
+inline constexpr std::string_view read_backup_page = "read_backup_page";
 
 }  // namespace site_call
 }  // namespace interlock::kv

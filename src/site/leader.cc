@@ -45,7 +45,9 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
       participant_(context_, resources.row_store, resources.executor),
       delivery_(context_),
       coordinator_(context_, participant_, delivery_, tuner_, resources.send_to_gateway),
-      call_handler_{resources.options.address.node, context_, coordinator_, participant_, tuner_} {
+      backup_(context_, log_, resources.state, resources.row_store),
+      call_handler_{
+          resources.options.address.node, context_, coordinator_, participant_, tuner_, backup_} {
   context_.clock.start_at(resources.state.get_clock_bound() + 1, context_.now);
   renew_clock_bound();
   for (const auto& [id, record] : resources.state.get_prepared()) {
@@ -74,6 +76,7 @@ void Leader::receive_site_message(SiteId source, proto::SiteMessage message, boo
   update_time();
   context_.clock.move_past(message.clock(), context_.now);
   renew_clock_bound();
+  backup_.mark_log(message.backup_id());
   if (is_new_leader) {
     send_heartbeat(source);
     delivery_.expedite_site(source);
@@ -184,10 +187,10 @@ void Leader::receive_call(SiteId source, const proto::RemoteCall& call) {
   });
 }
 
-void Leader::on_records_applied(std::size_t record_count) {
+void Leader::on_entry_applied(LogIndex index, std::size_t record_count) {
   update_time();
   participant_.on_records_applied(log_.get_applied_count() + record_count);
-  log_.complete_records(record_count);
+  log_.complete_entry(index, record_count);
 }
 
 void Leader::on_leadership_confirmed(std::uint64_t sequence) {
@@ -231,6 +234,7 @@ void Leader::sweep() {
   coordinator_.sweep();
   delivery_.sweep();
   participant_.sweep();
+  backup_.sweep();
   if (coordinator_.needs_new_term()) resources_.raft_log.transfer_leadership();
 }
 
@@ -279,6 +283,7 @@ void Leader::send_to_node(NodeAddress destination, Lane lane, proto::SiteMessage
 void Leader::stamp_message(proto::SiteMessage& message) const {
   message.set_term(context_.term);
   message.set_clock(context_.read_clock());
+  message.set_backup_id(backup_.get_marked_id());
   message.set_watermark(coordinator_.get_watermark());
 }
 

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "raft/replicated_log.h"
+#include "site/backup_source.h"
 #include "site/leader_log.h"
 #include "site/replica.h"
 #include "site/replicated_state.h"
@@ -23,7 +24,7 @@ struct LeaderResources {
   ReplicaEnvironment& environment;
   raft::ReplicatedLog& raft_log;
   const ReplicatedState& state;
-  const kv::RowStore& row_store;
+  kv::RowStore& row_store;
   kv::OperationExecutor& executor;
   const txn::SiteDirectory& directory;
   txn::GatewaySender send_to_gateway;
@@ -38,7 +39,7 @@ class Leader {
   // `is_new_leader` is true for the first message of a term of `source`.
   void receive_site_message(SiteId source, proto::SiteMessage message, bool is_new_leader);
   void receive_gateway_request(proto::GatewayRequest request);
-  void on_records_applied(std::size_t record_count);
+  void on_entry_applied(LogIndex index, std::size_t record_count);
   void on_leadership_confirmed(std::uint64_t sequence);
 
   // Runs timers and the work within this site, and proposes the resulting records.
@@ -72,6 +73,7 @@ class Leader {
   txn::Participant participant_;
   txn::CommitDelivery delivery_;
   txn::Coordinator coordinator_;
+  BackupSource backup_;
   const SiteCallHandler call_handler_;
 
   txn::LogicalTime proposed_clock_bound_ = 0;

@@ -37,7 +37,8 @@ void LeaderLog::propose_records() {
   batch_write_bytes_ = 0;
 }
 
-void LeaderLog::complete_records(std::size_t record_count) {
+void LeaderLog::complete_entry(LogIndex index, std::size_t record_count) {
+  applied_index_ = index;
   CHECK(record_count <= apply_callbacks_.size());
   for (; record_count > 0; --record_count) {
     const std::function<void()> on_applied = std::move(apply_callbacks_.front());

@@ -40,8 +40,9 @@ class LeaderLog final : public txn::SiteLog {
   void propose_records();
 
   std::uint64_t get_applied_count() const { return applied_count_; }
-  // Run the callbacks of the next `record_count` records, and of the requests through `sequence`.
-  void complete_records(std::size_t record_count);
+  LogIndex get_applied_index() const { return applied_index_; }
+  // Run the callbacks of an entry's records, and of the requests through `sequence`.
+  void complete_entry(LogIndex index, std::size_t record_count);
   void complete_confirmations(std::uint64_t sequence);
 
  private:
@@ -51,6 +52,7 @@ class LeaderLog final : public txn::SiteLog {
   proto::RecordBatch batch_;
   std::size_t batch_write_bytes_ = 0;
   std::uint64_t applied_count_ = 0;
+  LogIndex applied_index_ = 0;
   std::deque<std::function<void()>> apply_callbacks_;  // One for each unapplied record.
   std::deque<std::pair<std::uint64_t, std::function<void()>>> confirmation_callbacks_;
 };

@@ -94,13 +94,13 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   }
 
  private:
-  void apply_entry(LogIndex /*index*/, std::string_view payload) override {
+  void apply_entry(LogIndex index, std::string_view payload) override {
     proto::RecordBatch batch = ReplicatedState::parse_batch(payload);
     state_.apply_batch(batch);
     for (proto::Record& record : *batch.mutable_records()) {
       if (record.has_commit()) send_commit_reply(*record.mutable_commit());
     }
-    if (leader_) leader_->on_records_applied(batch.records_size());
+    if (leader_) leader_->on_entry_applied(index, batch.records_size());
   }
 
   std::string serialize_state() override { return state_.serialize_state(); }
@@ -158,7 +158,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     reply.set_gateway_index(gateway.index());
     reply.set_incarnation(gateway.incarnation());
     if (gateway.node() == options_.address.node) return send_to_local_gateway(std::move(reply));
-    const Lane lane = choose_lane(txn::estimate_size(reply.round().result()));
+    const Lane lane = choose_lane(reply.has_call() ? reply.ByteSizeLong()
+                                                   : txn::estimate_size(reply.round().result()));
     proto::PeerMessage envelope;
     *envelope.mutable_gateway_reply() = std::move(reply);
     send_within_site(gateway.node(), lane, envelope);

@@ -80,6 +80,9 @@ void ReplicatedState::apply_record(proto::Record& record, std::string& writes) {
     case proto::Record::kTunerState:
       tuner_state_ = record.tuner_state();
       break;
+    case proto::Record::kBackupId:
+      backup_id_ = record.backup_id();
+      break;
     case proto::Record::BODY_NOT_SET:
       break;
   }
@@ -101,6 +104,7 @@ std::string ReplicatedState::serialize_state() const {
   }
   state.set_clock_bound(clock_bound_);
   *state.mutable_tuner_state() = tuner_state_;
+  state.set_backup_id(backup_id_);
   outcomes_.save_state(state);
   return state.SerializeAsString();
 }
@@ -117,6 +121,7 @@ void ReplicatedState::restore_state(std::string_view serialized) {
   }
   clock_bound_ = state.clock_bound();
   tuner_state_ = state.tuner_state();
+  backup_id_ = state.backup_id();
   outcomes_.restore_state(state);
 }
 

@@ -39,6 +39,7 @@ class ReplicatedState {
   }
   proto::TransactionStatus get_logged_status(TransactionId id) const;
   txn::LogicalTime get_clock_bound() const { return clock_bound_; }
+  std::uint64_t get_backup_id() const { return backup_id_; }
   const proto::TunerState& get_tuner_state() const { return tuner_state_; }
 
  private:
@@ -50,6 +51,7 @@ class ReplicatedState {
   OutcomeHistory outcomes_;
   txn::LogicalTime clock_bound_ = 0;
   proto::TunerState tuner_state_;
+  std::uint64_t backup_id_ = 0;
 };
 
 }  // namespace interlock::site

@@ -13,6 +13,13 @@
 namespace interlock::site {
 namespace {
 
+template <typename Value>
+proto::TextTable make_value_table(const Value& value) {
+  proto::TextTable table;
+  kv::add_text_row(table, value);
+  return table;
+}
+
 proto::TextTable get_site_rows(const SiteCallHandler& handler) {
   const txn::LeaderContext& context = handler.context;
   const txn::CoordinatorStatistics& statistics = handler.coordinator.get_statistics();
@@ -68,9 +75,22 @@ void report_transaction_status(const SiteCallHandler& handler, const proto::Site
     if (status == proto::TRANSACTION_COMMITTED) text = "committed";
     if (status == proto::TRANSACTION_ABORTED) text = "aborted";
     if (status == proto::TRANSACTION_PENDING) text = "in progress";
-    proto::TextTable table;
-    kv::add_text_row(table, text);
-    on_result(std::move(table));
+    on_result(make_value_table(text));
+  });
+}
+
+void read_backup_page(BackupSource& backup, const proto::SiteCall& call,
+                      const SiteCallHandler::Callback& on_result) {
+  std::uint64_t backup_id = 0;
+  std::uint64_t page_index = 0;
+  if (call.arguments_size() != 2 || !absl::SimpleAtoi(call.arguments(0), &backup_id) ||
+      !absl::SimpleAtoi(call.arguments(1), &page_index)) {
+    return on_result(
+        Error(error_code::invalid_parameter_value, "expected a backup id and a page index"));
+  }
+  backup.read_page(backup_id, page_index, [on_result](Result<std::string> page) {
+    if (!page.has_value()) return on_result(std::move(page.error()));
+    on_result(make_value_table(*page));
   });
 }
 
@@ -106,6 +126,11 @@ void SiteCallHandler::run_call(const proto::SiteCall& call, const Callback& on_r
   if (call.name() == kv::site_call::get_transaction_status) {
     return report_transaction_status(*this, call, on_result);
   }
+  if (call.name() == kv::site_call::get_next_backup_id) {
+    return on_result(make_value_table(backup.get_marked_id() + 1));
+  }
+  if (call.name() == kv::site_call::read_backup_page)
+    return read_backup_page(backup, call, on_result);
   if (std::optional<Error> error = run_tuner_command(tuner, call)) {
     return on_result(std::move(*error));
   }

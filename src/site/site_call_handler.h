@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "proto/operation.pb.h"
+#include "site/backup_source.h"
 #include "tuner/tuner.h"
 #include "txn/coordinator.h"
 #include "txn/leader_context.h"
@@ -23,6 +24,7 @@ struct SiteCallHandler {
   txn::Coordinator& coordinator;
   const txn::Participant& participant;
   tuner::Tuner& tuner;
+  BackupSource& backup;
 };
 
 }  // namespace interlock::site
