@@ -1,0 +1,125 @@
+#include "txn/gateway.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+namespace interlock::txn {
+namespace {
+
+class GatewayTest : public testing::Test, public GatewayEnvironment {
+ public:
+  TimePoint get_time() const override { return now; }
+  void send_request(proto::GatewayRequest request) override {
+    requests.push_back(std::move(request));
+  }
+
+  void receive_reply(proto::GatewayReply reply) {
+    reply.set_incarnation(requests.front().gateway().incarnation());
+    gateway->receive_reply(std::move(reply));
+  }
+
+  void advance_time(Duration duration) {
+    const TimePoint end = now + duration;
+    while (gateway->get_next_deadline() <= end) {
+      now = std::max(now, gateway->get_next_deadline());
+      gateway->run_timers();
+    }
+    now = end;
+  }
+
+  void start_round(bool is_commit) {
+    proto::Round round;
+    round.set_commit(is_commit);
+    transaction->run_round(round, [this](Result<proto::RoundResult> result) {
+      outcome = result.has_value() ? "ok" : result.error().code;
+    });
+    proto::GatewayReply reply;
+    reply.set_first_id(to_integer(id));
+    receive_reply(reply);
+  }
+
+  void change_leader() {
+    proto::GatewayReply reply;
+    reply.set_leader_term(get_home_term(id) + 1);
+    receive_reply(reply);
+  }
+
+  void report_status(proto::TransactionStatus status) {
+    proto::GatewayReply reply;
+    reply.mutable_status()->set_transaction_id(to_integer(id));
+    reply.mutable_status()->set_status(status);
+    receive_reply(reply);
+  }
+
+  void report_result() {
+    proto::GatewayReply reply;
+    reply.mutable_round()->set_transaction_id(to_integer(id));
+    reply.mutable_round()->set_round_number(1);
+    receive_reply(reply);
+  }
+
+  const TransactionId id = make_transaction_id(1, 5, 0);
+  TimePoint now{1s};
+  std::vector<proto::GatewayRequest> requests;
+  std::unique_ptr<Gateway> gateway = create_gateway({.address = {1, 2}}, *this);
+  std::unique_ptr<kv::Transaction> transaction = gateway->begin_transaction(0);
+  std::optional<std::string> outcome;
+};
+
+TEST_F(GatewayTest, FailoverAbortsAnOrdinaryRoundAtOnce) {
+  start_round(false);
+  change_leader();
+  advance_time(0ms);
+  EXPECT_EQ(outcome, "40001");
+}
+
+TEST_F(GatewayTest, CommitIsRetryableOnlyAfterALeaderConfirmsTheAbort) {
+  start_round(true);
+  change_leader();
+  advance_time(10s);
+  EXPECT_EQ(outcome, std::nullopt);
+  report_status(proto::TRANSACTION_ABORTED);
+  EXPECT_EQ(outcome, "40001");
+}
+
+TEST_F(GatewayTest, CommitSurvivesFailoverAndCancellation) {
+  start_round(true);
+  transaction->cancel();
+  change_leader();
+  report_status(proto::TRANSACTION_COMMITTED);
+  report_result();
+  EXPECT_EQ(outcome, "ok");
+}
+
+TEST_F(GatewayTest, UnansweredCommitIsUnknownBy29Seconds) {
+  start_round(true);
+  report_status(proto::TRANSACTION_UNKNOWN);
+  advance_time(29s);
+  EXPECT_EQ(outcome, "40003");
+}
+
+TEST_F(GatewayTest, IdleTransactionIsAbandonedAtItsDeadline) {
+  start_round(false);
+  report_result();
+  advance_time(26s);
+  EXPECT_EQ(std::ranges::count_if(requests, &proto::GatewayRequest::has_abandoned_id), 1);
+  start_round(true);
+  advance_time(0ms);
+  EXPECT_EQ(outcome, "40001");
+}
+
+TEST_F(GatewayTest, RepeatedIdBlockDoesNotReuseIds) {
+  start_round(true);
+  report_result();
+  transaction = gateway->begin_transaction(0);
+  start_round(true);
+  transaction = gateway->begin_transaction(0);
+  start_round(true);
+  EXPECT_EQ(to_integer(transaction->get_id()), to_integer(id) + 2);
+}
+
+}  // namespace
+}  // namespace interlock::txn

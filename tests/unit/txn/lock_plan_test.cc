@@ -1,0 +1,67 @@
+#include "txn/lock_plan.h"
+
+#include <gmock/gmock.h>
+
+#include <string>
+#include <vector>
+
+namespace interlock::txn {
+namespace {
+
+using testing::ElementsAre;
+
+proto::Lock make_lock(const std::string& key, bool is_exclusive) {
+  proto::Lock lock;
+  lock.set_key(key);
+  lock.set_is_exclusive(is_exclusive);
+  return lock;
+}
+
+Branch make_branch(const proto::Execute& request) {
+  Branch branch;
+  branch.workspace = std::make_shared<Workspace>();
+  branch.round.emplace().request = std::make_shared<proto::Execute>(request);
+  return branch;
+}
+
+// Returns each step as its key, then S, X or R.
+std::vector<std::string> describe_steps(const Branch& branch) {
+  std::vector<std::string> steps;
+  for (const LockStep& step : branch.round->steps) {
+    steps.push_back(std::string(step.request.key) + "SXR"[static_cast<int>(step.request.mode)]);
+  }
+  return steps;
+}
+
+TEST(LockPlan, OrdersKeysAndAvoidsUpgrades) {
+  proto::Execute request;
+  const auto add_operation = [&] {
+    proto::Operation* operation = request.mutable_part()->add_operations();
+    operation->add_version_checks()->set_key("v");
+    return operation;
+  };
+  add_operation()->mutable_reservation()->set_key("d");
+  *add_operation()->add_locks() = make_lock("c", false);
+  add_operation()->mutable_reservation()->set_key("c");
+  add_operation()->mutable_reservation()->set_key("d");
+  *add_operation()->add_locks() = make_lock("b", false);
+  *add_operation()->add_locks() = make_lock("a", false);
+  *add_operation()->add_locks() = make_lock("b", true);
+  Branch branch = make_branch(request);
+  plan_declared_locks(branch);
+  EXPECT_THAT(describe_steps(branch), ElementsAre("vS", "aS", "bX", "cX", "dR", "dR"));
+}
+
+TEST(LockPlan, EscalatesToOneRangeForEachKeySpace) {
+  std::vector<proto::Lock> locks = {make_lock("space__2a", false)};
+  for (std::size_t index = 0; index < max_row_lock_count; ++index) {
+    locks.push_back(make_lock("space__1" + std::to_string(100000 + index), index == 5));
+  }
+  Branch branch = make_branch({});
+  plan_missing_locks(branch, locks);
+  ASSERT_THAT(describe_steps(branch), ElementsAre("space__1100000X", "space__2aS"));
+  EXPECT_EQ(branch.round->steps[0].request.end_key, std::string("space__1109999") + '\0');
+}
+
+}  // namespace
+}  // namespace interlock::txn
