@@ -55,16 +55,18 @@ EventLoop::~EventLoop() { deferred_.clear(); }
 
 void EventLoop::run(const std::function<TimePoint()>& finish_turn) {
   asio::io_context& context = state_->context;
-  while (!context.stopped()) {
+  while (true) {
     const TimePoint turn_start = read_clock();
     int event_count = 0;
     while (event_count < max_events_per_turn && context.poll_one() > 0) ++event_count;
     const TimePoint deadline = finish_turn();
     run_deferred_callbacks();
+    if (context.stopped()) break;
     if (event_count == max_events_per_turn) continue;
     if (turn_interval_ > 0us) std::this_thread::sleep_until(turn_start + turn_interval_);
     state_->wait_for_event(deadline);
   }
+  context.restart();
 }
 
 void EventLoop::run_deferred_callbacks() {

@@ -23,8 +23,8 @@ class EventLoop {
   EventLoop();
   ~EventLoop();
 
-  // Runs turns until stop(). `finish_turn` returns the time at which it must run again, even if no
-  // event arrives.
+  // Runs turns until stop(), and completes the last. `finish_turn` returns the time at which it
+  // must run again, even if no event arrives.
   void run(const std::function<TimePoint()>& finish_turn);
   void stop();
 

@@ -12,7 +12,7 @@ constexpr Duration timer_interval = 100ms;
 constexpr Duration handshake_timeout = 5s;
 constexpr Duration rejection_log_interval = 10s;
 // Past this count a new connection replaces the oldest, so a flood cannot lock peers out.
-constexpr std::size_t max_unauthenticated_count = 512;
+constexpr std::size_t max_unauthenticated_count = 256;
 constexpr std::size_t inbound_read_buffer_size = std::size_t{128} << 10;
 
 }  // namespace

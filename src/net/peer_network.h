@@ -57,6 +57,7 @@ class PeerNetwork {
   TimePoint run_timers(TimePoint now);
 
   const PeerCounters& get_counters() const { return counters_; }
+  std::uint16_t get_port() const { return listener_.get_port(); }
 
  private:
   class InboundConnection;

@@ -1,0 +1,1 @@
+interlock_add_test(net interlock_net interlock_proto)
