@@ -5,6 +5,8 @@
 // Every SQLSTATE that Interlock reports, sorted by code, under PostgreSQL's condition names.
 namespace interlock::error_code {
 
+inline constexpr std::string_view successful_completion = "00000";
+inline constexpr std::string_view warning = "01000";
 inline constexpr std::string_view connection_failure = "08006";
 inline constexpr std::string_view protocol_violation = "08P01";
 inline constexpr std::string_view feature_not_supported = "0A000";
@@ -77,6 +79,8 @@ inline constexpr std::string_view program_limit_exceeded = "54000";
 inline constexpr std::string_view statement_too_complex = "54001";
 inline constexpr std::string_view too_many_columns = "54011";
 inline constexpr std::string_view object_not_in_prerequisite_state = "55000";
+inline constexpr std::string_view object_in_use = "55006";
+inline constexpr std::string_view cant_change_runtime_param = "55P02";
 inline constexpr std::string_view query_canceled = "57014";
 inline constexpr std::string_view admin_shutdown = "57P01";
 inline constexpr std::string_view cannot_connect_now = "57P03";

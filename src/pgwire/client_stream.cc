@@ -1,0 +1,141 @@
+#include "pgwire/client_stream.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "pgwire/message_writer.h"
+
+namespace interlock::pgwire {
+namespace {
+
+constexpr std::size_t length_size = 4;
+constexpr std::size_t max_buffered_output_bytes = std::size_t{256} << 10;
+constexpr std::size_t max_retained_buffer_bytes = std::size_t{64} << 10;
+
+// No client waits for an answer to these without sending Sync or Flush.
+bool is_deferrable(char type) {
+  return type == frontend::bind || type == frontend::describe || type == frontend::execute ||
+         type == frontend::parse || type == frontend::close;
+}
+
+void clear_buffer(std::string& buffer) {
+  buffer.clear();
+  if (buffer.capacity() > max_retained_buffer_bytes) buffer.shrink_to_fit();
+}
+
+}  // namespace
+
+void throw_fatal_error(std::string_view code, std::string message) {
+  throw ConnectionEnd{Error(code, std::move(message))};
+}
+
+void ClientStream::receive_bytes(std::string_view bytes) {
+  input_.append(bytes);
+  if (is_awaiting_input_) {
+    resume_waiter();
+  } else if (!is_reading_paused_ && input_.size() - read_offset_ > max_batch_bytes) {
+    is_reading_paused_ = true;
+    transport_.set_reading_paused(true);
+  }
+}
+
+void ClientStream::interrupt(Error fatal_error) {
+  interruption_ = std::move(fatal_error);
+  resume_waiter();
+}
+
+void ClientStream::resume_waiter() {
+  is_awaiting_input_ = false;
+  if (waiter_) std::exchange(waiter_, nullptr).resume();
+}
+
+void ClientStream::check_interruption() const {
+  if (interruption_) throw ConnectionEnd{interruption_};
+}
+
+ClientStream::Suspension ClientStream::wait_for_input() {
+  send_output();
+  if (std::exchange(is_reading_paused_, false)) transport_.set_reading_paused(false);
+  is_awaiting_input_ = true;
+  return {{}, this};
+}
+
+// `length_offset` and the result count from read_offset_. Returns nullopt for a partial frame.
+std::optional<std::size_t> ClientStream::find_frame_end(std::size_t length_offset,
+                                                        std::size_t limit) const {
+  const std::string_view unread = std::string_view(input_).substr(read_offset_);
+  if (unread.size() < length_offset + length_size) return std::nullopt;
+  const std::size_t length = MessageReader(unread.substr(length_offset)).read_uint32();
+  if (length < length_size) {
+    throw_fatal_error(error_code::protocol_violation, "invalid message length");
+  }
+  if (length > limit) {
+    throw_fatal_error(error_code::program_limit_exceeded,
+                      fmt::format("message of {} bytes exceeds the limit of {}", length, limit));
+  }
+  if (unread.size() < length_offset + length) return std::nullopt;
+  return length_offset + length;
+}
+
+std::string_view ClientStream::take_input(std::size_t end_offset) {
+  clear_buffer(batch_bytes_);
+  batch_bytes_.append(input_, read_offset_, end_offset);
+  read_offset_ += end_offset;
+  if (read_offset_ == input_.size()) {
+    clear_buffer(input_);
+    read_offset_ = 0;
+  } else if (read_offset_ > input_.size() / 2) {
+    input_.erase(0, std::exchange(read_offset_, 0));
+  }
+  return batch_bytes_;
+}
+
+Task<std::string_view> ClientStream::read_startup_packet() {
+  check_interruption();
+  std::optional<std::size_t> end_offset;
+  while (!(end_offset = find_frame_end(0, max_startup_message_bytes))) co_await wait_for_input();
+  co_return take_input(*end_offset).substr(length_size);
+}
+
+Task<> ClientStream::read_batch(std::size_t message_size_limit) {
+  check_interruption();
+  if (is_output_full()) co_await drain_output();
+  std::size_t batch_size = 0;
+  for (bool is_complete = false; !is_complete;) {
+    if (const auto end_offset = find_frame_end(batch_size + 1, message_size_limit)) {
+      is_complete = !is_deferrable(input_[read_offset_ + batch_size]) ||
+                    *end_offset >= std::min(max_batch_bytes, message_size_limit);
+      batch_size = *end_offset;
+    } else {
+      co_await wait_for_input();
+    }
+  }
+  batch_.clear();
+  MessageReader reader(take_input(batch_size));
+  while (!reader.is_at_end()) {
+    const char type = reader.read_byte();
+    batch_.push_back({type, reader.read_bytes(reader.read_uint32() - length_size)});
+  }
+}
+
+void ClientStream::send_output() {
+  if (output_.empty()) return;
+  transport_.send_bytes(output_);
+  clear_buffer(output_);
+}
+
+bool ClientStream::is_output_full() const {
+  return output_.size() + transport_.get_unsent_byte_count() > max_buffered_output_bytes;
+}
+
+Task<> ClientStream::drain_output() {
+  send_output();
+  while (is_output_full()) {
+    check_interruption();
+    Suspension suspension{{}, this};
+    co_await suspension;
+  }
+}
+
+}  // namespace interlock::pgwire

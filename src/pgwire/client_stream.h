@@ -1,0 +1,83 @@
+#pragma once
+
+#include <coroutine>
+#include <cstddef>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "base/task.h"
+#include "pgwire/connection.h"
+#include "pgwire/message_reader.h"
+
+namespace interlock::pgwire {
+
+inline constexpr std::size_t max_startup_message_bytes = 10'000;
+inline constexpr std::size_t max_message_bytes = std::size_t{32} << 20;
+// A longer batch is split, as if the client had sent Flush.
+inline constexpr std::size_t max_batch_bytes = std::size_t{1} << 20;
+
+// Thrown to end the connection. It is not an Error, so no transaction logic handles it.
+struct ConnectionEnd {
+  std::optional<Error> fatal_error;  // Sent to the client first.
+};
+
+[[noreturn]] void throw_fatal_error(std::string_view code, std::string message);
+
+// Frames one client's bytes for the coroutine that serves it, with backpressure in both directions.
+// The tasks throw ConnectionEnd for a malformed frame, and after interrupt().
+class ClientStream {
+ public:
+  explicit ClientStream(Transport& transport) : transport_(transport) {}
+
+  // These may resume the coroutine.
+  void receive_bytes(std::string_view bytes);
+  void notify_output_drained() { resume_waiter(); }
+  void interrupt(Error fatal_error);
+
+  // Returns the body of a message that has no type byte. It is valid until the next read.
+  Task<std::string_view> read_startup_packet();
+  // Replaces get_batch() with the next messages, through the first that expects an answer.
+  Task<> read_batch(std::size_t message_size_limit = max_message_bytes);
+  std::span<const Message> get_batch() const { return batch_; }
+  bool has_unread_input() const { return read_offset_ < input_.size(); }
+  bool is_awaiting_input() const { return is_awaiting_input_; }
+
+  std::string& get_output() { return output_; }
+  // Passes get_output() to the transport. Every read does so before it waits.
+  void send_output();
+  bool is_output_full() const;
+  // Sends the output, and waits while the client is far behind in reading it.
+  Task<> drain_output();
+
+  Transport& get_transport() { return transport_; }
+
+ private:
+  struct Suspension : std::suspend_always {
+    void await_suspend(std::coroutine_handle<> handle) const { stream->waiter_ = handle; }
+    void await_resume() const { stream->check_interruption(); }
+    ClientStream* stream;
+  };
+
+  Suspension wait_for_input();
+  void resume_waiter();
+  void check_interruption() const;
+  std::optional<std::size_t> find_frame_end(std::size_t length_offset, std::size_t limit) const;
+  std::string_view take_input(std::size_t end_offset);
+
+  Transport& transport_;
+  std::string input_;
+  std::size_t read_offset_ = 0;
+  std::string batch_bytes_;  // A copy, because input_ grows while a batch runs.
+  std::vector<Message> batch_;
+  std::string output_;
+  std::coroutine_handle<> waiter_;
+  std::optional<Error> interruption_;
+  bool is_awaiting_input_ = false;
+  bool is_reading_paused_ = false;
+};
+
+}  // namespace interlock::pgwire

@@ -1,0 +1,131 @@
+#include "pgwire/command_processor.h"
+
+#include <fmt/format.h>
+
+#include <optional>
+#include <utility>
+
+#include "pgwire/message_writer.h"
+
+namespace interlock::pgwire {
+
+CommandProcessor::CommandProcessor(ClientStream& stream, sql::Engine& engine, Login login,
+                                   std::uint32_t process_id)
+    : stream_(stream),
+      session_(engine, *this, std::move(login.user_name), process_id, std::move(login.settings)) {}
+
+Task<> CommandProcessor::process_batch() {
+  if (!is_skipping_until_sync_ && stream_.get_batch().front().type != frontend::query) {
+    const bool has_succeeded = co_await run_steps(&CommandProcessor::run_messages);
+    is_skipping_until_sync_ = !has_succeeded;
+  }
+  const Message last = stream_.get_batch().back();
+  if (last.type == frontend::terminate) throw ConnectionEnd();
+  if (last.type == frontend::sync) {
+    is_skipping_until_sync_ = false;
+    write_ready_for_query();
+  } else if (last.type == frontend::query && !is_skipping_until_sync_) {
+    co_await run_steps(&CommandProcessor::run_query);
+    query_ = {};
+    write_ready_for_query();
+  }
+  // The next batch may already be here, and may wait for a lock that this client must release.
+  stream_.send_output();
+}
+
+Task<bool> CommandProcessor::run_steps(Task<> (CommandProcessor::*run_remaining_steps)()) {
+  next_step_ = 0;
+  checkpoint_ = {};
+  can_repeat_steps_ = true;
+  std::optional<Error> failure;
+  while (true) {
+    try {
+      co_await (this->*run_remaining_steps)();
+      advance_checkpoint(take_checkpoint());
+      break;
+    } catch (const Error& error) {
+      failure = error;
+    }
+    Task<std::optional<Error>> resolution =
+        session_.resolve_failure(std::move(*failure), can_repeat_steps_);
+    failure = co_await resolution;
+    if (failure) {
+      advance_checkpoint(pending_results_.empty() ? take_checkpoint()
+                                                  : pending_results_.front().checkpoint);
+      write_report(stream_.get_output(), Severity::error, *failure);
+    }
+    restore_checkpoint();
+    if (failure) break;
+  }
+  if (!session_.is_in_transaction() && portals_.size() != 0) portals_.erase_named();
+  deferred_output_.clear();
+  statements_.commit();
+  portals_.commit();
+  co_return !failure;
+}
+
+void CommandProcessor::expect_result(ResultHandler write_result) {
+  pending_results_.push_back({take_checkpoint(), std::move(write_result)});
+}
+
+void CommandProcessor::deliver_result(const sql::StatementDescription& description,
+                                      sql::StatementResult result) {
+  const PendingResult& pending = pending_results_.front();
+  // The current step may have changed statements or portals since it expected its result.
+  const bool is_current_step = pending.checkpoint.next_step == next_step_;
+  advance_checkpoint(is_current_step ? take_checkpoint() : pending.checkpoint);
+  pending.write_result(description, result);
+  pending_results_.pop_front();
+}
+
+CommandProcessor::Checkpoint CommandProcessor::take_checkpoint() const {
+  return {next_step_, deferred_output_.size(), statements_.get_mark(), portals_.get_mark()};
+}
+
+void CommandProcessor::advance_checkpoint(const Checkpoint& checkpoint) {
+  stream_.get_output().append(deferred_output_, checkpoint_.deferred_size,
+                              checkpoint.deferred_size - checkpoint_.deferred_size);
+  checkpoint_ = checkpoint;
+}
+
+void CommandProcessor::restore_checkpoint() {
+  pending_results_.clear();
+  next_step_ = checkpoint_.next_step;
+  deferred_output_.resize(checkpoint_.deferred_size);
+  statements_.roll_back(checkpoint_.statement_mark);
+  portals_.roll_back(checkpoint_.portal_mark);
+}
+
+void CommandProcessor::write_ready_for_query() {
+  std::string& output = stream_.get_output();
+  session_.get_settings().report_changes([&](std::string_view name, std::string_view value) {
+    MessageWriter(output, Backend::parameter_status).write_string(name).write_string(value);
+  });
+  MessageWriter(output, Backend::ready_for_query)
+      .write_byte(static_cast<char>(session_.get_status()));
+}
+
+void CommandProcessor::send_notice(sql::NoticeLevel level, const Error& notice) {
+  write_report(stream_.get_output(),
+               level == sql::NoticeLevel::warning ? Severity::warning : Severity::notice, notice);
+}
+
+void CommandProcessor::deallocate_statement(std::string_view name) {
+  if (name.empty()) {
+    statements_.erase_named();
+  } else {
+    get_statement(name);
+    statements_.assign(name, nullptr);
+  }
+}
+
+void CommandProcessor::close_portal(std::string_view name) {
+  if (name.empty()) {
+    portals_.erase_named();
+  } else {
+    get_portal(name);
+    portals_.assign(name, nullptr);
+  }
+}
+
+}  // namespace interlock::pgwire

@@ -1,0 +1,139 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/task.h"
+#include "pgwire/client_stream.h"
+#include "pgwire/result_writer.h"
+#include "pgwire/startup.h"
+#include "pgwire/undoable_map.h"
+#include "sql/parse/normalizer.h"
+#include "sql/session/session.h"
+
+namespace interlock::pgwire {
+
+// Serves the simple, extended and COPY protocols of one authenticated client.
+//
+// A batch is a sequence of steps: messages, or the statements of a Query. The session delivers a
+// statement's result after later steps have run, so those steps are speculative: their replies are
+// deferred, and their changes to statements and portals are logged. Each delivered result advances
+// a checkpoint. An error undoes the steps after the failed one, which PostgreSQL would have
+// skipped. An old catalog undoes the steps after the checkpoint, and they run again.
+class CommandProcessor final : private sql::SessionClient {
+ public:
+  CommandProcessor(ClientStream& stream, sql::Engine& engine, Login login,
+                   std::uint32_t process_id);
+
+  // Processes ClientStream::get_batch(). Throws ConnectionEnd.
+  Task<> process_batch();
+  void write_ready_for_query();
+  sql::Session& get_session() { return session_; }
+
+ private:
+  struct PreparedStatement {
+    const sql::StatementDescription& get_description() const { return plan->get_description(); }
+
+    std::shared_ptr<sql::CachedStatement> statement;
+    // Its parameter and column types are those of the plan at Parse.
+    std::shared_ptr<const sql::Statement> plan;
+  };
+
+  struct Portal {
+    std::shared_ptr<PreparedStatement> prepared;
+    sql::Row parameters;
+    Formats result_formats;
+    std::uint64_t transaction_number = 0;  // The portal ends with this transaction.
+    std::size_t row_limit = 0;             // Of the latest Execute. 0 means none.
+    bool was_executed = false;
+    bool has_result = false;
+    sql::StatementResult result;
+    std::size_t sent_row_count = 0;
+  };
+
+  struct SimpleQuery {
+    std::string_view text;
+    std::vector<sql::NormalizedStatement> normalized;
+    // One for each of `normalized`, or none if the query cannot be normalized.
+    std::vector<std::shared_ptr<sql::CachedStatement>> cached;
+    std::vector<sql::CachedStatement> original;  // Parsed only when needed.
+  };
+
+  // The state after a step.
+  struct Checkpoint {
+    std::size_t next_step = 0;
+    std::size_t deferred_size = 0;
+    std::size_t statement_mark = 0;
+    std::size_t portal_mark = 0;
+  };
+
+  using ResultHandler =
+      std::function<void(const sql::StatementDescription&, sql::StatementResult&)>;
+
+  struct PendingResult {
+    Checkpoint checkpoint;
+    ResultHandler write_result;
+  };
+
+  void deliver_result(const sql::StatementDescription& description,
+                      sql::StatementResult result) override;
+  void send_notice(sql::NoticeLevel level, const Error& notice) override;
+  void deallocate_statement(std::string_view name) override;
+  void close_portal(std::string_view name) override;
+
+  // Returns false after reporting an error.
+  Task<bool> run_steps(Task<> (CommandProcessor::*run_remaining_steps)());
+  void expect_result(ResultHandler write_result);
+  Checkpoint take_checkpoint() const;
+  void advance_checkpoint(const Checkpoint& checkpoint);
+  void restore_checkpoint();
+
+  // Defined in extended_query.cc.
+  Task<> run_messages();
+  void parse_statement(MessageReader reader);
+  void bind_portal(MessageReader reader);
+  void describe_object(MessageReader reader);
+  void close_object(MessageReader reader);
+  Task<> execute_portal(MessageReader reader);
+  Task<> continue_portal(Portal& portal, std::string_view name, std::size_t row_limit);
+  Task<> start_portal(Portal& portal, std::size_t row_limit);
+  void write_portal_rows(Portal& portal, const sql::StatementDescription& description);
+  void revalidate_statement(PreparedStatement& prepared);
+  const std::shared_ptr<PreparedStatement>& get_statement(std::string_view name) const;
+  Portal* find_portal(std::string_view name) const;
+  Portal& get_portal(std::string_view name) const;
+
+  // Defined in simple_query.cc.
+  Task<> run_query();
+  void split_query();
+  void parse_original_query();
+  sql::CachedStatement& bind_query_statement(std::size_t index, sql::Row& parameters);
+
+  // Defined in copy_protocol.cc. `unread` are the messages after COPY in the current batch.
+  Task<> execute_copy(const sql::ParsedStatement& parsed, std::span<const Message> unread);
+  Task<> copy_from_client(const sql::ParsedStatement& parsed, std::span<const Message> unread);
+  Task<> copy_to_client(const sql::ParsedStatement& parsed);
+
+  ClientStream& stream_;
+  UndoableMap<PreparedStatement> statements_;
+  UndoableMap<Portal> portals_;
+  SimpleQuery query_;
+  std::uint64_t copied_row_count_ = 0;
+
+  std::size_t next_step_ = 0;
+  Checkpoint checkpoint_;
+  std::string deferred_output_;  // Sent up to checkpoint_.deferred_size.
+  std::deque<PendingResult> pending_results_;
+  bool can_repeat_steps_ = true;  // False once COPY has consumed input.
+  bool is_skipping_until_sync_ = false;
+
+  sql::Session session_;
+};
+
+}  // namespace interlock::pgwire

@@ -1,0 +1,120 @@
+// The methods of CommandProcessor that serve COPY.
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "pgwire/command_processor.h"
+#include "pgwire/copy_format.h"
+#include "pgwire/message_writer.h"
+#include "sql/session/system_catalog.h"
+
+namespace interlock::pgwire {
+namespace {
+
+// Each chunk is one round.
+constexpr std::size_t max_chunk_bytes = std::size_t{2} << 20;
+constexpr std::size_t max_chunk_value_count = 200'000;
+
+void write_copy_response(std::string& output, Backend type, const CopyOptions& options,
+                         std::size_t column_count) {
+  const char format_code = options.format == CopyFormat::binary ? 1 : 0;
+  MessageWriter writer(output, type);
+  writer.write_byte(format_code).write_int16(static_cast<std::int64_t>(column_count));
+  for (std::size_t index = 0; index < column_count; ++index) writer.write_int16(format_code);
+}
+
+void write_copy_complete(std::string& output, std::uint64_t row_count) {
+  MessageWriter(output, Backend::command_complete).write_string(fmt::format("COPY {}", row_count));
+}
+
+// Returns false after CopyDone.
+bool feed_reader(const Message& message, CopyReader& reader) {
+  switch (message.type) {
+    case frontend::copy_data:
+      reader.append_input(message.body);
+      return true;
+    case frontend::copy_done:
+      reader.end_input();
+      return false;
+    case frontend::copy_fail:
+      throw Error(
+          error_code::query_canceled,
+          fmt::format("COPY from stdin failed: {}", MessageReader(message.body).read_string()));
+    case frontend::sync:  // The client sent these before it knew that the statement was COPY.
+    case frontend::flush:
+      return true;
+    default:
+      throw_fatal_error(error_code::protocol_violation,
+                        fmt::format("unexpected message type {} during COPY from stdin",
+                                    static_cast<unsigned char>(message.type)));
+  }
+}
+
+}  // namespace
+
+Task<> CommandProcessor::execute_copy(const sql::ParsedStatement& parsed,
+                                      std::span<const Message> unread) {
+  return parsed.node->copy_stmt->is_from ? copy_from_client(parsed, unread)
+                                         : copy_to_client(parsed);
+}
+
+Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
+                                          std::span<const Message> unread) {
+  const CopyOptions options = parse_copy_options(*parsed.node->copy_stmt);
+  co_await session_.flush_results();
+  // The client sends the data only once, so the plan must be right the first time.
+  co_await session_.refresh_catalog();
+  const std::shared_ptr<const sql::Statement> plan = sql::prepare_copy_from(
+      *parsed.node->copy_stmt, parsed, sql::make_prepare_environment(session_.get_catalog()));
+  const sql::StatementDescription& description = plan->get_description();
+  session_.check_writable(description);
+  can_repeat_steps_ = false;
+  advance_checkpoint(take_checkpoint());
+  write_copy_response(stream_.get_output(), Backend::copy_in_response, options,
+                      description.columns.size());
+
+  CopyReader reader(options, description.columns);
+  sql::Row values;
+  std::size_t chunk_bytes = 0;
+  copied_row_count_ = 0;
+  for (bool has_more_data = true; has_more_data; unread = unread.subspan(1)) {
+    if (unread.empty()) {
+      co_await stream_.read_batch();
+      unread = stream_.get_batch();
+    }
+    has_more_data = feed_reader(unread.front(), reader);
+    chunk_bytes += unread.front().body.size();
+    while (reader.read_row(values, session_.get_environment())) {
+      if (chunk_bytes < max_chunk_bytes && values.size() < max_chunk_value_count) continue;
+      expect_result([this](const auto&, auto& result) { copied_row_count_ += result.row_count; });
+      Task<> execution = session_.execute_plan(plan, std::exchange(values, {}));
+      co_await execution;
+      co_await session_.flush_results();
+      chunk_bytes = 0;
+    }
+  }
+  // The last chunk, even if empty, stays pending so that it can share a round with the commit.
+  expect_result([this](const auto&, auto& result) {
+    write_copy_complete(stream_.get_output(), copied_row_count_ + result.row_count);
+  });
+  Task<> execution = session_.execute_plan(plan, std::move(values));
+  co_await execution;
+}
+
+Task<> CommandProcessor::copy_to_client(const sql::ParsedStatement& parsed) {
+  CopyOptions options = parse_copy_options(*parsed.node->copy_stmt);
+  std::shared_ptr<const sql::Statement> plan = sql::prepare_copy_to(
+      *parsed.node->copy_stmt, parsed, sql::make_prepare_environment(session_.get_catalog()));
+  expect_result([this, options = std::move(options)](const auto& description, auto& result) {
+    std::string& output = stream_.get_output();
+    write_copy_response(output, Backend::copy_out_response, options, description.columns.size());
+    write_copy_rows(output, options, description.columns, result.rows,
+                    session_.get_settings().get_time_zone());
+    write_empty_message(output, Backend::copy_done);
+    write_copy_complete(output, result.rows.size());
+  });
+  return session_.execute_plan(std::move(plan), {});
+}
+
+}  // namespace interlock::pgwire

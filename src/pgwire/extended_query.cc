@@ -1,0 +1,330 @@
+// The methods of CommandProcessor that serve Parse, Bind, Describe, Execute and Close.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "pgwire/command_processor.h"
+#include "pgwire/message_writer.h"
+#include "sql/types/binary_format.h"
+#include "sql/types/text_format.h"
+#include "sql/types/utf8.h"
+
+namespace interlock::pgwire {
+namespace {
+
+constexpr std::size_t max_prepared_statement_count = 10'000;
+constexpr std::size_t max_portal_count = 1000;
+constexpr std::size_t max_name_bytes = 256;
+
+constexpr char statement_object = 'S';
+constexpr char portal_object = 'P';
+
+void check_new_name(std::string_view name, std::string_view noun, std::size_t count,
+                    std::size_t max_count) {
+  if (name.size() > max_name_bytes) {
+    throw Error(error_code::program_limit_exceeded,
+                fmt::format("the name of a {} exceeds {} bytes", noun, max_name_bytes));
+  }
+  sql::validate_utf8(name);
+  if (count >= max_count) {
+    throw Error(error_code::program_limit_exceeded,
+                fmt::format("a connection can have at most {} {}s", max_count, noun));
+  }
+}
+
+sql::Type read_parameter_type(MessageReader& reader) {
+  const std::uint32_t oid = reader.read_uint32();
+  if (oid == 0) return sql::TypeId::unknown;
+  if (const std::optional<sql::TypeId> id = sql::find_type_by_oid(oid)) return *id;
+  throw Error(error_code::feature_not_supported,
+              fmt::format("parameters of the type with OID {} are not supported", oid));
+}
+
+sql::Row read_parameters(MessageReader& reader, std::span<const sql::Type> types,
+                         std::string_view statement_name, const sql::Environment& environment) {
+  const Formats formats(reader);
+  const std::size_t count = reader.read_uint16();
+  if (!formats.is_valid_for(count)) {
+    throw Error(error_code::protocol_violation,
+                fmt::format("bind message has {} parameter formats but {} parameters",
+                            formats.size(), count));
+  }
+  if (count != types.size()) {
+    throw Error(error_code::protocol_violation,
+                fmt::format("bind message supplies {} parameters, but prepared statement \"{}\" "
+                            "requires {}",
+                            count, statement_name, types.size()));
+  }
+  sql::Row parameters;
+  parameters.reserve(count);
+  for (std::size_t index = 0; index < count; ++index) {
+    const std::int32_t size = reader.read_int32();
+    if (size == -1) {
+      parameters.emplace_back();
+      continue;
+    }
+    const std::string_view bytes = reader.read_bytes(static_cast<std::size_t>(size));
+    parameters.push_back(formats.is_binary(index)
+                             ? sql::parse_binary(bytes, types[index])
+                             : sql::parse_text(bytes, types[index], environment));
+  }
+  return parameters;
+}
+
+// True if the client asks for a statement's types now, and relies on them in a later batch.
+bool is_description_batch(std::span<const Message> batch) {
+  const auto describes_statement = [](const Message& message) {
+    return message.type == frontend::describe && message.body.starts_with(statement_object);
+  };
+  return std::ranges::find(batch, frontend::execute, &Message::type) == batch.end() &&
+         std::ranges::any_of(batch, describes_statement);
+}
+
+}  // namespace
+
+Task<> CommandProcessor::run_messages() {
+  // No site checks the table versions of such a batch.
+  if (is_description_batch(stream_.get_batch())) co_await session_.refresh_catalog();
+
+  while (next_step_ < stream_.get_batch().size()) {
+    const Message message = stream_.get_batch()[next_step_++];
+    const MessageReader reader(message.body);
+    switch (message.type) {
+      case frontend::parse:
+        parse_statement(reader);
+        break;
+      case frontend::bind:
+        bind_portal(reader);
+        break;
+      case frontend::describe:
+        describe_object(reader);
+        break;
+      case frontend::close:
+        close_object(reader);
+        break;
+      case frontend::execute:
+        if (Task<> execution = execute_portal(reader)) co_await execution;
+        if (stream_.is_output_full()) co_await stream_.drain_output();
+        break;
+      case frontend::sync:
+        co_await session_.finish_batch();
+        co_return;
+      case frontend::flush:
+      case frontend::query:
+      case frontend::terminate:
+      case frontend::copy_data:  // These three may follow a COPY that has failed.
+      case frontend::copy_done:
+      case frontend::copy_fail:
+        break;
+      default:
+        throw_fatal_error(error_code::protocol_violation,
+                          fmt::format("invalid frontend message type {}",
+                                      static_cast<unsigned char>(message.type)));
+    }
+  }
+  co_await session_.flush_results();
+}
+
+void CommandProcessor::parse_statement(MessageReader reader) {
+  const std::string_view name = reader.read_string();
+  const std::string_view text = reader.read_string();
+  absl::InlinedVector<sql::Type, 16> types;
+  for (int remaining = reader.read_uint16(); remaining > 0; --remaining) {
+    types.push_back(read_parameter_type(reader));
+  }
+  reader.expect_end();
+  if (name.empty()) {
+    statements_.assign(name, nullptr);  // Even if this Parse fails.
+  } else {
+    check_new_name(name, "prepared statement", statements_.size(), max_prepared_statement_count);
+    if (statements_.find(name)) {
+      throw Error(error_code::duplicate_prepared_statement,
+                  fmt::format("prepared statement \"{}\" already exists", name));
+    }
+  }
+  auto prepared = std::make_shared<PreparedStatement>();
+  prepared->statement = session_.get_engine().statement_cache.get_statement(text, types);
+  prepared->plan = session_.get_plan(*prepared->statement);
+  statements_.assign(name, std::move(prepared));
+  write_empty_message(deferred_output_, Backend::parse_complete);
+}
+
+// Plans the statement again if the catalog has changed, keeping the types that the client knows.
+void CommandProcessor::revalidate_statement(PreparedStatement& prepared) {
+  if (session_.get_plan(*prepared.statement) == prepared.plan) return;
+  const sql::StatementDescription& known = prepared.get_description();
+  if (session_.get_plan(*prepared.statement)->get_description().parameter_types !=
+      known.parameter_types) {
+    prepared.statement = std::make_shared<sql::CachedStatement>(prepared.statement->get_parsed(),
+                                                                known.parameter_types);
+  }
+  const std::shared_ptr<const sql::Statement>& plan = session_.get_plan(*prepared.statement);
+  if (plan->get_description().columns != known.columns) {
+    throw Error(error_code::feature_not_supported, std::string(changed_result_type_message));
+  }
+  prepared.plan = plan;
+}
+
+void CommandProcessor::bind_portal(MessageReader reader) {
+  const std::string_view name = reader.read_string();
+  const std::string_view statement_name = reader.read_string();
+  auto portal = std::make_shared<Portal>();
+  portal->prepared = get_statement(statement_name);
+  revalidate_statement(*portal->prepared);
+  if (!name.empty()) {
+    check_new_name(name, "portal", portals_.size(), max_portal_count);
+    if (find_portal(name) != nullptr) {
+      throw Error(error_code::duplicate_cursor, fmt::format("cursor \"{}\" already exists", name));
+    }
+  }
+  const sql::StatementDescription& description = portal->prepared->get_description();
+  session_.begin_transaction();
+  portal->transaction_number = session_.get_transaction_number();
+  portal->parameters = read_parameters(reader, description.parameter_types, statement_name,
+                                       session_.get_environment());
+  portal->result_formats = Formats(reader);
+  reader.expect_end();
+  if (description.returns_rows &&
+      !portal->result_formats.is_valid_for(description.columns.size())) {
+    throw Error(error_code::protocol_violation,
+                fmt::format("bind message has {} result formats but query has {} columns",
+                            portal->result_formats.size(), description.columns.size()));
+  }
+  portals_.assign(name, std::move(portal));
+  write_empty_message(deferred_output_, Backend::bind_complete);
+}
+
+void CommandProcessor::describe_object(MessageReader reader) {
+  const char object = reader.read_byte();
+  const std::string_view name = reader.read_string();
+  reader.expect_end();
+  if (object == portal_object) {
+    const Portal& portal = get_portal(name);
+    write_row_description(deferred_output_, portal.prepared->get_description(),
+                          portal.result_formats);
+    return;
+  }
+  if (object != statement_object) {
+    throw Error(error_code::protocol_violation, "invalid DESCRIBE message subtype");
+  }
+  PreparedStatement& prepared = *get_statement(name);
+  revalidate_statement(prepared);
+  const sql::StatementDescription& description = prepared.get_description();
+  {
+    MessageWriter writer(deferred_output_, Backend::parameter_description);
+    writer.write_int16(std::ssize(description.parameter_types));
+    for (const sql::Type type : description.parameter_types) writer.write_int32(type.get_oid());
+  }
+  write_row_description(deferred_output_, description, {});
+}
+
+void CommandProcessor::close_object(MessageReader reader) {
+  const char object = reader.read_byte();
+  const std::string_view name = reader.read_string();
+  reader.expect_end();
+  if (object == statement_object) {
+    statements_.assign(name, nullptr);
+  } else if (object == portal_object) {
+    portals_.assign(name, nullptr);
+  } else {
+    throw Error(error_code::protocol_violation, "invalid CLOSE message subtype");
+  }
+  write_empty_message(deferred_output_, Backend::close_complete);
+}
+
+// Returns an empty task if nothing remains to be done.
+Task<> CommandProcessor::execute_portal(MessageReader reader) {
+  const std::string_view name = reader.read_string();
+  const auto row_limit = static_cast<std::size_t>(std::max(reader.read_int32(), 0));
+  reader.expect_end();
+  Portal& portal = get_portal(name);
+  if (portal.prepared->statement->get_kind() == sql::StatementKind::empty) {
+    write_empty_message(deferred_output_, Backend::empty_query_response);
+    return {};
+  }
+  return portal.was_executed ? continue_portal(portal, name, row_limit)
+                             : start_portal(portal, row_limit);
+}
+
+Task<> CommandProcessor::start_portal(Portal& portal, std::size_t row_limit) {
+  revalidate_statement(*portal.prepared);
+  sql::CachedStatement& statement = *portal.prepared->statement;
+  const std::span<const Message> unread = stream_.get_batch().subspan(next_step_);
+  if (statement.get_kind() == sql::StatementKind::copy) {
+    // The data replaces the current batch, so no step remains.
+    if (statement.get_parsed().node->copy_stmt->is_from) next_step_ = SIZE_MAX;
+    return execute_copy(statement.get_parsed(), unread);
+  }
+  portal.was_executed = true;
+  portal.row_limit = row_limit;
+  expect_result([this, &portal](const auto& description, sql::StatementResult& result) {
+    portal.has_result = true;
+    portal.result = std::move(result);
+    write_portal_rows(portal, description);
+  });
+  const bool ends_batch = !unread.empty() && unread.front().type == frontend::sync;
+  return session_.execute_statement(statement, portal.parameters, ends_batch);
+}
+
+Task<> CommandProcessor::continue_portal(Portal& portal, std::string_view name,
+                                         std::size_t row_limit) {
+  co_await session_.flush_results();
+  if (!portal.has_result) {  // Its first execution was undone.
+    co_await start_portal(portal, row_limit);
+    co_return;
+  }
+  session_.check_not_failed(*portal.prepared->statement);
+  if (!portal.prepared->get_description().returns_rows) {
+    throw Error(error_code::object_not_in_prerequisite_state,
+                fmt::format("portal \"{}\" cannot be run", name));
+  }
+  advance_checkpoint(take_checkpoint());
+  portal.row_limit = row_limit;
+  write_portal_rows(portal, portal.prepared->get_description());
+}
+
+void CommandProcessor::write_portal_rows(Portal& portal,
+                                         const sql::StatementDescription& description) {
+  std::string& output = stream_.get_output();
+  if (!description.returns_rows) {
+    write_command_complete(output, description, portal.result.row_count);
+    return;
+  }
+  std::span<const sql::Row> rows = std::span(portal.result.rows).subspan(portal.sent_row_count);
+  const bool is_suspended = portal.row_limit != 0 && rows.size() >= portal.row_limit;
+  if (is_suspended) rows = rows.first(portal.row_limit);
+  write_data_rows(output, rows, description.columns, portal.result_formats,
+                  session_.get_settings().get_time_zone());
+  if (is_suspended) {
+    portal.sent_row_count += rows.size();
+    write_empty_message(output, Backend::portal_suspended);
+    return;
+  }
+  write_command_complete(output, description, rows.size());
+  portal.result = {};
+  portal.sent_row_count = 0;
+}
+
+const std::shared_ptr<CommandProcessor::PreparedStatement>& CommandProcessor::get_statement(
+    std::string_view name) const {
+  if (const auto& prepared = statements_.find(name)) return prepared;
+  throw Error(error_code::invalid_sql_statement_name,
+              name.empty() ? "unnamed prepared statement does not exist"
+                           : fmt::format("prepared statement \"{}\" does not exist", name));
+}
+
+CommandProcessor::Portal* CommandProcessor::find_portal(std::string_view name) const {
+  Portal* portal = portals_.find(name).get();
+  const bool is_open =
+      portal != nullptr && portal->transaction_number == session_.get_transaction_number();
+  return is_open ? portal : nullptr;
+}
+
+CommandProcessor::Portal& CommandProcessor::get_portal(std::string_view name) const {
+  if (Portal* portal = find_portal(name)) return *portal;
+  throw Error(error_code::invalid_cursor_name, fmt::format("portal \"{}\" does not exist", name));
+}
+
+}  // namespace interlock::pgwire

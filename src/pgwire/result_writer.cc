@@ -1,0 +1,75 @@
+#include "pgwire/result_writer.h"
+
+#include <fmt/format.h>
+
+#include "pgwire/message_writer.h"
+#include "sql/types/binary_format.h"
+#include "sql/types/text_format.h"
+
+namespace interlock::pgwire {
+
+Formats::Formats(MessageReader& reader) {
+  for (int remaining = reader.read_uint16(); remaining > 0; --remaining) {
+    const std::uint16_t code = reader.read_uint16();
+    if (code > 1) {
+      throw Error(error_code::invalid_parameter_value,
+                  fmt::format("unsupported format code: {}", code));
+    }
+    is_binary_.push_back(code == 1);
+  }
+}
+
+void write_row_description(std::string& output, const sql::StatementDescription& description,
+                           const Formats& formats) {
+  if (!description.returns_rows) {
+    write_empty_message(output, Backend::no_data);
+    return;
+  }
+  MessageWriter writer(output, Backend::row_description);
+  writer.write_int16(std::ssize(description.columns));
+  for (std::size_t index = 0; index < description.columns.size(); ++index) {
+    const auto& [name, type] = description.columns[index];
+    writer.write_string(name)
+        .write_int32(0)  // No table OID and
+        .write_int16(0)  // no column number.
+        .write_int32(type.get_oid())
+        .write_int16(sql::get_type_info(type.id).size)
+        .write_int32(type.modifier)
+        .write_int16(formats.is_binary(index) ? 1 : 0);
+  }
+}
+
+void write_data_rows(std::string& output, std::span<const sql::Row> rows,
+                     std::span<const sql::ResultColumn> columns, const Formats& formats,
+                     const sql::TimeZone& time_zone) {
+  for (const sql::Row& row : rows) {
+    MessageWriter writer(output, Backend::data_row);
+    writer.write_int16(std::ssize(columns));
+    for (std::size_t index = 0; index < columns.size(); ++index) {
+      if (row[index].is_null()) {
+        writer.write_int32(-1);
+        continue;
+      }
+      writer.write_sized_field([&](std::string& field) {
+        if (formats.is_binary(index)) {
+          sql::append_binary(field, row[index], columns[index].type);
+        } else {
+          sql::append_text(field, row[index], columns[index].type, time_zone);
+        }
+      });
+    }
+  }
+}
+
+void write_command_complete(std::string& output, const sql::StatementDescription& description,
+                            std::uint64_t row_count) {
+  MessageWriter writer(output, Backend::command_complete);
+  writer.write_bytes(description.command);
+  if (description.has_row_count) {
+    const fmt::format_int digits(row_count);
+    writer.write_byte(' ').write_bytes({digits.data(), digits.size()});
+  }
+  writer.write_byte('\0');
+}
+
+}  // namespace interlock::pgwire

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "pgwire/message_reader.h"
+#include "sql/plan/statement.h"
+#include "sql/types/environment.h"
+
+namespace interlock::pgwire {
+
+// The format codes of a Bind message: none for all text, one for all values, or one for each.
+class Formats {
+ public:
+  Formats() = default;
+  // Throws Error.
+  explicit Formats(MessageReader& reader);
+
+  bool is_valid_for(std::size_t value_count) const {
+    return is_binary_.size() <= 1 || is_binary_.size() == value_count;
+  }
+  bool is_binary(std::size_t index) const {
+    return !is_binary_.empty() && is_binary_[is_binary_.size() == 1 ? 0 : index];
+  }
+  std::size_t size() const { return is_binary_.size(); }
+
+ private:
+  absl::InlinedVector<bool, 16> is_binary_;
+};
+
+// Writes NoData if the statement returns no rows.
+void write_row_description(std::string& output, const sql::StatementDescription& description,
+                           const Formats& formats);
+void write_data_rows(std::string& output, std::span<const sql::Row> rows,
+                     std::span<const sql::ResultColumn> columns, const Formats& formats,
+                     const sql::TimeZone& time_zone);
+void write_command_complete(std::string& output, const sql::StatementDescription& description,
+                            std::uint64_t row_count);
+
+}  // namespace interlock::pgwire

@@ -1,0 +1,183 @@
+#include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
+
+#include <exception>
+#include <utility>
+
+#include "pgwire/client_stream.h"
+#include "pgwire/command_processor.h"
+#include "pgwire/connection.h"
+#include "pgwire/message_writer.h"
+#include "pgwire/scram.h"
+#include "pgwire/startup.h"
+#include "sql/session/engine.h"
+
+namespace interlock::pgwire {
+namespace {
+
+constexpr Duration authentication_timeout = 10s;
+// A process id is a positive int32: the gateway index, and then a sequence number.
+constexpr int process_sequence_bits = 23;
+
+class ClientConnection;
+
+class GatewayServer final : public Server, private sql::EngineEnvironment {
+ public:
+  GatewayServer(ServerOptions options, kv::TransactionService& transactions,
+                ServerEnvironment& environment)
+      : options_(std::move(options)), environment_(environment), engine_(transactions, *this) {
+    engine_.database_name = options_.database_name;
+    engine_.administrator_name = options_.administrator_name;
+  }
+
+  std::unique_ptr<Connection> accept_connection(Transport& transport,
+                                                const ConnectionOptions& options) override;
+  void cancel_request(CancelKey key) override;
+  void run_timers() override { engine_.timers.run_timers(environment_.get_time()); }
+  TimePoint get_next_deadline() const override { return engine_.timers.get_next_deadline(); }
+
+  CancelKey register_connection(ClientConnection& connection) {
+    CancelKey key;
+    environment_.fill_secure_random({reinterpret_cast<char*>(&key.secret), sizeof(key.secret)});
+    do {
+      last_sequence_ = last_sequence_ % ((1U << process_sequence_bits) - 1) + 1;
+      key.process_id = options_.gateway_index << process_sequence_bits | last_sequence_;
+    } while (!connections_.try_emplace(key.process_id, &connection).second);
+    return key;
+  }
+  void unregister_connection(CancelKey key) { connections_.erase(key.process_id); }
+
+  sql::Engine& get_engine() { return engine_; }
+  StartupContext make_startup_context(const ConnectionOptions& options) {
+    return {options_, options, environment_, engine_};
+  }
+
+ private:
+  TimePoint get_time() const override { return environment_.get_time(); }
+  WallTime get_wall_time() const override { return environment_.get_wall_time(); }
+  void fill_secure_random(std::span<char> bytes) override {
+    environment_.fill_secure_random(bytes);
+  }
+  std::string create_password_verifier(std::string_view password) override {
+    // psql's \password and similar tools send a verifier in place of the password.
+    if (is_scram_verifier(password)) return std::string(password);
+    if (password.size() == 35 && password.starts_with("md5")) {
+      throw Error(error_code::feature_not_supported, "MD5 password hashes are not supported");
+    }
+    std::string salt(scram_salt_size, '\0');
+    fill_secure_random(salt);
+    return create_scram_verifier(password, salt);
+  }
+
+  ServerOptions options_;
+  ServerEnvironment& environment_;
+  sql::Engine engine_;
+  absl::flat_hash_map<std::uint32_t, ClientConnection*> connections_;
+  std::uint32_t last_sequence_ = 0;
+};
+
+class ClientConnection final : public Connection {
+ public:
+  ClientConnection(GatewayServer& server, Transport& transport, const ConnectionOptions& options)
+      : server_(server),
+        options_(options),
+        key_(server.register_connection(*this)),
+        stream_(transport),
+        task_(run_connection()) {
+    task_.start();
+  }
+  ~ClientConnection() override { server_.unregister_connection(key_); }
+
+  void receive_bytes(std::string_view bytes) override {
+    if (!task_.is_done()) stream_.receive_bytes(bytes);
+  }
+  void notify_output_drained() override { stream_.notify_output_drained(); }
+
+  void shut_down() override {
+    if (std::exchange(is_shutting_down_, true)) return;
+    const bool is_idle = processor_ == nullptr || !processor_->get_session().is_in_transaction();
+    if (is_idle && stream_.is_awaiting_input()) {
+      stream_.interrupt(make_shutdown_error());
+    } else {
+      shutdown_timer_ = server_.get_engine().start_timer(
+          kv::transaction_timeout, [this] { stream_.interrupt(make_shutdown_error()); });
+    }
+  }
+
+  void cancel_statement(std::uint32_t secret) {
+    if (secret == key_.secret && processor_) processor_->get_session().cancel_statement();
+  }
+
+ private:
+  static Error make_shutdown_error() {
+    return {error_code::admin_shutdown, "terminating connection due to administrator command"};
+  }
+
+  Task<> run_connection() {
+    std::optional<Error> fatal_error;
+    try {
+      co_await start_session();
+      while (!is_shutting_down_ || processor_->get_session().is_in_transaction()) {
+        co_await stream_.read_batch();
+        co_await processor_->process_batch();
+      }
+      fatal_error = make_shutdown_error();
+    } catch (const ConnectionEnd& end) {
+      fatal_error = end.fatal_error;
+    } catch (const Error& error) {
+      fatal_error = error;
+    } catch (const std::exception& exception) {
+      fatal_error =
+          Error(error_code::internal_error, fmt::format("internal error: {}", exception.what()));
+    }
+    processor_.reset();  // Releases the locks without waiting for the stream to close.
+    if (fatal_error) write_report(stream_.get_output(), Severity::fatal, *fatal_error);
+    stream_.send_output();
+    stream_.get_transport().close();
+  }
+
+  Task<> start_session() {
+    const auto timer = server_.get_engine().start_timer(authentication_timeout, [this] {
+      stream_.interrupt(
+          Error(error_code::query_canceled, "canceling authentication due to timeout"));
+    });
+    const StartupContext context = server_.make_startup_context(options_);
+    Task<Login> startup = run_startup(stream_, context);
+    Login login = co_await startup;
+    processor_ = std::make_unique<CommandProcessor>(stream_, server_.get_engine(), std::move(login),
+                                                    key_.process_id);
+    MessageWriter(stream_.get_output(), Backend::backend_key_data)
+        .write_int32(key_.process_id)
+        .write_int32(key_.secret);
+    processor_->write_ready_for_query();
+  }
+
+  GatewayServer& server_;
+  ConnectionOptions options_;
+  CancelKey key_;
+  ClientStream stream_;
+  std::unique_ptr<CommandProcessor> processor_;
+  bool is_shutting_down_ = false;
+  sql::TimerQueue::Timer shutdown_timer_;
+  Task<> task_;  // Last, because its frames refer to the other members.
+};
+
+std::unique_ptr<Connection> GatewayServer::accept_connection(Transport& transport,
+                                                             const ConnectionOptions& options) {
+  return std::make_unique<ClientConnection>(*this, transport, options);
+}
+
+void GatewayServer::cancel_request(CancelKey key) {
+  if (const auto entry = connections_.find(key.process_id); entry != connections_.end()) {
+    entry->second->cancel_statement(key.secret);
+  }
+}
+
+}  // namespace
+
+std::unique_ptr<Server> create_server(ServerOptions options, kv::TransactionService& transactions,
+                                      ServerEnvironment& environment) {
+  return std::make_unique<GatewayServer>(std::move(options), transactions, environment);
+}
+
+}  // namespace interlock::pgwire

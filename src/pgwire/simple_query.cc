@@ -1,0 +1,116 @@
+// The methods of CommandProcessor that serve Query.
+
+#include <utility>
+
+#include "pgwire/command_processor.h"
+#include "pgwire/message_writer.h"
+#include "sql/types/text_format.h"
+#include "sql/types/utf8.h"
+
+namespace interlock::pgwire {
+namespace {
+
+sql::Type get_literal_type(sql::LiteralKind kind) {
+  switch (kind) {
+    case sql::LiteralKind::int4:
+      return sql::TypeId::integer;
+    case sql::LiteralKind::int8:
+      return sql::TypeId::bigint;
+    case sql::LiteralKind::numeric:
+      return sql::TypeId::numeric;
+    default:
+      return sql::TypeId::unknown;
+  }
+}
+
+}  // namespace
+
+Task<> CommandProcessor::run_query() {
+  if (query_.text.empty()) split_query();  // Otherwise the steps are being repeated.
+  const std::size_t statement_count = std::max(query_.cached.size(), query_.original.size());
+  if (statement_count == 0) write_empty_message(deferred_output_, Backend::empty_query_response);
+  while (next_step_ < statement_count) {
+    sql::Row parameters;
+    sql::CachedStatement& statement = bind_query_statement(next_step_++, parameters);
+    if (statement.get_kind() == sql::StatementKind::copy) {
+      const std::span<const Message> no_messages;
+      co_await execute_copy(statement.get_parsed(), no_messages);
+      continue;
+    }
+    expect_result([this](const auto& description, sql::StatementResult& result) {
+      std::string& output = stream_.get_output();
+      if (description.returns_rows) {
+        write_row_description(output, description, {});
+        write_data_rows(output, result.rows, description.columns, {},
+                        session_.get_settings().get_time_zone());
+      }
+      write_command_complete(output, description, result.row_count);
+    });
+    Task<> execution =
+        session_.execute_statement(statement, std::move(parameters), next_step_ == statement_count);
+    co_await execution;
+    if (stream_.is_output_full()) co_await stream_.drain_output();
+  }
+  co_await session_.finish_batch();
+}
+
+// Parses every statement, because a syntax error in any of them prevents all from running.
+void CommandProcessor::split_query() {
+  MessageReader reader(stream_.get_batch().back().body);
+  const std::string_view text = reader.read_string();
+  reader.expect_end();
+  sql::validate_utf8(text);
+  query_.text = text;
+  if (sql::normalize_query(query_.text, query_.normalized)) {
+    try {
+      absl::InlinedVector<sql::Type, 16> types;
+      for (const sql::NormalizedStatement& normalized : query_.normalized) {
+        types.clear();
+        for (const auto& literal : normalized.literals) {
+          types.push_back(get_literal_type(literal.kind));
+        }
+        query_.cached.push_back(
+            session_.get_engine().statement_cache.get_statement(normalized.text, types));
+      }
+      return;
+    } catch (const Error&) {
+      query_.cached.clear();
+    }
+  }
+  parse_original_query();
+}
+
+void CommandProcessor::parse_original_query() {
+  for (sql::ParsedStatement& parsed : sql::parse_query(query_.text)) {
+    query_.original.emplace_back(std::move(parsed), std::span<const sql::Type>());
+  }
+}
+
+sql::CachedStatement& CommandProcessor::bind_query_statement(std::size_t index,
+                                                             sql::Row& parameters) {
+  session_.begin_transaction();
+  if (!query_.cached.empty()) {
+    try {
+      sql::CachedStatement& statement = *query_.cached[index];
+      const auto& types = session_.get_plan(statement)->get_description().parameter_types;
+      const std::vector<sql::Literal>& literals = query_.normalized[index].literals;
+      parameters.reserve(literals.size());
+      for (const sql::Literal& literal : literals) {
+        parameters.push_back(
+            sql::parse_text(literal.text, types.at(parameters.size()), session_.get_environment()));
+      }
+      return statement;
+    } catch (const Error&) {
+      // The original text may be valid, and otherwise gives the right error position.
+      parameters.clear();
+    }
+    if (query_.original.empty()) parse_original_query();
+  }
+  sql::CachedStatement& statement = query_.original.at(index);
+  if (!session_.get_plan(statement)->get_description().parameter_types.empty()) {
+    throw Error(error_code::undefined_parameter, "there is no parameter $1");
+  }
+  return statement;
+}
+
+}  // namespace interlock::pgwire

@@ -1,0 +1,242 @@
+#include "pgwire/startup.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "pgwire/message_writer.h"
+#include "pgwire/scram.h"
+#include "sql/types/utf8.h"
+
+namespace interlock::pgwire {
+namespace {
+
+constexpr std::uint32_t cancel_request_code = 80877102;
+constexpr std::uint32_t ssl_request_code = 80877103;
+constexpr std::uint32_t gss_request_code = 80877104;
+constexpr std::uint32_t protocol_version = 3 << 16;
+constexpr std::string_view scram_mechanism = "SCRAM-SHA-256";
+
+enum AuthenticationCode { authenticated = 0, sasl = 10, sasl_continue = 11, sasl_final = 12 };
+
+struct StartupMessage {
+  std::string user_name;
+  std::string database_name;
+  std::vector<std::pair<std::string, std::string>> settings;
+};
+
+// Returns the start-up packet that follows any requests for encryption.
+Task<std::string_view> negotiate_encryption(ClientStream& stream, const StartupContext& context) {
+  bool is_encrypted = false;
+  for (int request_count = 0; request_count < 3; ++request_count) {
+    const std::string_view packet = co_await stream.read_startup_packet();
+    MessageReader reader(packet);
+    const std::uint32_t code = reader.read_uint32();
+    if (code == cancel_request_code) {
+      const std::uint32_t process_id = reader.read_uint32();
+      context.environment.broadcast_cancel({process_id, reader.read_uint32()});
+      throw ConnectionEnd();
+    }
+    if (code != ssl_request_code && code != gss_request_code) {
+      if (context.connection_options.is_tls_required && !is_encrypted) {
+        Error error(error_code::invalid_authorization_specification,
+                    "connections from other hosts require TLS");
+        error.hint = "Connect with sslmode=verify-full or sslmode=require.";
+        throw error;
+      }
+      co_return packet;
+    }
+    const bool starts_tls =
+        code == ssl_request_code && context.connection_options.is_tls_available && !is_encrypted;
+    // Such bytes could have been injected by a third party (CVE-2021-23214).
+    if (starts_tls && stream.has_unread_input()) {
+      throw Error(error_code::protocol_violation, "received unencrypted data after SSL request");
+    }
+    stream.get_output().push_back(starts_tls ? 'S' : 'N');
+    stream.send_output();
+    if (starts_tls) {
+      stream.get_transport().start_tls();
+      is_encrypted = true;
+    }
+  }
+  throw Error(error_code::protocol_violation, "too many encryption requests");
+}
+
+// Parses the "options" parameter: "-c name=value" and "--name=value", with backslash escapes.
+void parse_options(std::string_view options, StartupMessage& message) {
+  std::vector<std::string> words(1);
+  for (std::size_t index = 0; index < options.size(); ++index) {
+    if (options[index] == ' ') {
+      words.emplace_back();
+    } else {
+      if (options[index] == '\\' && index + 1 < options.size()) ++index;
+      words.back().push_back(options[index]);
+    }
+  }
+  for (std::string& word : words) {
+    if (word.starts_with("-c") || word.starts_with("--")) word.erase(0, 2);
+    if (word.empty()) continue;
+    const std::size_t separator = word.find('=');
+    if (separator == std::string::npos) {
+      throw Error(error_code::syntax_error,
+                  fmt::format("start-up option \"{}\" is not of the form -c name=value", word));
+    }
+    std::string name = word.substr(0, separator);
+    std::ranges::replace(name, '-', '_');
+    message.settings.emplace_back(std::move(name), word.substr(separator + 1));
+  }
+}
+
+StartupMessage parse_startup_message(std::string_view packet, std::string& output) {
+  MessageReader reader(packet);
+  const std::uint32_t version = reader.read_uint32();
+  if (version >> 16 != protocol_version >> 16) {
+    throw Error(error_code::feature_not_supported,
+                fmt::format("unsupported frontend protocol {}.{}: server supports 3.0",
+                            version >> 16, version & 0xffff));
+  }
+  StartupMessage message;
+  std::vector<std::string_view> extensions;
+  for (std::string_view name; !(name = reader.read_string()).empty();) {
+    const std::string_view value = reader.read_string();
+    sql::validate_utf8(value);
+    if (name == "user") {
+      message.user_name = value;
+    } else if (name == "database") {
+      message.database_name = value;
+    } else if (name == "options") {
+      parse_options(value, message);
+    } else if (name.starts_with("_pq_.")) {
+      extensions.push_back(name);
+    } else {
+      message.settings.emplace_back(name, value);
+    }
+  }
+  reader.expect_end();
+  if (message.user_name.empty()) {
+    throw Error(error_code::invalid_authorization_specification,
+                "no user name specified in startup packet");
+  }
+  if (message.database_name.empty()) message.database_name = message.user_name;
+  if (version != protocol_version || !extensions.empty()) {
+    MessageWriter writer(output, Backend::negotiate_protocol_version);
+    writer.write_int32(protocol_version).write_int32(std::ssize(extensions));
+    for (const std::string_view name : extensions) writer.write_string(name);
+  }
+  return message;
+}
+
+// An unknown user has no verifier.
+Task<sql::User> look_up_user(const std::string& name, const StartupContext& context) {
+  const ServerOptions& options = context.server_options;
+  sql::User user;
+  if (name == options.administrator_name) {
+    user.password_verifier = options.administrator_verifier;
+    user.is_administrator = true;
+    co_return user;
+  }
+  // Always reloading makes DROP USER and a new password take effect at every gateway at once.
+  const std::optional<Error> error = co_await sql::reload_catalog(context.engine);
+  if (error) {
+    throw Error(error_code::cannot_connect_now,
+                fmt::format("could not read the list of users: {}", error->message));
+  }
+  if (const auto stored = context.engine.catalog_cache.get_catalog()->find_user(name)) {
+    user = *stored;
+  }
+  co_return user;
+}
+
+Task<std::string_view> read_sasl_response(ClientStream& stream) {
+  co_await stream.read_batch(max_startup_message_bytes);
+  const Message& message = stream.get_batch().front();
+  if (message.type == frontend::terminate) throw ConnectionEnd();
+  if (message.type != frontend::sasl_response) {
+    throw Error(error_code::protocol_violation, "expected SASL response");
+  }
+  co_return message.body;
+}
+
+// Returns false if the client does not know the password.
+Task<bool> run_scram_exchange(ClientStream& stream, std::string verifier,
+                              ServerEnvironment& environment) {
+  std::string& output = stream.get_output();
+  MessageWriter(output, Backend::authentication)
+      .write_int32(sasl)
+      .write_string(scram_mechanism)
+      .write_byte('\0');
+  const std::string_view initial_response = co_await read_sasl_response(stream);
+  MessageReader reader(initial_response);
+  if (reader.read_string() != scram_mechanism) {
+    throw Error(error_code::protocol_violation,
+                "client selected an invalid SASL authentication mechanism");
+  }
+  std::string nonce(18, '\0');
+  environment.fill_secure_random(nonce);
+  ScramExchange exchange(std::move(verifier), nonce);
+  const std::string server_first =
+      exchange.process_first_message(reader.read_bytes(reader.read_uint32()));
+  MessageWriter(output, Backend::authentication)
+      .write_int32(sasl_continue)
+      .write_bytes(server_first);
+
+  const std::string_view client_final = co_await read_sasl_response(stream);
+  const std::optional<std::string> server_final = exchange.process_final_message(client_final);
+  if (!server_final) co_return false;
+  MessageWriter(output, Backend::authentication).write_int32(sasl_final).write_bytes(*server_final);
+  co_return true;
+}
+
+// Returns true for an administrator.
+Task<bool> authenticate_user(ClientStream& stream, const std::string& name,
+                             const StartupContext& context) {
+  const sql::User user = co_await look_up_user(name, context);
+  std::string verifier = user.password_verifier;
+  if (!is_scram_verifier(verifier)) {
+    verifier = create_mock_verifier(name, context.server_options.administrator_verifier);
+  }
+  const bool is_authenticated = co_await run_scram_exchange(stream, verifier, context.environment);
+  if (!is_authenticated) {
+    throw Error(error_code::invalid_password,
+                fmt::format("password authentication failed for user \"{}\"", name));
+  }
+  if (!user.can_login) {
+    throw Error(error_code::invalid_authorization_specification,
+                fmt::format("role \"{}\" is not permitted to log in", name));
+  }
+  co_return user.is_administrator;
+}
+
+}  // namespace
+
+Task<Login> run_startup(ClientStream& stream, StartupContext context) {
+  const std::string_view packet = co_await negotiate_encryption(stream, context);
+  StartupMessage message = parse_startup_message(packet, stream.get_output());
+  if (context.connection_options.is_over_connection_limit) {
+    throw Error(error_code::too_many_connections, "sorry, too many clients already");
+  }
+  const ServerOptions& options = context.server_options;
+  bool is_administrator = true;
+  if (options.is_authentication_enabled) {
+    is_administrator = co_await authenticate_user(stream, message.user_name, context);
+  } else {
+    message.user_name = options.administrator_name;
+  }
+  MessageWriter(stream.get_output(), Backend::authentication).write_int32(authenticated);
+
+  if (options.is_authentication_enabled && message.database_name != options.database_name) {
+    Error error(error_code::invalid_catalog_name,
+                fmt::format("database \"{}\" does not exist", message.database_name));
+    error.hint = fmt::format("This cluster's database is \"{}\".", options.database_name);
+    throw error;
+  }
+  Login login{message.user_name, sql::Settings(message.user_name, is_administrator)};
+  for (const auto& [name, value] : message.settings) login.settings.set_startup_value(name, value);
+  co_return login;
+}
+
+}  // namespace interlock::pgwire

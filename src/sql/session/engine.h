@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/time.h"
+#include "kv/transaction_service.h"
+#include "sql/plan/identity_cache.h"
+#include "sql/session/catalog_cache.h"
+#include "sql/session/statement_cache.h"
+#include "sql/session/timer_queue.h"
+
+namespace interlock::sql {
+
+// What sessions need from the process.
+class EngineEnvironment {
+ public:
+  virtual ~EngineEnvironment() = default;
+  virtual TimePoint get_time() const = 0;
+  virtual WallTime get_wall_time() const = 0;
+  virtual void fill_secure_random(std::span<char> bytes) = 0;
+  // Returns the verifier to store for the PASSWORD option of CREATE USER or ALTER USER.
+  virtual std::string create_password_verifier(std::string_view password) = 0;
+};
+
+// The state that the sessions of one gateway thread share. Not thread-safe.
+struct Engine {
+  Engine(kv::TransactionService& service, EngineEnvironment& engine_environment)
+      : transactions(service), environment(engine_environment), catalog_cache(service) {}
+
+  [[nodiscard]] TimerQueue::Timer start_timer(Duration delay, std::function<void()> callback) {
+    return timers.start_timer(environment.get_time() + delay, std::move(callback));
+  }
+
+  kv::TransactionService& transactions;
+  EngineEnvironment& environment;
+  std::string database_name;
+  std::string administrator_name;  // The bootstrap administrator, who is not in the catalog.
+  TimerQueue timers;
+  CatalogCache catalog_cache;
+  StatementCache statement_cache;
+  IdentityCache identity_cache;
+};
+
+}  // namespace interlock::sql

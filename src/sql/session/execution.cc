@@ -1,0 +1,110 @@
+#include "sql/session/execution.h"
+
+#include <utility>
+
+#include "base/check.h"
+#include "sql/session/session.h"
+#include "sql/session/session_functions.h"
+#include "sql/session/system_catalog.h"
+
+namespace interlock::sql {
+
+Execution::Execution(Session& session, MergedRound& next_round,
+                     std::shared_ptr<const Statement> statement, Row parameters,
+                     bool is_whole_transaction)
+    : session_(session),
+      next_round_(next_round),
+      statement_(std::move(statement)),
+      is_whole_transaction_(is_whole_transaction),
+      task_(statement_->execute(*this, std::move(parameters))) {
+  task_.start();
+  collect_result();
+}
+
+void Execution::collect_result() {
+  if (!task_.is_done()) return;
+  try {
+    result_ = task_.take_result();
+    state_ = State::succeeded;
+  } catch (const Error& error) {
+    error_ = std::make_unique<Error>(error);
+    state_ = State::failed;
+  }
+}
+
+void Execution::resume_after_round(Result<OperationResults> results) {
+  has_run_round_ = true;
+  if (!results.has_value()) {
+    error_ = std::make_unique<Error>(std::move(results.error()));
+    state_ = State::failed;
+    return;
+  }
+  const Continuation declared_continuation = continuation_;
+  operation_results_ = std::move(*results);
+  suspended_.resume();
+  collect_result();
+  // Later statements may have run already.
+  CHECK(declared_continuation == Continuation::more_rounds || task_.is_done());
+}
+
+Task<> Execution::take_turn() {
+  try {
+    Task<> task = std::move(turn_task_);
+    co_await task;
+  } catch (const Error&) {
+    turn_exception_ = std::current_exception();
+  }
+  suspended_.resume();
+  collect_result();
+}
+
+Task<OperationResults> Execution::run_operations(SiteOperations operations,
+                                                 Continuation continuation) {
+  CHECK(!operations.empty());
+  operation_range_ = next_round_.add_operations(std::move(operations));
+  continuation_ = continuation;
+  state_ = State::awaiting_round;
+  Suspension suspension{{}, &suspended_};
+  co_await suspension;
+  co_return std::move(operation_results_);
+}
+
+SiteId Execution::get_home_site() const {
+  return session_.get_engine().transactions.get_home_site();
+}
+
+SiteId Execution::get_site_count() const {
+  return session_.get_engine().transactions.get_site_count();
+}
+
+Environment& Execution::get_environment() { return session_.get_environment(); }
+
+void Execution::add_notice(std::string message) {
+  session_.send_notice(NoticeLevel::notice,
+                       Error(error_code::successful_completion, std::move(message)));
+}
+
+Task<Value> Execution::call_session_function(const SessionFunction& function, Row arguments) {
+  const auto& definition = static_cast<const SessionFunctionDefinition&>(function);
+  Task<Value> call = definition.call(session_, std::move(arguments));
+  if (definition.is_immediate) return call;
+  return run_in_turn(std::move(call));
+}
+
+Task<std::vector<Row>> Execution::read_virtual_table(const VirtualTable& table) {
+  return run_in_turn(static_cast<const VirtualTableDefinition&>(table).read(session_, table));
+}
+
+void Execution::set_transaction_catalog(std::shared_ptr<const Catalog> catalog) {
+  session_.set_transaction_catalog(std::move(catalog));
+}
+
+Task<OperationResults> Execution::run_side_transaction(SiteOperations operations,
+                                                       std::uint32_t retry_count) {
+  return run_in_turn(
+      session_.get_scheduler().run_side_transaction(std::move(operations), retry_count));
+}
+
+IdentityCache& Execution::get_identity_cache() { return session_.get_engine().identity_cache; }
+
+}  // namespace interlock::sql

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <coroutine>
+#include <exception>
+#include <memory>
+#include <optional>
+
+#include "base/task.h"
+#include "sql/plan/statement.h"
+#include "sql/plan/statement_context.h"
+#include "sql/session/merged_round.h"
+
+namespace interlock::sql {
+
+class Session;
+
+// One execution of a statement. It never waits by itself: it suspends with a request, and the
+// Scheduler resumes it once the request is served.
+class Execution final : public StatementContext {
+ public:
+  enum class State {
+    awaiting_round,  // Its operations are in the scheduler's next round.
+    awaiting_turn,   // It has a task that must run after every earlier statement has ended.
+    succeeded,
+    failed,
+  };
+
+  // Runs the statement until its first request. Operations are added to `next_round`.
+  Execution(Session& session, MergedRound& next_round, std::shared_ptr<const Statement> statement,
+            Row parameters, bool is_whole_transaction);
+
+  State get_state() const { return state_; }
+  // Requires State::awaiting_round.
+  Continuation get_continuation() const { return continuation_; }
+  MergedRound::Range get_operation_range() const { return operation_range_; }
+  bool has_run_round() const { return has_run_round_; }
+  const StatementDescription& get_description() const { return statement_->get_description(); }
+  StatementResult& get_result() { return result_; }   // Requires State::succeeded.
+  const Error& get_error() const { return *error_; }  // Requires State::failed.
+
+  // Each runs the statement until its next request.
+  void resume_after_round(Result<OperationResults> results);
+  Task<> take_turn();
+
+  Task<OperationResults> run_operations(SiteOperations operations,
+                                        Continuation continuation) override;
+  SiteId get_home_site() const override;
+  SiteId get_site_count() const override;
+  Environment& get_environment() override;
+  void add_notice(std::string message) override;
+  Task<Value> call_session_function(const SessionFunction& function, Row arguments) override;
+  Task<std::vector<Row>> read_virtual_table(const VirtualTable& table) override;
+  void set_transaction_catalog(std::shared_ptr<const Catalog> catalog) override;
+  bool is_whole_transaction() const override { return is_whole_transaction_; }
+  Task<OperationResults> run_side_transaction(SiteOperations operations,
+                                              std::uint32_t retry_count) override;
+  IdentityCache& get_identity_cache() override;
+
+  // Runs `task` in the scheduler's coroutine, once every earlier statement has ended.
+  template <typename T>
+  Task<T> run_in_turn(Task<T> task) {
+    std::optional<T> value;
+    turn_task_ = store_result(std::move(task), value);
+    state_ = State::awaiting_turn;
+    Suspension suspension{{}, &suspended_};
+    co_await suspension;
+    if (turn_exception_) std::rethrow_exception(std::exchange(turn_exception_, nullptr));
+    co_return std::move(*value);
+  }
+
+ private:
+  struct Suspension : std::suspend_always {
+    void await_suspend(std::coroutine_handle<> handle) const { *destination = handle; }
+    std::coroutine_handle<>* destination;
+  };
+
+  template <typename T>
+  static Task<> store_result(Task<T> task, std::optional<T>& value) {
+    value.emplace(co_await task);
+  }
+
+  void collect_result();
+
+  Session& session_;
+  MergedRound& next_round_;
+  std::shared_ptr<const Statement> statement_;
+  bool is_whole_transaction_;
+  bool has_run_round_ = false;
+  State state_ = State::failed;
+  Continuation continuation_ = Continuation::more_rounds;
+  MergedRound::Range operation_range_;
+  OperationResults operation_results_;
+  std::exception_ptr turn_exception_;
+  StatementResult result_;
+  std::unique_ptr<Error> error_;
+  std::coroutine_handle<> suspended_;
+  Task<StatementResult> task_;
+  Task<> turn_task_;  // Refers to a frame of task_.
+};
+
+}  // namespace interlock::sql

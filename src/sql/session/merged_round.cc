@@ -1,0 +1,42 @@
+#include "sql/session/merged_round.h"
+
+#include <utility>
+
+#include "base/check.h"
+#include "kv/error_conversion.h"
+
+namespace interlock::sql {
+
+MergedRound::Range MergedRound::add_operations(SiteOperations operations) {
+  constexpr std::size_t typical_operation_count = 16;
+  if (positions_.empty()) positions_.reserve(typical_operation_count);
+  const std::size_t begin = positions_.size();
+  for (auto& [site, operation] : operations) {
+    int part_index = 0;
+    while (part_index < round_.parts_size() && round_.parts(part_index).site() != site) {
+      ++part_index;
+    }
+    if (part_index == round_.parts_size()) round_.add_parts()->set_site(site);
+    proto::Part& part = *round_.mutable_parts(part_index);
+    positions_.push_back({part_index, part.operations_size()});
+    *part.add_operations() = std::move(operation);
+  }
+  return {begin, positions_.size()};
+}
+
+Result<OperationResults> MergedRound::take_results(Range range, proto::RoundResult& result) const {
+  OperationResults results;
+  results.reserve(range.end - range.begin);
+  for (std::size_t index = range.begin; index < range.end; ++index) {
+    const auto [part_index, operation_index] = positions_[index];
+    proto::PartResult& part = *result.mutable_parts(part_index);
+    if (operation_index >= part.results_size()) {
+      CHECK(part.has_error());
+      return kv::decode_error(part.error());
+    }
+    results.push_back(std::move(*part.mutable_results(operation_index)));
+  }
+  return results;
+}
+
+}  // namespace interlock::sql

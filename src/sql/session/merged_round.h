@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "base/error.h"
+#include "proto/operation.pb.h"
+#include "sql/plan/statement_context.h"
+
+namespace interlock::sql {
+
+// Groups the operations of consecutive statements by site, and splits the round's result by
+// statement again.
+class MergedRound {
+ public:
+  // The operations of one statement, counted in the order in which they were added.
+  struct Range {
+    std::size_t begin = 0;
+    std::size_t end = 0;
+  };
+
+  bool is_empty() const { return positions_.empty(); }
+  Range add_operations(SiteOperations operations);
+  proto::Round take_round() { return std::move(round_); }
+
+  // Moves the results of `range` out of `result`, or returns the first error among them. Every
+  // earlier range must have succeeded.
+  Result<OperationResults> take_results(Range range, proto::RoundResult& result) const;
+
+ private:
+  struct Position {
+    int part_index;
+    int operation_index;
+  };
+
+  proto::Round round_;
+  std::vector<Position> positions_;
+};
+
+}  // namespace interlock::sql

@@ -1,0 +1,219 @@
+#include "sql/session/scheduler.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "sql/session/future.h"
+#include "sql/session/session.h"
+
+namespace interlock::sql {
+namespace {
+
+using State = Execution::State;
+
+// These bound the memory that pending statements hold.
+constexpr std::size_t max_pending_statement_count = 1000;
+constexpr std::size_t max_pending_row_count = 1000;
+
+}  // namespace
+
+void Scheduler::start_statement(std::shared_ptr<const Statement> statement, Row parameters,
+                                bool is_whole_transaction) {
+  const Duration timeout = session_.get_settings().get_statement_timeout();
+  if (executions_.empty() && timeout != 0s) {
+    statement_timer_ = session_.get_engine().start_timer(timeout, [this] {
+      cancel(Error(error_code::query_canceled, "canceling statement due to statement timeout"));
+    });
+  }
+  if (statement->get_description().effect != StatementEffect::read) ++write_count_;
+  executions_.push_back(std::make_unique<Execution>(session_, next_round_, std::move(statement),
+                                                    std::move(parameters), is_whole_transaction));
+}
+
+bool Scheduler::can_start_statement() const {
+  if (executions_.empty()) return true;
+  if (executions_.size() >= max_pending_statement_count) return false;
+  Execution& last = *executions_.back();
+  if (last.get_state() == State::succeeded) {
+    return executions_.size() == 1 || last.get_result().rows.size() < max_pending_row_count;
+  }
+  return last.get_state() == State::awaiting_round &&
+         last.get_continuation() != Continuation::more_rounds;
+}
+
+bool Scheduler::can_commit_with_round() const {
+  return std::ranges::all_of(executions_, [](const auto& execution) {
+    return execution->get_state() == State::succeeded ||
+           (execution->get_state() == State::awaiting_round &&
+            execution->get_continuation() == Continuation::cannot_fail);
+  });
+}
+
+bool Scheduler::has_unfinished_statement() const {
+  return !next_round_.is_empty() ||
+         (!executions_.empty() && executions_.back()->get_state() != State::succeeded);
+}
+
+Task<> Scheduler::run_dependencies() {
+  while (!can_start_statement()) co_await serve_request(true);
+}
+
+Task<> Scheduler::finish_statements() {
+  while (has_unfinished_statement()) co_await serve_request(false);
+  deliver_results(false);
+}
+
+Task<> Scheduler::commit(bool withholds_last_result) {
+  while (!can_commit_with_round()) co_await serve_request(withholds_last_result);
+  if (next_round_.is_empty()) deliver_results(withholds_last_result);
+  if (transaction_ || !next_round_.is_empty()) co_await run_merged_round(true);
+  deliver_results(false);
+  abort();
+}
+
+Task<> Scheduler::serve_request(bool withholds_last_result) {
+  if (!next_round_.is_empty()) {
+    co_await run_merged_round(false);
+  } else if (executions_.back()->get_state() == State::awaiting_turn) {
+    deliver_results(withholds_last_result);
+    co_await executions_.back()->take_turn();
+  }
+  deliver_results(withholds_last_result);
+}
+
+Task<> Scheduler::run_merged_round(bool should_commit) {
+  MergedRound merged = std::exchange(next_round_, {});
+  const bool has_operations = !merged.is_empty();
+  proto::Round round = merged.take_round();
+  round.set_commit(should_commit);
+  round.set_record_outcome(is_id_revealed_);
+  Result<proto::RoundResult> result = co_await run_round(get_attempt(), std::move(round));
+  if (!result.has_value() && !has_operations) throw_error(result.error());
+
+  for (const std::unique_ptr<Execution>& execution : executions_) {
+    if (execution->get_state() != State::awaiting_round) continue;
+    if (result.has_value()) {
+      execution->resume_after_round(merged.take_results(execution->get_operation_range(), *result));
+    } else {
+      execution->resume_after_round(result.error());
+    }
+    if (execution->get_state() != State::failed) continue;
+    // The earlier results are withheld too, so that the whole attempt can run again.
+    if (can_restart_ && execution->get_error().code == error_code::stale_catalog) {
+      throw_error(execution->get_error());
+    }
+    break;
+  }
+}
+
+Task<Result<proto::RoundResult>> Scheduler::run_round(kv::Transaction& transaction,
+                                                      proto::Round round) {
+  if (cancel_reason_) co_return *cancel_reason_;
+  round.set_lock_timeout_us(session_.get_settings().get_lock_timeout().count());
+  Future<Result<proto::RoundResult>> finished;
+  transaction.run_round(std::move(round), finished.get_resolver());
+  interrupt_wait_ = [&transaction] { transaction.cancel(); };
+  Result<proto::RoundResult> result = co_await finished;
+  interrupt_wait_ = nullptr;
+  if (cancel_reason_ && !result.has_value() && result.error().code == error_code::query_canceled) {
+    co_return *cancel_reason_;
+  }
+  co_return result;
+}
+
+kv::Transaction& Scheduler::get_attempt() {
+  if (!transaction_) {
+    transaction_ = session_.get_engine().transactions.begin_transaction(retry_count_);
+  }
+  return *transaction_;
+}
+
+void Scheduler::deliver_results(bool withholds_last_result) {
+  while (!executions_.empty()) {
+    Execution& first = *executions_.front();
+    if (first.get_state() == State::failed) throw_error(first.get_error());
+    if (first.get_state() != State::succeeded) return;
+    if (withholds_last_result && executions_.size() == 1) return;
+    if (first.has_run_round()) can_restart_ = false;
+    session_.get_client().deliver_result(first.get_description(), std::move(first.get_result()));
+    executions_.pop_front();
+  }
+  statement_timer_ = {};
+  cancel_reason_.reset();
+}
+
+void Scheduler::throw_error(const Error& error) {
+  has_thrown_ = true;
+  throw error;
+}
+
+bool Scheduler::is_failure_local() const {
+  return executions_.empty() || !executions_.front()->has_run_round();
+}
+
+void Scheduler::discard_statements() {
+  executions_.clear();
+  has_thrown_ = false;
+  if (!next_round_.is_empty()) next_round_ = {};
+  statement_timer_ = {};
+  cancel_reason_.reset();
+}
+
+void Scheduler::abort() {
+  discard_statements();
+  transaction_.reset();
+  can_restart_ = true;
+  is_id_revealed_ = false;
+}
+
+void Scheduler::record_ending(bool is_retryable_abort) {
+  retry_count_ = is_retryable_abort ? retry_count_ + 1 : 0;
+}
+
+void Scheduler::cancel(Error reason) {
+  if (executions_.empty() || cancel_reason_) return;
+  cancel_reason_ = std::move(reason);
+  if (const auto interrupt = std::exchange(interrupt_wait_, nullptr)) interrupt();
+}
+
+Task<TransactionId> Scheduler::reveal_transaction_id() {
+  if (!transaction_) {
+    proto::Round empty_round;
+    Result<proto::RoundResult> result = co_await run_round(get_attempt(), std::move(empty_round));
+    if (!result.has_value()) throw result.error();
+  }
+  is_id_revealed_ = true;
+  can_restart_ = false;
+  co_return transaction_->get_id();
+}
+
+Task<OperationResults> Scheduler::run_side_transaction(SiteOperations operations,
+                                                       std::uint32_t retry_count) {
+  MergedRound merged;
+  const MergedRound::Range range = merged.add_operations(std::move(operations));
+  proto::Round round = merged.take_round();
+  round.set_commit(true);
+  const auto transaction = session_.get_engine().transactions.begin_transaction(retry_count);
+  Result<proto::RoundResult> result = co_await run_round(*transaction, std::move(round));
+  if (!result.has_value()) throw result.error();
+  Result<OperationResults> results = merged.take_results(range, *result);
+  if (!results.has_value()) throw results.error();
+  // A schema change that is partly committed must not run again from its start.
+  if (executions_.back()->get_description().effect == StatementEffect::schema_change) {
+    can_restart_ = false;
+  }
+  co_return std::move(*results);
+}
+
+Task<> Scheduler::sleep_for(Duration duration) {
+  if (!cancel_reason_) {
+    Future<bool> woken;
+    interrupt_wait_ = [resolve = woken.get_resolver()] { resolve(true); };
+    const auto timer = session_.get_engine().start_timer(duration, interrupt_wait_);
+    co_await woken;
+    interrupt_wait_ = nullptr;
+  }
+  if (cancel_reason_) throw *cancel_reason_;
+}
+
+}  // namespace interlock::sql

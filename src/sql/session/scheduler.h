@@ -1,0 +1,95 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/task.h"
+#include "kv/transaction_service.h"
+#include "sql/session/execution.h"
+#include "sql/session/merged_round.h"
+#include "sql/session/timer_queue.h"
+
+namespace interlock::sql {
+
+class Session;
+
+// Runs a session's statements in as few rounds as possible.
+//
+// A statement that has issued its last operations stays pending while later ones start, so that
+// all their operations, and the commit, form one round. Results are delivered in statement order.
+// The tasks throw the first error in that order, after delivering the results before it; the caller
+// must then call discard_statements() or abort(). Only one task may run at a time.
+class Scheduler {
+ public:
+  explicit Scheduler(Session& session) : session_(session) {}
+
+  // Requires can_start_statement().
+  void start_statement(std::shared_ptr<const Statement> statement, Row parameters,
+                       bool is_whole_transaction);
+  bool can_start_statement() const;
+  bool has_pending_statements() const { return !executions_.empty(); }
+
+  // Runs rounds until can_start_statement().
+  Task<> run_dependencies();
+  // Runs and delivers every pending statement.
+  Task<> finish_statements();
+  // As finish_statements(), and commits. If `withholds_last_result`, a failure to commit is the
+  // error of the last statement.
+  Task<> commit(bool withholds_last_result);
+
+  // True from a task's error until discard_statements() or abort().
+  bool has_thrown() const { return has_thrown_; }
+  // True if the statement whose error was thrown had run no round, so the transaction is intact.
+  bool is_failure_local() const;
+  // True if nothing that the client has received depends on the running attempt.
+  bool can_restart() const { return can_restart_; }
+  bool has_attempt() const { return transaction_ != nullptr; }
+  // The number of statements started that may write. It never decreases.
+  std::uint64_t get_write_count() const { return write_count_; }
+
+  void discard_statements();
+  // Also ends the attempt and releases its locks. The next round begins a new attempt.
+  void abort();
+  // Sets the backoff of the next attempt, from how the transaction ended.
+  void record_ending(bool is_retryable_abort);
+
+  // Makes the pending statements fail with `reason`, unless they commit first.
+  void cancel(Error reason);
+
+  // These are for a statement's turn (Execution::run_in_turn()).
+  Task<TransactionId> reveal_transaction_id();
+  Task<OperationResults> run_side_transaction(SiteOperations operations, std::uint32_t retry_count);
+  Task<> sleep_for(Duration duration);
+
+ private:
+  bool can_commit_with_round() const;
+  bool has_unfinished_statement() const;
+  Task<> serve_request(bool withholds_last_result);
+  Task<> run_merged_round(bool should_commit);
+  Task<Result<proto::RoundResult>> run_round(kv::Transaction& transaction, proto::Round round);
+  kv::Transaction& get_attempt();
+  void deliver_results(bool withholds_last_result);
+  [[noreturn]] void throw_error(const Error& error);
+
+  Session& session_;
+  std::unique_ptr<kv::Transaction> transaction_;  // Null until the first round.
+  std::uint32_t retry_count_ = 0;
+  std::uint64_t write_count_ = 0;
+  bool can_restart_ = true;
+  bool is_id_revealed_ = false;
+  bool has_thrown_ = false;
+
+  MergedRound next_round_;
+  // Only the last can have Continuation::more_rounds or State::awaiting_turn.
+  std::deque<std::unique_ptr<Execution>> executions_;
+
+  std::optional<Error> cancel_reason_;
+  std::function<void()> interrupt_wait_;
+  TimerQueue::Timer statement_timer_;
+};
+
+}  // namespace interlock::sql

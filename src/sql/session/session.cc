@@ -1,0 +1,243 @@
+#include "sql/session/session.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "sql/session/session_commands.h"
+#include "sql/session/system_catalog.h"
+#include "sql/session/user_statements.h"
+
+namespace interlock::sql {
+namespace {
+
+constexpr int max_repeat_count = 5;
+
+// True if an error that the gateway raised may be due to an old catalog.
+bool may_depend_on_catalog(const Error& error) {
+  const std::string_view error_class = std::string_view(error.code).substr(0, 2);
+  return error_class == "42" || error_class == "22" || error_class == "23" || error_class == "0A";
+}
+
+bool is_unknown_name(const Error& error) {
+  return error.code == error_code::undefined_table || error.code == error_code::undefined_column ||
+         error.code == error_code::undefined_function;
+}
+
+}  // namespace
+
+Session::Session(Engine& engine, SessionClient& client, std::string user_name,
+                 std::uint32_t process_id, Settings settings)
+    : engine_(engine),
+      client_(client),
+      user_name_(std::move(user_name)),
+      process_id_(process_id),
+      settings_(std::move(settings)),
+      scheduler_(*this) {
+  engine_.environment.fill_secure_random(
+      {reinterpret_cast<char*>(&environment_.random_state), sizeof(environment_.random_state)});
+}
+
+void Session::begin_transaction() {
+  if (std::exchange(is_in_transaction_, true)) return;
+  environment_.transaction_timestamp = to_timestamp(engine_.environment.get_wall_time());
+}
+
+void Session::check_not_failed(const CachedStatement& statement) const {
+  if (status_ == TransactionStatus::failed && !statement.is_transaction_exit() &&
+      statement.get_kind() != StatementKind::empty) {
+    throw Error(error_code::in_failed_sql_transaction,
+                "current transaction is aborted, commands ignored until end of transaction block");
+  }
+}
+
+const std::shared_ptr<const Statement>& Session::get_plan(CachedStatement& statement) {
+  check_not_failed(statement);
+  if (!batch_catalog_) batch_catalog_ = get_catalog();
+  return statement.get_plan(get_catalog());
+}
+
+void Session::begin_statement() {
+  begin_transaction();
+  if (statement_count_++ == 0) {
+    environment_.statement_timestamp = environment_.transaction_timestamp;
+  } else if (!scheduler_.has_pending_statements()) {
+    // Statements that share a round also share their timestamp, which saves reading the clock.
+    environment_.statement_timestamp = to_timestamp(engine_.environment.get_wall_time());
+  }
+}
+
+Task<> Session::execute_statement(CachedStatement& statement, Row parameters, bool ends_batch) {
+  const std::shared_ptr<const Statement>& plan = get_plan(statement);
+  if (statement.get_kind() == StatementKind::planned) {
+    return execute_plan(plan, std::move(parameters));
+  }
+  begin_statement();
+  const ParsedStatement& parsed = statement.get_parsed();
+  switch (statement.get_kind()) {
+    case StatementKind::transaction_control:
+      return execute_transaction_control(*parsed.node->transaction_stmt);
+    case StatementKind::session_command:
+      return execute_command(*this, *parsed.node, plan->get_description());
+    default:
+      return execute_schema_change(parsed, ends_batch);
+  }
+}
+
+Task<> Session::execute_plan(std::shared_ptr<const Statement> plan, Row parameters) {
+  begin_statement();
+  check_writable(plan->get_description());
+  scheduler_.start_statement(std::move(plan), std::move(parameters), false);
+  if (!scheduler_.can_start_statement()) co_await scheduler_.run_dependencies();
+}
+
+Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_batch) {
+  co_await scheduler_.finish_statements();
+  co_await refresh_catalog();
+  std::shared_ptr<const Statement> plan;
+  if (is_user_statement(*parsed.node)) {
+    plan = prepare_user_statement(*parsed.node, *this);
+  } else {
+    plan = prepare_statement(parsed, make_prepare_environment(get_catalog()), {});
+    check_administrator(plan->get_description().command);
+  }
+  check_writable(plan->get_description());
+  const bool is_whole_transaction =
+      ends_batch && status_ == TransactionStatus::idle && statement_count_ == 1;
+  scheduler_.start_statement(std::move(plan), {}, is_whole_transaction);
+  if (ends_batch) {
+    co_await scheduler_.run_dependencies();
+  } else {
+    co_await scheduler_.finish_statements();
+  }
+}
+
+Task<> Session::finish_batch() {
+  if (status_ == TransactionStatus::idle && is_in_transaction()) {
+    co_await commit_transaction(true);
+  } else if (scheduler_.has_pending_statements()) {
+    co_await scheduler_.finish_statements();
+  }
+  batch_catalog_.reset();
+  repeat_count_ = 0;
+}
+
+Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat) {
+  // An error from outside the scheduler follows the pending statements, which may fail first.
+  if (!scheduler_.has_thrown()) {
+    try {
+      co_await scheduler_.finish_statements();
+    } catch (const Error& earlier_error) {
+      error = earlier_error;
+    }
+  }
+  const bool should_repeat = co_await reload_after_failure(error);
+  if (should_repeat && can_repeat && ++repeat_count_ <= max_repeat_count) {
+    // The repeated statement must not count twice: it may have to be the whole transaction.
+    if (status_ == TransactionStatus::idle && statement_count_ == 1 && !scheduler_.has_attempt()) {
+      statement_count_ = 0;
+    }
+    co_return std::nullopt;
+  }
+  if (error.code == error_code::stale_catalog) {
+    error = Error(error_code::serialization_failure,
+                  "could not serialize access due to a concurrent schema change");
+  }
+  abort_transaction(error);
+  co_return error;
+}
+
+// Returns true if the failed statement may succeed with the reloaded catalog.
+Task<bool> Session::reload_after_failure(Error& error) {
+  const bool is_stale = error.code == error_code::stale_catalog;
+  const bool is_repeatable =
+      is_stale ? scheduler_.can_restart()
+               : batch_catalog_ && !transaction_catalog_ && scheduler_.is_failure_local() &&
+                     may_depend_on_catalog(error) && status_ != TransactionStatus::failed;
+  const std::shared_ptr<const Catalog> planned_catalog = std::exchange(batch_catalog_, nullptr);
+  if (is_stale) {
+    scheduler_.abort();
+    transaction_catalog_.reset();
+  } else if (is_repeatable) {
+    scheduler_.discard_statements();
+  } else {
+    co_return false;
+  }
+  const std::optional<Error> load_error = co_await reload_catalog(engine_);
+  if (load_error && (is_stale || is_unknown_name(error))) error = *load_error;
+  co_return is_repeatable && !load_error && (is_stale || get_catalog() != planned_catalog);
+}
+
+void Session::abort_transaction(const Error& error) {
+  scheduler_.abort();
+  // The errors of a transaction that has already failed must not reset its backoff.
+  if (status_ != TransactionStatus::failed) scheduler_.record_ending(error.is_retryable());
+  transaction_catalog_.reset();
+  batch_catalog_.reset();
+  repeat_count_ = 0;
+  if (status_ == TransactionStatus::idle ||
+      error.code == error_code::statement_completion_unknown) {
+    end_transaction(false);
+  } else {
+    status_ = TransactionStatus::failed;
+  }
+}
+
+void Session::end_transaction(bool is_committed) {
+  settings_.end_transaction(is_committed);
+  status_ = TransactionStatus::idle;
+  is_in_transaction_ = false;
+  statement_count_ = 0;
+  ++transaction_number_;
+  savepoints_.clear();
+  transaction_catalog_.reset();
+}
+
+void Session::cancel_statement() {
+  scheduler_.cancel(Error(error_code::query_canceled, "canceling statement due to user request"));
+}
+
+const std::shared_ptr<const Catalog>& Session::get_catalog() const {
+  return transaction_catalog_ ? transaction_catalog_ : engine_.catalog_cache.get_catalog();
+}
+
+Task<> Session::refresh_catalog() {
+  // After a schema change the transaction holds the catalog's lock, so its copy is current.
+  if (transaction_catalog_) co_return;
+  const std::optional<Error> error = co_await reload_catalog(engine_);
+  if (error) throw *error;
+  if (batch_catalog_ && !scheduler_.has_pending_statements()) batch_catalog_ = get_catalog();
+}
+
+void Session::set_transaction_catalog(std::shared_ptr<const Catalog> catalog) {
+  transaction_catalog_ = std::move(catalog);
+}
+
+void Session::check_administrator(std::string_view action) const {
+  if (user_name_ == engine_.administrator_name) return;
+  const std::shared_ptr<const User> user = get_catalog()->find_user(user_name_);
+  if (user && user->is_administrator) return;
+  Error error(error_code::insufficient_privilege, fmt::format("permission denied for {}", action));
+  error.detail = fmt::format("User \"{}\" is not an administrator (SUPERUSER).", user_name_);
+  throw error;
+}
+
+void Session::check_outside_block(std::string_view command) const {
+  if (status_ == TransactionStatus::idle && statement_count_ == 1) return;
+  throw Error(error_code::active_sql_transaction,
+              fmt::format("{} cannot run inside a transaction block", command));
+}
+
+void Session::check_writable(const StatementDescription& description) const {
+  if (description.effect == StatementEffect::read || !settings_.is_read_only()) return;
+  const std::string_view command = description.command;
+  throw Error(error_code::read_only_sql_transaction,
+              fmt::format("cannot execute {} in a read-only transaction",
+                          command.substr(0, command.find(" 0"))));
+}
+
+void Session::send_notice(NoticeLevel level, const Error& notice) {
+  if (settings_.should_send_notice(level)) client_.send_notice(level, notice);
+}
+
+}  // namespace interlock::sql

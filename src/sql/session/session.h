@@ -1,0 +1,141 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "base/task.h"
+#include "sql/session/engine.h"
+#include "sql/session/scheduler.h"
+#include "sql/session/settings.h"
+#include "sql/session/statement_cache.h"
+#include "sql/types/environment.h"
+
+namespace interlock::sql {
+
+// The protocol's side of a session.
+class SessionClient {
+ public:
+  virtual ~SessionClient() = default;
+
+  // Called once for each statement that succeeds, in the order of execution.
+  virtual void deliver_result(const StatementDescription& description, StatementResult result) = 0;
+  virtual void send_notice(NoticeLevel level, const Error& notice) = 0;
+  // An empty `name` means all. These throw Error for an unknown name.
+  virtual void deallocate_statement(std::string_view name) = 0;
+  virtual void close_portal(std::string_view name) = 0;
+};
+
+// The values are those of ReadyForQuery.
+enum class TransactionStatus : char { idle = 'I', in_block = 'T', failed = 'E' };
+
+// One client's transaction state and settings. Performs no I/O.
+//
+// The client executes statements, whose results may be delivered later, and then calls
+// flush_results() or finish_batch(). After any Error, its own included, it calls
+// resolve_failure(). Only one task may run at a time, and it must be destroyed before the session.
+class Session {
+ public:
+  Session(Engine& engine, SessionClient& client, std::string user_name, std::uint32_t process_id,
+          Settings settings);
+
+  // Begins an implicit transaction, unless one is open. Executing a statement does so too.
+  void begin_transaction();
+  // Throws Error (25P02) if the transaction has failed and `statement` does not end it.
+  void check_not_failed(const CachedStatement& statement) const;
+  // Throws Error, including 25P02 in a failed transaction.
+  const std::shared_ptr<const Statement>& get_plan(CachedStatement& statement);
+
+  // Executes any statement but an empty one or COPY. `ends_batch` is true if finish_batch() is the
+  // next call. `statement` outlives the task.
+  Task<> execute_statement(CachedStatement& statement, Row parameters, bool ends_batch);
+  // Executes a plan that the client prepared against get_catalog().
+  Task<> execute_plan(std::shared_ptr<const Statement> plan, Row parameters);
+  // Delivers every pending result.
+  Task<> flush_results() { return scheduler_.finish_statements(); }
+  // As flush_results(), and commits unless a transaction block is open.
+  Task<> finish_batch();
+
+  // Returns nullopt if the catalog was out of date, and the client should repeat everything since
+  // the last delivered result. Otherwise aborts the transaction, and returns the error to report in
+  // place of the first undelivered result.
+  Task<std::optional<Error>> resolve_failure(Error error, bool can_repeat);
+
+  // Does nothing unless a statement is running.
+  void cancel_statement();
+
+  TransactionStatus get_status() const { return status_; }
+  // True in an implicit transaction too.
+  bool is_in_transaction() const { return is_in_transaction_; }
+  // Increases whenever a transaction ends.
+  std::uint64_t get_transaction_number() const { return transaction_number_; }
+
+  const std::shared_ptr<const Catalog>& get_catalog() const;
+  // Makes get_catalog() include every schema change committed before this call. Throws Error.
+  Task<> refresh_catalog();
+  void set_transaction_catalog(std::shared_ptr<const Catalog> catalog);
+
+  // Throws Error (42501), naming `action`, unless the user is an administrator in get_catalog().
+  void check_administrator(std::string_view action) const;
+  // Throws Error (25001) unless the running statement is the first of an implicit transaction.
+  void check_outside_block(std::string_view command) const;
+  // Throws Error (25006) if the transaction is read-only and `description` writes.
+  void check_writable(const StatementDescription& description) const;
+  void send_notice(NoticeLevel level, const Error& notice);
+
+  Engine& get_engine() { return engine_; }
+  SessionClient& get_client() { return client_; }
+  Scheduler& get_scheduler() { return scheduler_; }
+  Settings& get_settings() { return settings_; }
+  Environment& get_environment() {
+    environment_.time_zone = settings_.get_time_zone();
+    return environment_;
+  }
+  const std::string& get_user_name() const { return user_name_; }
+  std::uint32_t get_process_id() const { return process_id_; }
+
+ private:
+  struct Savepoint {
+    std::string name;
+    bool had_attempt;
+    std::uint64_t write_count;
+    Settings::Snapshot settings;
+  };
+
+  void begin_statement();
+  Task<> execute_schema_change(const ParsedStatement& parsed, bool ends_batch);
+  Task<bool> reload_after_failure(Error& error);
+  void abort_transaction(const Error& error);
+  void end_transaction(bool is_committed);
+
+  // Defined in transaction_control.cc.
+  Task<> execute_transaction_control(const PgQuery__TransactionStmt& statement);
+  Task<> commit_transaction(bool is_implicit);
+  void begin_block(const PgQuery__TransactionStmt& statement);
+  void execute_savepoint_command(const PgQuery__TransactionStmt& statement);
+  void roll_back_to_savepoint(const Savepoint& savepoint);
+
+  Engine& engine_;
+  SessionClient& client_;
+  std::string user_name_;
+  std::uint32_t process_id_;
+  Settings settings_;
+  Environment environment_;
+
+  TransactionStatus status_ = TransactionStatus::idle;
+  bool is_in_transaction_ = false;
+  std::uint64_t transaction_number_ = 0;
+  std::uint64_t statement_count_ = 0;  // Of this transaction, including the running statement.
+  std::vector<Savepoint> savepoints_;
+  std::shared_ptr<const Catalog> transaction_catalog_;  // Set by an uncommitted schema change.
+  // The oldest catalog with which this batch has planned a statement.
+  std::shared_ptr<const Catalog> batch_catalog_;
+  int repeat_count_ = 0;  // Of this batch.
+  Scheduler scheduler_;
+};
+
+}  // namespace interlock::sql

@@ -1,0 +1,196 @@
+#include "sql/session/session_commands.h"
+
+#include <fmt/format.h>
+
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "sql/session/session.h"
+
+namespace interlock::sql {
+namespace {
+
+std::string get_constant_text(const PgQuery__AConst& constant) {
+  switch (constant.val_case) {
+    case PG_QUERY__A__CONST__VAL_IVAL:
+      return std::to_string(constant.ival->ival);
+    case PG_QUERY__A__CONST__VAL_FVAL:
+      return constant.fval->fval;
+    case PG_QUERY__A__CONST__VAL_BOOLVAL:
+      return constant.boolval->boolval ? "on" : "off";
+    case PG_QUERY__A__CONST__VAL_SVAL:
+      return constant.sval->sval;
+    default:
+      throw Error(error_code::syntax_error, "an option's value must be a number or a string");
+  }
+}
+
+// Returns nullptr if `node` is not a session command.
+const char* find_command_name(const PgQuery__Node& node) {
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_VARIABLE_SET_STMT:
+      return node.variable_set_stmt->kind >= PG_QUERY__VARIABLE_SET_KIND__VAR_RESET ? "RESET"
+                                                                                    : "SET";
+    case PG_QUERY__NODE__NODE_VARIABLE_SHOW_STMT:
+      return "SHOW";
+    case PG_QUERY__NODE__NODE_DISCARD_STMT: {
+      constexpr const char* names[] = {"DISCARD ALL", "DISCARD PLANS", "DISCARD SEQUENCES",
+                                       "DISCARD TEMP"};
+      return names[node.discard_stmt->target - PG_QUERY__DISCARD_MODE__DISCARD_ALL];
+    }
+    case PG_QUERY__NODE__NODE_DEALLOCATE_STMT:
+      return *node.deallocate_stmt->name != '\0' ? "DEALLOCATE" : "DEALLOCATE ALL";
+    case PG_QUERY__NODE__NODE_CLOSE_PORTAL_STMT:
+      return *node.close_portal_stmt->portalname != '\0' ? "CLOSE CURSOR" : "CLOSE CURSOR ALL";
+    case PG_QUERY__NODE__NODE_UNLISTEN_STMT:
+      return "UNLISTEN";
+    case PG_QUERY__NODE__NODE_VACUUM_STMT:
+      return node.vacuum_stmt->is_vacuumcmd ? "VACUUM" : "ANALYZE";
+    default:
+      return nullptr;
+  }
+}
+
+void warn_outside_block(Session& session, std::string_view command) {
+  if (session.get_status() != TransactionStatus::idle) return;
+  session.send_notice(NoticeLevel::warning,
+                      Error(error_code::no_active_sql_transaction,
+                            fmt::format("{} can only be used in transaction blocks", command)));
+}
+
+void execute_set(Session& session, const PgQuery__VariableSetStmt& statement) {
+  Settings& settings = session.get_settings();
+  const std::string_view name = statement.name;
+  const std::span<PgQuery__Node* const> arguments(statement.args, statement.n_args);
+  if (statement.is_local) warn_outside_block(session, "SET LOCAL");
+  switch (statement.kind) {
+    case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE: {
+      std::vector<std::string> words;
+      for (const PgQuery__Node* argument : arguments) words.push_back(get_option_text(*argument));
+      settings.set_value(name, fmt::to_string(fmt::join(words, ", ")), statement.is_local);
+      break;
+    }
+    case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_CURRENT:
+      settings.set_value(name, settings.get_value(name), statement.is_local);
+      break;
+    case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI:
+      if (name == "TRANSACTION SNAPSHOT") {
+        throw Error(error_code::feature_not_supported, "SET TRANSACTION SNAPSHOT is not supported");
+      }
+      if (name == "TRANSACTION") warn_outside_block(session, "SET TRANSACTION");
+      apply_transaction_options(settings, arguments, name != "TRANSACTION");
+      break;
+    case PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL:
+      settings.reset_values();
+      break;
+    default:
+      // Connection pools reset these two, which can never have been set.
+      if (name == "role" || name == "session_authorization") break;
+      settings.set_value(name, std::nullopt, statement.is_local);
+  }
+}
+
+std::vector<Row> execute_show(const Settings& settings, std::string_view name) {
+  if (name != "all") return {{Value(settings.get_value(name))}};
+  std::vector<Row> rows;
+  settings.visit_values([&](std::string_view setting_name, std::string_view value) {
+    rows.push_back({Value(std::string(setting_name)), Value(std::string(value))});
+  });
+  return rows;
+}
+
+// There are no dead rows to remove and no statistics to gather, so only the names are checked.
+void execute_vacuum(Session& session, const PgQuery__VacuumStmt& statement) {
+  if (statement.is_vacuumcmd) session.check_outside_block("VACUUM");
+  for (const PgQuery__Node* node : std::span(statement.rels, statement.n_rels)) {
+    const char* name = node->vacuum_relation->relation->relname;
+    if (!session.get_catalog()->find_table(name)) {
+      throw Error(error_code::undefined_table, fmt::format("relation \"{}\" does not exist", name));
+    }
+  }
+}
+
+void discard_session_state(Session& session) {
+  session.check_outside_block("DISCARD ALL");
+  session.get_client().close_portal("");
+  session.get_client().deallocate_statement("");
+  session.get_settings().reset_values();
+}
+
+}  // namespace
+
+bool is_session_command(const PgQuery__Node& node) { return find_command_name(node) != nullptr; }
+
+StatementDescription describe_command(const PgQuery__Node& node) {
+  StatementDescription description;
+  description.command = find_command_name(node);
+  if (node.node_case == PG_QUERY__NODE__NODE_VARIABLE_SHOW_STMT) {
+    const std::string_view name = node.variable_show_stmt->name;
+    description.returns_rows = true;
+    if (name == "all") {
+      description.columns = {{"name", TypeId::text}, {"setting", TypeId::text}};
+    } else {
+      description.columns = {{Settings::get_canonical_name(name), TypeId::text}};
+    }
+  }
+  return description;
+}
+
+Task<> execute_command(Session& session, const PgQuery__Node& node,
+                       const StatementDescription& description) {
+  co_await session.flush_results();
+  StatementResult result;
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_VARIABLE_SET_STMT:
+      execute_set(session, *node.variable_set_stmt);
+      break;
+    case PG_QUERY__NODE__NODE_VARIABLE_SHOW_STMT:
+      result.rows = execute_show(session.get_settings(), node.variable_show_stmt->name);
+      break;
+    case PG_QUERY__NODE__NODE_DISCARD_STMT:
+      if (node.discard_stmt->target == PG_QUERY__DISCARD_MODE__DISCARD_ALL) {
+        discard_session_state(session);
+      }
+      break;
+    case PG_QUERY__NODE__NODE_DEALLOCATE_STMT:
+      session.get_client().deallocate_statement(node.deallocate_stmt->name);
+      break;
+    case PG_QUERY__NODE__NODE_CLOSE_PORTAL_STMT:
+      session.get_client().close_portal(node.close_portal_stmt->portalname);
+      break;
+    case PG_QUERY__NODE__NODE_VACUUM_STMT:
+      execute_vacuum(session, *node.vacuum_stmt);
+      break;
+    default:  // UNLISTEN: LISTEN is refused, so there is no channel.
+      break;
+  }
+  session.get_client().deliver_result(description, std::move(result));
+}
+
+void apply_transaction_options(Settings& settings, std::span<PgQuery__Node* const> options,
+                               bool is_default) {
+  for (const PgQuery__Node* node : options) {
+    const PgQuery__DefElem& option = *node->def_elem;
+    settings.set_value(fmt::format("{}{}", is_default ? "default_" : "", option.defname),
+                       get_option_text(*option.arg), !is_default);
+  }
+}
+
+std::string get_option_text(const PgQuery__Node& node) {
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_A_CONST:
+      return get_constant_text(*node.a_const);
+    case PG_QUERY__NODE__NODE_STRING:
+      return node.string->sval;
+    case PG_QUERY__NODE__NODE_INTEGER:
+      return std::to_string(node.integer->ival);
+    case PG_QUERY__NODE__NODE_BOOLEAN:
+      return node.boolean->boolval ? "on" : "off";
+    default:
+      throw Error(error_code::feature_not_supported,
+                  "an option's value must be a word, a number or a string");
+  }
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,172 @@
+#include "sql/session/session_functions.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "kv/site_calls.h"
+#include "sql/session/session.h"
+#include "sql/session/site_views.h"
+
+namespace interlock::sql {
+namespace {
+
+// Stands for PostgreSQL's void, which also prints as an empty string.
+Value make_void_value() { return Value(std::string()); }
+
+bool has_null(const Row& arguments) { return std::ranges::any_of(arguments, &Value::is_null); }
+
+Task<Value> get_version(Session&, Row) {
+  co_return Value(fmt::format("PostgreSQL {} (Interlock)", postgres_version));
+}
+
+Task<Value> get_user_name(Session& session, Row) { co_return Value(session.get_user_name()); }
+
+Task<Value> get_schema_name(Session&, Row) { co_return Value(std::string("public")); }
+
+Task<Value> get_database_name(Session& session, Row) {
+  co_return Value(session.get_engine().database_name);
+}
+
+Task<Value> get_process_id(Session& session, Row) { co_return Value(session.get_process_id()); }
+
+Task<Value> get_recovery_state(Session&, Row) { co_return Value(false); }
+
+Task<Value> get_home_site(Session& session, Row) {
+  co_return Value(session.get_engine().transactions.get_home_site());
+}
+
+Task<Value> get_site_count(Session& session, Row) {
+  co_return Value(session.get_engine().transactions.get_site_count());
+}
+
+// No advisory lock can be taken, so none is held.
+Task<Value> unlock_advisory_locks(Session&, Row) { co_return make_void_value(); }
+
+Task<Value> get_setting(Session& session, Row arguments) {
+  if (has_null(arguments)) co_return Value();
+  const std::string& name = arguments[0].get_string();
+  const bool is_missing_allowed = arguments.size() == 2 && arguments[1].is_true();
+  if (is_missing_allowed && !session.get_settings().find_value(name)) co_return Value();
+  co_return Value(session.get_settings().get_value(name));
+}
+
+Task<Value> set_setting(Session& session, Row arguments) {
+  if (arguments[0].is_null()) {
+    throw Error(error_code::null_value_not_allowed, "SET requires parameter name");
+  }
+  const std::string& name = arguments[0].get_string();
+  std::optional<std::string_view> value;
+  if (!arguments[1].is_null()) value = arguments[1].get_string();
+  session.get_settings().set_value(name, value, arguments[2].is_true());
+  co_return Value(session.get_settings().get_value(name));
+}
+
+Task<Value> sleep_seconds(Session& session, Row arguments) {
+  if (has_null(arguments)) co_return Value();
+  const double milliseconds = arguments[0].get_double() * 1000;
+  if (!(milliseconds <= to_milliseconds(kv::transaction_timeout))) {
+    throw Error(error_code::invalid_parameter_value,
+                "pg_sleep() cannot exceed the transaction deadline of 25 s");
+  }
+  co_await session.get_scheduler().sleep_for(from_milliseconds(std::max(milliseconds, 0.0)));
+  co_return make_void_value();
+}
+
+Task<Value> get_transaction_id(Session& session, Row) {
+  const TransactionId id = co_await session.get_scheduler().reveal_transaction_id();
+  co_return Value(to_integer(id));
+}
+
+Task<Value> get_transaction_status(Session& session, Row arguments) {
+  if (has_null(arguments)) co_return Value();
+  const std::int64_t id = arguments[0].get_integer();
+  proto::SiteCall call;
+  call.set_site(interlock::get_home_site(static_cast<TransactionId>(id)));
+  if (id < 0 || call.site() == 0 ||
+      call.site() > session.get_engine().transactions.get_site_count()) {
+    throw Error(error_code::invalid_parameter_value,
+                fmt::format("transaction ID {} was not assigned by any site", id));
+  }
+  call.set_name(std::string(kv::site_call::get_transaction_status));
+  call.add_arguments(std::to_string(id));
+  const proto::TextTable table = co_await call_site(session, std::move(call));
+  if (table.rows().empty() || table.rows(0).values().empty() || table.rows(0).values(0).empty()) {
+    co_return Value();
+  }
+  co_return Value(table.rows(0).values(0));
+}
+
+// `arguments` are an optional site, and after it an optional list of milliseconds. Returns the
+// number of sites changed.
+Task<Value> run_tuner_command(Session& session, std::string_view name, Row arguments) {
+  co_await session.refresh_catalog();
+  session.check_administrator(fmt::format("function interlock_{}", name));
+  if (has_null(arguments)) co_return Value();
+  proto::SiteCall call;
+  call.set_name(std::string(name));
+  if (arguments.empty()) {
+    const std::vector<proto::TextTable> tables = co_await call_all_sites(session, std::move(call));
+    co_return Value(tables.size());
+  }
+  const std::int64_t site = arguments[0].get_integer();
+  const SiteId site_count = session.get_engine().transactions.get_site_count();
+  if (site < 1 || site > site_count) {
+    throw Error(error_code::invalid_parameter_value,
+                fmt::format("site {} is not between 1 and {}", site, site_count));
+  }
+  call.set_site(static_cast<SiteId>(site));
+  if (arguments.size() == 2) {
+    const std::vector<std::string> timeouts =
+        absl::StrSplit(arguments[1].get_string(), absl::ByAnyChar("{}, "), absl::SkipEmpty());
+    for (const std::string& timeout : timeouts) call.add_arguments(timeout);
+  }
+  co_await call_site(session, std::move(call));
+  co_return Value(1);
+}
+
+template <const std::string_view& name>
+Task<Value> call_tuner(Session& session, Row arguments) {
+  return run_tuner_command(session, name, std::move(arguments));
+}
+
+}  // namespace
+
+std::span<const SessionFunctionDefinition> get_session_functions() {
+  using enum TypeId;
+  using namespace kv::site_call;
+  constexpr bool immediate = true;
+  static const std::vector<SessionFunctionDefinition> functions = {
+      {{"current_database", {}, text}, get_database_name, immediate},
+      {{"current_schema", {}, text}, get_schema_name, immediate},
+      {{"current_setting", {text}, text}, get_setting, immediate},
+      {{"current_setting", {text, boolean}, text}, get_setting, immediate},
+      {{"current_user", {}, text}, get_user_name, immediate},
+      {{"interlock_home_site", {}, integer}, get_home_site, immediate},
+      {{"interlock_pin_timeouts", {}, integer}, call_tuner<pin_timeouts>},
+      {{"interlock_pin_timeouts", {integer}, integer}, call_tuner<pin_timeouts>},
+      {{"interlock_pin_timeouts", {integer, text}, integer}, call_tuner<pin_timeouts>},
+      {{"interlock_reset_timeouts", {}, integer}, call_tuner<reset_timeouts>},
+      {{"interlock_reset_timeouts", {integer}, integer}, call_tuner<reset_timeouts>},
+      {{"interlock_resume_tuning", {}, integer}, call_tuner<resume_tuning>},
+      {{"interlock_resume_tuning", {integer}, integer}, call_tuner<resume_tuning>},
+      {{"interlock_site_count", {}, integer}, get_site_count, immediate},
+      {{"pg_advisory_unlock_all", {}, text}, unlock_advisory_locks, immediate},
+      {{"pg_backend_pid", {}, integer}, get_process_id, immediate},
+      {{"pg_current_xact_id", {}, bigint}, get_transaction_id},
+      {{"pg_is_in_recovery", {}, boolean}, get_recovery_state, immediate},
+      {{"pg_sleep", {double_precision}, text}, sleep_seconds},
+      {{"pg_xact_status", {bigint}, text}, sql::get_transaction_status},
+      {{"session_user", {}, text}, get_user_name, immediate},
+      {{"set_config", {text, text, boolean}, text}, set_setting},
+      {{"txid_current", {}, bigint}, get_transaction_id},
+      {{"txid_status", {bigint}, text}, sql::get_transaction_status},
+      {{"version", {}, text}, get_version, immediate},
+  };
+  return functions;
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <span>
+
+#include "base/task.h"
+#include "sql/bind/system_objects.h"
+#include "sql/types/value.h"
+
+namespace interlock::sql {
+
+class Session;
+
+struct SessionFunctionDefinition : SessionFunction {
+  Task<Value> (*call)(Session& session, Row arguments) = nullptr;
+  // It neither waits nor changes anything, so it need not follow the pending statements.
+  bool is_immediate = false;
+};
+
+std::span<const SessionFunctionDefinition> get_session_functions();
+
+}  // namespace interlock::sql

@@ -1,0 +1,180 @@
+#include "sql/session/settings.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "base/error.h"
+#include "sql/session/setting_definitions.h"
+#include "sql/types/utf8.h"
+
+namespace interlock::sql {
+namespace {
+
+constexpr std::size_t max_value_count = 200;
+constexpr std::size_t max_value_bytes = 8192;
+
+[[noreturn]] void throw_unrecognized(std::string_view name) {
+  throw Error(error_code::undefined_object,
+              fmt::format("unrecognized configuration parameter \"{}\"", name));
+}
+
+// Returns nullptr for an application's own parameter, whose name has a dot.
+const SettingDefinition* get_writable_definition(std::string_view name) {
+  const SettingDefinition* definition = find_setting_definition(name);
+  if (definition == nullptr && name.find('.') == std::string_view::npos) throw_unrecognized(name);
+  if (definition != nullptr && definition->normalize == nullptr) {
+    throw Error(error_code::cant_change_runtime_param,
+                fmt::format("parameter \"{}\" cannot be changed", definition->name));
+  }
+  return definition;
+}
+
+std::string normalize_value(std::string_view name, std::string_view value) {
+  if (name.size() + value.size() > max_value_bytes) {
+    throw Error(error_code::program_limit_exceeded,
+                fmt::format("a parameter's name and value exceed {} bytes", max_value_bytes));
+  }
+  validate_utf8(name);
+  validate_utf8(value);
+  const SettingDefinition* definition = get_writable_definition(name);
+  if (definition == nullptr) return std::string(value);
+  if (std::optional<std::string> normalized = definition->normalize(value)) return *normalized;
+  Error error(error_code::invalid_parameter_value,
+              fmt::format("invalid value for parameter \"{}\": \"{}\"", definition->name, value));
+  error.hint = fmt::format("Interlock accepts {}.", definition->accepted_values);
+  throw error;
+}
+
+void store_value(Settings::Values& values, const std::string& name,
+                 const std::optional<std::string>& value) {
+  if (!value) {
+    values.erase(name);
+  } else if (values.size() < max_value_count || values.contains(name)) {
+    values[name] = *value;
+  } else {
+    throw Error(error_code::program_limit_exceeded,
+                fmt::format("a session can set at most {} parameters", max_value_count));
+  }
+}
+
+}  // namespace
+
+Settings::Settings(std::string_view user_name, bool is_administrator)
+    : startup_({{"session_authorization", std::string(user_name)},
+                {"is_superuser", is_administrator ? "on" : "off"}}),
+      current_(startup_) {}
+
+std::string Settings::get_canonical_name(std::string_view name) {
+  const SettingDefinition* definition = find_setting_definition(name);
+  return definition != nullptr ? std::string(definition->name) : to_lower_case(name);
+}
+
+void Settings::set_startup_value(std::string_view name, std::string_view value) {
+  store_value(startup_, get_canonical_name(name), normalize_value(name, value));
+  current_ = startup_;
+  update_derived_values();
+}
+
+void Settings::set_value(std::string_view name, std::optional<std::string_view> value,
+                         bool is_local) {
+  const std::string key = get_canonical_name(name);
+  std::optional<std::string> stored;
+  if (value) {
+    stored = normalize_value(name, *value);
+  } else if (const auto entry = startup_.find(key); get_writable_definition(name) == nullptr) {
+    stored = entry != startup_.end() ? entry->second : "";
+  } else if (entry != startup_.end()) {
+    stored = entry->second;
+  }
+  // The common BEGIN ISOLATION LEVEL ... copies no map.
+  if (key == "transaction_isolation") return;
+
+  TransactionValues& transaction = get_transaction_values();
+  if (key == "default_transaction_read_only") {
+    // The running transaction keeps its mode.
+    current_.try_emplace("transaction_read_only", is_read_only_ ? "on" : "off");
+  }
+  store_value(current_, key, stored);
+  if (!is_local && !key.starts_with("transaction_")) {
+    store_value(transaction.after_commit, key, stored);
+  }
+  update_derived_values();
+}
+
+void Settings::reset_values() {
+  get_transaction_values().after_commit = startup_;
+  current_ = startup_;
+  current_["transaction_read_only"] = is_read_only_ ? "on" : "off";
+  update_derived_values();
+}
+
+std::optional<std::string> Settings::find_value(std::string_view name) const {
+  const std::string key = get_canonical_name(name);
+  if (const auto entry = current_.find(key); entry != current_.end()) return entry->second;
+  const SettingDefinition* definition = find_setting_definition(name);
+  if (definition == nullptr) return std::nullopt;
+  if (key.starts_with("transaction_")) return find_value("default_" + key);
+  return std::string(definition->default_value);
+}
+
+std::string Settings::get_value(std::string_view name) const {
+  std::optional<std::string> value = find_value(name);
+  if (!value) throw_unrecognized(name);
+  return std::move(*value);
+}
+
+void Settings::visit_values(Visitor visitor) const {
+  for (const SettingDefinition& definition : get_setting_definitions()) {
+    visitor(definition.name, get_value(definition.name));
+  }
+}
+
+Settings::TransactionValues& Settings::get_transaction_values() {
+  if (!transaction_) transaction_ = std::make_unique<TransactionValues>(current_, current_);
+  return *transaction_;
+}
+
+void Settings::end_transaction(bool is_committed) {
+  if (!transaction_) return;
+  current_ = std::move(is_committed ? transaction_->after_commit : transaction_->after_rollback);
+  transaction_.reset();
+  update_derived_values();
+}
+
+Settings::Snapshot Settings::take_snapshot() const {
+  return {current_, transaction_ ? transaction_->after_commit : current_};
+}
+
+void Settings::restore_snapshot(const Snapshot& snapshot) {
+  get_transaction_values().after_commit = snapshot.after_commit;
+  current_ = snapshot.current;
+  update_derived_values();
+}
+
+void Settings::report_changes(Visitor visitor) {
+  if (!std::exchange(has_unreported_change_, false)) return;
+  for (const SettingDefinition& definition : get_setting_definitions()) {
+    if (!definition.is_reported) continue;
+    const std::string value = get_value(definition.name);
+    const auto [entry, is_new] = reported_.try_emplace(std::string(definition.name));
+    if (!is_new && entry->second == value) continue;
+    entry->second = value;
+    visitor(definition.name, value);
+  }
+}
+
+bool Settings::should_send_notice(NoticeLevel level) const {
+  const std::string minimum = get_value("client_min_messages");
+  return minimum != "error" && (minimum != "warning" || level == NoticeLevel::warning);
+}
+
+void Settings::update_derived_values() {
+  lock_timeout_ = *parse_duration(get_value("lock_timeout"));
+  statement_timeout_ = *parse_duration(get_value("statement_timeout"));
+  time_zone_ = *find_time_zone(get_value("TimeZone"));
+  is_read_only_ = get_value("transaction_read_only") == "on";
+  has_unreported_change_ = true;
+}
+
+}  // namespace interlock::sql

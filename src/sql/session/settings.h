@@ -1,0 +1,81 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/time.h"
+#include "sql/types/environment.h"
+
+namespace interlock::sql {
+
+inline constexpr std::string_view postgres_version = "15.0";
+
+enum class NoticeLevel { notice, warning };
+
+// A session's run-time parameters. Changes are transactional, as in PostgreSQL. A value that
+// Interlock does not implement is refused unless it cannot change any result.
+class Settings {
+ public:
+  using Values = absl::btree_map<std::string, std::string>;
+  using Visitor = absl::FunctionRef<void(std::string_view name, std::string_view value)>;
+
+  struct Snapshot {
+    Values current;
+    Values after_commit;  // Without the effects of SET LOCAL.
+  };
+
+  Settings(std::string_view user_name, bool is_administrator);
+
+  // Returns the spelling of `name` that PostgreSQL reports. Names are case-insensitive.
+  static std::string get_canonical_name(std::string_view name);
+
+  // These throw Error. A `value` of nullopt restores the start-up value.
+  void set_startup_value(std::string_view name, std::string_view value);
+  void set_value(std::string_view name, std::optional<std::string_view> value, bool is_local);
+  void reset_values();
+  // Returns nullopt if `name` is unknown.
+  std::optional<std::string> find_value(std::string_view name) const;
+  std::string get_value(std::string_view name) const;
+  void visit_values(Visitor visitor) const;
+
+  void end_transaction(bool is_committed);
+  Snapshot take_snapshot() const;
+  void restore_snapshot(const Snapshot& snapshot);
+
+  // Visits the values for ParameterStatus that have changed since the last call.
+  void report_changes(Visitor visitor);
+
+  Duration get_lock_timeout() const { return lock_timeout_; }  // 0 selects the learned table.
+  Duration get_statement_timeout() const { return statement_timeout_; }
+  const TimeZone& get_time_zone() const { return time_zone_; }
+  bool is_read_only() const { return is_read_only_; }
+  bool should_send_notice(NoticeLevel level) const;
+
+ private:
+  struct TransactionValues {
+    Values after_rollback;
+    Values after_commit;
+  };
+
+  TransactionValues& get_transaction_values();
+  void update_derived_values();
+
+  // Each map holds the values that differ from the built-in defaults.
+  Values startup_;
+  Values current_;
+  Values reported_;
+  std::unique_ptr<TransactionValues> transaction_;  // Null until the transaction changes a value.
+  bool has_unreported_change_ = true;
+
+  Duration lock_timeout_ = 0s;
+  Duration statement_timeout_ = 0s;
+  TimeZone time_zone_;
+  bool is_read_only_ = false;
+};
+
+}  // namespace interlock::sql

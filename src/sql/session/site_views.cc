@@ -1,0 +1,79 @@
+#include "sql/session/site_views.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "kv/site_calls.h"
+#include "sql/session/future.h"
+#include "sql/session/session.h"
+#include "sql/types/text_format.h"
+
+namespace interlock::sql {
+namespace {
+
+Task<std::vector<Row>> read_site_view(Session& session, const VirtualTable& view) {
+  proto::SiteCall call;
+  call.set_name(view.name);
+  const std::vector<proto::TextTable> tables = co_await call_all_sites(session, std::move(call));
+  std::vector<Row> rows;
+  for (const proto::TextTable& table : tables) {
+    for (const proto::TextRow& text_row : table.rows()) {
+      // A site that runs another version may send fewer or more columns.
+      Row& row = rows.emplace_back(view.columns.size());
+      for (int index = 0; index < std::min<int>(text_row.values_size(), row.size()); ++index) {
+        const std::string& text = text_row.values(index);
+        if (text.empty()) continue;
+        row[index] = parse_text(text, view.columns[index].type, session.get_environment());
+      }
+    }
+  }
+  co_return rows;
+}
+
+}  // namespace
+
+Task<proto::TextTable> call_site(Session& session, proto::SiteCall call) {
+  Future<Result<proto::TextTable>> answer;
+  session.get_engine().transactions.call_site(std::move(call), answer.get_resolver());
+  Result<proto::TextTable> result = co_await answer;
+  if (!result.has_value()) throw result.error();
+  co_return std::move(*result);
+}
+
+Task<std::vector<proto::TextTable>> call_all_sites(Session& session, proto::SiteCall call) {
+  kv::TransactionService& transactions = session.get_engine().transactions;
+  std::vector<Future<Result<proto::TextTable>>> answers(transactions.get_site_count());
+  for (SiteId site = 1; site <= answers.size(); ++site) {
+    call.set_site(site);
+    transactions.call_site(call, answers[site - 1].get_resolver());
+  }
+  std::vector<proto::TextTable> tables;
+  for (SiteId site = 1; site <= answers.size(); ++site) {
+    Result<proto::TextTable> result = co_await answers[site - 1];
+    if (result.has_value()) {
+      tables.push_back(std::move(*result));
+    } else {
+      session.send_notice(NoticeLevel::warning,
+                          Error(error_code::warning, fmt::format("site {} was skipped: {}", site,
+                                                                 result.error().message)));
+    }
+  }
+  co_return tables;
+}
+
+std::vector<VirtualTableDefinition> define_site_views() {
+  std::vector<VirtualTableDefinition> tables;
+  for (const kv::SystemView& view : kv::get_system_views()) {
+    VirtualTableDefinition& table = tables.emplace_back();
+    table.name = view.name;
+    table.schema = "pg_catalog";
+    table.read = read_site_view;
+    for (const kv::ViewColumn& column : view.columns) {
+      table.columns.push_back({std::string(column.name), *find_type_by_name(column.type_name)});
+    }
+  }
+  return tables;
+}
+
+}  // namespace interlock::sql

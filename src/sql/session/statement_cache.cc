@@ -1,0 +1,117 @@
+#include "sql/session/statement_cache.h"
+
+#include <utility>
+
+#include "base/error.h"
+#include "sql/session/session_commands.h"
+#include "sql/session/system_catalog.h"
+#include "sql/types/utf8.h"
+
+namespace interlock::sql {
+namespace {
+
+// A parse tree and a plan take about 100 times the bytes of their text.
+constexpr std::size_t max_generation_text_bytes = std::size_t{256} << 10;
+constexpr std::size_t max_cached_text_bytes = std::size_t{64} << 10;
+
+// Describes a statement that the session executes, or plans only when it runs.
+class DescriptionOnly final : public Statement {
+ public:
+  explicit DescriptionOnly(StatementDescription description) {
+    description_ = std::move(description);
+  }
+  Task<StatementResult> execute(StatementContext&, Row) const override {
+    throw Error(error_code::internal_error, "a statement without a plan was executed");
+  }
+};
+
+StatementKind classify_statement(const PgQuery__Node* node) {
+  if (node == nullptr) return StatementKind::empty;
+  switch (node->node_case) {
+    case PG_QUERY__NODE__NODE_SELECT_STMT:
+    case PG_QUERY__NODE__NODE_INSERT_STMT:
+    case PG_QUERY__NODE__NODE_UPDATE_STMT:
+    case PG_QUERY__NODE__NODE_DELETE_STMT:
+    case PG_QUERY__NODE__NODE_CALL_STMT:
+    case PG_QUERY__NODE__NODE_EXPLAIN_STMT:
+      return StatementKind::planned;
+    case PG_QUERY__NODE__NODE_TRANSACTION_STMT:
+      return StatementKind::transaction_control;
+    case PG_QUERY__NODE__NODE_COPY_STMT:
+      return StatementKind::copy;
+    default:
+      return is_session_command(*node) ? StatementKind::session_command
+                                       : StatementKind::schema_change;
+  }
+}
+
+}  // namespace
+
+CachedStatement::CachedStatement(ParsedStatement parsed, std::span<const Type> declared_types)
+    : parsed_(std::move(parsed)),
+      declared_types_(declared_types.begin(), declared_types.end()),
+      kind_(classify_statement(parsed_.node)) {}
+
+bool CachedStatement::is_transaction_exit() const {
+  if (kind_ != StatementKind::transaction_control) return false;
+  const auto kind = parsed_.node->transaction_stmt->kind;
+  return kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT ||
+         kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK ||
+         kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO;
+}
+
+const std::shared_ptr<const Statement>& CachedStatement::get_plan(
+    const std::shared_ptr<const Catalog>& catalog) {
+  if (kind_ == StatementKind::planned) {
+    if (plan_catalog_ != catalog) {
+      plan_ = prepare_query(parsed_, catalog, declared_types_);
+      plan_catalog_ = catalog;
+    }
+  } else if (!plan_) {
+    StatementDescription description;
+    if (kind_ == StatementKind::session_command) description = describe_command(*parsed_.node);
+    description.parameter_types = declared_types_;
+    plan_ = std::make_shared<DescriptionOnly>(std::move(description));
+  }
+  return plan_;
+}
+
+std::shared_ptr<CachedStatement> StatementCache::get_statement(
+    std::string_view text, std::span<const Type> declared_types) {
+  key_.clear();
+  for (const Type type : declared_types) {
+    key_.push_back(static_cast<char>(type.get_oid() >> 8 | 0x80));
+    key_.push_back(static_cast<char>(type.get_oid()));
+  }
+  key_.push_back('\0');
+  const bool is_cacheable = text.size() <= max_cached_text_bytes;
+  std::shared_ptr<CachedStatement> statement;
+  if (is_cacheable) {
+    key_.append(text);
+    if (const auto entry = current_.find(key_); entry != current_.end()) return entry->second;
+    if (const auto entry = previous_.find(key_); entry != previous_.end()) {
+      statement = entry->second;
+    }
+  }
+  if (!statement) {
+    validate_utf8(text);
+    std::vector<ParsedStatement> parsed = parse_query(text);
+    if (parsed.size() > 1) {
+      throw Error(error_code::syntax_error,
+                  "cannot insert multiple commands into a prepared statement");
+    }
+    statement = std::make_shared<CachedStatement>(
+        parsed.empty() ? ParsedStatement() : std::move(parsed.front()), declared_types);
+  }
+  if (is_cacheable) {
+    if (current_text_bytes_ > max_generation_text_bytes) {
+      previous_ = std::exchange(current_, {});
+      current_text_bytes_ = 0;
+    }
+    current_text_bytes_ += key_.size();
+    current_.emplace(key_, statement);
+  }
+  return statement;
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/parse/parser.h"
+#include "sql/plan/statement.h"
+
+namespace interlock::sql {
+
+enum class StatementKind {
+  empty,
+  planned,        // Planned once for each catalog.
+  schema_change,  // Planned at each execution. Includes every unsupported statement.
+  transaction_control,
+  session_command,  // SET, SHOW, DISCARD and the like.
+  copy,
+};
+
+// A parsed statement with its latest plan, shared by the sessions of one gateway thread.
+class CachedStatement {
+ public:
+  // `parsed.node` is null for an empty query.
+  CachedStatement(ParsedStatement parsed, std::span<const Type> declared_types);
+
+  const ParsedStatement& get_parsed() const { return parsed_; }
+  StatementKind get_kind() const { return kind_; }
+  // True for the statements that a failed transaction accepts: COMMIT, ROLLBACK and ROLLBACK TO.
+  bool is_transaction_exit() const;
+
+  // Only the plan of StatementKind::planned can be executed; the others are only descriptions.
+  // Throws Error.
+  const std::shared_ptr<const Statement>& get_plan(const std::shared_ptr<const Catalog>& catalog);
+
+ private:
+  ParsedStatement parsed_;
+  std::vector<Type> declared_types_;
+  StatementKind kind_ = StatementKind::empty;
+  std::shared_ptr<const Statement> plan_;
+  std::shared_ptr<const Catalog> plan_catalog_;
+};
+
+// Statements by text and declared parameter types. Not thread-safe.
+class StatementCache {
+ public:
+  // Throws Error unless `text` is valid UTF-8 and parses as at most one statement.
+  std::shared_ptr<CachedStatement> get_statement(std::string_view text,
+                                                 std::span<const Type> declared_types);
+
+ private:
+  using Generation = absl::flat_hash_map<std::string, std::shared_ptr<CachedStatement>>;
+
+  // An entry survives until two generations have filled without its being used, which approximates
+  // LRU with no work on a hit.
+  Generation current_;
+  Generation previous_;
+  std::size_t current_text_bytes_ = 0;
+  std::string key_;  // Reused, so that a hit does not allocate.
+};
+
+}  // namespace interlock::sql

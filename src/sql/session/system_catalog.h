@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/task.h"
+#include "sql/bind/system_objects.h"
+#include "sql/plan/statement.h"
+
+namespace interlock::sql {
+
+class Session;
+
+struct VirtualTableDefinition : VirtualTable {
+  std::string_view schema;
+  Task<std::vector<Row>> (*read)(Session& session, const VirtualTable& table) = nullptr;
+};
+
+// Returns `catalog` with the session layer's functions and tables.
+PrepareEnvironment make_prepare_environment(std::shared_ptr<const Catalog> catalog);
+
+// As prepare_statement(), but also accepts the catalog queries of known clients.
+std::shared_ptr<const Statement> prepare_query(const ParsedStatement& parsed,
+                                               std::shared_ptr<const Catalog> catalog,
+                                               std::span<const Type> declared_types);
+
+}  // namespace interlock::sql
