@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -27,6 +28,11 @@ enum class CatalogRowKind : char {
 kv::KeyRange get_catalog_range();
 kv::KeyRange get_catalog_range(CatalogRowKind kind);
 
+// Returns nullopt for a key outside the catalog range.
+std::optional<CatalogRowKind> get_catalog_row_kind(std::string_view key);
+// Returns what follows the kind in a catalog key: a table id or a name.
+std::string_view get_catalog_key_suffix(std::string_view key);
+
 std::string make_catalog_version_key();
 std::string make_table_key(std::uint64_t table_id);
 std::string make_table_version_key(std::uint64_t table_id);
@@ -37,5 +43,6 @@ std::string encode_version(std::uint64_t version);
 
 // The counter of an identity column. It is outside the catalog range.
 std::string make_sequence_key(std::uint64_t table_id, std::uint32_t column);
+kv::KeyRange get_sequence_range(std::uint64_t table_id);
 
 }  // namespace interlock::sql

@@ -10,7 +10,8 @@
 
 namespace interlock::proto {
 class Expression;
-}
+class Type;
+}  // namespace interlock::proto
 
 namespace interlock::sql {
 
@@ -68,6 +69,10 @@ bool uses_environment(const Expression& expression);
 std::vector<const Expression*> split_conjuncts(const Expression& expression);
 // Returns the comparison that is equivalent to `kind` with its arguments swapped.
 ExpressionKind commute_comparison(ExpressionKind kind);
+
+void encode_type(Type type, proto::Type& encoded);
+// Throws Error.
+Type decode_type(const proto::Type& encoded);
 
 void encode_expression(const Expression& expression, proto::Expression& encoded);
 // Throws Error.

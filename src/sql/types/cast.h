@@ -35,5 +35,6 @@ struct IntegerRange {
 // `id` is smallint, integer or bigint.
 IntegerRange get_integer_range(TypeId id);
 [[noreturn]] void throw_out_of_range(TypeId id);
+[[noreturn]] void throw_non_finite_numeric();
 
 }  // namespace interlock::sql

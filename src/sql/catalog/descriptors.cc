@@ -1,0 +1,163 @@
+#include "sql/catalog/descriptors.h"
+
+#include <fmt/format.h>
+
+#include "base/error.h"
+#include "proto/catalog.pb.h"
+#include "sql/expression/expression_builder.h"
+#include "sql/types/row_encoding.h"
+
+namespace interlock::sql {
+namespace {
+
+constexpr std::uint32_t format_version = 1;
+
+template <typename Message>
+std::string serialize_descriptor(Message& message) {
+  message.set_format_version(format_version);
+  return message.SerializeAsString();
+}
+
+template <typename Message>
+Message parse_descriptor(std::string_view row) {
+  Message message;
+  if (!message.ParseFromArray(row.data(), static_cast<int>(row.size()))) throw_malformed_encoding();
+  if (message.format_version() != format_version) {
+    throw Error(error_code::data_corrupted,
+                fmt::format("catalog row has format_version={}, expected {}",
+                            message.format_version(), format_version));
+  }
+  return message;
+}
+
+void encode_column(const Column& column, proto::Column& encoded) {
+  encoded.set_name(column.name);
+  encode_type(column.type, *encoded.mutable_type());
+  encoded.set_is_not_null(column.is_not_null);
+  if (column.default_value) {
+    encode_expression(*column.default_value, *encoded.mutable_default_value());
+  }
+  encoded.set_default_text(column.default_text);
+  encoded.set_identity(static_cast<std::uint32_t>(column.identity));
+  encoded.set_is_hidden(column.is_hidden);
+  append_value(*encoded.mutable_missing_value(), column.missing_value);
+}
+
+Column decode_column(const proto::Column& encoded) {
+  std::string_view missing_value = encoded.missing_value();
+  Column column{.name = encoded.name(),
+                .type = decode_type(encoded.type()),
+                .is_not_null = encoded.is_not_null(),
+                .default_text = encoded.default_text(),
+                .identity = static_cast<Identity>(encoded.identity()),
+                .is_hidden = encoded.is_hidden(),
+                .missing_value = consume_value(missing_value)};
+  if (encoded.has_default_value())
+    column.default_value = decode_expression(encoded.default_value());
+  return column;
+}
+
+void encode_index(const Index& index, proto::Index& encoded) {
+  encoded.set_name(index.name);
+  encoded.set_key_space(static_cast<std::uint64_t>(index.key_space));
+  encoded.mutable_columns()->Add(index.columns.begin(), index.columns.end());
+  encoded.set_is_unique(index.is_unique);
+  encoded.set_is_constraint(index.is_constraint);
+  encoded.set_state(static_cast<std::uint32_t>(index.state));
+}
+
+Index decode_index(const proto::Index& encoded) {
+  return {.name = encoded.name(),
+          .key_space = KeySpace{encoded.key_space()},
+          .columns = {encoded.columns().begin(), encoded.columns().end()},
+          .is_unique = encoded.is_unique(),
+          .is_constraint = encoded.is_constraint(),
+          .state = static_cast<IndexState>(encoded.state())};
+}
+
+}  // namespace
+
+std::optional<std::uint32_t> Table::find_column(std::string_view column_name) const {
+  for (std::uint32_t position = 0; position < columns.size(); ++position) {
+    if (!columns[position].is_hidden && columns[position].name == column_name) return position;
+  }
+  return std::nullopt;
+}
+
+Column make_hidden_key_column() {
+  return {.name = "row_id",
+          .type = TypeId::uuid,
+          .is_not_null = true,
+          .default_value = make_call("interlock_generate_row_id", {}),
+          .is_hidden = true};
+}
+
+std::string encode_table(const Table& table) {
+  proto::Table encoded;
+  encoded.set_id(table.id);
+  encoded.set_version(table.version);
+  encoded.set_name(table.name);
+  for (const Column& column : table.columns) encode_column(column, *encoded.add_columns());
+  for (const Index& index : table.indexes) encode_index(index, *encoded.add_indexes());
+  for (const CheckConstraint& check : table.checks) {
+    proto::CheckConstraint& encoded_check = *encoded.add_checks();
+    encoded_check.set_name(check.name);
+    encode_expression(check.condition, *encoded_check.mutable_condition());
+    encoded_check.set_text(check.text);
+  }
+  encoded.set_fixed_site(table.fixed_site);
+  return serialize_descriptor(encoded);
+}
+
+Table decode_table(std::string_view row) {
+  const auto encoded = parse_descriptor<proto::Table>(row);
+  Table table{.id = encoded.id(),
+              .version = encoded.version(),
+              .name = encoded.name(),
+              .fixed_site = encoded.fixed_site()};
+  for (const auto& column : encoded.columns()) table.columns.push_back(decode_column(column));
+  for (const auto& index : encoded.indexes()) table.indexes.push_back(decode_index(index));
+  for (const auto& check : encoded.checks()) {
+    table.checks.push_back({check.name(), decode_expression(check.condition()), check.text()});
+  }
+  return table;
+}
+
+std::string encode_routine(const Routine& routine) {
+  proto::Routine encoded;
+  encoded.set_name(routine.name);
+  encoded.set_is_procedure(routine.is_procedure);
+  for (const RoutineParameter& parameter : routine.parameters) {
+    proto::RoutineParameter& encoded_parameter = *encoded.add_parameters();
+    encoded_parameter.set_name(parameter.name);
+    encode_type(parameter.type, *encoded_parameter.mutable_type());
+  }
+  encoded.set_definition(routine.definition);
+  return serialize_descriptor(encoded);
+}
+
+Routine decode_routine(std::string_view row) {
+  const auto encoded = parse_descriptor<proto::Routine>(row);
+  Routine routine{encoded.name(), encoded.is_procedure(), {}, encoded.definition()};
+  for (const auto& parameter : encoded.parameters()) {
+    routine.parameters.push_back({parameter.name(), decode_type(parameter.type())});
+  }
+  return routine;
+}
+
+std::string encode_user(const User& user) {
+  proto::User encoded;
+  encoded.set_name(user.name);
+  encoded.set_password_verifier(user.password_verifier);
+  encoded.set_is_administrator(user.is_administrator);
+  encoded.set_can_login(user.can_login);
+  return serialize_descriptor(encoded);
+}
+
+User decode_user(std::string_view row) {
+  const auto encoded = parse_descriptor<proto::User>(row);
+  return {encoded.name(), encoded.password_verifier(), encoded.is_administrator(),
+          encoded.can_login()};
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,93 @@
+#include "sql/catalog/keys.h"
+
+#include "sql/types/big_endian.h"
+
+namespace interlock::sql {
+namespace {
+
+// The first byte of a key space is 1 for these, and 2 for tables and indexes.
+constexpr KeySpace catalog_key_space{0x0100'0000'0000'0001};
+constexpr KeySpace sequence_key_space{0x0100'0000'0000'0002};
+constexpr std::uint64_t first_table_key_space = 0x0200'0000'0000'0000;
+
+std::string make_catalog_key(CatalogRowKind kind, std::string_view suffix = {}) {
+  std::string key = make_key_prefix(catalog_key_space);
+  key += static_cast<char>(kind);
+  key += suffix;
+  return key;
+}
+
+// No suffix starts with 0xff.
+kv::KeyRange make_prefix_range(const std::string& prefix) { return {prefix, prefix + '\xff'}; }
+
+std::string encode_table_id(std::uint64_t table_id) { return encode_version(table_id); }
+
+}  // namespace
+
+KeySpace make_key_space(std::uint64_t random_bits) {
+  return KeySpace{first_table_key_space | (random_bits >> 8)};
+}
+
+std::string make_key_prefix(KeySpace key_space) {
+  std::string prefix;
+  append_big_endian(prefix, static_cast<std::uint64_t>(key_space), kv::key_space_size);
+  return prefix;
+}
+
+kv::KeyRange get_key_range(KeySpace key_space) {
+  return make_prefix_range(make_key_prefix(key_space));
+}
+
+kv::KeyRange get_catalog_range() { return get_key_range(catalog_key_space); }
+
+kv::KeyRange get_catalog_range(CatalogRowKind kind) {
+  return {make_catalog_key(kind),
+          make_catalog_key(static_cast<CatalogRowKind>(static_cast<char>(kind) + 1))};
+}
+
+std::optional<CatalogRowKind> get_catalog_row_kind(std::string_view key) {
+  if (key.size() <= kv::key_space_size || !key.starts_with(make_key_prefix(catalog_key_space))) {
+    return std::nullopt;
+  }
+  return static_cast<CatalogRowKind>(key[kv::key_space_size]);
+}
+
+std::string_view get_catalog_key_suffix(std::string_view key) {
+  return key.substr(kv::key_space_size + 1);
+}
+
+std::string make_catalog_version_key() { return make_catalog_key(CatalogRowKind::catalog_version); }
+
+std::string make_table_key(std::uint64_t table_id) {
+  return make_catalog_key(CatalogRowKind::table, encode_table_id(table_id));
+}
+
+std::string make_table_version_key(std::uint64_t table_id) {
+  return make_catalog_key(CatalogRowKind::table_version, encode_table_id(table_id));
+}
+
+std::string make_routine_key(std::string_view name) {
+  return make_catalog_key(CatalogRowKind::routine, name);
+}
+
+std::string make_user_key(std::string_view name) {
+  return make_catalog_key(CatalogRowKind::user, name);
+}
+
+std::string encode_version(std::uint64_t version) {
+  std::string row;
+  append_big_endian(row, version, sizeof(version));
+  return row;
+}
+
+std::string make_sequence_key(std::uint64_t table_id, std::uint32_t column) {
+  std::string key = get_sequence_range(table_id).begin;
+  append_big_endian(key, column, sizeof(column));
+  return key;
+}
+
+kv::KeyRange get_sequence_range(std::uint64_t table_id) {
+  return make_prefix_range(make_key_prefix(sequence_key_space) + encode_table_id(table_id));
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,178 @@
+#include "sql/expression/evaluator.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/error.h"
+#include "sql/expression/builtin_function.h"
+#include "sql/types/cast.h"
+
+namespace interlock::sql {
+namespace {
+
+// Avoids copying a leaf. The result refers to `storage`, `expression` or `context`.
+const Value& evaluate_operand(const Expression& expression, const EvaluationContext& context,
+                              Value& storage) {
+  switch (expression.kind) {
+    case ExpressionKind::constant:
+      return expression.value;
+    case ExpressionKind::column:
+      return context.columns[expression.index];
+    case ExpressionKind::parameter:
+      return context.parameters[expression.index];
+    default:
+      storage = evaluate_expression(expression, context);
+      return storage;
+  }
+}
+
+Value evaluate_call(const Expression& call, const EvaluationContext& context) {
+  std::array<Value, max_builtin_argument_count> storage;
+  std::array<const Value*, max_builtin_argument_count> arguments{};
+  bool has_null = false;
+  std::size_t count = 0;
+  for (const Expression& argument : call.arguments) {
+    arguments[count] = &evaluate_operand(argument, context, storage[count]);
+    has_null = has_null || arguments[count]->is_null();
+    ++count;
+  }
+  if (has_null && call.function->is_strict) return {};
+  return call.function->implementation(
+      {{arguments.data(), count}, call.type.id, context.environment});
+}
+
+Value evaluate_comparison(const Expression& comparison, const EvaluationContext& context) {
+  Value left_storage;
+  Value right_storage;
+  const Value& left = evaluate_operand(comparison.arguments[0], context, left_storage);
+  const Value& right = evaluate_operand(comparison.arguments[1], context, right_storage);
+  if (comparison.kind != ExpressionKind::is_distinct && (left.is_null() || right.is_null())) {
+    return {};
+  }
+  const int order = compare_values(left, right);
+  switch (comparison.kind) {
+    case ExpressionKind::equal:
+      return Value(order == 0);
+    case ExpressionKind::less:
+      return Value(order < 0);
+    case ExpressionKind::less_or_equal:
+      return Value(order <= 0);
+    case ExpressionKind::greater:
+      return Value(order > 0);
+    case ExpressionKind::greater_or_equal:
+      return Value(order >= 0);
+    default:
+      return Value(order != 0);
+  }
+}
+
+// AND if `deciding_value` is false, OR if it is true.
+Value evaluate_connective(const Expression& connective, const EvaluationContext& context,
+                          bool deciding_value) {
+  bool has_null = false;
+  for (const Expression& argument : connective.arguments) {
+    const Value value = evaluate_expression(argument, context);
+    if (value.is_null()) {
+      has_null = true;
+    } else if (value.is_true() == deciding_value) {
+      return Value(deciding_value);
+    }
+  }
+  return has_null ? Value() : Value(!deciding_value);
+}
+
+Value evaluate_case(const Expression& expression, const EvaluationContext& context) {
+  const std::vector<Expression>& arguments = expression.arguments;
+  for (std::size_t index = 0; index + 1 < arguments.size(); index += 2) {
+    if (evaluate_condition(arguments[index], context)) {
+      return evaluate_expression(arguments[index + 1], context);
+    }
+  }
+  return evaluate_expression(arguments.back(), context);
+}
+
+Value evaluate_coalesce(const Expression& expression, const EvaluationContext& context) {
+  for (const Expression& argument : expression.arguments) {
+    if (Value value = evaluate_expression(argument, context); !value.is_null()) return value;
+  }
+  return {};
+}
+
+Value evaluate_in_list(const Expression& expression, const EvaluationContext& context) {
+  Value operand_storage;
+  const Value& operand = evaluate_operand(expression.arguments[0], context, operand_storage);
+  if (operand.is_null()) return {};
+  bool has_null = false;
+  Value storage;
+  for (const Expression& argument : std::span(expression.arguments).subspan(1)) {
+    const Value& element = evaluate_operand(argument, context, storage);
+    if (compare_values(operand, element) == 0) return Value(true);
+    has_null = has_null || element.is_null();
+  }
+  return has_null ? Value() : Value(false);
+}
+
+Value evaluate_unary(const Expression& expression, const EvaluationContext& context) {
+  Value storage;
+  const Expression& argument = expression.arguments[0];
+  const Value& operand = evaluate_operand(argument, context, storage);
+  if (expression.kind == ExpressionKind::is_null) return Value(operand.is_null());
+  if (operand.is_null()) return {};
+  if (expression.kind == ExpressionKind::logical_not) return Value(!operand.is_true());
+  return cast_value(operand, argument.type, expression.type,
+                    static_cast<CastContext>(expression.index), context.environment);
+}
+
+}  // namespace
+
+Value evaluate_expression(const Expression& expression, const EvaluationContext& context) {
+  switch (expression.kind) {
+    case ExpressionKind::constant:
+      return expression.value;
+    case ExpressionKind::column:
+      return context.columns[expression.index];
+    case ExpressionKind::parameter:
+      return context.parameters[expression.index];
+    case ExpressionKind::call:
+      return evaluate_call(expression, context);
+    case ExpressionKind::cast:
+    case ExpressionKind::logical_not:
+    case ExpressionKind::is_null:
+      return evaluate_unary(expression, context);
+    case ExpressionKind::logical_and:
+      return evaluate_connective(expression, context, false);
+    case ExpressionKind::logical_or:
+      return evaluate_connective(expression, context, true);
+    case ExpressionKind::case_when:
+      return evaluate_case(expression, context);
+    case ExpressionKind::coalesce:
+      return evaluate_coalesce(expression, context);
+    case ExpressionKind::in_list:
+      return evaluate_in_list(expression, context);
+    default:
+      return evaluate_comparison(expression, context);
+  }
+}
+
+bool evaluate_condition(const Expression& condition, const EvaluationContext& context) {
+  return evaluate_expression(condition, context).is_true();
+}
+
+void fold_constants(Expression& expression, const EvaluationContext& context) {
+  rewrite_nodes(expression, [&](Expression& node) {
+    const auto is_constant = [](const Expression& argument) {
+      return argument.kind == ExpressionKind::constant;
+    };
+    if (is_constant(node) || node.kind == ExpressionKind::column ||
+        !std::ranges::all_of(node.arguments, is_constant) || is_volatile(node)) {
+      return;
+    }
+    try {
+      node = {.type = node.type, .value = evaluate_expression(node, context)};
+    } catch (const Error&) {
+      return;
+    }
+  });
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,299 @@
+#include "sql/expression/expression_builder.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <optional>
+#include <utility>
+
+#include "base/error.h"
+#include "sql/expression/builtin_function.h"
+#include "sql/types/datetime.h"
+
+namespace interlock::sql {
+namespace {
+
+constexpr std::size_t max_argument_count = 100;
+
+constexpr auto comparison_operators = std::to_array<std::pair<std::string_view, ExpressionKind>>({
+    {"=", ExpressionKind::equal},
+    {"<>", ExpressionKind::not_equal},
+    {"<", ExpressionKind::less},
+    {"<=", ExpressionKind::less_or_equal},
+    {">", ExpressionKind::greater},
+    {">=", ExpressionKind::greater_or_equal},
+});
+
+template <typename... Expressions>
+std::vector<Expression> make_list(Expressions&&... expressions) {
+  std::vector<Expression> list;
+  (list.push_back(std::forward<Expressions>(expressions)), ...);
+  return list;
+}
+
+Expression make_node(ExpressionKind kind, Type type, std::vector<Expression> arguments) {
+  return {.kind = kind, .type = type, .arguments = std::move(arguments)};
+}
+
+Expression make_call_node(const BuiltinFunction& function, Type type,
+                          std::vector<Expression> arguments) {
+  Expression call = make_node(ExpressionKind::call, type, std::move(arguments));
+  call.function = &function;
+  return call;
+}
+
+std::vector<TypeId> get_type_ids(std::span<const Expression> expressions) {
+  std::vector<TypeId> ids;
+  for (const Expression& expression : expressions) ids.push_back(expression.type.id);
+  return ids;
+}
+
+bool is_string_or_unknown(Type type) {
+  return type.id == TypeId::unknown || get_type_info(type.id).category == TypeCategory::string;
+}
+
+// Casts implicitly, unless the value would stay the same.
+void convert_operand(Expression& operand, TypeId type) {
+  const bool is_unchanged = operand.type.id == type ||
+                            (operand.type.is_integer() && Type(type).is_integer()) ||
+                            (operand.type.id != TypeId::unknown &&
+                             is_string_or_unknown(operand.type) && type == TypeId::text);
+  if (!is_unchanged) operand = make_cast(std::move(operand), type, CastContext::implicit);
+}
+
+Type convert_to_common_type(std::span<Expression* const> operands, std::string_view construct) {
+  std::vector<Type> types;
+  for (const Expression* operand : operands) types.push_back(operand->type);
+  const Type type = find_common_type(types, construct);
+  for (Expression* operand : operands) {
+    *operand = make_cast(std::move(*operand), type, CastContext::implicit);
+  }
+  return type;
+}
+
+Type convert_to_common_type(std::vector<Expression>& operands, std::string_view construct) {
+  std::vector<Expression*> pointers;
+  pointers.reserve(operands.size());
+  for (Expression& operand : operands) pointers.push_back(&operand);
+  return convert_to_common_type(pointers, construct);
+}
+
+// Returns the type in which `operator_name` compares the first of `operands` with the others.
+TypeId find_comparison_type(std::string_view operator_name, std::span<const Expression> operands) {
+  TypeId common = TypeId::unknown;
+  for (const Expression& operand : operands) {
+    const TypeId type = operand.type.id;
+    if (common == TypeId::unknown || common == TypeId::varchar) {
+      if (common != TypeId::unknown && !is_string_or_unknown(type)) {
+        throw_undefined_function(operator_name, std::array{common, type});
+      }
+      if (type != TypeId::unknown) common = type;
+    } else if (type == TypeId::text && common == TypeId::character) {
+      common = type;
+    } else if (!can_cast(type, common, CastContext::implicit)) {
+      if (!can_cast(common, type, CastContext::implicit)) {
+        throw_undefined_function(operator_name, std::array{common, type});
+      }
+      common = type;
+    }
+  }
+  return common == TypeId::unknown || common == TypeId::varchar ? TypeId::text : common;
+}
+
+Expression make_comparison(ExpressionKind kind, std::string_view operator_name,
+                           std::vector<Expression> operands) {
+  const TypeId type = find_comparison_type(operator_name, operands);
+  for (Expression& operand : operands) convert_operand(operand, type);
+  return make_node(kind, TypeId::boolean, std::move(operands));
+}
+
+Expression make_logical(ExpressionKind kind, std::string_view name,
+                        std::vector<Expression> operands) {
+  for (Expression& operand : operands) operand = make_condition(std::move(operand), name);
+  return make_node(kind, TypeId::boolean, std::move(operands));
+}
+
+// Returns nullopt if the result depends on the session, or is an error that only evaluation should
+// report. An invalid literal is an error at once, as in PostgreSQL.
+std::optional<Value> cast_constant(const Expression& constant, Type type, CastContext context) {
+  const Environment environment;
+  const Environment other_environment{absl::FixedTimeZone(3600), 2 * microseconds_per_day};
+  const bool is_literal = constant.type.id == TypeId::unknown;
+  // Two environments cannot prove that a conversion between local time and UTC is constant.
+  if (!is_literal && !constant.value.is_null() && constant.type.id != type.id &&
+      constant.type.id == TypeId::timestamptz) {
+    return std::nullopt;
+  }
+  try {
+    Value value = cast_value(constant.value, constant.type, type, context, environment);
+    const Value other = cast_value(constant.value, constant.type, type, context, other_environment);
+    if (compare_values(value, other) == 0) return value;
+  } catch (const Error& error) {
+    if (is_literal && error.code != error_code::string_data_right_truncation) throw;
+  }
+  return std::nullopt;
+}
+
+// greatest() and least() become a chain of calls with two arguments.
+Expression make_extreme(const BuiltinFunction& function, std::vector<Expression> arguments) {
+  const Type type =
+      convert_to_common_type(arguments, function.name == "least" ? "LEAST" : "GREATEST");
+  Expression result = std::move(arguments.front());
+  for (Expression& argument : std::span(arguments).subspan(1)) {
+    result = make_call_node(function, type, make_list(std::move(result), std::move(argument)));
+  }
+  return result;
+}
+
+Expression make_nullif(std::vector<Expression> arguments) {
+  arguments = make_comparison(ExpressionKind::equal, "=", std::move(arguments)).arguments;
+  const Type type = arguments[0].type.id == TypeId::varchar ? TypeId::text : arguments[0].type;
+  return make_call_node(get_overloads("nullif").front(), type, std::move(arguments));
+}
+
+// Restores the trailing spaces of a char(n), which LIKE and concat() see.
+Expression pad_character(Expression operand) {
+  if (operand.type.id != TypeId::character || !operand.type.has_modifier()) return operand;
+  Expression length = make_constant(Value(operand.type.get_max_length()), TypeId::integer);
+  return make_call("rpad", std::move(operand), std::move(length));
+}
+
+// concat() uses the output format of each argument, and skips NULL.
+Expression make_concat(std::vector<Expression> arguments) {
+  const Expression empty = make_constant(Value(std::string()), TypeId::text);
+  Expression result = empty;
+  for (Expression& argument : arguments) {
+    const Type type =
+        argument.type.id == TypeId::boolean ? Type(TypeId::varchar, 1 + 4) : Type(TypeId::text);
+    Expression text =
+        make_cast(pad_character(std::move(argument)), type, CastContext::explicit_cast);
+    result = make_call("||", std::move(result), make_coalesce(make_list(std::move(text), empty)));
+  }
+  return result;
+}
+
+}  // namespace
+
+Expression make_constant(Value value, Type type) {
+  return {.kind = ExpressionKind::constant, .type = type, .value = std::move(value)};
+}
+
+Expression make_column(std::uint32_t index, Type type) {
+  return {ExpressionKind::column, type, index};
+}
+
+Expression make_parameter(std::uint32_t index, Type type) {
+  return {ExpressionKind::parameter, type, index};
+}
+
+Expression make_cast(Expression operand, Type type, CastContext context) {
+  if (operand.kind == ExpressionKind::parameter && operand.type.id == TypeId::unknown) {
+    operand.type = type.id;
+  }
+  if (operand.type == type) return operand;
+  if (!can_cast(operand.type.id, type.id, context)) {
+    throw Error(error_code::cannot_coerce,
+                fmt::format("cannot cast type {} to {}", format_type(operand.type.id),
+                            format_type(type.id)));
+  }
+  if (operand.kind == ExpressionKind::constant) {
+    if (std::optional<Value> value = cast_constant(operand, type, context)) {
+      return make_constant(std::move(*value), type);
+    }
+  }
+  Expression cast = make_node(ExpressionKind::cast, type, make_list(std::move(operand)));
+  cast.index = static_cast<std::uint32_t>(context);
+  return cast;
+}
+
+Expression make_condition(Expression operand, std::string_view construct) {
+  if (!can_cast(operand.type.id, TypeId::boolean, CastContext::assignment)) {
+    throw Error(error_code::datatype_mismatch,
+                fmt::format("argument of {} must be type boolean, not type {}", construct,
+                            format_type(operand.type.id)));
+  }
+  return make_cast(std::move(operand), TypeId::boolean, CastContext::assignment);
+}
+
+Expression make_call(std::string_view name, std::vector<Expression> arguments) {
+  if (arguments.size() > max_argument_count) {
+    throw Error(
+        error_code::too_many_arguments,
+        fmt::format("cannot pass more than {} arguments to a function", max_argument_count));
+  }
+  if (arguments.size() == 2) {
+    for (const auto& [operator_name, kind] : comparison_operators) {
+      if (name == operator_name) return make_comparison(kind, name, std::move(arguments));
+    }
+    if (name == "nullif") return make_nullif(std::move(arguments));
+    if (name.find("~~") != name.npos) arguments[0] = pad_character(std::move(arguments[0]));
+    if (name == "||" && std::ranges::any_of(arguments, is_string_or_unknown, &Expression::type)) {
+      for (Expression& argument : arguments) {
+        argument = make_cast(std::move(argument), TypeId::text, CastContext::assignment);
+      }
+    }
+  }
+  if (!arguments.empty()) {
+    if (name == "concat") return make_concat(std::move(arguments));
+    if (name == "greatest" || name == "least") {
+      return make_extreme(get_overloads(name).front(), std::move(arguments));
+    }
+  }
+  const BuiltinFunction& function = resolve_function(name, get_type_ids(arguments));
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    convert_operand(arguments[index], function.parameter_types[index]);
+  }
+  return make_call_node(function, function.result_type, std::move(arguments));
+}
+
+Expression make_call(std::string_view name, Expression left, Expression right) {
+  return make_call(name, make_list(std::move(left), std::move(right)));
+}
+
+bool is_builtin_function(std::string_view name) {
+  return name == "concat" || !get_overloads(name).empty();
+}
+
+Expression make_and(std::vector<Expression> operands) {
+  return make_logical(ExpressionKind::logical_and, "AND", std::move(operands));
+}
+
+Expression make_or(std::vector<Expression> operands) {
+  return make_logical(ExpressionKind::logical_or, "OR", std::move(operands));
+}
+
+Expression make_not(Expression operand) {
+  return make_logical(ExpressionKind::logical_not, "NOT", make_list(std::move(operand)));
+}
+
+Expression make_is_null(Expression operand) {
+  return make_node(ExpressionKind::is_null, TypeId::boolean, make_list(std::move(operand)));
+}
+
+Expression make_is_distinct(Expression left, Expression right) {
+  return make_comparison(ExpressionKind::is_distinct, "=",
+                         make_list(std::move(left), std::move(right)));
+}
+
+Expression make_case(std::vector<Expression> arguments) {
+  std::vector<Expression*> results = {&arguments.back()};
+  for (std::size_t index = 0; index + 1 < arguments.size(); index += 2) {
+    arguments[index] = make_condition(std::move(arguments[index]), "CASE/WHEN");
+    results.push_back(&arguments[index + 1]);
+  }
+  const Type type = convert_to_common_type(results, "CASE");
+  return make_node(ExpressionKind::case_when, type, std::move(arguments));
+}
+
+Expression make_coalesce(std::vector<Expression> arguments) {
+  const Type type = convert_to_common_type(arguments, "COALESCE");
+  return make_node(ExpressionKind::coalesce, type, std::move(arguments));
+}
+
+Expression make_in_list(Expression operand, std::vector<Expression> list) {
+  list.insert(list.begin(), std::move(operand));
+  return make_comparison(ExpressionKind::in_list, "=", std::move(list));
+}
+
+}  // namespace interlock::sql

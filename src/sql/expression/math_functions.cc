@@ -1,0 +1,244 @@
+#include <cmath>
+#include <functional>
+#include <numbers>
+
+#include "base/error.h"
+#include "sql/expression/builtin_function.h"
+#include "sql/types/cast.h"
+
+namespace interlock::sql {
+namespace {
+
+using enum TypeId;
+
+void check_divisor(bool is_zero) {
+  if (is_zero) throw Error(error_code::division_by_zero, "division by zero");
+}
+
+Value make_integer(const Call& call, __int128 result) {
+  const IntegerRange range = get_integer_range(call.result_type);
+  if (result < range.min || result > range.max) throw_out_of_range(call.result_type);
+  return Value(static_cast<std::int64_t>(result));
+}
+
+template <typename Operator>
+Value apply_to_integers(const Call& call) {
+  return make_integer(call, Operator()(__int128{call.get_integer(0)}, call.get_integer(1)));
+}
+
+Value divide_integers(const Call& call) {
+  const std::int64_t divisor = call.get_integer(1);
+  check_divisor(divisor == 0);
+  if (divisor == -1) return make_integer(call, -__int128{call.get_integer(0)});
+  return Value(call.get_integer(0) / divisor);
+}
+
+Value get_integer_remainder(const Call& call) {
+  const std::int64_t divisor = call.get_integer(1);
+  check_divisor(divisor == 0);
+  return Value(divisor == -1 ? 0 : call.get_integer(0) % divisor);
+}
+
+Value negate_integer(const Call& call) {
+  return make_integer(call, -__int128{call.get_integer(0)});
+}
+
+Value get_first_argument(const Call& call) { return call.get_value(0); }
+
+// As in PostgreSQL, the count wraps at the operand's width, and excess bits are discarded.
+template <bool is_left>
+Value shift_integer(const Call& call) {
+  const std::int64_t value = call.get_integer(0);
+  const std::int64_t count = call.get_integer(1) & (call.result_type == bigint ? 63 : 31);
+  const std::int64_t result = is_left ? value << count : value >> count;
+  if (call.result_type == smallint) return Value(static_cast<std::int16_t>(result));
+  return Value(call.result_type == integer ? static_cast<std::int32_t>(result) : result);
+}
+
+template <typename Operator>
+Value apply_to_numerics(const Call& call) {
+  return Value(Operator()(call.get_numeric(0), call.get_numeric(1)));
+}
+
+template <Rounding rounding>
+Value round_numeric(const Call& call) {
+  const auto scale = static_cast<int>(call.arguments.size() > 1 ? call.get_integer(1) : 0);
+  return Value(call.get_numeric(0).rescale(scale, rounding));
+}
+
+// Fails if finite arguments gave an infinity, or arguments other than 0 gave 0 by underflow.
+Value make_double(const Call& call, double result, bool can_underflow = false) {
+  bool are_arguments_finite = true;
+  for (const Value* argument : call.arguments) {
+    are_arguments_finite = are_arguments_finite && std::isfinite(argument->get_double());
+  }
+  if (are_arguments_finite && std::isinf(result)) {
+    throw Error(error_code::numeric_value_out_of_range, "value out of range: overflow");
+  }
+  if (are_arguments_finite && can_underflow && result == 0) {
+    throw Error(error_code::numeric_value_out_of_range, "value out of range: underflow");
+  }
+  return Value(result);
+}
+
+template <typename Operator>
+Value apply_to_doubles(const Call& call) {
+  return make_double(call, Operator()(call.get_double(0), call.get_double(1)));
+}
+
+template <double (*function)(double)>
+Value apply_to_double(const Call& call) {
+  return Value(function(call.get_double(0)));
+}
+
+Value multiply_doubles(const Call& call) {
+  const double left = call.get_double(0);
+  const double right = call.get_double(1);
+  return make_double(call, left * right, left != 0 && right != 0);
+}
+
+Value divide_doubles(const Call& call) {
+  const double dividend = call.get_double(0);
+  check_divisor(call.get_double(1) == 0 && !std::isnan(dividend));
+  return make_double(call, dividend / call.get_double(1), dividend != 0);
+}
+
+Value raise_to_power(const Call& call) {
+  const double base = call.get_double(0);
+  const double exponent = call.get_double(1);
+  if (base == 0 && exponent < 0) {
+    throw Error(error_code::invalid_argument_for_power_function,
+                "zero raised to a negative power is undefined");
+  }
+  if (base < 0 && std::floor(exponent) < exponent) {
+    throw Error(error_code::invalid_argument_for_power_function,
+                "a negative number raised to a non-integer power yields a complex result");
+  }
+  return make_double(call, std::pow(base, exponent), base != 0);
+}
+
+Value get_square_root(const Call& call) {
+  if (call.get_double(0) < 0) {
+    throw Error(error_code::invalid_argument_for_power_function,
+                "cannot take square root of a negative number");
+  }
+  return Value(std::sqrt(call.get_double(0)));
+}
+
+template <double (*function)(double)>
+Value get_logarithm(const Call& call) {
+  const double value = call.get_double(0);
+  if (value <= 0) {
+    throw Error(error_code::invalid_argument_for_logarithm,
+                value == 0 ? "cannot take logarithm of zero"
+                           : "cannot take logarithm of a negative number");
+  }
+  return Value(function(value));
+}
+
+std::vector<BuiltinFunction> get_integer_functions(TypeId type) {
+  return {
+      {"+", {type, type}, type, apply_to_integers<std::plus<>>},
+      {"-", {type, type}, type, apply_to_integers<std::minus<>>},
+      {"*", {type, type}, type, apply_to_integers<std::multiplies<>>},
+      {"/", {type, type}, type, divide_integers},
+      {"%", {type, type}, type, get_integer_remainder},
+      {"mod", {type, type}, type, get_integer_remainder},
+      {"&", {type, type}, type, apply_to_integers<std::bit_and<>>},
+      {"|", {type, type}, type, apply_to_integers<std::bit_or<>>},
+      {"#", {type, type}, type, apply_to_integers<std::bit_xor<>>},
+      {"<<", {type, integer}, type, shift_integer<true>},
+      {">>", {type, integer}, type, shift_integer<false>},
+      {"~", {type}, type, [](const Call& call) { return Value(~call.get_integer(0)); }},
+      {"+", {type}, type, get_first_argument},
+      {"-", {type}, type, negate_integer},
+      {"abs",
+       {type},
+       type,
+       [](const Call& call) {
+         return call.get_integer(0) < 0 ? negate_integer(call) : call.get_value(0);
+       }},
+  };
+}
+
+std::vector<BuiltinFunction> get_numeric_functions() {
+  return {
+      {"+", {numeric, numeric}, numeric, apply_to_numerics<std::plus<>>},
+      {"-", {numeric, numeric}, numeric, apply_to_numerics<std::minus<>>},
+      {"*", {numeric, numeric}, numeric, apply_to_numerics<std::multiplies<>>},
+      {"/", {numeric, numeric}, numeric, apply_to_numerics<std::divides<>>},
+      {"%", {numeric, numeric}, numeric, apply_to_numerics<std::modulus<>>},
+      {"mod", {numeric, numeric}, numeric, apply_to_numerics<std::modulus<>>},
+      {"+", {numeric}, numeric, get_first_argument},
+      {"-", {numeric}, numeric, [](const Call& call) { return Value(-call.get_numeric(0)); }},
+      {"abs",
+       {numeric},
+       numeric,
+       [](const Call& call) {
+         const Numeric& number = call.get_numeric(0);
+         return Value(number.get_sign() < 0 ? -number : number);
+       }},
+      {"sign",
+       {numeric},
+       numeric,
+       [](const Call& call) { return Value(Numeric(call.get_numeric(0).get_sign())); }},
+      {"round", {numeric}, numeric, round_numeric<Rounding::half_away_from_zero>},
+      {"round", {numeric, integer}, numeric, round_numeric<Rounding::half_away_from_zero>},
+      {"trunc", {numeric}, numeric, round_numeric<Rounding::toward_zero>},
+      {"trunc", {numeric, integer}, numeric, round_numeric<Rounding::toward_zero>},
+      {"floor", {numeric}, numeric, round_numeric<Rounding::floor>},
+      {"ceil", {numeric}, numeric, round_numeric<Rounding::ceiling>},
+      {"ceiling", {numeric}, numeric, round_numeric<Rounding::ceiling>},
+  };
+}
+
+std::vector<BuiltinFunction> get_double_functions() {
+  constexpr TypeId type = double_precision;
+  return {
+      {"+", {type, type}, type, apply_to_doubles<std::plus<>>},
+      {"-", {type, type}, type, apply_to_doubles<std::minus<>>},
+      {"*", {type, type}, type, multiply_doubles},
+      {"/", {type, type}, type, divide_doubles},
+      {"^", {type, type}, type, raise_to_power},
+      {"pow", {type, type}, type, raise_to_power},
+      {"power", {type, type}, type, raise_to_power},
+      {"+", {type}, type, get_first_argument},
+      {"-", {type}, type, [](const Call& call) { return Value(-call.get_double(0)); }},
+      {"abs", {type}, type, apply_to_double<std::fabs>},
+      {"sign",
+       {type},
+       type,
+       [](const Call& call) {
+         const double value = call.get_double(0);
+         return Value(static_cast<double>((value > 0) - (value < 0)));
+       }},
+      {"round", {type}, type, apply_to_double<std::rint>},
+      {"trunc", {type}, type, apply_to_double<std::trunc>},
+      {"floor", {type}, type, apply_to_double<std::floor>},
+      {"ceil", {type}, type, apply_to_double<std::ceil>},
+      {"ceiling", {type}, type, apply_to_double<std::ceil>},
+      {"sqrt", {type}, type, get_square_root},
+      {"exp",
+       {type},
+       type,
+       [](const Call& call) { return make_double(call, std::exp(call.get_double(0)), true); }},
+      {"ln", {type}, type, get_logarithm<std::log>},
+      {"log", {type}, type, get_logarithm<std::log10>},
+      {"log10", {type}, type, get_logarithm<std::log10>},
+      {"pi", {}, type, [](const Call&) { return Value(std::numbers::pi); }},
+  };
+}
+
+}  // namespace
+
+std::vector<BuiltinFunction> get_math_functions() {
+  std::vector<BuiltinFunction> functions;
+  for (const auto& part :
+       {get_integer_functions(smallint), get_integer_functions(integer),
+        get_integer_functions(bigint), get_numeric_functions(), get_double_functions()}) {
+    functions.insert(functions.end(), part.begin(), part.end());
+  }
+  return functions;
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,276 @@
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "sql/expression/builtin_function.h"
+#include "sql/types/ascii.h"
+#include "sql/types/utf8.h"
+
+namespace interlock::sql {
+namespace {
+
+using enum TypeId;
+
+constexpr std::size_t max_string_size = std::size_t{16} << 20;
+constexpr char like_escape = '\\';
+
+void check_string_size(std::size_t size) {
+  if (size > max_string_size) {
+    throw Error(error_code::program_limit_exceeded,
+                fmt::format("string of {} bytes exceeds the limit of {}", size, max_string_size));
+  }
+}
+
+Value make_string(std::string_view string) { return Value(std::string(string)); }
+
+std::int64_t get_length(std::string_view string) {
+  return static_cast<std::int64_t>(count_characters(string));
+}
+
+// A negative `character_count` counts as 0.
+std::string_view take_characters(std::string_view string, std::int64_t character_count) {
+  return string.substr(0, get_prefix_size(string, std::max<std::int64_t>(character_count, 0)));
+}
+
+std::string_view drop_characters(std::string_view string, std::int64_t character_count) {
+  return string.substr(take_characters(string, character_count).size());
+}
+
+Value concatenate_strings(const Call& call) {
+  check_string_size(call.get_string(0).size() + call.get_string(1).size());
+  return Value(absl::StrCat(to_absl(call.get_string(0)), to_absl(call.get_string(1))));
+}
+
+// After a mismatch it retries only from the last '%', so it takes at most quadratic time.
+bool matches_pattern(std::string_view string, std::string_view pattern) {
+  std::optional<std::string_view> retry_pattern;
+  std::string_view retry_string;
+  while (!string.empty()) {
+    if (pattern.starts_with('%')) {
+      pattern.remove_prefix(1);
+      retry_pattern = pattern;
+      retry_string = string;
+      continue;
+    }
+    if (pattern.starts_with('_')) {
+      pattern.remove_prefix(1);
+      string = drop_characters(string, 1);
+      continue;
+    }
+    if (pattern.starts_with(like_escape)) {
+      pattern.remove_prefix(1);
+      if (pattern.empty()) {
+        throw Error(error_code::invalid_escape_sequence,
+                    "LIKE pattern must not end with escape character");
+      }
+    }
+    if (pattern.starts_with(string.front())) {
+      pattern.remove_prefix(1);
+      string.remove_prefix(1);
+    } else if (retry_pattern) {
+      pattern = *retry_pattern;
+      string = retry_string = drop_characters(retry_string, 1);
+    } else {
+      return false;
+    }
+  }
+  return pattern.find_first_not_of('%') == pattern.npos;
+}
+
+template <bool is_negated>
+Value match_like(const Call& call) {
+  return Value(matches_pattern(call.get_string(0), call.get_string(1)) != is_negated);
+}
+
+template <bool is_negated>
+Value match_ilike(const Call& call) {
+  return Value(matches_pattern(to_lower_case(call.get_string(0)),
+                               to_lower_case(call.get_string(1))) != is_negated);
+}
+
+// Rewrites a pattern with an ESCAPE clause to use like_escape.
+Value convert_like_escape(const Call& call) {
+  std::string_view pattern = call.get_string(0);
+  const std::string_view escape = call.get_string(1);
+  if (get_length(escape) > 1) {
+    throw Error(error_code::invalid_escape_sequence, "invalid escape string");
+  }
+  std::string result;
+  for (bool is_escaped = false; !pattern.empty(); pattern = drop_characters(pattern, 1)) {
+    const std::string_view character = take_characters(pattern, 1);
+    const bool is_escape = !is_escaped && character == escape;
+    if (is_escape || (!is_escaped && character.front() == like_escape)) result += like_escape;
+    if (!is_escape) result += character;
+    is_escaped = is_escape;
+  }
+  return Value(std::move(result));
+}
+
+Value get_substring(const Call& call) {
+  std::string_view string = call.get_string(0);
+  const std::int64_t start = call.get_integer(1) - 1;
+  if (call.arguments.size() > 2) {
+    if (call.get_integer(2) < 0) {
+      throw Error(error_code::substring_error, "negative substring length not allowed");
+    }
+    string = take_characters(string, start + call.get_integer(2));
+  }
+  return make_string(drop_characters(string, start));
+}
+
+Value get_left_characters(const Call& call) {
+  const std::string_view string = call.get_string(0);
+  const std::int64_t count = call.get_integer(1);
+  return make_string(take_characters(string, count < 0 ? get_length(string) + count : count));
+}
+
+Value get_right_characters(const Call& call) {
+  const std::string_view string = call.get_string(0);
+  const std::int64_t count = call.get_integer(1);
+  return make_string(drop_characters(string, count < 0 ? -count : get_length(string) - count));
+}
+
+Value find_position(const Call& call) {
+  const std::string_view string = call.get_string(0);
+  const std::size_t position = string.find(call.get_string(1));
+  return Value(position == string.npos ? 0 : get_length(string.substr(0, position)) + 1);
+}
+
+template <bool trims_start, bool trims_end>
+Value trim_string(const Call& call) {
+  const std::string_view string = call.get_string(0);
+  const std::string_view characters = call.arguments.size() > 1 ? call.get_string(1) : " ";
+  std::size_t start = string.size();
+  std::size_t end = 0;
+  for (std::size_t position = 0; position < string.size();) {
+    const std::string_view character = take_characters(string.substr(position), 1);
+    if (characters.find(character) == characters.npos) {
+      start = std::min(start, position);
+      end = position + character.size();
+    }
+    position += character.size();
+  }
+  if (end == 0) return make_string("");
+  return make_string(
+      string.substr(0, trims_end ? end : string.npos).substr(trims_start ? start : 0));
+}
+
+template <bool is_left>
+Value pad_string(const Call& call) {
+  const std::string_view string = take_characters(call.get_string(0), call.get_integer(1));
+  const std::string_view fill = call.arguments.size() > 2 ? call.get_string(2) : " ";
+  const std::int64_t fill_length = get_length(fill);
+  std::string padding;
+  for (std::int64_t count = call.get_integer(1) - get_length(string); count > 0 && !fill.empty();
+       count -= fill_length) {
+    padding += take_characters(fill, count);
+    check_string_size(padding.size());
+  }
+  return Value(is_left ? padding.append(string) : padding.insert(0, string));
+}
+
+Value repeat_string(const Call& call) {
+  const std::string_view string = call.get_string(0);
+  const std::size_t size = string.size() * std::max<std::int64_t>(call.get_integer(1), 0);
+  check_string_size(size);
+  std::string result;
+  while (result.size() < size) result += string;
+  return Value(std::move(result));
+}
+
+Value replace_substrings(const Call& call) {
+  if (call.get_string(1).empty()) return call.get_value(0);
+  std::string result;
+  absl::string_view separator;
+  for (const absl::string_view part :
+       absl::StrSplit(to_absl(call.get_string(0)), to_absl(call.get_string(1)))) {
+    absl::StrAppend(&result, separator, part);
+    check_string_size(result.size());
+    separator = to_absl(call.get_string(2));
+  }
+  return Value(std::move(result));
+}
+
+Value get_split_part(const Call& call) {
+  const std::int64_t number = call.get_integer(2);
+  if (number == 0) {
+    throw Error(error_code::invalid_parameter_value, "field position must not be zero");
+  }
+  std::vector<std::string> parts = {std::string(call.get_string(0))};
+  if (!call.get_string(1).empty())
+    parts = absl::StrSplit(to_absl(call.get_string(0)), to_absl(call.get_string(1)));
+  const std::int64_t index = number > 0 ? number - 1 : std::ssize(parts) + number;
+  return make_string(index >= 0 && index < std::ssize(parts) ? parts[index] : "");
+}
+
+Value reverse_string(const Call& call) {
+  std::string_view string = call.get_string(0);
+  std::string result(string.size(), ' ');
+  while (!string.empty()) {
+    const std::string_view character = take_characters(string, 1);
+    string.remove_prefix(character.size());
+    std::ranges::copy(character, result.data() + string.size());
+  }
+  return Value(std::move(result));
+}
+
+Value count_string_characters(const Call& call) { return Value(get_length(call.get_string(0))); }
+
+}  // namespace
+
+std::vector<BuiltinFunction> get_string_functions() {
+  return {
+      {"||", {text, text}, text, concatenate_strings},
+      {"~~", {text, text}, boolean, match_like<false>},
+      {"!~~", {text, text}, boolean, match_like<true>},
+      {"~~*", {text, text}, boolean, match_ilike<false>},
+      {"!~~*", {text, text}, boolean, match_ilike<true>},
+      {"like_escape", {text, text}, text, convert_like_escape},
+      {"starts_with",
+       {text, text},
+       boolean,
+       [](const Call& call) { return Value(call.get_string(0).starts_with(call.get_string(1))); }},
+      {"length", {text}, integer, count_string_characters},
+      {"char_length", {text}, integer, count_string_characters},
+      {"character_length", {text}, integer, count_string_characters},
+      {"octet_length",
+       {text},
+       integer,
+       [](const Call& call) { return Value(call.get_string(0).size()); }},
+      {"lower",
+       {text},
+       text,
+       [](const Call& call) { return Value(to_lower_case(call.get_string(0))); }},
+      {"upper",
+       {text},
+       text,
+       [](const Call& call) { return Value(to_upper_case(call.get_string(0))); }},
+      {"substr", {text, integer}, text, get_substring},
+      {"substr", {text, integer, integer}, text, get_substring},
+      {"substring", {text, integer}, text, get_substring},
+      {"substring", {text, integer, integer}, text, get_substring},
+      {"left", {text, integer}, text, get_left_characters},
+      {"right", {text, integer}, text, get_right_characters},
+      {"position", {text, text}, integer, find_position},
+      {"strpos", {text, text}, integer, find_position},
+      {"btrim", {text}, text, trim_string<true, true>},
+      {"btrim", {text, text}, text, trim_string<true, true>},
+      {"ltrim", {text}, text, trim_string<true, false>},
+      {"ltrim", {text, text}, text, trim_string<true, false>},
+      {"rtrim", {text}, text, trim_string<false, true>},
+      {"rtrim", {text, text}, text, trim_string<false, true>},
+      {"lpad", {text, integer}, text, pad_string<true>},
+      {"lpad", {text, integer, text}, text, pad_string<true>},
+      {"rpad", {text, integer}, text, pad_string<false>},
+      {"rpad", {text, integer, text}, text, pad_string<false>},
+      {"repeat", {text, integer}, text, repeat_string},
+      {"replace", {text, text, text}, text, replace_substrings},
+      {"split_part", {text, text, integer}, text, get_split_part},
+      {"reverse", {text}, text, reverse_string},
+  };
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,60 @@
+#include "sql/expression/builtin_function.h"
+#include "sql/types/big_endian.h"
+
+namespace interlock::sql {
+namespace {
+
+using enum TypeId;
+
+// Ignores NULL.
+template <int sign>
+Value choose_extreme(const Call& call) {
+  const Value& left = call.get_value(0);
+  const Value& right = call.get_value(1);
+  if (left.is_null() || right.is_null()) return left.is_null() ? right : left;
+  const int order = compare_values(right, left);
+  return (sign > 0 ? order > 0 : order < 0) ? right : left;
+}
+
+Value replace_with_null_if_equal(const Call& call) {
+  return compare_values(call.get_value(0), call.get_value(1)) == 0 ? Value() : call.get_value(0);
+}
+
+Value draw_fraction(const Call& call) {
+  return Value(static_cast<double>(call.environment.draw_random_bits() >> 11) * 0x1p-53);
+}
+
+// Version 4, variant 1.
+Value generate_random_uuid(const Call& call) {
+  std::string bytes;
+  append_big_endian(bytes, (call.environment.draw_random_bits() & ~0xf000ULL) | 0x4000, 8);
+  append_big_endian(bytes, (call.environment.draw_random_bits() >> 2) | (1ULL << 63), 8);
+  return Value(std::move(bytes));
+}
+
+// The statement's time and a counter keep the rows of a table without a key in insertion order.
+// Random bits separate sessions.
+Value generate_row_id(const Call& call) {
+  Environment& environment = call.environment;
+  std::string bytes;
+  append_big_endian(bytes, environment.statement_timestamp, 7);
+  append_big_endian(bytes, environment.row_id_count++, 3);
+  append_big_endian(bytes, environment.draw_random_bits(), 6);
+  return Value(std::move(bytes));
+}
+
+}  // namespace
+
+std::vector<BuiltinFunction> get_utility_functions() {
+  constexpr bool is_strict = false;
+  return {
+      {"greatest", {unknown, unknown}, unknown, choose_extreme<1>, {}, is_strict},
+      {"least", {unknown, unknown}, unknown, choose_extreme<-1>, {}, is_strict},
+      {"nullif", {unknown, unknown}, unknown, replace_with_null_if_equal, {}, is_strict},
+      {"random", {}, double_precision, draw_fraction, Volatility::per_call},
+      {"gen_random_uuid", {}, uuid, generate_random_uuid, Volatility::per_call},
+      {"interlock_generate_row_id", {}, uuid, generate_row_id, Volatility::per_call},
+  };
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,199 @@
+#include "sql/types/cast.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <limits>
+
+#include "base/error.h"
+#include "sql/types/datetime.h"
+#include "sql/types/text_format.h"
+#include "sql/types/utf8.h"
+
+namespace interlock::sql {
+namespace {
+
+TypeCategory get_category(TypeId id) { return get_type_info(id).category; }
+
+bool is_string(TypeId id) {
+  return id == TypeId::text || id == TypeId::varchar || id == TypeId::character ||
+         id == TypeId::unknown;
+}
+
+// Among numbers, and among dates and timestamps, the cast to a higher rank is implicit.
+int get_rank(TypeId id) {
+  switch (id) {
+    case TypeId::integer:
+    case TypeId::timestamp:
+      return 1;
+    case TypeId::bigint:
+    case TypeId::timestamptz:
+      return 2;
+    case TypeId::numeric:
+      return 3;
+    case TypeId::double_precision:
+      return 4;
+    default:
+      return 0;
+  }
+}
+
+std::optional<CastContext> find_required_context(TypeId from, TypeId to) {
+  if (from == to || from == TypeId::unknown) return CastContext::implicit;
+  if (to == TypeId::unknown) return std::nullopt;
+  if (get_category(from) == get_category(to)) {
+    return get_rank(from) <= get_rank(to) ? CastContext::implicit : CastContext::assignment;
+  }
+  if (is_string(to)) return CastContext::assignment;
+  if (is_string(from) || (from == TypeId::boolean && to == TypeId::integer) ||
+      (from == TypeId::integer && to == TypeId::boolean)) {
+    return CastContext::explicit_cast;
+  }
+  return std::nullopt;
+}
+
+std::int64_t cast_to_integer(const Value& value, TypeId to) {
+  std::optional<std::int64_t> result;
+  if (value.get_kind() == ValueKind::integer) {
+    result = value.get_integer();
+  } else if (value.get_kind() == ValueKind::numeric) {
+    result = value.get_numeric().rescale(0).get_coefficient();
+  } else if (const double rounded = std::rint(value.get_double());
+             rounded >= -0x1p63 && rounded < 0x1p63) {
+    result = static_cast<std::int64_t>(rounded);
+  }
+  const IntegerRange range = get_integer_range(to);
+  if (!result || *result < range.min || *result > range.max) throw_out_of_range(to);
+  return *result;
+}
+
+Numeric cast_to_numeric(const Value& value) {
+  if (value.get_kind() == ValueKind::integer) return Numeric(value.get_integer());
+  if (!std::isfinite(value.get_double())) throw_non_finite_numeric();
+  return *Numeric::parse(fmt::format("{:.15g}", value.get_double()));
+}
+
+std::int64_t cast_datetime(std::int64_t value, TypeId from, TypeId to, const TimeZone& time_zone) {
+  if (from == TypeId::date) value = convert_date_to_timestamp(value);
+  if (from == TypeId::timestamptz) value = convert_to_local(value, time_zone);
+  if (to == TypeId::date) return convert_timestamp_to_date(value);
+  return to == TypeId::timestamptz ? convert_to_utc(value, time_zone) : value;
+}
+
+Value convert_value(const Value& value, TypeId from, TypeId to, const Environment& environment) {
+  if (from == to || (is_string(from) && is_string(to))) return value;
+  if (is_string(from)) return parse_text(value.get_string(), to, environment);
+  switch (to) {
+    case TypeId::boolean:
+      return Value(value.is_true());
+    case TypeId::smallint:
+    case TypeId::integer:
+    case TypeId::bigint:
+      return Value(cast_to_integer(value, to));
+    case TypeId::numeric:
+      return Value(cast_to_numeric(value));
+    case TypeId::double_precision:
+      if (from != TypeId::numeric) return Value(static_cast<double>(value.get_integer()));
+      return parse_text(value.get_numeric().to_string(), to, environment);
+    case TypeId::date:
+    case TypeId::timestamp:
+    case TypeId::timestamptz:
+      return Value(cast_datetime(value.get_integer(), from, to, environment.time_zone));
+    default:
+      if (from == TypeId::boolean) return Value(std::string(value.is_true() ? "true" : "false"));
+      return Value(format_text(value, from, environment.time_zone));
+  }
+}
+
+std::string fit_string(std::string_view text, Type type, CastContext context) {
+  if (type.has_modifier()) {
+    const std::size_t size = get_prefix_size(text, type.get_max_length());
+    if (context != CastContext::explicit_cast && text.find_first_not_of(' ', size) != text.npos) {
+      throw Error(error_code::string_data_right_truncation,
+                  fmt::format("value too long for type {}", format_type(type)));
+    }
+    text = text.substr(0, size);
+  }
+  if (type.id == TypeId::character) text = text.substr(0, text.find_last_not_of(' ') + 1);
+  return std::string(text);
+}
+
+Numeric fit_numeric(const Numeric& number, Type type) {
+  Numeric result = number.rescale(type.get_scale());
+  const int max_exponent = type.get_precision() - type.get_scale();
+  if (result.get_sign() != 0 && result.get_exponent() > max_exponent) {
+    Error error(error_code::numeric_value_out_of_range, "numeric field overflow");
+    error.detail = fmt::format(
+        "A field with precision {}, scale {} must round to an absolute value less than {}.",
+        type.get_precision(), type.get_scale(),
+        max_exponent == 0 ? "1" : fmt::format("10^{}", max_exponent));
+    throw std::move(error);
+  }
+  return result;
+}
+
+std::int64_t round_timestamp(std::int64_t timestamp, int precision) {
+  if (is_infinite(timestamp)) return timestamp;
+  std::int64_t unit = microseconds_per_second;
+  for (; precision > 0; --precision) unit /= 10;
+  return (timestamp + (timestamp < 0 ? -unit : unit) / 2) / unit * unit;
+}
+
+}  // namespace
+
+bool can_cast(TypeId from, TypeId to, CastContext context) {
+  const std::optional<CastContext> required = find_required_context(from, to);
+  return required && *required <= context;
+}
+
+Value cast_value(const Value& value, Type from, Type to, CastContext context,
+                 const Environment& environment) {
+  if (value.is_null()) return {};
+  return apply_modifier(convert_value(value, from.id, to.id, environment), to, context);
+}
+
+Value apply_modifier(Value value, Type type, CastContext context) {
+  if ((!type.has_modifier() && type.id != TypeId::character) || value.is_null()) return value;
+  switch (value.get_kind()) {
+    case ValueKind::string:
+      return Value(fit_string(value.get_string(), type, context));
+    case ValueKind::numeric:
+      return Value(fit_numeric(value.get_numeric(), type));
+    default:
+      return Value(round_timestamp(value.get_integer(), type.modifier));
+  }
+}
+
+Type find_common_type(std::span<const Type> types, std::string_view construct) {
+  Type common;
+  bool is_uniform = true;
+  for (const Type& type : types) {
+    is_uniform = is_uniform && type == types.front();
+    if (type.id == TypeId::unknown) continue;
+    if (common.id != TypeId::unknown && get_category(type.id) != get_category(common.id)) {
+      throw Error(error_code::datatype_mismatch,
+                  fmt::format("{} types {} and {} cannot be matched", construct,
+                              format_type(common.id), format_type(type.id)));
+    }
+    if (common.id == TypeId::unknown || get_rank(type.id) > get_rank(common.id)) common = type;
+  }
+  if (common.id == TypeId::unknown) return TypeId::text;
+  return is_uniform ? common : common.id;
+}
+
+IntegerRange get_integer_range(TypeId id) {
+  const int bit_count = id == TypeId::smallint ? 16 : (id == TypeId::integer ? 32 : 64);
+  const std::int64_t max = std::numeric_limits<std::int64_t>::max() >> (64 - bit_count);
+  return {-max - 1, max};
+}
+
+void throw_out_of_range(TypeId id) {
+  throw Error(error_code::numeric_value_out_of_range,
+              fmt::format("{} out of range", format_type(id)));
+}
+
+void throw_non_finite_numeric() {
+  throw Error(error_code::feature_not_supported, "numeric NaN and infinity are not supported");
+}
+
+}  // namespace interlock::sql

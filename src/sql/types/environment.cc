@@ -1,0 +1,71 @@
+#include "sql/types/environment.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <string>
+
+#include "sql/types/ascii.h"
+#include "sql/types/datetime.h"
+#include "sql/types/datetime_text.h"
+
+namespace interlock::sql {
+namespace {
+
+constexpr std::size_t max_zone_name_size = 64;
+
+// Excludes paths outside the zone database, and the machine's own zone, which differs among nodes.
+bool is_zone_name(std::string_view name) {
+  const auto is_allowed = [](char byte) {
+    return absl::ascii_isalnum(byte) || byte == '/' || byte == '_' || byte == '-' || byte == '+';
+  };
+  return !name.empty() && name.size() <= max_zone_name_size && absl::ascii_isalpha(name.front()) &&
+         std::ranges::all_of(name, is_allowed) && name != "localtime";
+}
+
+std::string capitalize_words(std::string_view name) {
+  std::string result = to_lower_case(name);
+  for (std::size_t index = 0; index < result.size(); ++index) {
+    if (index == 0 || !absl::ascii_isalpha(result[index - 1])) {
+      result[index] = absl::ascii_toupper(result[index]);
+    }
+  }
+  return result;
+}
+
+}  // namespace
+
+std::optional<TimeZone> find_time_zone(std::string_view name) {
+  if (double hours = 0; absl::SimpleAtod(to_absl(name), &hours)) {
+    if (!(std::abs(hours) < 24)) return std::nullopt;
+    return absl::FixedTimeZone(static_cast<int>(hours * 3600));
+  }
+  const bool is_eastward = skip_prefix(name, "Fixed/UTC");
+  std::string_view offset_text = name;
+  if (!skip_prefix(offset_text, "UTC")) skip_prefix(offset_text, "GMT");
+  if (const std::optional<int> offset = parse_utc_offset(offset_text)) {
+    return absl::FixedTimeZone(is_eastward ? *offset : -*offset);
+  }
+  if (!is_zone_name(name)) return std::nullopt;
+  for (const std::string& spelling :
+       {std::string(name), to_upper_case(name), capitalize_words(name)}) {
+    if (TimeZone zone; absl::LoadTimeZone(spelling, &zone)) return zone;
+  }
+  return std::nullopt;
+}
+
+std::int64_t to_timestamp(WallTime time) {
+  return time.time_since_epoch().count() - unix_epoch_offset_seconds * microseconds_per_second;
+}
+
+// xoroshiro128++
+std::uint64_t Environment::draw_random_bits() {
+  auto& [first, second] = random_state;
+  const std::uint64_t result = std::rotl(first + second, 17) + first;
+  second ^= first;
+  first = std::rotl(first, 49) ^ second ^ (second << 21);
+  second = std::rotl(second, 28);
+  return result;
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,182 @@
+#include "sql/types/text_format.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include <array>
+#include <charconv>
+#include <cmath>
+#include <optional>
+
+#include "base/error.h"
+#include "sql/types/ascii.h"
+#include "sql/types/cast.h"
+#include "sql/types/datetime_text.h"
+#include "sql/types/interval_text.h"
+#include "sql/types/utf8.h"
+
+namespace interlock::sql {
+namespace {
+
+constexpr std::size_t uuid_digit_count = 32;
+
+template <typename T>
+std::optional<Value> to_value(std::optional<T> parsed) {
+  if (!parsed) return std::nullopt;
+  return Value(std::move(*parsed));
+}
+
+std::optional<bool> parse_boolean(std::string_view text) {
+  const auto abbreviates = [&](std::string_view word, std::size_t min_size = 1) {
+    return text.size() >= min_size && skip_prefix(word, text);
+  };
+  if (abbreviates("true") || abbreviates("yes") || abbreviates("on", 2) || text == "1") return true;
+  if (abbreviates("false") || abbreviates("no") || abbreviates("off", 2) || text == "0") {
+    return false;
+  }
+  return std::nullopt;
+}
+
+[[noreturn]] void throw_literal_out_of_range(std::string_view text, TypeId type) {
+  throw Error(error_code::numeric_value_out_of_range,
+              fmt::format("value \"{}\" is out of range for type {}", text, format_type(type)));
+}
+
+template <typename T>
+std::optional<T> parse_number(std::string_view text, TypeId type) {
+  const bool has_plus_sign = text.starts_with('+') && !text.starts_with("+-");
+  T value{};
+  const auto [end, error] = std::from_chars(text.data() + has_plus_sign, text.end(), value);
+  if (error == std::errc::result_out_of_range) throw_literal_out_of_range(text, type);
+  if (error != std::errc() || end != text.end()) return std::nullopt;
+  return value;
+}
+
+std::optional<std::int64_t> parse_integer(std::string_view text, TypeId type) {
+  const std::optional<std::int64_t> value = parse_number<std::int64_t>(text, type);
+  const IntegerRange range = get_integer_range(type);
+  if (value && (*value < range.min || *value > range.max)) throw_literal_out_of_range(text, type);
+  return value;
+}
+
+std::optional<Numeric> parse_numeric(std::string_view text) {
+  std::optional<Numeric> number = Numeric::parse(text);
+  if (!number && parse_number<double>(text, TypeId::numeric)) throw_non_finite_numeric();
+  return number;
+}
+
+// A hyphen may follow any group of four digits.
+std::optional<std::string> parse_uuid(std::string_view text) {
+  if (skip_prefix(text, "{") && !skip_suffix(text, "}")) return std::nullopt;
+  std::string digits;
+  while (!text.empty() && absl::ascii_isxdigit(text.front())) {
+    digits += text.front();
+    text.remove_prefix(1);
+    if (digits.size() % 4 == 0 && digits.size() < uuid_digit_count) skip_prefix(text, "-");
+  }
+  if (!text.empty() || digits.size() != uuid_digit_count) return std::nullopt;
+  return absl::HexStringToBytes(digits);
+}
+
+std::optional<Value> parse_value(std::string_view text, TypeId type,
+                                 const Environment& environment) {
+  const std::string_view trimmed = trim_whitespace(text);
+  switch (type) {
+    case TypeId::boolean:
+      return to_value(parse_boolean(trimmed));
+    case TypeId::smallint:
+    case TypeId::integer:
+    case TypeId::bigint:
+      return to_value(parse_integer(trimmed, type));
+    case TypeId::double_precision:
+      return to_value(parse_number<double>(trimmed, type));
+    case TypeId::numeric:
+      return to_value(parse_numeric(trimmed));
+    case TypeId::date:
+    case TypeId::timestamp:
+    case TypeId::timestamptz:
+      return to_value(parse_datetime(trimmed, type, environment));
+    case TypeId::interval:
+      return to_value(parse_interval(trimmed));
+    case TypeId::uuid:
+      return to_value(parse_uuid(text));
+    default:
+      return Value(std::string(text));
+  }
+}
+
+// The shortest digits that read back as `value`.
+void append_double(std::string& output, double value) {
+  if (!std::isfinite(value)) {
+    output += std::isnan(value) ? "NaN" : (value > 0 ? "Infinity" : "-Infinity");
+    return;
+  }
+  const bool is_fixed = value == 0 || (std::abs(value) >= 1e-4 && std::abs(value) < 1e15);
+  std::array<char, 32> buffer{};
+  const auto format = is_fixed ? std::chars_format::fixed : std::chars_format::scientific;
+  output.append(buffer.begin(), std::to_chars(buffer.begin(), buffer.end(), value, format).ptr);
+}
+
+void append_uuid(std::string& output, std::string_view bytes) {
+  std::string digits = absl::BytesToHexString(to_absl(bytes));
+  for (const int position : {20, 16, 12, 8}) digits.insert(position, 1, '-');
+  output += digits;
+}
+
+}  // namespace
+
+Value parse_text(std::string_view text, Type type, const Environment& environment) {
+  validate_utf8(text);
+  std::optional<Value> value = parse_value(text, type.id, environment);
+  if (!value) {
+    const TypeCategory category = get_type_info(type.id).category;
+    const bool is_time = category == TypeCategory::datetime || category == TypeCategory::timespan;
+    throw Error(
+        is_time ? error_code::invalid_datetime_format : error_code::invalid_text_representation,
+        fmt::format("invalid input syntax for type {}: \"{}\"",
+                    type.id == TypeId::timestamp ? "timestamp" : format_type(type.id), text));
+  }
+  return apply_modifier(std::move(*value), type, CastContext::assignment);
+}
+
+void append_text(std::string& output, const Value& value, Type type, const TimeZone& time_zone) {
+  switch (type.id) {
+    case TypeId::boolean:
+      return output.push_back(value.is_true() ? 't' : 'f');
+    case TypeId::smallint:
+    case TypeId::integer:
+    case TypeId::bigint: {
+      const fmt::format_int digits(value.get_integer());
+      output.append(digits.data(), digits.size());
+      return;
+    }
+    case TypeId::double_precision:
+      return append_double(output, value.get_double());
+    case TypeId::numeric:
+      output += value.get_numeric().to_string();
+      return;
+    case TypeId::date:
+    case TypeId::timestamp:
+    case TypeId::timestamptz:
+      return append_datetime(output, value.get_integer(), type.id, time_zone);
+    case TypeId::interval:
+      return append_interval(output, value.get_interval());
+    case TypeId::uuid:
+      return append_uuid(output, value.get_string());
+    default:
+      output += value.get_string();
+      if (type.id == TypeId::character && type.has_modifier()) {
+        const std::size_t length = count_characters(value.get_string());
+        output.append(std::max<std::size_t>(type.get_max_length(), length) - length, ' ');
+      }
+  }
+}
+
+std::string format_text(const Value& value, Type type, const TimeZone& time_zone) {
+  if (value.is_null()) return "null";
+  std::string text;
+  append_text(text, value, type, time_zone);
+  return text;
+}
+
+}  // namespace interlock::sql

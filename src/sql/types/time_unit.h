@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "sql/types/value.h"
+
+namespace interlock::sql {
+
+// In order of size.
+enum class TimeUnit {
+  microsecond,
+  millisecond,
+  second,
+  minute,
+  hour,
+  day,
+  week,
+  month,
+  quarter,
+  year,
+  decade,
+  century,
+  millennium,
+};
+
+// Accepts PostgreSQL's spellings in lower case, such as "h", "hr", "hour" and "hours".
+std::optional<TimeUnit> find_time_unit(std::string_view name);
+
+// Returns the length of `unit`. Exactly one field is not 0.
+Interval get_unit_length(TimeUnit unit);
+
+}  // namespace interlock::sql

@@ -1,0 +1,62 @@
+#include "sql/types/utf8.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <span>
+
+#include "base/error.h"
+
+namespace interlock::sql {
+namespace {
+
+bool is_continuation(char byte) { return (byte & 0xc0) == 0x80; }
+
+std::size_t get_sequence_size(unsigned char first_byte) {
+  if (first_byte < 0xc0 || first_byte >= 0xf8) return 1;
+  return first_byte < 0xe0 ? 2 : (first_byte < 0xf0 ? 3 : 4);
+}
+
+// Rejects overlong forms, surrogates and code points above U+10FFFF.
+bool is_valid_sequence(std::span<const unsigned char> bytes) {
+  const unsigned char first = bytes[0];
+  if (first < 0xc2 || first > 0xf4 || bytes.size() != get_sequence_size(first)) return false;
+  const unsigned char min_second = first == 0xe0 ? 0xa0 : (first == 0xf0 ? 0x90 : 0x80);
+  const unsigned char max_second = first == 0xed ? 0x9f : (first == 0xf4 ? 0x8f : 0xbf);
+  return bytes[1] >= min_second && bytes[1] <= max_second &&
+         std::ranges::all_of(bytes.subspan(2), is_continuation);
+}
+
+}  // namespace
+
+void validate_utf8(std::string_view text) {
+  const auto* data = reinterpret_cast<const unsigned char*>(text.data());
+  for (std::size_t position = 0; position < text.size();) {
+    if (data[position] > 0 && data[position] < 0x80) {
+      ++position;
+      continue;
+    }
+    const std::span bytes(data + position,
+                          std::min(get_sequence_size(data[position]), text.size() - position));
+    if (!is_valid_sequence(bytes)) {
+      throw Error(error_code::character_not_in_repertoire,
+                  fmt::format("invalid byte sequence for encoding \"UTF8\": {:#04x}",
+                              fmt::join(bytes, " ")));
+    }
+    position += bytes.size();
+  }
+}
+
+std::size_t count_characters(std::string_view text) {
+  return text.size() - std::ranges::count_if(text, is_continuation);
+}
+
+std::size_t get_prefix_size(std::string_view text, std::size_t character_count) {
+  std::size_t size = 0;
+  for (; character_count > 0 && size < text.size(); --character_count) {
+    size += get_sequence_size(text[size]);
+  }
+  return std::min(size, text.size());
+}
+
+}  // namespace interlock::sql
