@@ -20,6 +20,10 @@ class ReservationRule;
 
 // The numbers of generate_series(). `step` is not 0.
 struct Series {
+  // Throws Error if there are more numbers than a transaction can insert.
+  std::uint64_t count_numbers() const;
+  std::int64_t get_number(std::uint64_t index) const;
+
   std::int64_t first = 1;
   std::int64_t last = 0;
   std::int64_t step = 1;
@@ -59,7 +63,9 @@ class Program {
   bool is_reservable() const { return reservation_rule_ != nullptr; }
 
  private:
-  void declare_locks(const Arguments& arguments, proto::Operation& operation) const;
+  std::optional<KeySpan> find_bulk_insert_span(const Arguments& arguments,
+                                               Environment& environment) const;
+  void declare_row_locks(std::span<const Row> rows, proto::Operation& operation) const;
 
   std::shared_ptr<const Table> table_;
   ProgramDefinition definition_;

@@ -9,6 +9,10 @@
 #include "sql/expression/aggregate.h"
 #include "sql/expression/expression.h"
 
+namespace interlock::proto {
+class Program;
+}
+
 namespace interlock::sql {
 
 enum class ProgramKind : std::uint8_t {
@@ -65,5 +69,12 @@ struct ProgramDefinition {
 
 // Calls `visitor` with the root of each expression.
 void visit_expressions(ProgramDefinition& definition, absl::FunctionRef<void(Expression&)> visitor);
+
+// Returns the indexes of the parameters that `definition` uses, in ascending order.
+std::vector<std::uint32_t> find_used_parameters(ProgramDefinition& definition);
+
+void encode_definition(const ProgramDefinition& definition, proto::Program& encoded);
+// Throws Error.
+ProgramDefinition decode_definition(const proto::Program& encoded);
 
 }  // namespace interlock::sql

@@ -2,10 +2,11 @@
 
 #include <cstdint>
 #include <span>
-#include <string>
+#include <string_view>
 #include <vector>
 
 #include "kv/key_range.h"
+#include "kv/operation_executor.h"
 #include "proto/operation.pb.h"
 #include "sql/catalog/catalog.h"
 
@@ -18,7 +19,7 @@ proto::Operation make_scan_operation(const kv::KeyRange& range, std::uint64_t li
 std::vector<KeyValue> decode_key_values(const proto::OperationResult& result);
 
 proto::Operation make_put_operation(std::span<const KeyValue> rows);
-proto::Operation make_erase_operation(std::string key);
+proto::Operation make_erase_operation(std::string_view key);
 
 // Reads the whole catalog.
 proto::Operation make_catalog_read_operation();
@@ -30,6 +31,10 @@ proto::Operation make_catalog_change_operation(std::uint64_t expected_version,
                                                const CatalogChange& change);
 
 // Adds `amount` to the counter at `key`, which starts at 0. OperationResult.row_count is the sum.
-proto::Operation make_increment_operation(std::string key, std::uint64_t amount);
+proto::Operation make_increment_operation(std::string_view key, std::uint64_t amount);
+
+// Runs one of these operations at its site. Throws Error.
+proto::OperationResult run_raw_operation(const proto::Operation& operation,
+                                         kv::TransactionView& view);
 
 }  // namespace interlock::sql

@@ -1,0 +1,124 @@
+#include <absl/container/flat_hash_set.h>
+
+#include <optional>
+#include <utility>
+
+#include "base/error.h"
+#include "sql/execute/program_run.h"
+#include "sql/execute/table_writer.h"
+#include "sql/types/row_encoding.h"
+
+namespace interlock::sql {
+namespace {
+
+class Inserter {
+ public:
+  explicit Inserter(ProgramRun& run) : run_(run), writer_(run) {
+    if (run.arguments.spans.empty()) return;
+    const KeySpan& span = run.arguments.spans.front();
+    unused_range_ = {span.begin, span.end};
+    run.view.scan_rows({span.begin, span.end}, kv::Access::exclusive, kv::ScanOrder::ascending,
+                       [&](std::string_view first_key, std::string_view) {
+                         unused_range_.end = first_key;
+                         return false;
+                       });
+  }
+
+  void insert_row(const Row& row) {
+    writer_.check_row(row);
+    const Index& primary_key = run_.table.get_primary_key();
+    encode_key(primary_key, row, key_);
+    const bool is_key_used =
+        !unused_range_.contains(key_) && run_.view.read_row(key_, kv::Access::exclusive, buffer_);
+
+    const ConflictAction action = run_.definition.conflict_action;
+    if (action != ConflictAction::fail) {
+      if (const std::optional<std::string> conflict_key = find_conflict(row, is_key_used)) {
+        if (action == ConflictAction::do_update) update_conflicting_row(*conflict_key, row);
+        return;
+      }
+    }
+    if (is_key_used) writer_.throw_unique_violation(primary_key, row);
+    writer_.insert_row(key_, row);
+    note_written_key(key_);
+    run_.add_result_row(row);
+  }
+
+ private:
+  // Returns the primary key of a row with which ON CONFLICT applies to `row`.
+  std::optional<std::string> find_conflict(const Row& row, bool is_key_used) {
+    const std::optional<std::uint32_t> target = run_.definition.conflict_index_position;
+    if (is_key_used && target.value_or(0) == 0) return key_;
+    std::string entry_key;
+    for (std::uint32_t position = 1; position < run_.table.indexes.size(); ++position) {
+      const Index& index = run_.table.indexes[position];
+      if (index.is_unique && target.value_or(position) == position &&
+          encode_key(index, row, entry_key) &&
+          run_.view.read_row(entry_key, kv::Access::exclusive, buffer_)) {
+        return get_primary_key_of_entry(run_.table, buffer_);
+      }
+    }
+    return std::nullopt;
+  }
+
+  void update_conflicting_row(const std::string& key, const Row& excluded_row) {
+    if (written_keys_.contains(key)) {
+      Error error(error_code::cardinality_violation,
+                  "ON CONFLICT DO UPDATE command cannot affect row a second time");
+      error.hint =
+          "Ensure that no rows proposed for insertion within the same command have duplicate "
+          "constrained values.";
+      throw std::move(error);
+    }
+    // The row can be absent only in a run that lacks a lock, and is discarded.
+    if (!run_.view.read_row(key, kv::Access::exclusive, buffer_)) return;
+    Row row(excluded_row.size());
+    run_.codec.decode_row(key, buffer_, row);
+    row.insert(row.end(), excluded_row.begin(), excluded_row.end());
+    if (run_.passes_filter(run_.make_context(row))) note_written_key(writer_.update_row(key, row));
+  }
+
+  void note_written_key(const std::string& key) {
+    if (unused_range_.contains(key)) unused_range_.begin.assign(key).push_back('\0');
+    if (run_.definition.conflict_action == ConflictAction::do_update) written_keys_.insert(key);
+  }
+
+  ProgramRun& run_;
+  TableWriter writer_;
+  // Known to have no rows, so rows in ascending key order need no point reads.
+  kv::KeyRange unused_range_;
+  absl::flat_hash_set<std::string> written_keys_;
+  std::string key_;
+  std::string buffer_;
+};
+
+void insert_series(ProgramRun& run, Inserter& inserter) {
+  const std::vector<Expression>& columns = run.definition.series_columns;
+  Value number;
+  const EvaluationContext context = run.make_context({&number, 1});
+  Row row(columns.size());
+  const std::uint64_t number_count = run.arguments.series.count_numbers();
+  for (std::uint64_t index = 0; index < number_count; ++index) {
+    number.set_integer(run.arguments.series.get_number(index));
+    if (!run.passes_filter(context)) continue;
+    for (std::size_t column = 0; column < columns.size(); ++column) {
+      row[column] = evaluate_expression(columns[column], context);
+    }
+    inserter.insert_row(row);
+  }
+}
+
+}  // namespace
+
+void run_insert(ProgramRun& run) {
+  Inserter inserter(run);
+  if (run.definition.kind == ProgramKind::insert_series) return insert_series(run, inserter);
+  Row row;
+  for (std::string_view rows = run.arguments.rows; !rows.empty();) {
+    consume_row(rows, row);
+    if (row.size() != run.table.columns.size()) throw_malformed_encoding();
+    inserter.insert_row(row);
+  }
+}
+
+}  // namespace interlock::sql

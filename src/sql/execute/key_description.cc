@@ -1,0 +1,52 @@
+#include "sql/execute/key_description.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "sql/catalog/keys.h"
+#include "sql/types/ascii.h"
+#include "sql/types/big_endian.h"
+#include "sql/types/key_encoding.h"
+#include "sql/types/text_format.h"
+
+namespace interlock::sql {
+
+kv::KeyDescription describe_table_key(const Table& table, std::string_view key) {
+  const KeySpace key_space{load_big_endian(key.substr(0, kv::key_space_size))};
+  const auto index = std::ranges::find(table.indexes, key_space, &Index::key_space);
+  key.remove_prefix(kv::key_space_size);
+
+  std::vector<std::string> values;
+  for (const std::uint32_t column : index->columns) {
+    // A range bound has fewer values, and may end with 0 or 0xff.
+    if (key.empty() || key.front() == '\0' || key.front() == '\xff') {
+      values.emplace_back("...");
+      break;
+    }
+    try {
+      values.push_back(format_text(consume_key_value(key), table.columns[column].type));
+    } catch (const std::exception&) {
+      key = {};
+    }
+  }
+  const bool is_primary = index == table.indexes.begin();
+  return {table.name,
+          fmt::format("{}({})", is_primary ? "" : index->name, fmt::join(values, ", "))};
+}
+
+kv::KeyDescription describe_system_key(std::string_view key, const kv::RowReader& rows) {
+  const std::optional<CatalogRowKind> kind = get_catalog_row_kind(key);
+  if (kind == CatalogRowKind::table || kind == CatalogRowKind::table_version) {
+    const std::uint64_t table_id = load_big_endian(get_catalog_key_suffix(key));
+    if (std::string row; rows.read_row(make_table_key(table_id), row)) {
+      return {decode_table(row).name, "(schema)"};
+    }
+  }
+  if (get_catalog_range().contains(key)) return {"catalog", "(schema)"};
+  return {"unknown", fmt::format("(0x{})", absl::BytesToHexString(to_absl(key)))};
+}
+
+}  // namespace interlock::sql

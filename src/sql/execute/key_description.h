@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string_view>
+
+#include "kv/operation_executor.h"
+#include "sql/catalog/descriptors.h"
+
+namespace interlock::sql {
+
+// Describes a key or range bound in the key space of one of the indexes of `table`.
+kv::KeyDescription describe_table_key(const Table& table, std::string_view key);
+
+// Describes any other key: one of the catalog, of a sequence or of a dropped table.
+kv::KeyDescription describe_system_key(std::string_view key, const kv::RowReader& rows);
+
+}  // namespace interlock::sql

@@ -1,0 +1,152 @@
+#include "sql/execute/operation_executor.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <mutex>
+#include <utility>
+
+#include "base/error.h"
+#include "proto/program.pb.h"
+#include "sql/catalog/keys.h"
+#include "sql/execute/key_description.h"
+#include "sql/execute/program_run.h"
+#include "sql/execute/raw_operations.h"
+#include "sql/types/big_endian.h"
+#include "sql/types/row_encoding.h"
+
+namespace interlock::sql {
+namespace {
+
+// The caches are cleared when they hold programs and descriptors of this encoded size.
+constexpr std::size_t max_cached_bytes = std::size_t{4} << 20;
+
+void run_program(ProgramRun& run) {
+  switch (run.definition.kind) {
+    case ProgramKind::select:
+      return run_select(run);
+    case ProgramKind::update:
+      return run_update(run);
+    case ProgramKind::erase:
+      return run_erase(run);
+    case ProgramKind::insert:
+    case ProgramKind::insert_series:
+      return run_insert(run);
+    case ProgramKind::backfill:
+      return run_backfill(run);
+  }
+  throw_malformed_encoding();
+}
+
+class Executor final : public kv::OperationExecutor {
+ public:
+  proto::OperationResult execute_operation(const proto::Operation& operation,
+                                           kv::TransactionView& view) override {
+    if (!operation.program().starts_with(static_cast<char>(Opcode::run_program))) {
+      return run_raw_operation(operation, view);
+    }
+    const std::shared_ptr<const DecodedProgram> program = get_program(operation.program(), view);
+    DecodedArguments arguments = decode_arguments(operation.arguments(), program->used_parameters);
+
+    std::optional<ProgramDefinition> folded_definition;
+    if (operation.is_bulk()) {
+      visit_expressions(folded_definition.emplace(program->definition), [&](Expression& root) {
+        fold_constants(root, {{}, arguments.parameters, arguments.environment});
+      });
+    }
+    ProgramRun run{*program->table, folded_definition ? *folded_definition : program->definition,
+                   program->codec, arguments, view};
+    run_program(run);
+    return std::move(run.result);
+  }
+
+  std::optional<std::int64_t> get_counter(std::string_view row,
+                                          std::uint32_t column) const override {
+    return get_row_counter(row, column);
+  }
+
+  void add_to_counter(std::string& row, std::uint32_t column, std::int64_t delta) const override {
+    add_to_row_counter(row, column, delta);
+  }
+
+  kv::KeyDescription describe_key(std::string_view key, const kv::RowReader& rows) override {
+    const KeySpace key_space{load_big_endian(key.substr(0, kv::key_space_size))};
+    std::shared_ptr<const Table> table = find_cached(tables_by_key_space_, key_space);
+    if (!table && !get_catalog_range().contains(key)) {
+      rows.scan_rows(get_catalog_range(CatalogRowKind::table), kv::ScanOrder::ascending,
+                     [&](std::string_view, std::string_view row) {
+                       cache_table(row);
+                       table = find_cached(tables_by_key_space_, key_space);
+                       return table == nullptr;
+                     });
+    }
+    return table ? describe_table_key(*table, key) : describe_system_key(key, rows);
+  }
+
+ private:
+  template <typename Map, typename Key>
+  typename Map::mapped_type find_cached(const Map& cache, const Key& key) {
+    const std::lock_guard lock(mutex_);
+    const auto entry = cache.find(key);
+    return entry == cache.end() ? nullptr : entry->second;
+  }
+
+  std::shared_ptr<const DecodedProgram> get_program(const std::string& encoded,
+                                                    kv::TransactionView& view) {
+    if (auto program = find_cached(programs_, encoded)) return program;
+    proto::Program message;
+    if (!message.ParseFromArray(encoded.data() + 1, static_cast<int>(encoded.size() - 1))) {
+      throw_malformed_encoding();
+    }
+    auto program = std::make_shared<const DecodedProgram>(
+        get_table(message.table_id(), message.table_version(), view), decode_definition(message));
+    const std::lock_guard lock(mutex_);
+    reserve_cache_space(encoded.size());
+    programs_.emplace(encoded, program);
+    return program;
+  }
+
+  // A version names one descriptor for ever, even if its transaction aborts, so entries stay valid.
+  std::shared_ptr<const Table> get_table(std::uint64_t id, std::uint64_t version,
+                                         kv::TransactionView& view) {
+    if (auto table = find_cached(tables_, std::pair(id, version))) return table;
+    if (std::string row; view.read_row(make_table_key(id), kv::Access::shared, row)) {
+      if (auto table = cache_table(row); table->version == version) return table;
+    }
+    throw Error(error_code::stale_catalog, "the table changed concurrently");
+  }
+
+  std::shared_ptr<const Table> cache_table(std::string_view row) {
+    auto table = std::make_shared<const Table>(decode_table(row));
+    const std::lock_guard lock(mutex_);
+    reserve_cache_space(row.size());
+    tables_[std::pair(table->id, table->version)] = table;
+    for (const Index& index : table->indexes) tables_by_key_space_[index.key_space] = table;
+    return table;
+  }
+
+  // Requires mutex_.
+  void reserve_cache_space(std::size_t byte_count) {
+    cached_byte_count_ += byte_count;
+    if (cached_byte_count_ <= max_cached_bytes) return;
+    programs_.clear();
+    tables_.clear();
+    tables_by_key_space_.clear();
+    cached_byte_count_ = byte_count;
+  }
+
+  std::mutex mutex_;  // Protects the members below.
+  absl::flat_hash_map<std::string, std::shared_ptr<const DecodedProgram>> programs_;
+  // By id and version.
+  absl::flat_hash_map<std::pair<std::uint64_t, std::uint64_t>, std::shared_ptr<const Table>>
+      tables_;
+  absl::flat_hash_map<KeySpace, std::shared_ptr<const Table>> tables_by_key_space_;
+  std::size_t cached_byte_count_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<kv::OperationExecutor> create_operation_executor() {
+  return std::make_unique<Executor>();
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,89 @@
+#include "sql/execute/operation_format.h"
+
+#include <fmt/format.h>
+
+#include "base/error.h"
+#include "kv/transaction_service.h"
+#include "sql/types/row_encoding.h"
+
+namespace interlock::sql {
+namespace {
+
+void append_environment(std::string& output, Environment& environment) {
+  const bool is_utc = environment.time_zone == TimeZone();
+  append_bytes(output, is_utc ? "" : environment.time_zone.name());
+  append_varint(output, environment.transaction_timestamp);
+  append_varint(output, environment.statement_timestamp);
+  append_varint(output, environment.draw_random_bits());
+  append_varint(output, environment.draw_random_bits());
+  append_varint(output, environment.row_id_count);
+}
+
+void consume_environment(std::string_view& input, Environment& environment) {
+  if (const std::string_view name = consume_bytes(input); !name.empty()) {
+    const std::optional<TimeZone> zone = find_time_zone(name);
+    if (!zone) {
+      throw Error(error_code::invalid_parameter_value,
+                  fmt::format("time zone \"{}\" is not installed at the row's site", name));
+    }
+    environment.time_zone = *zone;
+  }
+  environment.transaction_timestamp = static_cast<std::int64_t>(consume_varint(input));
+  environment.statement_timestamp = static_cast<std::int64_t>(consume_varint(input));
+  for (std::uint64_t& word : environment.random_state) word = consume_varint(input);
+  environment.row_id_count = consume_varint(input);
+}
+
+}  // namespace
+
+void encode_arguments(const Arguments& arguments, std::span<const std::uint32_t> used_parameters,
+                      Environment* environment, std::string& output) {
+  append_varint(output, environment != nullptr ? 1 : 0);
+  if (environment != nullptr) append_environment(output, *environment);
+  for (const std::uint32_t index : used_parameters) {
+    append_value(output, arguments.parameters[index]);
+  }
+  append_varint(output, arguments.spans.size());
+  for (const KeySpan& span : arguments.spans) {
+    append_bytes(output, span.begin);
+    append_bytes(output, span.end);
+  }
+  const Series& series = arguments.series;
+  for (const std::int64_t field : {series.first, series.last, series.step}) {
+    append_varint(output, field);
+  }
+  append_varint(output, arguments.limit + 1);  // no_row_limit wraps to 0.
+  for (const Row& row : arguments.rows) append_row(output, row);
+  check_byte_count(output.size(), "the statement's input");
+}
+
+DecodedArguments decode_arguments(std::string_view input,
+                                  std::span<const std::uint32_t> used_parameters) {
+  DecodedArguments arguments;
+  if (consume_varint(input) != 0) consume_environment(input, arguments.environment);
+  if (!used_parameters.empty()) arguments.parameters.resize(used_parameters.back() + 1);
+  for (const std::uint32_t index : used_parameters) {
+    consume_value(input, arguments.parameters[index]);
+  }
+  for (std::uint64_t span_count = consume_varint(input); span_count > 0; --span_count) {
+    arguments.spans.push_back(
+        {std::string(consume_bytes(input)), std::string(consume_bytes(input))});
+  }
+  Series& series = arguments.series;
+  for (std::int64_t* field : {&series.first, &series.last, &series.step}) {
+    *field = static_cast<std::int64_t>(consume_varint(input));
+  }
+  arguments.limit = consume_varint(input) - 1;
+  arguments.rows = input;
+  return arguments;
+}
+
+void check_byte_count(std::size_t byte_count, std::string_view subject) {
+  if (byte_count <= kv::max_transaction_bytes) return;
+  Error error(error_code::program_limit_exceeded,
+              fmt::format("{} exceeds {} bytes at one site", subject, kv::max_transaction_bytes));
+  error.hint = "Split the work by ranges of the primary key.";
+  throw std::move(error);
+}
+
+}  // namespace interlock::sql

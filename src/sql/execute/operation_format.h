@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/execute/program.h"
+
+// What gateways and sites agree on about Operation.program, Operation.arguments and results.
+namespace interlock::sql {
+
+// The first byte of Operation.program. A new format takes a new value.
+enum class Opcode : char {
+  run_program = 1,  // A proto::Program follows.
+  scan = 2,
+  write = 3,
+  change_catalog = 4,
+  increment = 5,
+};
+
+struct DecodedArguments {
+  Environment environment;
+  Row parameters;
+  std::vector<KeySpan> spans;  // For an insert, the range that it locks, if any.
+  Series series;
+  std::uint64_t limit = no_row_limit;
+  std::string_view rows;  // As written by append_row(). Points into the operation.
+};
+
+// `environment` is null if the program does not use it. The site gets its own random state.
+void encode_arguments(const Arguments& arguments, std::span<const std::uint32_t> used_parameters,
+                      Environment* environment, std::string& output);
+// Throws Error.
+DecodedArguments decode_arguments(std::string_view input,
+                                  std::span<const std::uint32_t> used_parameters);
+
+// Throws Error if `byte_count` exceeds kv::max_transaction_bytes. `subject` names what has that
+// size.
+void check_byte_count(std::size_t byte_count, std::string_view subject);
+
+}  // namespace interlock::sql

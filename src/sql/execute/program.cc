@@ -1,0 +1,169 @@
+#include "sql/execute/program.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.h"
+#include "kv/transaction_service.h"
+#include "proto/program.pb.h"
+#include "sql/catalog/keys.h"
+#include "sql/execute/operation_format.h"
+#include "sql/execute/reservation_rule.h"
+#include "sql/execute/row_codec.h"
+#include "sql/types/row_encoding.h"
+
+namespace interlock::sql {
+namespace {
+
+// An operation on more keys runs on a worker thread.
+constexpr std::size_t max_inline_key_count = 32;
+// An insert of more rows locks the range from its least to its greatest key.
+constexpr std::size_t max_point_insert_count = 1000;
+constexpr std::uint64_t max_series_size = kv::max_transaction_bytes / kv::key_space_size;
+
+void add_lock(proto::Operation& operation, KeySpan span, bool is_exclusive) {
+  proto::Lock& lock = *operation.add_locks();
+  lock.set_key(std::move(span.begin));
+  if (!span.is_point()) lock.set_end_key(std::move(span.end));
+  lock.set_is_exclusive(is_exclusive);
+}
+
+// Returns the smallest span that has the primary keys of `rows`.
+KeySpan find_enclosing_span(const Table& table, std::span<const Row> rows) {
+  KeySpan span;
+  std::string key;
+  for (const Row& row : rows) {
+    encode_key(table.get_primary_key(), row, key);
+    if (span.begin.empty() || key < span.begin) span.begin = key;
+    if (key > span.end) span.end = key;
+  }
+  span.end += '\0';
+  return span;
+}
+
+}  // namespace
+
+std::uint64_t Series::count_numbers() const {
+  const __int128 distance = __int128{last} - first;
+  if (step > 0 ? distance < 0 : distance > 0) return 0;
+  if (distance / step >= max_series_size) {
+    Error error(error_code::program_limit_exceeded,
+                fmt::format("cannot insert a series of more than {} rows", max_series_size));
+    error.hint = "Split the work into several transactions.";
+    throw std::move(error);
+  }
+  return static_cast<std::uint64_t>(distance / step) + 1;
+}
+
+std::int64_t Series::get_number(std::uint64_t index) const {
+  return static_cast<std::int64_t>(first + __int128{step} * index);
+}
+
+Program::Program(std::shared_ptr<const Table> table, ProgramDefinition definition)
+    : table_(std::move(table)),
+      definition_(std::move(definition)),
+      encoded_(1, static_cast<char>(Opcode::run_program)),
+      version_key_(make_table_version_key(table_->id)),
+      version_row_(encode_version(table_->version)),
+      used_parameters_(find_used_parameters(definition_)),
+      reservation_rule_(ReservationRule::derive_rule(*table_, definition_)) {
+  proto::Program program;
+  program.set_table_id(table_->id);
+  program.set_table_version(table_->version);
+  encode_definition(definition_, program);
+  program.AppendToString(&encoded_);
+
+  const auto note_environment = [&](const Expression& expression) {
+    uses_environment_ = uses_environment_ || uses_environment(expression);
+  };
+  visit_expressions(definition_, note_environment);
+  if (definition_.kind != ProgramKind::select) {
+    for (const CheckConstraint& check : table_->checks) note_environment(check.condition);
+  }
+}
+
+void Program::build_operation(const Arguments& arguments, Environment& environment,
+                              proto::Operation& operation) const {
+  operation.set_program(encoded_);
+  proto::VersionCheck& check = *operation.add_version_checks();
+  check.set_key(version_key_);
+  check.set_expected_value(version_row_);
+
+  Arguments sent_arguments = arguments;
+  const std::optional<KeySpan> insert_span = find_bulk_insert_span(arguments, environment);
+  if (insert_span) sent_arguments.spans = {&*insert_span, 1};
+  const std::span<const KeySpan> spans = sent_arguments.spans;
+  encode_arguments(sent_arguments, used_parameters_, uses_environment_ ? &environment : nullptr,
+                   *operation.mutable_arguments());
+
+  const bool has_range = !std::ranges::all_of(spans, &KeySpan::is_point);
+  const std::size_t key_count =
+      spans.size() + arguments.rows.size() + arguments.series.count_numbers();
+  operation.set_is_bulk(has_range || key_count > max_inline_key_count);
+
+  if (arguments.allows_reservation && is_reservable() && spans.size() == 1 && !has_range) {
+    proto::Reservation& reservation = *operation.mutable_reservation();
+    reservation.set_key(spans.front().begin);
+    if (reservation_rule_->add_changes({{}, arguments.parameters, environment}, reservation))
+      return;
+    operation.clear_reservation();
+  }
+  // A backfill locks only the keys of its chunk, which the site finds.
+  if (definition_.kind == ProgramKind::backfill) return;
+  const bool is_exclusive = definition_.kind != ProgramKind::select || definition_.is_for_update;
+  for (const KeySpan& span : spans) add_lock(operation, span, is_exclusive);
+  if (!insert_span) declare_row_locks(arguments.rows, operation);
+}
+
+// For a series, the span is a guess from its two ends. The site locks any key outside it.
+std::optional<KeySpan> Program::find_bulk_insert_span(const Arguments& arguments,
+                                                      Environment& environment) const {
+  if (arguments.rows.size() > max_point_insert_count) {
+    return find_enclosing_span(*table_, arguments.rows);
+  }
+  const std::uint64_t number_count = arguments.series.count_numbers();
+  if (number_count <= max_point_insert_count) return std::nullopt;
+
+  std::vector<Row> end_rows;
+  for (const std::uint64_t index : {std::uint64_t{0}, number_count - 1}) {
+    const Value number(arguments.series.get_number(index));
+    Row& row = end_rows.emplace_back(table_->columns.size());
+    for (const std::uint32_t column : table_->get_primary_key().columns) {
+      const Expression& expression = definition_.series_columns[column];
+      if (is_volatile(expression)) return std::nullopt;
+      try {
+        row[column] =
+            evaluate_expression(expression, {{&number, 1}, arguments.parameters, environment});
+      } catch (const Error&) {
+        return std::nullopt;  // The site reports it, unless the filter rejects the number.
+      }
+    }
+  }
+  return find_enclosing_span(*table_, end_rows);
+}
+
+void Program::declare_row_locks(std::span<const Row> rows, proto::Operation& operation) const {
+  std::string primary_key;
+  for (const Row& row : rows) {
+    encode_key(table_->get_primary_key(), row, primary_key);
+    for (const Index& index : std::span(table_->indexes).subspan(1)) {
+      add_lock(operation, {make_index_entry_key(index, row, primary_key), {}}, true);
+    }
+    add_lock(operation, {std::move(primary_key), {}}, true);
+  }
+}
+
+void decode_result_rows(const proto::OperationResult& result, std::vector<Row>& rows) {
+  for (std::string_view data = result.data(); !data.empty();)
+    consume_row(data, rows.emplace_back());
+}
+
+std::optional<KeySpan> get_backfill_remainder(const KeySpan& span,
+                                              const proto::OperationResult& result) {
+  if (result.data().empty()) return std::nullopt;
+  return KeySpan{result.data(), span.end};
+}
+
+}  // namespace interlock::sql

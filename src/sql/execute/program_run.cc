@@ -1,0 +1,82 @@
+#include "sql/execute/program_run.h"
+
+#include <utility>
+
+#include "sql/types/row_encoding.h"
+
+namespace interlock::sql {
+namespace {
+
+std::vector<bool> find_needed_columns(const Table& table, ProgramDefinition& definition) {
+  const bool needs_all = definition.kind != ProgramKind::select;
+  std::vector<bool> is_needed(table.columns.size(), needs_all);
+  if (needs_all) return is_needed;
+  visit_expressions(definition, [&](const Expression& expression) {
+    visit_nodes(expression, [&](const Expression& node) {
+      if (node.kind == ExpressionKind::column) is_needed.at(node.index) = true;
+    });
+  });
+  return is_needed;
+}
+
+}  // namespace
+
+DecodedProgram::DecodedProgram(std::shared_ptr<const Table> program_table,
+                               ProgramDefinition program_definition)
+    : table(std::move(program_table)),
+      definition(std::move(program_definition)),
+      used_parameters(find_used_parameters(definition)),
+      codec(*table, find_needed_columns(*table, definition)) {}
+
+void ProgramRun::visit_rows(kv::RowVisitor visitor) {
+  const bool is_read_only = definition.kind == ProgramKind::select && !definition.is_for_update;
+  const kv::Access access = is_read_only ? kv::Access::shared : kv::Access::exclusive;
+  const auto order =
+      definition.is_descending ? kv::ScanOrder::descending : kv::ScanOrder::ascending;
+
+  bool should_continue = true;
+  std::string row;
+  const auto visit_entry = [&](std::string_view key, std::string_view value) {
+    if (definition.index_position == 0) return should_continue = visitor(key, value);
+    const std::string primary_key = get_primary_key_of_entry(table, value);
+    // The row can be absent only in a run that lacks a lock, and is discarded.
+    if (view.read_row(primary_key, access, row)) should_continue = visitor(primary_key, row);
+    return should_continue;
+  };
+
+  const std::size_t span_count = arguments.spans.size();
+  std::string value;
+  for (std::size_t index = 0; index < span_count && should_continue; ++index) {
+    const KeySpan& span =
+        arguments.spans[definition.is_descending ? span_count - 1 - index : index];
+    if (!span.is_point()) {
+      view.scan_rows({span.begin, span.end}, access, order, visit_entry);
+    } else if (view.read_row(span.begin, access, value)) {
+      visit_entry(span.begin, value);
+    }
+  }
+}
+
+void ProgramRun::add_result_row(std::span<const Value> table_row) {
+  result.set_row_count(result.row_count() + 1);
+  if (definition.outputs.empty() && definition.kind != ProgramKind::select) return;
+  std::string& data = *result.mutable_data();
+  const EvaluationContext context = make_context(table_row);
+  append_varint(data, definition.outputs.size());
+  for (const Expression& output : definition.outputs) {
+    if (output.kind == ExpressionKind::column) {
+      append_value(data, table_row[output.index]);
+    } else {
+      append_value(data, evaluate_expression(output, context));
+    }
+  }
+  check_byte_count(data.size(), "the statement's result");
+}
+
+void ProgramRun::add_output_row(std::span<const Value> outputs) {
+  result.set_row_count(result.row_count() + 1);
+  append_row(*result.mutable_data(), outputs);
+  check_byte_count(result.data().size(), "the statement's result");
+}
+
+}  // namespace interlock::sql

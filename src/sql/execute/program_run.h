@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "kv/operation_executor.h"
+#include "sql/execute/operation_format.h"
+#include "sql/execute/program_definition.h"
+#include "sql/execute/row_codec.h"
+#include "sql/expression/evaluator.h"
+
+namespace interlock::sql {
+
+// A program as a site caches it.
+struct DecodedProgram {
+  DecodedProgram(std::shared_ptr<const Table> program_table, ProgramDefinition program_definition);
+
+  std::shared_ptr<const Table> table;
+  ProgramDefinition definition;
+  std::vector<std::uint32_t> used_parameters;
+  RowCodec codec;  // Decodes the columns that a select uses; otherwise all.
+};
+
+// The state of one run of a program. Its methods and the functions below throw Error.
+struct ProgramRun {
+  EvaluationContext make_context(std::span<const Value> columns) {
+    return {columns, arguments.parameters, arguments.environment};
+  }
+  bool passes_filter(const EvaluationContext& context) const {
+    return !definition.filter || evaluate_condition(*definition.filter, context);
+  }
+
+  // Visits the table rows of the spans until `visitor` returns false. Ignores the filter.
+  void visit_rows(kv::RowVisitor visitor);
+
+  // Counts a row of the result, and appends its outputs, if there are any.
+  void add_result_row(std::span<const Value> table_row);
+  void add_output_row(std::span<const Value> outputs);
+
+  const Table& table;
+  const ProgramDefinition& definition;
+  const RowCodec& codec;
+  DecodedArguments& arguments;
+  kv::TransactionView& view;
+  proto::OperationResult result;
+};
+
+void run_select(ProgramRun& run);
+void run_update(ProgramRun& run);
+void run_erase(ProgramRun& run);
+// For ProgramKind::insert and insert_series.
+void run_insert(ProgramRun& run);
+void run_backfill(ProgramRun& run);
+
+}  // namespace interlock::sql

@@ -1,0 +1,167 @@
+#include "sql/execute/raw_operations.h"
+
+#include "base/error.h"
+#include "kv/write_batch.h"
+#include "sql/catalog/keys.h"
+#include "sql/execute/operation_format.h"
+#include "sql/types/big_endian.h"
+#include "sql/types/row_encoding.h"
+
+namespace interlock::sql {
+namespace {
+
+constexpr std::size_t max_limited_scan_bytes = std::size_t{8} << 20;
+constexpr std::size_t max_inline_write_count = 32;
+
+proto::Operation make_operation(Opcode opcode) {
+  proto::Operation operation;
+  operation.set_program(std::string(1, static_cast<char>(opcode)));
+  return operation;
+}
+
+void add_exclusive_lock(proto::Operation& operation, std::string_view key) {
+  proto::Lock& lock = *operation.add_locks();
+  lock.set_key(std::string(key));
+  lock.set_is_exclusive(true);
+}
+
+// The arguments of an operation that writes end with a write batch.
+void add_write(proto::Operation& operation, const kv::Write& write) {
+  kv::append_write(*operation.mutable_arguments(), write);
+  if (write.kind != kv::WriteKind::erase_range) add_exclusive_lock(operation, write.key);
+}
+
+void apply_writes(std::string_view batch, kv::TransactionView& view) {
+  kv::visit_writes(batch, [&](const kv::Write& write) {
+    switch (write.kind) {
+      case kv::WriteKind::put:
+        return view.put_row(write.key, write.value);
+      case kv::WriteKind::erase:
+        return view.erase_row(write.key);
+      case kv::WriteKind::erase_range:
+        return view.drop_range({std::string(write.key), std::string(write.value)});
+    }
+  });
+}
+
+// An absent row counts as 0.
+std::uint64_t read_number(kv::TransactionView& view, std::string_view key) {
+  std::string row;
+  return view.read_row(key, kv::Access::exclusive, row) ? load_big_endian(row) : 0;
+}
+
+proto::OperationResult run_scan(std::string_view arguments, kv::TransactionView& view) {
+  const kv::KeyRange range{std::string(consume_bytes(arguments)),
+                           std::string(consume_bytes(arguments))};
+  const std::uint64_t limit = consume_varint(arguments);
+  proto::OperationResult result;
+  std::string& data = *result.mutable_data();
+  view.scan_rows(range, kv::Access::shared, kv::ScanOrder::ascending,
+                 [&](std::string_view key, std::string_view row) {
+                   append_bytes(data, key);
+                   append_bytes(data, row);
+                   check_byte_count(data.size(), "the scan's result");
+                   result.set_row_count(result.row_count() + 1);
+                   return limit == 0 ||
+                          (result.row_count() < limit && data.size() < max_limited_scan_bytes);
+                 });
+  return result;
+}
+
+proto::OperationResult run_increment(std::string_view arguments, kv::TransactionView& view) {
+  const std::string_view key = consume_bytes(arguments);
+  const std::uint64_t amount = consume_varint(arguments);
+  proto::OperationResult result;
+  result.set_row_count(read_number(view, key) + amount);
+  view.put_row(key, encode_version(result.row_count()));
+  return result;
+}
+
+}  // namespace
+
+proto::Operation make_scan_operation(const kv::KeyRange& range, std::uint64_t limit) {
+  proto::Operation operation = make_operation(Opcode::scan);
+  append_bytes(*operation.mutable_arguments(), range.begin);
+  append_bytes(*operation.mutable_arguments(), range.end);
+  append_varint(*operation.mutable_arguments(), limit);
+  proto::Lock& lock = *operation.add_locks();
+  lock.set_key(range.begin);
+  lock.set_end_key(range.end);
+  operation.set_is_bulk(true);
+  return operation;
+}
+
+std::vector<KeyValue> decode_key_values(const proto::OperationResult& result) {
+  std::vector<KeyValue> rows;
+  for (std::string_view data = result.data(); !data.empty();) {
+    rows.push_back({std::string(consume_bytes(data)), std::string(consume_bytes(data))});
+  }
+  return rows;
+}
+
+proto::Operation make_put_operation(std::span<const KeyValue> rows) {
+  proto::Operation operation = make_operation(Opcode::write);
+  for (const KeyValue& row : rows) add_write(operation, {kv::WriteKind::put, row.key, row.value});
+  operation.set_is_bulk(rows.size() > max_inline_write_count);
+  return operation;
+}
+
+proto::Operation make_erase_operation(std::string_view key) {
+  proto::Operation operation = make_operation(Opcode::write);
+  add_write(operation, {kv::WriteKind::erase, key, {}});
+  return operation;
+}
+
+proto::Operation make_catalog_read_operation() { return make_scan_operation(get_catalog_range()); }
+
+Catalog decode_catalog(const proto::OperationResult& result) {
+  return Catalog(decode_key_values(result));
+}
+
+proto::Operation make_catalog_change_operation(std::uint64_t expected_version,
+                                               const CatalogChange& change) {
+  proto::Operation operation = make_operation(Opcode::change_catalog);
+  append_varint(*operation.mutable_arguments(), expected_version);
+  add_write(operation,
+            {kv::WriteKind::put, make_catalog_version_key(), encode_version(change.version)});
+  for (const auto& [key, row] : change.writes) {
+    add_write(operation, row ? kv::Write{kv::WriteKind::put, key, *row}
+                             : kv::Write{kv::WriteKind::erase, key, {}});
+  }
+  for (const kv::KeyRange& range : change.dropped_ranges) {
+    add_write(operation, {kv::WriteKind::erase_range, range.begin, range.end});
+  }
+  return operation;
+}
+
+proto::Operation make_increment_operation(std::string_view key, std::uint64_t amount) {
+  proto::Operation operation = make_operation(Opcode::increment);
+  append_bytes(*operation.mutable_arguments(), key);
+  append_varint(*operation.mutable_arguments(), amount);
+  add_exclusive_lock(operation, key);
+  return operation;
+}
+
+proto::OperationResult run_raw_operation(const proto::Operation& operation,
+                                         kv::TransactionView& view) {
+  std::string_view program = operation.program();
+  std::string_view arguments = operation.arguments();
+  switch (static_cast<Opcode>(consume_byte(program))) {
+    case Opcode::scan:
+      return run_scan(arguments, view);
+    case Opcode::increment:
+      return run_increment(arguments, view);
+    case Opcode::change_catalog:
+      if (consume_varint(arguments) != read_number(view, make_catalog_version_key())) {
+        throw Error(error_code::stale_catalog, "the catalog changed concurrently");
+      }
+      [[fallthrough]];
+    case Opcode::write:
+      apply_writes(arguments, view);
+      return {};
+    default:
+      throw_malformed_encoding();
+  }
+}
+
+}  // namespace interlock::sql

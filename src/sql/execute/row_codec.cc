@@ -1,0 +1,119 @@
+#include "sql/execute/row_codec.h"
+
+#include "base/check.h"
+#include "kv/key_range.h"
+#include "sql/catalog/keys.h"
+#include "sql/types/big_endian.h"
+#include "sql/types/key_encoding.h"
+#include "sql/types/row_encoding.h"
+
+namespace interlock::sql {
+namespace {
+
+// Equal values of the other types can differ, as 1.0 and 1.00 do.
+bool is_restored_from_key(TypeId type) {
+  return type != TypeId::numeric && type != TypeId::double_precision && type != TypeId::interval;
+}
+
+// Returns the encoding from `column` on, which is empty if the row ends before it.
+std::string_view seek_column(std::string_view row, std::uint32_t column) {
+  for (; column > 0 && !row.empty(); --column) skip_value(row);
+  return row;
+}
+
+}  // namespace
+
+bool encode_key(const Index& index, std::span<const Value> row, std::string& key) {
+  key.clear();
+  append_big_endian(key, static_cast<std::uint64_t>(index.key_space), kv::key_space_size);
+  bool has_null = false;
+  for (const std::uint32_t column : index.columns) {
+    append_key_value(key, row[column]);
+    has_null = has_null || row[column].is_null();
+  }
+  return !has_null;
+}
+
+std::string make_index_entry_key(const Index& index, std::span<const Value> row,
+                                 std::string_view primary_key) {
+  std::string key;
+  if (!encode_key(index, row, key) || !index.is_unique) key += get_index_entry_value(primary_key);
+  return key;
+}
+
+std::string_view get_index_entry_value(std::string_view primary_key) {
+  return primary_key.substr(kv::key_space_size);
+}
+
+std::string get_primary_key_of_entry(const Table& table, std::string_view entry_value) {
+  return make_key_prefix(table.get_primary_key().key_space).append(entry_value);
+}
+
+RowCodec::RowCodec(const Table& table, const std::vector<bool>& is_needed)
+    : table_(table), is_in_key_(table.columns.size()), sources_(table.columns.size()) {
+  const std::vector<std::uint32_t>& key_columns = table.get_primary_key().columns;
+  for (std::size_t position = 0; position < key_columns.size(); ++position) {
+    const std::uint32_t column = key_columns[position];
+    is_in_key_[column] = is_restored_from_key(table.columns[column].type.id);
+    if (is_in_key_[column] && is_needed[column]) key_value_count_ = position + 1;
+  }
+  for (std::size_t column = 0; column < sources_.size(); ++column) {
+    if (!is_needed[column]) continue;
+    sources_[column] = is_in_key_[column] ? Source::key : Source::row;
+    if (!is_in_key_[column]) row_value_count_ = column + 1;
+  }
+}
+
+void RowCodec::encode_row(std::span<const Value> row, std::string& encoded) const {
+  const Value null;
+  encoded.clear();
+  for (std::size_t column = 0; column < row.size(); ++column) {
+    append_value(encoded, is_in_key_[column] ? null : row[column]);
+  }
+}
+
+void RowCodec::decode_row(std::string_view key, std::string_view encoded,
+                          std::span<Value> row) const {
+  key.remove_prefix(kv::key_space_size);
+  for (std::size_t position = 0; position < key_value_count_; ++position) {
+    const std::uint32_t column = table_.get_primary_key().columns[position];
+    Value value = consume_key_value(key);
+    if (sources_[column] == Source::key) row[column] = std::move(value);
+  }
+  for (std::size_t column = 0; column < row_value_count_; ++column) {
+    if (sources_[column] != Source::row) {
+      if (!encoded.empty()) skip_value(encoded);
+    } else if (encoded.empty()) {
+      row[column] = table_.columns[column].missing_value;
+    } else {
+      consume_value(encoded, row[column]);
+    }
+  }
+}
+
+std::optional<std::int64_t> get_row_counter(std::string_view row, std::uint32_t column) {
+  row = seek_column(row, column);
+  if (row.empty()) return std::nullopt;
+  const Value value = consume_value(row);
+  if (value.get_kind() == ValueKind::integer) return value.get_integer();
+  if (value.get_kind() == ValueKind::numeric) return value.get_numeric().get_coefficient();
+  return std::nullopt;
+}
+
+void add_to_row_counter(std::string& row, std::uint32_t column, std::int64_t delta) {
+  std::string_view rest = seek_column(row, column);
+  const std::size_t begin = row.size() - rest.size();
+  const Value value = consume_value(rest);
+  std::string encoded;
+  if (value.get_kind() == ValueKind::numeric) {
+    const Numeric& number = value.get_numeric();
+    append_value(encoded, Value(number + Numeric(delta, number.get_scale())));
+  } else {
+    std::int64_t sum = 0;
+    CHECK(!__builtin_add_overflow(value.get_integer(), delta, &sum));
+    append_value(encoded, Value(sum));
+  }
+  row.replace(begin, row.size() - rest.size() - begin, encoded);
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,165 @@
+#include "sql/execute/table_writer.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+#include <vector>
+
+#include "base/error.h"
+#include "sql/types/text_format.h"
+#include "sql/types/utf8.h"
+
+namespace interlock::sql {
+namespace {
+
+constexpr std::size_t max_key_size = 4096;
+constexpr std::size_t max_described_length = 64;
+
+void check_key_size(const Index& index, std::string_view key) {
+  if (key.size() <= max_key_size) return;
+  throw Error(error_code::program_limit_exceeded,
+              fmt::format("index row size {} exceeds maximum {} for index \"{}\"", key.size(),
+                          max_key_size, index.name));
+}
+
+}  // namespace
+
+void TableWriter::check_row(std::span<const Value> row) {
+  const Table& table = run_.table;
+  for (std::size_t position = 0; position < row.size(); ++position) {
+    const Column& column = table.columns[position];
+    if (!row[position].is_null() || !column.is_not_null) continue;
+    Error error(
+        error_code::not_null_violation,
+        fmt::format(R"(null value in column "{}" of relation "{}" violates not-null constraint)",
+                    column.name, table.name));
+    error.detail = describe_row(row);
+    error.table_name = table.name;
+    error.column_name = column.name;
+    throw std::move(error);
+  }
+  for (const CheckConstraint& check : table.checks) {
+    const Value outcome = evaluate_expression(check.condition, run_.make_context(row));
+    if (outcome.is_null() || outcome.is_true()) continue;
+    Error error(error_code::check_violation,
+                fmt::format(R"(new row for relation "{}" violates check constraint "{}")",
+                            table.name, check.name));
+    error.detail = describe_row(row);
+    error.table_name = table.name;
+    error.constraint_name = check.name;
+    throw std::move(error);
+  }
+}
+
+void TableWriter::insert_row(std::string_view key, std::span<const Value> row) {
+  put_row(key, row);
+  for (const Index& index : get_secondary_indexes()) {
+    if (!add_index_entry(index, key, row)) throw_unique_violation(index, row);
+  }
+}
+
+const std::string& TableWriter::update_row(std::string_view key, std::span<const Value> row) {
+  const std::span<const Value> old_row = row.first(run_.table.columns.size());
+  new_row_.assign(old_row.begin(), old_row.end());
+  for (const Assignment& assignment : run_.definition.assignments) {
+    new_row_[assignment.column] = evaluate_expression(assignment.value, run_.make_context(row));
+  }
+  check_row(new_row_);
+
+  const Index& primary_key = run_.table.get_primary_key();
+  encode_key(primary_key, new_row_, new_key_);
+  if (new_key_ != key) {
+    if (run_.view.read_row(new_key_, kv::Access::exclusive, buffer_)) {
+      throw_unique_violation(primary_key, new_row_);
+    }
+    erase_row(key, old_row);
+    insert_row(new_key_, new_row_);
+  } else {
+    put_row(key, new_row_);
+    for (const Index& index : get_secondary_indexes()) {
+      if (make_index_entry_key(index, old_row, key) == make_index_entry_key(index, new_row_, key)) {
+        continue;
+      }
+      remove_index_entry(index, key, old_row);
+      if (!add_index_entry(index, key, new_row_)) throw_unique_violation(index, new_row_);
+    }
+  }
+  run_.add_result_row(new_row_);
+  return new_key_;
+}
+
+void TableWriter::erase_row(std::string_view key, std::span<const Value> row) {
+  run_.view.erase_row(key);
+  for (const Index& index : get_secondary_indexes()) remove_index_entry(index, key, row);
+}
+
+bool TableWriter::add_index_entry(const Index& index, std::string_view key,
+                                  std::span<const Value> row) {
+  const std::string entry_key = make_index_entry_key(index, row, key);
+  const std::string_view entry_value = get_index_entry_value(key);
+  check_key_size(index, entry_key);
+  if (index.is_unique && run_.view.read_row(entry_key, kv::Access::exclusive, buffer_)) {
+    return buffer_ == entry_value;
+  }
+  run_.view.put_row(entry_key, entry_value);
+  return true;
+}
+
+void TableWriter::remove_index_entry(const Index& index, std::string_view key,
+                                     std::span<const Value> row) {
+  const std::string entry_key = make_index_entry_key(index, row, key);
+  // Until the backfill reaches this row, its entry may belong to a duplicate.
+  if (index.is_unique && index.state == IndexState::building &&
+      (!run_.view.read_row(entry_key, kv::Access::exclusive, buffer_) ||
+       buffer_ != get_index_entry_value(key))) {
+    return;
+  }
+  run_.view.erase_row(entry_key);
+}
+
+void TableWriter::throw_unique_violation(const Index& index, std::span<const Value> row,
+                                         bool is_backfill) const {
+  std::vector<std::string_view> names;
+  std::vector<std::string> values;
+  for (const std::uint32_t position : index.columns) {
+    const Column& column = run_.table.columns[position];
+    names.push_back(column.name);
+    values.push_back(format_text(row[position], column.type, run_.arguments.environment.time_zone));
+  }
+  Error error(error_code::unique_violation,
+              fmt::format("{} \"{}\"",
+                          is_backfill ? "could not create unique index"
+                                      : "duplicate key value violates unique constraint",
+                          index.name));
+  error.detail = fmt::format("Key ({})=({}) {}.", fmt::join(names, ", "), fmt::join(values, ", "),
+                             is_backfill ? "is duplicated" : "already exists");
+  error.table_name = run_.table.name;
+  error.constraint_name = index.name;
+  throw std::move(error);
+}
+
+std::span<const Index> TableWriter::get_secondary_indexes() const {
+  return std::span(run_.table.indexes).subspan(1);
+}
+
+void TableWriter::put_row(std::string_view key, std::span<const Value> row) {
+  check_key_size(run_.table.get_primary_key(), key);
+  run_.codec.encode_row(row, buffer_);
+  run_.view.put_row(key, buffer_);
+}
+
+std::string TableWriter::describe_row(std::span<const Value> row) const {
+  std::vector<std::string> values;
+  for (std::size_t position = 0; position < row.size(); ++position) {
+    const Column& column = run_.table.columns[position];
+    if (column.is_hidden) continue;
+    std::string text =
+        format_text(row[position], column.type, run_.arguments.environment.time_zone);
+    const std::size_t size = get_prefix_size(text, max_described_length);
+    if (size < text.size()) text.replace(size, text.npos, "...");
+    values.push_back(std::move(text));
+  }
+  return fmt::format("Failing row contains ({}).", fmt::join(values, ", "));
+}
+
+}  // namespace interlock::sql
