@@ -90,6 +90,16 @@ class View final : public kv::TransactionView {
                            });
   }
 
+  std::string find_split_key(const kv::KeyRange& range, std::uint64_t row_count) override {
+    std::string split_key = range.end;
+    store_.scan_rows(range, kv::ScanOrder::ascending, [&](std::string_view key, std::string_view) {
+      if (row_count-- > 0) return true;
+      split_key = key;
+      return false;
+    });
+    return split_key;
+  }
+
   void put_row(std::string_view key, std::string_view row) override {
     write_row(key, std::string(row));
   }

@@ -14,11 +14,15 @@ constexpr std::size_t max_chunk_bytes = std::size_t{8} << 20;
 // The result's data is the key at which the next chunk starts, or empty after the last.
 void run_backfill(ProgramRun& run) {
   const KeySpan& span = run.arguments.spans.at(0);
+  // Only the chunk is locked, so writers elsewhere in the table continue.
+  const std::string end = run.view.find_split_key({span.begin, span.end}, run.arguments.limit);
+  if (end != span.end) run.result.set_data(end);
+
   std::vector<KeyValue> chunk;
   std::size_t byte_count = 0;
-  run.view.scan_rows({span.begin, span.end}, kv::Access::shared, kv::ScanOrder::ascending,
+  run.view.scan_rows({span.begin, end}, kv::Access::shared, kv::ScanOrder::ascending,
                      [&](std::string_view key, std::string_view row) {
-                       if (chunk.size() == run.arguments.limit || byte_count > max_chunk_bytes) {
+                       if (byte_count > max_chunk_bytes) {
                          run.result.set_data(std::string(key));
                          return false;
                        }
