@@ -1,14 +1,17 @@
 #include "raft/campaign.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace interlock::raft {
 
-Campaign::Campaign(NodeState& node, Phase phase, std::uint64_t round)
+Campaign::Campaign(NodeState& node, Phase phase, std::uint64_t round,
+                   std::vector<Incarnation> pre_voters)
     : node_(node),
       phase_(phase),
       round_(round),
       start_time_(node.now),
+      pre_voters_(std::move(pre_voters)),
       votes_(node.membership.node_count) {
   votes_[node.membership.node - 1] = {.incarnation = node.incarnation,
                                       .is_granted = true,
@@ -60,7 +63,7 @@ std::optional<Quorum> Campaign::find_quorum() const {
   if (!node_.is_recovering && count_granted_votes(&Vote::is_admitted) >= majority_count) {
     return Quorum::majority;
   }
-  if (granted_count == votes_.size() &&
+  if (granted_count == votes_.size() && (is_pre_vote() || get_voters() == pre_voters_) &&
       count_granted_votes(&Vote::is_initialized) >= majority_count) {
     return Quorum::unanimous;
   }
@@ -76,9 +79,11 @@ bool Campaign::can_force_recovery() const {
          std::ranges::none_of(votes_, is_refusal);
 }
 
-Incarnation Campaign::get_voter_incarnation(NodeId member) const {
-  const Vote& vote = votes_[member - 1];
-  return vote.is_granted ? vote.incarnation : 0;
+std::vector<Incarnation> Campaign::get_voters() const {
+  std::vector<Incarnation> voters;
+  voters.reserve(votes_.size());
+  for (const Vote& vote : votes_) voters.push_back(vote.is_granted ? vote.incarnation : 0);
+  return voters;
 }
 
 }  // namespace interlock::raft

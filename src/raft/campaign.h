@@ -12,7 +12,9 @@ namespace interlock::raft {
 enum class Quorum {
   // A majority of admitted members that are not recovering.
   majority,
-  // Every member, recovering or not, and a majority of them with initialized disks.
+  // Every member, recovering or not, and a majority of them with initialized disks. Each voter must
+  // be the incarnation that granted the pre-vote: a member that restarts during the election may
+  // have forgotten a vote for a later candidate, which had already voted in this election.
   unanimous,
   // Any majority, by an operator's order.
   forced,
@@ -23,8 +25,9 @@ class Campaign {
  public:
   enum class Phase { pre_vote, election, forced_election };
 
-  // `round` must be unique within this incarnation.
-  Campaign(NodeState& node, Phase phase, std::uint64_t round);
+  // `round` must be unique within this incarnation. `pre_voters` is the result of get_voters() for
+  // the pre-vote that led to this election, or empty.
+  Campaign(NodeState& node, Phase phase, std::uint64_t round, std::vector<Incarnation> pre_voters);
 
   bool is_pre_vote() const { return phase_ == Phase::pre_vote; }
   TimePoint get_start_time() const { return start_time_; }
@@ -37,8 +40,8 @@ class Campaign {
   // True if this node or a voter has Options::force_recovery, a majority has granted its votes,
   // and no member has refused.
   bool can_force_recovery() const;
-  // Returns 0 unless `member` has granted its vote.
-  Incarnation get_voter_incarnation(NodeId member) const;
+  // Returns the incarnation of each member that has granted its vote, and 0 for the others.
+  std::vector<Incarnation> get_voters() const;
 
  private:
   struct Vote {
@@ -55,6 +58,7 @@ class Campaign {
   Phase phase_;
   std::uint64_t round_;
   TimePoint start_time_;
+  std::vector<Incarnation> pre_voters_;
   std::vector<Vote> votes_;  // At index node - 1.
 };
 

@@ -169,6 +169,8 @@ void Consensus::receive_vote_request(NodeId source, const proto::RaftMessage& me
 }
 
 void Consensus::start_campaign(Campaign::Phase phase) {
+  std::vector<Incarnation> pre_voters;
+  if (campaign_ && campaign_->is_pre_vote()) pre_voters = campaign_->get_voters();
   if (phase == Campaign::Phase::pre_vote) {
     reset_election_deadline(get_pre_vote_interval());
   } else {
@@ -179,7 +181,7 @@ void Consensus::start_campaign(Campaign::Phase phase) {
     failed_election_count_ = std::min(failed_election_count_ + 1, max_election_backoff_factor);
     reset_election_deadline(node_.options.election_timeout * failed_election_count_);
   }
-  campaign_.emplace(node_, phase, ++campaign_count_);
+  campaign_.emplace(node_, phase, ++campaign_count_, std::move(pre_voters));
   campaign_->send_requests();
 }
 
@@ -211,13 +213,12 @@ void Consensus::advance_campaign() {
 }
 
 void Consensus::become_leader(Quorum quorum) {
+  const std::vector<Incarnation> incarnations = campaign_->get_voters();
   std::vector<NodeId> voters;
   for (NodeId member = 1; member <= node_.membership.node_count; ++member) {
-    const Incarnation incarnation = campaign_->get_voter_incarnation(member);
-    if (incarnation != 0) voters.push_back(member);
-    if (quorum != Quorum::majority) node_.admitted_incarnations[member - 1] = incarnation;
+    if (incarnations[member - 1] != 0) voters.push_back(member);
   }
-  node_.admitted_incarnations[node_.membership.node - 1] = node_.incarnation;
+  if (quorum != Quorum::majority) node_.admitted_incarnations = incarnations;
   node_.callbacks.log_event(fmt::format("elected leader of term={} by nodes {} at index={}",
                                         node_.get_term(), voters, node_.log.get_last_index()));
   if (quorum == Quorum::forced) {

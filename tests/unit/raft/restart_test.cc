@@ -138,6 +138,26 @@ TEST(Restart, WholeSiteRecoversFromBestLog) {
   EXPECT_EQ(site.get_process(1).get_applied_count(), 5);
 }
 
+// A counterexample from tests/model/restart.pml: if the vote counted, node 1 could commit with
+// node 2, whose previous incarnation may have elected node 3 in a later term.
+TEST(Restart, VoterThatRestartsDuringElectionDoesNotMakeItUnanimous) {
+  TestSite site(3);
+  std::vector<Envelope> delayed_requests;
+  site.filter = [&](const Envelope& envelope) {
+    const bool is_delayed = envelope.destination == 2 && envelope.message.has_vote_request() &&
+                            !envelope.message.vote_request().is_pre_vote();
+    if (is_delayed) delayed_requests.push_back(envelope);
+    return !is_delayed;
+  };
+  ASSERT_TRUE(site.run_until([&] { return !delayed_requests.empty(); }));
+  site.start_node(2);
+  site.deliver_message(delayed_requests.front());
+  site.run_for(100ms);
+  EXPECT_EQ(site.get_status(1).role, Role::candidate);
+  site.heal_network();
+  site.wait_for_convergence();
+}
+
 TEST(Restart, EmptyDisksNeverBootstrap) {
   for (const NodeId node_count : {1, 3}) {
     TestSite site(node_count);

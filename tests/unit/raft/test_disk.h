@@ -26,7 +26,7 @@ class TestDisk final : public LogStore, public kv::RowStore {
  public:
   explicit TestDisk(DiskImage& image) : image_(image), rows_(image.rows) {}
 
-  bool has_log_operations() const { return !log_operations_.empty(); }
+  std::size_t get_log_operation_count() const { return log_operations_.size(); }
   bool has_row_operations() const { return !row_operations_.empty(); }
   // Each requires a pending operation.
   void complete_log_operation();

@@ -148,9 +148,11 @@ void TestSite::deliver_message(const Envelope& envelope) {
 void TestSite::run_process(TestProcess& process) {
   bool has_input = false;
   TestDisk& disk = process.disk;
-  while (!process.is_log_stalled && disk.has_log_operations() &&
+  // One step syncs any prefix of the queued operations, as group commit does.
+  while (!process.is_log_stalled && disk.get_log_operation_count() > 0 &&
          random_.draw_chance(disk_step_probability)) {
-    disk.complete_log_operation();
+    const std::uint64_t operation_count = 1 + random_.draw_below(disk.get_log_operation_count());
+    for (std::uint64_t count = 0; count < operation_count; ++count) disk.complete_log_operation();
     has_input = true;
   }
   while (!process.are_rows_stalled && disk.has_row_operations() &&
@@ -184,9 +186,20 @@ bool TestSite::run_until(const std::function<bool()>& condition, Duration timeou
   return true;
 }
 
+std::string TestSite::format_state() {
+  std::string text = fmt::format("{}\n", fmt::join(events, "\n"));
+  for (NodeId node = 1; node <= processes_.size(); ++node) {
+    if (!is_running(node)) continue;
+    const Status status = get_status(node);
+    text += fmt::format("node={} role={} term={} last={} commit={} applied={} is_recovering={}\n",
+                        node, static_cast<int>(status.role), status.term, status.last_index,
+                        status.commit_index, status.applied_index, status.is_recovering);
+  }
+  return text;
+}
+
 NodeId TestSite::wait_for_convergence() {
-  EXPECT_TRUE(run_until([&] { return has_converged(); }))
-      << fmt::format("{}", fmt::join(events, "\n"));
+  EXPECT_TRUE(run_until([&] { return has_converged(); })) << format_state();
   return find_leader();
 }
 

@@ -104,6 +104,7 @@ class TestSite {
   std::vector<std::string> events;
 
  private:
+  std::string format_state();
   void send_message(const Envelope& envelope);
   void run_process(TestProcess& process);
 
