@@ -94,10 +94,10 @@ sql::CachedStatement& CommandProcessor::bind_query_statement(std::size_t index,
       sql::CachedStatement& statement = *query_.cached[index];
       const auto& types = session_.get_plan(statement)->get_description().parameter_types;
       const std::vector<sql::Literal>& literals = query_.normalized[index].literals;
-      parameters.reserve(literals.size());
-      for (const sql::Literal& literal : literals) {
+      parameters.reserve(types.size());
+      for (const sql::Type type : types) {
         parameters.push_back(
-            sql::parse_text(literal.text, types.at(parameters.size()), session_.get_environment()));
+            sql::parse_text(literals.at(parameters.size()).text, type, session_.get_environment()));
       }
       return statement;
     } catch (const Error&) {

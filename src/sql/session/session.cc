@@ -222,6 +222,11 @@ void Session::check_administrator(std::string_view action) const {
   throw error;
 }
 
+Task<> Session::require_administrator(std::string_view action) {
+  if (user_name_ != engine_.administrator_name) co_await refresh_catalog();
+  check_administrator(action);
+}
+
 void Session::check_outside_block(std::string_view command) const {
   if (status_ == TransactionStatus::idle && statement_count_ == 1) return;
   throw Error(error_code::active_sql_transaction,

@@ -81,6 +81,8 @@ class Session {
 
   // Throws Error (42501), naming `action`, unless the user is an administrator in get_catalog().
   void check_administrator(std::string_view action) const;
+  // As check_administrator(), but with a current catalog.
+  Task<> require_administrator(std::string_view action);
   // Throws Error (25001) unless the running statement is the first of an implicit transaction.
   void check_outside_block(std::string_view command) const;
   // Throws Error (25006) if the transaction is read-only and `description` writes.

@@ -81,6 +81,23 @@ Task<Value> get_transaction_id(Session& session, Row) {
   co_return Value(to_integer(id));
 }
 
+Value get_first_value(const proto::TextTable& table) {
+  if (table.rows().empty() || table.rows(0).values().empty() || table.rows(0).values(0).empty()) {
+    return {};
+  }
+  return Value(table.rows(0).values(0));
+}
+
+SiteId get_site_argument(Session& session, const Value& argument) {
+  const std::int64_t site = argument.get_integer();
+  const SiteId site_count = session.get_engine().transactions.get_site_count();
+  if (site < 1 || site > site_count) {
+    throw Error(error_code::invalid_parameter_value,
+                fmt::format("site {} is not between 1 and {}", site, site_count));
+  }
+  return static_cast<SiteId>(site);
+}
+
 Task<Value> get_transaction_status(Session& session, Row arguments) {
   if (has_null(arguments)) co_return Value();
   const std::int64_t id = arguments[0].get_integer();
@@ -94,17 +111,29 @@ Task<Value> get_transaction_status(Session& session, Row arguments) {
   call.set_name(std::string(kv::site_call::get_transaction_status));
   call.add_arguments(std::to_string(id));
   const proto::TextTable table = co_await call_site(session, std::move(call));
-  if (table.rows().empty() || table.rows(0).values().empty() || table.rows(0).values(0).empty()) {
-    co_return Value();
+  co_return get_first_value(table);
+}
+
+// `arguments` are a site, the name of a site call, and its arguments. Those that are NULL are left
+// out.
+Task<Value> run_site_call(Session& session, Row arguments) {
+  co_await session.require_administrator("function interlock_call_site");
+  if (arguments[0].is_null() || arguments[1].is_null()) co_return Value();
+  proto::SiteCall call;
+  call.set_site(get_site_argument(session, arguments[0]));
+  call.set_name(arguments[1].get_string());
+  for (const Value& argument : std::span(arguments).subspan(2)) {
+    if (!argument.is_null()) call.add_arguments(argument.get_string());
   }
-  co_return Value(table.rows(0).values(0));
+  const proto::TextTable table = co_await call_site(session, std::move(call));
+  co_return get_first_value(table);
 }
 
 // `arguments` are an optional site, and after it an optional list of milliseconds. Returns the
 // number of sites changed.
 Task<Value> run_tuner_command(Session& session, std::string_view name, Row arguments) {
-  co_await session.refresh_catalog();
-  session.check_administrator(fmt::format("function interlock_{}", name));
+  const std::string action = fmt::format("function interlock_{}", name);
+  co_await session.require_administrator(action);
   if (has_null(arguments)) co_return Value();
   proto::SiteCall call;
   call.set_name(std::string(name));
@@ -112,13 +141,7 @@ Task<Value> run_tuner_command(Session& session, std::string_view name, Row argum
     const std::vector<proto::TextTable> tables = co_await call_all_sites(session, std::move(call));
     co_return Value(tables.size());
   }
-  const std::int64_t site = arguments[0].get_integer();
-  const SiteId site_count = session.get_engine().transactions.get_site_count();
-  if (site < 1 || site > site_count) {
-    throw Error(error_code::invalid_parameter_value,
-                fmt::format("site {} is not between 1 and {}", site, site_count));
-  }
-  call.set_site(static_cast<SiteId>(site));
+  call.set_site(get_site_argument(session, arguments[0]));
   if (arguments.size() == 2) {
     const std::vector<std::string> timeouts =
         absl::StrSplit(arguments[1].get_string(), absl::ByAnyChar("{}, "), absl::SkipEmpty());
@@ -145,6 +168,7 @@ std::span<const SessionFunctionDefinition> get_session_functions() {
       {{"current_setting", {text}, text}, get_setting, immediate},
       {{"current_setting", {text, boolean}, text}, get_setting, immediate},
       {{"current_user", {}, text}, get_user_name, immediate},
+      {{"interlock_call_site", {integer, text, text, text}, text}, run_site_call},
       {{"interlock_home_site", {}, integer}, get_home_site, immediate},
       {{"interlock_pin_timeouts", {}, integer}, call_tuner<pin_timeouts>},
       {{"interlock_pin_timeouts", {integer}, integer}, call_tuner<pin_timeouts>},

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "sql/session/catalog_tables.h"
+#include "sql/session/client_queries.h"
 #include "sql/session/session_functions.h"
 #include "sql/session/site_views.h"
 
@@ -10,6 +12,12 @@ namespace {
 
 class SessionObjects final : public SystemObjects {
  public:
+  SessionObjects() : tables_(define_site_views()) {
+    for (VirtualTableDefinition& table : define_catalog_tables()) {
+      tables_.push_back(std::move(table));
+    }
+  }
+
   const SessionFunction* find_function(std::string_view name,
                                        std::size_t argument_count) const override {
     for (const SessionFunction& function : get_session_functions()) {
@@ -30,7 +38,7 @@ class SessionObjects final : public SystemObjects {
   }
 
  private:
-  std::vector<VirtualTableDefinition> tables_ = define_site_views();
+  std::vector<VirtualTableDefinition> tables_;
 };
 
 }  // namespace
@@ -43,7 +51,15 @@ PrepareEnvironment make_prepare_environment(std::shared_ptr<const Catalog> catal
 std::shared_ptr<const Statement> prepare_query(const ParsedStatement& parsed,
                                                std::shared_ptr<const Catalog> catalog,
                                                std::span<const Type> declared_types) {
-  return prepare_statement(parsed, make_prepare_environment(std::move(catalog)), declared_types);
+  const PrepareEnvironment environment = make_prepare_environment(std::move(catalog));
+  const std::optional<std::string> translated = translate_client_query(parsed.text);
+  if (!translated) return prepare_statement(parsed, environment, declared_types);
+  try {
+    return prepare_statement(parse_query(*translated).front(), environment, declared_types);
+  } catch (Error& error) {
+    error.position = 0;  // It refers to text that the client has not seen.
+    throw;
+  }
 }
 
 }  // namespace interlock::sql
