@@ -1,0 +1,23 @@
+#pragma once
+
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+
+// Each function adds subcommands to `application`. A subcommand runs as a callback of the parser,
+// and reports failure by throwing.
+namespace interlock::cli {
+
+struct LocalClusterOptions;
+
+void add_node_commands(CLI::App& application);  // init, bootstrap, node
+void add_local_commands(CLI::App& application);
+void add_proxy_command(CLI::App& application);
+void add_demo_command(CLI::App& application);
+void add_import_command(CLI::App& application);
+void add_status_command(CLI::App& application);
+
+// Adds the options that `local up` and `demo` share. `options` must outlive `command`.
+void add_local_cluster_options(CLI::App& command, LocalClusterOptions& options);
+
+}  // namespace interlock::cli

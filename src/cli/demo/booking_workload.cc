@@ -1,0 +1,129 @@
+#include "cli/demo/booking_workload.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/error.h"
+#include "cli/demo/booking_schema.h"
+
+namespace interlock::cli {
+namespace {
+
+struct Table {
+  const char* name;
+  std::int64_t row_percent;
+  const char* value_expressions;  // For the columns between the key and last_booking_id.
+
+  std::int64_t get_row_count(const BookingScale& scale) const {
+    return scale.rows_per_site * row_percent / 100;
+  }
+};
+
+constexpr Table customers{"customers", 15, "'Customer ' || n, 1000000000000, 1000000000000"};
+constexpr Table slots{"slots", 75, "'R' || n % 9973, now(), 1000000000, 1000000000"};
+constexpr Table wagons{"wagons", 10, "'W' || n, 0"};
+
+constexpr std::int64_t load_chunk_rows = 20'000;
+constexpr std::int64_t wagon_pool_size = 3'000;
+constexpr double skew_exponent = 4;
+// The inserted booking is always a home row, so this makes 40% of all rows remote.
+constexpr double remote_probability = 0.4 * 8 / 7;
+
+}  // namespace
+
+void create_booking_tables(SqlConnection& connection) {
+  connection.execute(
+      absl::StrReplaceAll(booking_schema, {{"/*PLACEMENT*/", "WITH (site_column = 'site')"}}));
+}
+
+std::vector<std::string> make_load_statements(const BookingScale& scale, SiteId site) {
+  std::vector<std::string> statements;
+  for (const Table& table : {customers, slots, wagons}) {
+    const std::int64_t row_count = table.get_row_count(scale);
+    for (std::int64_t first = 1; first <= row_count; first += load_chunk_rows) {
+      statements.push_back(fmt::format(
+          "INSERT INTO {} SELECT {}, n, {}, NULL FROM generate_series({}::bigint, {}::bigint) AS n",
+          table.name, site, table.value_expressions, first,
+          std::min(first + load_chunk_rows - 1, row_count)));
+    }
+  }
+  return statements;
+}
+
+BookingTotals read_booking_totals(SqlConnection& connection) {
+  const auto read_row = [&](const char* sql) { return connection.execute(sql).at(0); };
+  const auto bookings = read_row(
+      "SELECT count(*), coalesce(sum(leg_count), 0), coalesce(sum(price), 0) FROM bookings");
+  return {std::stoll(bookings[0]),
+          bookings[1] == read_row("SELECT sum(capacity - available) FROM slots")[0] &&
+              bookings[1] == read_row("SELECT sum(trip_count) FROM wagons")[0] &&
+              bookings[2] == read_row("SELECT sum(credit_limit - credit) FROM customers")[0]};
+}
+
+BookingClient::BookingClient(const std::string& connection_string, const BookingScale& scale,
+                             SiteId home_site, std::uint64_t seed)
+    : connection_(connection_string), scale_(scale), home_site_(home_site), random_(seed) {
+  connection_.prepare("begin", "BEGIN");
+  connection_.prepare("debit_customer",
+                      "UPDATE customers SET credit = credit - $3 WHERE site = $1 AND id = $2");
+  connection_.prepare("take_slot",
+                      "UPDATE slots SET available = available - 1 WHERE site = $1 AND id = $2");
+  connection_.prepare("assign_wagon",
+                      "UPDATE wagons SET trip_count = trip_count + 1, last_booking_id = $3 "
+                      "WHERE site = $1 AND id = $2");
+  connection_.prepare("insert_booking",
+                      "INSERT INTO bookings (site, id, customer_site, customer_id, leg_count, "
+                      "price) VALUES ($1, $2, $3, $4, $5, $6)");
+  connection_.prepare("commit", "COMMIT");
+}
+
+std::vector<PreparedCall> BookingClient::draw_booking() {
+  const std::uint64_t leg_count = 2 + random_.draw_below(3);
+  const std::string price = std::to_string(100 + random_.draw_below(4'901));
+  const std::string booking_id = std::to_string(random_.draw_bits() >> 1);
+  const std::string customer_site = draw_site();
+  const std::string customer_id = draw_skewed_id(customers.get_row_count(scale_));
+  const std::int64_t wagon_count = std::min(wagon_pool_size, wagons.get_row_count(scale_));
+
+  std::vector<PreparedCall> calls = {{"begin"},
+                                     {"debit_customer", {customer_site, customer_id, price}}};
+  for (std::uint64_t leg = 0; leg < leg_count; ++leg) {
+    calls.push_back({"take_slot", {draw_site(), draw_skewed_id(slots.get_row_count(scale_))}});
+    const std::string wagon_id = std::to_string(1 + random_.draw_below(wagon_count));
+    calls.push_back({"assign_wagon", {draw_site(), wagon_id, booking_id}});
+  }
+  calls.push_back({"insert_booking",
+                   {std::to_string(home_site_), booking_id, customer_site, customer_id,
+                    std::to_string(leg_count), price}});
+  calls.push_back({"commit"});
+  return calls;
+}
+
+bool BookingClient::try_booking(const std::vector<PreparedCall>& booking) {
+  try {
+    connection_.execute_pipeline(booking);
+    return true;
+  } catch (const Error& error) {
+    if (!error.is_retryable()) throw;
+    connection_.roll_back();
+    return false;
+  }
+}
+
+std::string BookingClient::draw_site() {
+  if (scale_.site_count == 1 || !random_.draw_chance(remote_probability)) {
+    return std::to_string(home_site_);
+  }
+  return std::to_string(
+      (home_site_ + random_.draw_below(scale_.site_count - 1)) % scale_.site_count + 1);
+}
+
+std::string BookingClient::draw_skewed_id(std::int64_t row_count) {
+  const double rank = std::pow(random_.draw_uniform(), skew_exponent) * row_count;
+  return std::to_string(1 + static_cast<std::int64_t>(rank));
+}
+
+}  // namespace interlock::cli

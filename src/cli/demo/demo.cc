@@ -1,0 +1,192 @@
+#include "cli/demo/demo.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+#include <mutex>
+#include <random>
+#include <thread>
+
+#include "cli/connection_help.h"
+#include "cli/demo/booking_workload.h"
+#include "cli/parallel.h"
+#include "net/secrets.h"
+
+namespace interlock::cli {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr unsigned clients_per_site_and_core = 8;
+constexpr unsigned max_clients_per_site = 300;
+constexpr std::int64_t rows_per_site_and_core = 15'000;
+constexpr std::int64_t max_rows_per_site = 400'000;
+constexpr unsigned interactive_duration_seconds = 600;
+constexpr unsigned batch_duration_seconds = 30;
+
+std::atomic<bool> is_stopping = false;
+
+unsigned count_usable_cores() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof(cores), &cores);
+  return std::max(1, CPU_COUNT(&cores));
+}
+
+// Owns a cluster in a new temporary directory.
+class TemporaryCluster {
+ public:
+  explicit TemporaryCluster(const LocalClusterOptions& options)
+      : cluster_(LocalCluster::configure(std::filesystem::temp_directory_path() /
+                                             ("interlock-demo-" + net::generate_random_hex(4)),
+                                         options)) {}
+  ~TemporaryCluster() {
+    cluster_.stop();
+    std::filesystem::remove_all(cluster_.get_directory().get_path());
+  }
+
+  const LocalCluster& get() const { return cluster_; }
+
+ private:
+  LocalCluster cluster_;
+};
+
+// Collects the outcomes of bookings. Thread-safe.
+class LiveFigures {
+ public:
+  void record_commit(Clock::duration latency) {
+    const std::scoped_lock lock(mutex_);
+    latencies_ms_.push_back(latency / 1ms);
+    ++commit_count_;
+  }
+
+  void record_abort() { ++interval_abort_count_; }
+  std::int64_t get_commit_count() const { return commit_count_; }
+
+  // Prints one line each second, until `duration_seconds` have passed or the demo stops.
+  void print_intervals(unsigned duration_seconds) {
+    constexpr const char* row_format = "{:>7} {:>10} {:>9} {:>7} {:>7} {:>10}\n";
+    constexpr unsigned header_interval = 30;
+    auto interval_end = Clock::now();
+    for (unsigned second = 0; second < duration_seconds && !is_stopping; ++second) {
+      if (second % header_interval == 0) {
+        fmt::print(row_format, "seconds", "commits/s", "aborts/s", "p50 ms", "p99 ms", "total");
+      }
+      std::this_thread::sleep_until(interval_end += 1s);
+      const std::vector<std::int64_t> latencies_ms = take_sorted_latencies();
+      const auto format_percentile = [&](std::size_t percent) {
+        if (latencies_ms.empty()) return std::string("-");
+        return std::to_string(latencies_ms[latencies_ms.size() * percent / 100]);
+      };
+      fmt::print(row_format, second + 1, latencies_ms.size(), interval_abort_count_.exchange(0),
+                 format_percentile(50), format_percentile(99), get_commit_count());
+    }
+  }
+
+ private:
+  std::vector<std::int64_t> take_sorted_latencies() {
+    std::unique_lock lock(mutex_);
+    std::vector<std::int64_t> latencies_ms = std::exchange(latencies_ms_, {});
+    lock.unlock();
+    std::ranges::sort(latencies_ms);
+    return latencies_ms;
+  }
+
+  std::mutex mutex_;
+  std::vector<std::int64_t> latencies_ms_;  // Of the current interval. Guarded by mutex_.
+  std::atomic<std::int64_t> interval_abort_count_ = 0;
+  std::atomic<std::int64_t> commit_count_ = 0;
+};
+
+void load_sites(const std::vector<std::string>& connection_strings, const BookingScale& scale) {
+  run_in_parallel(scale.site_count, [&](std::size_t index) {
+    SqlConnection connection(connection_strings[index]);
+    for (const std::string& statement : make_load_statements(scale, index + 1)) {
+      if (!is_stopping) connection.execute(statement);
+    }
+  });
+}
+
+void run_client(BookingClient& client, LiveFigures& figures) {
+  while (!is_stopping) {
+    const std::vector<PreparedCall> booking = client.draw_booking();
+    const auto start_time = Clock::now();
+    while (!client.try_booking(booking)) {
+      figures.record_abort();
+      if (is_stopping) return;
+    }
+    figures.record_commit(Clock::now() - start_time);
+  }
+}
+
+// Returns the number of acknowledged bookings.
+std::int64_t run_clients(const std::vector<std::string>& connection_strings,
+                         const BookingScale& scale, unsigned client_count,
+                         unsigned duration_seconds) {
+  LiveFigures figures;
+  const std::uint64_t seed = std::random_device()();
+  // The last thread prints. The first thread that ends, normally or not, stops the others.
+  run_in_parallel(client_count + 1, [&](std::size_t index) {
+    const absl::Cleanup stop_others = [] { is_stopping = true; };
+    if (index == client_count) return figures.print_intervals(duration_seconds);
+    const SiteId site = index % scale.site_count + 1;
+    BookingClient client(connection_strings[site - 1], scale, site, seed + index);
+    run_client(client, figures);
+  });
+  return figures.get_commit_count();
+}
+
+void check_totals(const BookingTotals& totals, std::int64_t acknowledged_count) {
+  if (totals.booking_count != acknowledged_count || !totals.do_sums_match) {
+    throw std::runtime_error(fmt::format(
+        "{} bookings were acknowledged and {} are stored, and their sums {}; only a change by "
+        "another client explains this",
+        acknowledged_count, totals.booking_count, totals.do_sums_match ? "match" : "differ"));
+  }
+  fmt::print("\nAll {} acknowledged bookings are stored, and credit, slots and wagons add up.\n",
+             acknowledged_count);
+}
+
+}  // namespace
+
+void run_demo(const DemoOptions& options) {
+  setlinebuf(stdout);
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
+    std::signal(signal_number, [](int) { is_stopping = true; });
+  }
+  const unsigned core_count = count_usable_cores();
+  const unsigned clients_per_site = options.clients_per_site.value_or(
+      std::min(core_count * clients_per_site_and_core, max_clients_per_site));
+  const unsigned duration_seconds = options.duration_seconds.value_or(
+      isatty(STDOUT_FILENO) != 0 ? interactive_duration_seconds : batch_duration_seconds);
+
+  const TemporaryCluster temporary_cluster(options.cluster);
+  const LocalCluster& cluster = temporary_cluster.get();
+  fmt::print("Starting a cluster in {}\n", cluster.get_directory().get_path().string());
+  cluster.start();
+  print_connection_help(cluster);
+
+  const std::vector<std::string> connection_strings = cluster.list_connection_strings();
+  const BookingScale scale{static_cast<SiteId>(connection_strings.size()),
+                           std::min(core_count * rows_per_site_and_core, max_rows_per_site)};
+  fmt::print("\nLoading {} customers, slots and wagons at each site.\n", scale.rows_per_site);
+  SqlConnection connection(connection_strings.front());
+  create_booking_tables(connection);
+  load_sites(connection_strings, scale);
+  if (is_stopping) return;
+
+  fmt::print(
+      "Booking from {} clients at each site for {} s. Ctrl-C ends the demo.\n"
+      "A booking locks 6 to 10 rows, 40% of them at other sites. Latency includes retries.\n\n",
+      clients_per_site, duration_seconds);
+  const std::int64_t acknowledged_count =
+      run_clients(connection_strings, scale, clients_per_site * scale.site_count, duration_seconds);
+  check_totals(read_booking_totals(connection), acknowledged_count);
+  fmt::print("Removing the cluster. `interlock local up --data-dir DIR` starts one that stays.\n");
+}
+
+}  // namespace interlock::cli

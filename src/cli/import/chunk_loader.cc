@@ -1,0 +1,138 @@
+#include "cli/import/chunk_loader.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "base/time.h"
+
+namespace interlock::cli {
+namespace {
+
+constexpr Duration retry_timeout = 120s;
+constexpr Duration retry_interval = 200ms;
+
+bool is_value_error(const Error& error) { return error.code.starts_with("22"); }
+
+bool is_data_error(const Error& error) {
+  return is_value_error(error) || error.code.starts_with("23");
+}
+
+// After these the outcome may be unknown. The import log settles it on the next attempt.
+bool is_connection_error(const Error& error) {
+  return error.code == error_code::connection_failure ||
+         error.code == error_code::statement_completion_unknown ||
+         error.code == error_code::admin_shutdown || error.code == error_code::cannot_connect_now;
+}
+
+}  // namespace
+
+ChunkLoader::ChunkLoader(const ImportSource& source, std::string connection_string)
+    : source_(source), connection_string_(std::move(connection_string)) {
+  std::vector<std::string> names;
+  for (const ColumnDescription& column : source.converter.get_columns()) {
+    names.push_back(SqlConnection::quote_identifier(column.name));
+  }
+  copy_statement_ =
+      fmt::format("COPY {} ({}) FROM STDIN", source.quoted_table_name, fmt::join(names, ", "));
+}
+
+void ChunkLoader::load_chunk(const Chunk& chunk) {
+  const CopyData data = convert_chunk(chunk);
+  const auto deadline = std::chrono::steady_clock::now() + retry_timeout;
+  for (;; std::this_thread::sleep_for(retry_interval)) {
+    try {
+      return commit_chunk(chunk, data);
+    } catch (const Error& error) {
+      if (is_connection_error(error)) connection_.reset();
+      const bool is_transient = error.is_retryable() || is_connection_error(error);
+      if (!is_transient || std::chrono::steady_clock::now() > deadline) throw;
+    }
+  }
+}
+
+ChunkLoader::CopyData ChunkLoader::convert_chunk(const Chunk& chunk) const {
+  CsvReader reader(source_.text, source_.converter.get_layout().delimiter, chunk.position);
+  CopyData data;
+  CsvRecord record;
+  std::vector<RowConverter::Value> values;
+  while (data.row_ends.size() < chunk.row_count && reader.read_record(record)) {
+    source_.converter.convert_record(record, values);
+    append_copy_line(values, data.text);
+    data.row_ends.push_back(data.text.size());
+    data.row_positions.push_back(record.position);
+  }
+  return data;
+}
+
+void ChunkLoader::commit_chunk(const Chunk& chunk, const CopyData& data) {
+  if (!connection_) connection_.emplace(connection_string_);
+  connection_->roll_back();
+  connection_->execute("BEGIN");
+  if (!source_.log.record_chunk(*connection_, chunk)) return connection_->roll_back();
+  try {
+    connection_->copy_in(copy_statement_, data.text);
+    connection_->execute("COMMIT");
+  } catch (const Error& error) {
+    if (!is_data_error(error)) throw;
+    connection_->roll_back();
+    throw locate_error(data, error);
+  }
+}
+
+CsvError ChunkLoader::locate_error(const CopyData& data, Error error) {
+  // Bisects over prefixes, because a duplicate key needs an earlier record to fail.
+  std::size_t first_index = 0;
+  std::size_t last_index = data.row_ends.size() - 1;
+  while (first_index < last_index) {
+    const std::size_t index = (first_index + last_index) / 2;
+    if (auto prefix_error = try_copy(std::string_view(data.text).substr(0, data.row_ends[index]))) {
+      error = std::move(*prefix_error);
+      last_index = index;
+    } else {
+      first_index = index + 1;
+    }
+  }
+  const CsvPosition position = data.row_positions[last_index];
+  std::string message = error.message;
+  if (!error.detail.empty()) message += ": " + error.detail;
+  if (error.code == error_code::character_not_in_repertoire) {
+    message += "; pass the file's --encoding, for example WINDOWS-1252";
+  }
+  return {position.line, find_invalid_column(position, error), message};
+}
+
+std::string ChunkLoader::find_invalid_column(CsvPosition position, const Error& error) {
+  if (!error.column_name.empty() || !is_value_error(error)) return error.column_name;
+  CsvRecord record;
+  CsvReader(source_.text, source_.converter.get_layout().delimiter, position).read_record(record);
+  std::vector<RowConverter::Value> values;
+  source_.converter.convert_record(record, values);
+  // The value at fault is the one that causes the same error when all others are NULL.
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    std::vector<RowConverter::Value> probe(values.size());
+    probe[index] = values[index];
+    std::string line;
+    append_copy_line(probe, line);
+    const std::optional<Error> probe_error = try_copy(line);
+    if (probe_error && probe_error->code == error.code) {
+      return source_.converter.get_columns()[index].name;
+    }
+  }
+  return "";
+}
+
+std::optional<Error> ChunkLoader::try_copy(std::string_view text) {
+  std::optional<Error> data_error;
+  connection_->execute("BEGIN");
+  try {
+    connection_->copy_in(copy_statement_, text);
+  } catch (const Error& error) {
+    if (!is_data_error(error)) throw;
+    data_error = error;
+  }
+  connection_->roll_back();
+  return data_error;
+}
+
+}  // namespace interlock::cli

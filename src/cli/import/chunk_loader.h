@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/error.h"
+#include "cli/import/import_log.h"
+#include "cli/import/row_converter.h"
+#include "cli/sql_connection.h"
+
+namespace interlock::cli {
+
+// What all the threads of one import share.
+struct ImportSource {
+  std::string_view text;
+  RowConverter converter;
+  std::string quoted_table_name;
+  ImportLog log;
+};
+
+// Imports chunks through one connection. Not thread-safe.
+class ChunkLoader {
+ public:
+  // `source` must outlive the loader.
+  ChunkLoader(const ImportSource& source, std::string connection_string);
+
+  // Imports `chunk` exactly once, in one transaction. Retries after an abort or a lost connection,
+  // up to a timeout. Throws CsvError if a record is invalid, and Error otherwise.
+  void load_chunk(const Chunk& chunk);
+
+ private:
+  // COPY's text for the records of a chunk.
+  struct CopyData {
+    std::string text;
+    std::vector<std::size_t> row_ends;
+    std::vector<CsvPosition> row_positions;
+  };
+
+  CopyData convert_chunk(const Chunk& chunk) const;
+  void commit_chunk(const Chunk& chunk, const CopyData& data);
+  // Finds the first record of `data` that the server rejects, and the column at fault.
+  CsvError locate_error(const CopyData& data, Error error);
+  std::string find_invalid_column(CsvPosition position, const Error& error);
+  // Runs COPY in a transaction that is then rolled back, and returns its data error, if any.
+  std::optional<Error> try_copy(std::string_view text);
+
+  const ImportSource& source_;
+  std::string connection_string_;
+  std::string copy_statement_;
+  std::optional<SqlConnection> connection_;
+};
+
+}  // namespace interlock::cli

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "cli/import/csv_reader.h"
+
+namespace interlock::cli {
+
+// Consecutive records that one transaction imports.
+struct Chunk {
+  CsvPosition position;
+  std::size_t row_count = 0;
+  std::int64_t first_record_hash = 0;
+  std::int64_t content_hash = 0;
+};
+
+// Divides the records of `reader` into chunks, and returns those still to be imported.
+//
+// `imported_chunks` are recognized by their content, not their position, so other records may have
+// been corrected, added or removed since. Throws CsvError if one of them is no longer in the file.
+std::vector<Chunk> plan_chunks(CsvReader reader, const std::vector<Chunk>& imported_chunks,
+                               std::size_t max_row_count);
+
+}  // namespace interlock::cli

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "cli/import/csv_reader.h"
+#include "cli/sql_connection.h"
+
+namespace interlock::cli {
+
+// What the header of a CSV file says about the records below it.
+struct CsvLayout {
+  char delimiter = ',';
+  std::vector<std::optional<ColumnDescription>> columns;  // Empty for a field with no header.
+  // The writer quotes everything, so "" does not distinguish an empty string from NULL.
+  bool is_every_field_quoted = false;
+  CsvPosition first_record;
+};
+
+// Finds the header and the delimiter (comma, semicolon, tab or '|'), and matches the header with
+// `table_columns`, ignoring case, spaces and punctuation. Skips titles above the header, which are
+// records with fewer values. Throws CsvError if a name is unknown, ambiguous or repeated.
+CsvLayout read_header(std::string_view text, std::span<const ColumnDescription> table_columns);
+
+}  // namespace interlock::cli

@@ -1,0 +1,78 @@
+#include "cli/import/importer.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <atomic>
+
+#include "cli/import/chunk_loader.h"
+#include "cli/import/input_file.h"
+#include "cli/parallel.h"
+#include "cli/progress_bar.h"
+
+namespace interlock::cli {
+namespace {
+
+// Follows SQL: a name is folded to lower case unless it is in double quotes.
+std::string resolve_table_name(const std::string& name) {
+  const bool is_quoted = name.size() > 2 && name.starts_with('"') && name.ends_with('"');
+  return is_quoted ? name.substr(1, name.size() - 2) : absl::AsciiStrToLower(name);
+}
+
+std::size_t count_rows(const std::vector<Chunk>& chunks) {
+  std::size_t row_count = 0;
+  for (const Chunk& chunk : chunks) row_count += chunk.row_count;
+  return row_count;
+}
+
+std::vector<Chunk> read_imported_chunks(SqlConnection& connection, const ImportSource& source,
+                                        bool is_restarted) {
+  std::vector<Chunk> chunks = source.log.read_chunks(connection);
+  if (connection.execute("SELECT 1 FROM " + source.quoted_table_name + " LIMIT 1").empty()) {
+    source.log.clear_table(connection);  // It was truncated or created again.
+  } else if (is_restarted) {
+    source.log.clear_file(connection);
+  } else {
+    return chunks;
+  }
+  return {};
+}
+
+void load_chunks(const ImportSource& source, const std::vector<Chunk>& chunks,
+                 const ImportOptions& options) {
+  ProgressBar progress(count_rows(chunks));
+  std::atomic<std::size_t> next_index = 0;
+  run_in_parallel(std::min<std::size_t>(options.job_count, chunks.size()), [&](std::size_t job) {
+    // A job ends only when no chunk is left or it has failed, which must stop the others.
+    const absl::Cleanup stop_others = [&] { next_index = chunks.size(); };
+    ChunkLoader loader(source, options.connection_strings[job % options.connection_strings.size()]);
+    for (std::size_t index = next_index++; index < chunks.size(); index = next_index++) {
+      loader.load_chunk(chunks[index]);
+      progress.add_rows(chunks[index].row_count);
+    }
+  });
+}
+
+}  // namespace
+
+ImportResult import_file(const std::filesystem::path& path, const ImportOptions& options) {
+  const InputFile file(path, options.encoding);
+  SqlConnection connection(options.connection_strings.front());
+  const std::string table_name = resolve_table_name(options.table_name);
+  const std::string quoted_name = SqlConnection::quote_identifier(table_name);
+  const CsvLayout layout =
+      read_header(file.get_text(), connection.describe_result("SELECT * FROM " + quoted_name));
+  const ImportSource source{file.get_text(), RowConverter(layout, options.spelling), quoted_name,
+                            ImportLog(table_name, std::filesystem::canonical(path))};
+
+  const std::vector<Chunk> imported_chunks =
+      read_imported_chunks(connection, source, options.is_restarted);
+  const std::vector<Chunk> chunks =
+      plan_chunks(CsvReader(source.text, layout.delimiter, layout.first_record), imported_chunks,
+                  options.chunk_row_count);
+  load_chunks(source, chunks, options);
+  return {count_rows(chunks), count_rows(imported_chunks)};
+}
+
+}  // namespace interlock::cli

@@ -1,0 +1,63 @@
+#include "cli/import/input_file.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <iconv.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+
+#include "cli/file_descriptor.h"
+#include "cli/import/csv_reader.h"
+
+namespace interlock::cli {
+namespace {
+
+constexpr std::string_view byte_order_mark = "\uFEFF";
+constexpr std::size_t max_expansion_factor = 3;
+
+std::string convert_to_utf8(std::string_view input, const std::string& encoding) {
+  iconv_t converter = iconv_open("UTF-8", encoding.c_str());
+  if (reinterpret_cast<std::intptr_t>(converter) == -1) {
+    throw std::invalid_argument(fmt::format("unknown encoding \"{}\"", encoding));
+  }
+  const absl::Cleanup close_converter = [converter] { iconv_close(converter); };
+  std::string output(input.size() * max_expansion_factor, '\0');
+  char* input_cursor = const_cast<char*>(input.data());
+  char* output_cursor = output.data();
+  std::size_t input_remainder = input.size();
+  std::size_t output_remainder = output.size();
+  iconv(converter, &input_cursor, &input_remainder, &output_cursor, &output_remainder);
+  output.resize(output.size() - output_remainder);
+  if (input_remainder > 0) {
+    throw CsvError(1 + std::ranges::count(output, '\n'), "", "the text is not valid " + encoding);
+  }
+  return output;
+}
+
+}  // namespace
+
+InputFile::InputFile(const std::filesystem::path& path, const std::string& encoding) {
+  const FileDescriptor file(
+      check_system_call(open(path.c_str(), O_RDONLY | O_CLOEXEC), "cannot open the file"));
+  if (!std::filesystem::is_regular_file(path)) throw std::runtime_error("not a regular file");
+  const std::size_t size = std::filesystem::file_size(path);
+  if (size == 0) return;
+  void* address = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file.get(), 0);
+  check_system_call(address == MAP_FAILED ? -1 : 0, "cannot map the file");
+  storage_ = std::shared_ptr<void>(address, [size](void* mapping) { munmap(mapping, size); });
+  text_ = {static_cast<const char*>(address), size};
+
+  const bool has_utf16_mark = text_.starts_with("\xFF\xFE") || text_.starts_with("\xFE\xFF");
+  if (has_utf16_mark || !absl::EqualsIgnoreCase(encoding, "UTF-8")) {
+    const auto converted =
+        std::make_shared<std::string>(convert_to_utf8(text_, has_utf16_mark ? "UTF-16" : encoding));
+    text_ = *converted;
+    storage_ = converted;
+  }
+  if (text_.starts_with(byte_order_mark)) text_.remove_prefix(byte_order_mark.size());
+}
+
+}  // namespace interlock::cli

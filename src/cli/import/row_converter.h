@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/import/csv_header.h"
+#include "cli/import/value_normalizer.h"
+
+namespace interlock::cli {
+
+struct SpellingOptions {
+  std::optional<char> decimal_mark;
+  std::optional<DateOrder> date_order;
+};
+
+// Converts CSV records to the values of a table's columns. Thread-safe.
+class RowConverter {
+ public:
+  using Value = std::optional<std::string>;  // Empty for NULL.
+
+  RowConverter(CsvLayout layout, SpellingOptions spelling);
+
+  const CsvLayout& get_layout() const { return layout_; }
+  // The columns that the file has, in its order.
+  const std::vector<ColumnDescription>& get_columns() const { return columns_; }
+
+  // Replaces `values` with one value for each of get_columns(). Throws CsvError.
+  void convert_record(const CsvRecord& record, std::vector<Value>& values) const;
+
+ private:
+  Value convert_field(const CsvField& field, Oid type) const;
+
+  CsvLayout layout_;
+  SpellingOptions spelling_;
+  std::vector<ColumnDescription> columns_;
+};
+
+// Appends `values` to `output` as one line of COPY's text format.
+void append_copy_line(const std::vector<RowConverter::Value>& values, std::string& output);
+
+}  // namespace interlock::cli

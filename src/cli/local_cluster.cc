@@ -1,0 +1,327 @@
+#include "cli/local_cluster.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+#include <stdexcept>
+#include <thread>
+
+#include "base/error.h"
+#include "cli/parallel.h"
+#include "cli/partition_set.h"
+#include "cli/sql_connection.h"
+#include "cli/wan_proxy.h"
+#include "net/preamble.h"
+#include "node/node.h"
+#include "storage/file.h"
+
+namespace interlock::cli {
+namespace {
+
+constexpr SiteId default_site_count = 8;
+constexpr NodeId default_nodes_per_site = 3;
+constexpr std::uint16_t default_base_port = 6400;
+constexpr Duration start_timeout = 180s;
+constexpr Duration stop_timeout = 20s;
+constexpr Duration poll_interval = 50ms;
+
+// Written last when a cluster is created, so it also marks the directory as complete.
+constexpr const char* round_trip_file_name = "rtt_ms";
+constexpr const char* partition_file_name = "partitions";
+
+ClusterDirectory open_directory(const std::filesystem::path& path) {
+  if (!std::filesystem::exists(path / round_trip_file_name)) {
+    throw std::runtime_error(
+        fmt::format("{} does not contain a local cluster; create one with `interlock local up`",
+                    path.string()));
+  }
+  return ClusterDirectory(std::filesystem::canonical(path));
+}
+
+std::filesystem::path get_node_path(const ClusterDirectory& directory, NodeAddress address) {
+  return directory.get_path() / fmt::format("site{}-node{}", address.site, address.node);
+}
+
+void assign_settings(node::ClusterConfig& config, const std::vector<std::string>& assignments) {
+  for (const std::string& assignment : assignments) {
+    node::assign_setting(config.settings, assignment);
+  }
+}
+
+// Throws unless the client can log in, and every site answers and can reach all the others.
+void check_links(const std::string& connection_string) {
+  SqlConnection connection(connection_string);
+  const auto rows = connection.execute("SELECT site, unreachable_sites FROM interlock_sites");
+  for (const std::vector<std::string>& row : rows) {
+    if (row[1].empty()) continue;
+    throw Error(error_code::cannot_connect_now,
+                fmt::format("site {} cannot reach sites {}", row[0], row[1]));
+  }
+}
+
+void check_unchanged(std::string_view option, std::optional<unsigned> requested, unsigned current) {
+  if (requested.value_or(current) == current) return;
+  throw std::runtime_error(
+      fmt::format("the existing cluster has {} {}, not {}; use another --data-dir", option, current,
+                  *requested));
+}
+
+}  // namespace
+
+LocalCluster::LocalCluster(const std::filesystem::path& path)
+    : directory_(open_directory(path)), config_(node::load_config(directory_.get_config_path())) {}
+
+LocalCluster LocalCluster::configure(const std::filesystem::path& path,
+                                     const LocalClusterOptions& options) {
+  if (!std::filesystem::exists(path / round_trip_file_name)) {
+    create(ClusterDirectory(path), options);
+  }
+  LocalCluster cluster(path);
+  cluster.reconfigure(options);
+  return cluster;
+}
+
+void LocalCluster::create(const ClusterDirectory& directory, const LocalClusterOptions& options) {
+  node::ClusterConfig config;
+  config.sites = make_local_sites(options.site_count.value_or(default_site_count),
+                                  options.nodes_per_site.value_or(default_nodes_per_site),
+                                  options.base_port.value_or(default_base_port));
+  assign_settings(config, options.settings);
+  directory.create(config);
+  config = node::load_config(directory.get_config_path());
+  for (const NodeAddress address : config.list_nodes()) {
+    node::initialize_data_directory({.config = config,
+                                     .address = address,
+                                     .data_directory = get_node_path(directory, address)});
+  }
+  storage::replace_file(directory.get_path() / round_trip_file_name, format_round_trip_range({}));
+}
+
+void LocalCluster::reconfigure(const LocalClusterOptions& options) {
+  const auto site_count = static_cast<SiteId>(config_.sites.size());
+  const auto nodes_per_site = static_cast<NodeId>(config_.sites.front().nodes.size());
+  check_unchanged("--sites", options.site_count, site_count);
+  check_unchanged("--nodes-per-site", options.nodes_per_site, nodes_per_site);
+
+  node::ClusterConfig config = config_;
+  if (options.base_port) {
+    config.sites = make_local_sites(site_count, nodes_per_site, *options.base_port);
+  }
+  assign_settings(config, options.settings);
+  const RoundTripRange range = options.round_trip_range.value_or(read_round_trip_range());
+  if (config.sites == config_.sites && config.settings == config_.settings &&
+      range == read_round_trip_range()) {
+    return;
+  }
+  if (get_proxy_daemon().find_pid()) {
+    throw std::runtime_error(
+        "the cluster is running with other options; stop it with `interlock local down` first");
+  }
+  node::save_config(config, directory_.get_config_path());
+  storage::replace_file(directory_.get_path() / round_trip_file_name,
+                        format_round_trip_range(range));
+  config_ = std::move(config);
+}
+
+void LocalCluster::start() const {
+  std::vector<NodeAddress> stopped_nodes = config_.list_nodes();
+  std::erase_if(stopped_nodes, [&](NodeAddress node) { return get_node_daemon(node).find_pid(); });
+  for (const NodeAddress address : stopped_nodes) check_node_ports(address);
+
+  std::vector<Daemon> started_daemons = get_node_daemons(stopped_nodes);
+  try {
+    heal_partitions();
+    signal_nodes(config_.list_nodes(), SIGCONT);
+    if (const Daemon proxy = get_proxy_daemon(); !proxy.find_pid()) {
+      check_port_available(get_proxy_address());
+      proxy.start({"local", "proxy", "--data-dir", directory_.get_path()});
+      started_daemons.push_back(proxy);
+    }
+    for (const NodeAddress address : stopped_nodes) start_node(address, false);
+    wait_for_nodes(config_.list_nodes(), [](const NodeHealth& node) { return node.is_serving; });
+    wait_for_links();
+  } catch (...) {
+    Daemon::stop_all(started_daemons, SIGKILL, stop_timeout);
+    throw;
+  }
+}
+
+void LocalCluster::stop() const {
+  Daemon::stop_all(get_node_daemons(config_.list_nodes()), SIGTERM, stop_timeout);
+  Daemon::stop_all({get_proxy_daemon()}, SIGKILL, stop_timeout);
+}
+
+std::vector<NodeAddress> LocalCluster::select_nodes(SiteId site, std::optional<NodeId> node) const {
+  config_.get_node({site, node.value_or(1)});
+  std::vector<NodeAddress> addresses = config_.list_nodes();
+  std::erase_if(addresses, [&](NodeAddress address) {
+    return address != NodeAddress{site, node.value_or(address.node)};
+  });
+  return addresses;
+}
+
+void LocalCluster::kill_nodes(const std::vector<NodeAddress>& addresses) const {
+  Daemon::stop_all(get_node_daemons(addresses), SIGKILL, stop_timeout);
+}
+
+void LocalCluster::restart_nodes(const std::vector<NodeAddress>& addresses,
+                                 bool is_recovery_forced) const {
+  Daemon::stop_all(get_node_daemons(addresses), SIGTERM, stop_timeout);
+  for (const NodeAddress address : addresses) start_node(address, is_recovery_forced);
+  wait_for_nodes(addresses, [](const NodeHealth& node) { return node.is_reachable(); });
+}
+
+void LocalCluster::signal_nodes(const std::vector<NodeAddress>& addresses,
+                                int signal_number) const {
+  for (const Daemon& daemon : get_node_daemons(addresses)) daemon.send_signal(signal_number);
+}
+
+void LocalCluster::partition_site(SiteId site) const {
+  config_.get_node({site, 1});
+  PartitionSet(directory_.get_path() / partition_file_name).insert(site);
+}
+
+void LocalCluster::heal_partitions() const {
+  PartitionSet(directory_.get_path() / partition_file_name).clear();
+}
+
+bool LocalCluster::is_partitioned(SiteId site) const {
+  return PartitionSet(directory_.get_path() / partition_file_name).contains(site);
+}
+
+std::vector<NodeHealth> LocalCluster::get_status() const {
+  std::vector<NodeHealth> nodes;
+  std::vector<NodeAddress> running_nodes;
+  for (const NodeAddress address : config_.list_nodes()) {
+    if (const Daemon daemon = get_node_daemon(address); !daemon.find_pid()) {
+      nodes.push_back({address, "stopped"});
+    } else if (daemon.is_paused()) {
+      nodes.push_back({address, "paused"});
+    } else {
+      running_nodes.push_back(address);
+    }
+  }
+  std::ranges::move(fetch_health(config_, running_nodes), std::back_inserter(nodes));
+  std::ranges::sort(nodes, {}, [](const NodeHealth& node) {
+    return std::tuple(node.address.site, !node.is_leader(), !node.is_serving, node.address);
+  });
+  return nodes;
+}
+
+std::vector<std::string> LocalCluster::list_connection_strings() const {
+  std::vector<std::string> connection_strings;
+  for (const NodeHealth& node : get_status()) {
+    if (node.address.site <= connection_strings.size()) continue;
+    connection_strings.push_back(get_connection_string(node.address));
+  }
+  return connection_strings;
+}
+
+std::filesystem::path LocalCluster::get_data_directory(NodeAddress address) const {
+  return get_node_path(directory_, address);
+}
+
+RoundTripRange LocalCluster::read_round_trip_range() const {
+  return parse_round_trip_range(storage::read_file(directory_.get_path() / round_trip_file_name));
+}
+
+Daemon LocalCluster::get_proxy_daemon() const { return Daemon(directory_.get_path() / "proxy"); }
+
+std::string LocalCluster::get_connection_string(NodeAddress address) const {
+  const node::NodeConfig& node = config_.get_node(address);
+  return fmt::format("host={} port={} user={} password={} dbname={}", node.host, node.sql_port,
+                     config_.administrator_name, directory_.read_password(), config_.database);
+}
+
+void LocalCluster::run_proxy() const {
+  const RoundTripRange range = read_round_trip_range();
+  const std::vector<NodeAddress> nodes = config_.list_nodes();
+  const auto select_route = [&](std::string_view header) -> std::optional<ProxyRoute> {
+    net::EncodedPreamble bytes;
+    std::ranges::copy(header, bytes.begin());
+    const Result<net::Preamble> preamble = net::decode_preamble(bytes);
+    if (!preamble.has_value() || !std::ranges::binary_search(nodes, preamble->source) ||
+        !std::ranges::binary_search(nodes, preamble->destination)) {
+      return std::nullopt;
+    }
+    const SiteId source_site = preamble->source.site;
+    const SiteId target_site = preamble->destination.site;
+    const node::NodeConfig& target = config_.get_node(preamble->destination);
+    return ProxyRoute{{target.host, target.peer_port},
+                      get_round_trip_time(range, config_.sites.size(), source_site, target_site),
+                      source_site,
+                      target_site};
+  };
+  run_wan_proxy({{get_proxy_address(), sizeof(net::EncodedPreamble), select_route}},
+                directory_.get_path() / partition_file_name);
+}
+
+Daemon LocalCluster::get_node_daemon(NodeAddress address) const {
+  return Daemon(get_data_directory(address));
+}
+
+std::vector<Daemon> LocalCluster::get_node_daemons(
+    const std::vector<NodeAddress>& addresses) const {
+  std::vector<Daemon> daemons;
+  daemons.reserve(addresses.size());
+  for (const NodeAddress address : addresses) daemons.push_back(get_node_daemon(address));
+  return daemons;
+}
+
+const net::Endpoint& LocalCluster::get_proxy_address() const {
+  return config_.get_node({1, 1}).wan_address.value();
+}
+
+void LocalCluster::check_node_ports(NodeAddress address) const {
+  const node::NodeConfig& node = config_.get_node(address);
+  for (const std::uint16_t port : {node.sql_port, node.http_port, node.peer_port}) {
+    check_port_available({node.host, port});
+  }
+}
+
+void LocalCluster::start_node(NodeAddress address, bool is_recovery_forced) const {
+  std::vector<std::string> arguments = {"node", "--config=" + directory_.get_config_path().string(),
+                                        fmt::format("--site={}", address.site),
+                                        fmt::format("--node={}", address.node),
+                                        "--data-dir=" + get_data_directory(address).string()};
+  if (is_recovery_forced) arguments.emplace_back("--force-recovery");
+  get_node_daemon(address).start(std::move(arguments));
+}
+
+void LocalCluster::wait_for_nodes(const std::vector<NodeAddress>& addresses,
+                                  bool (*is_ready)(const NodeHealth&)) const {
+  const auto deadline = std::chrono::steady_clock::now() + start_timeout;
+  for (;; std::this_thread::sleep_for(poll_interval)) {
+    bool are_all_ready = true;
+    for (const NodeHealth& health : fetch_health(config_, addresses)) {
+      if (is_ready(health)) continue;
+      are_all_ready = false;
+      const Daemon daemon = get_node_daemon(health.address);
+      const bool is_running = daemon.find_pid().has_value();
+      if (is_running && std::chrono::steady_clock::now() < deadline) continue;
+      throw std::runtime_error(fmt::format(
+          "site {} node {} {}; {}", health.address.site, health.address.node,
+          is_running ? fmt::format("is not ready after {} s", start_timeout / 1s) : "has exited",
+          daemon.describe_log()));
+    }
+    if (are_all_ready) return;
+  }
+}
+
+void LocalCluster::wait_for_links() const {
+  const auto deadline = std::chrono::steady_clock::now() + start_timeout;
+  run_in_parallel(config_.sites.size(), [&](SiteId index) {
+    for (;; std::this_thread::sleep_for(poll_interval)) {
+      try {
+        return check_links(get_connection_string({index + 1, 1}));
+      } catch (const Error& error) {
+        const bool is_transient =
+            error.is_retryable() || error.code == error_code::cannot_connect_now;
+        if (!is_transient || std::chrono::steady_clock::now() > deadline) throw;
+      }
+    }
+  });
+}
+
+}  // namespace interlock::cli

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/cluster_directory.h"
+#include "cli/daemon.h"
+#include "cli/local_topology.h"
+#include "cli/node_health.h"
+#include "node/config.h"
+
+namespace interlock::cli {
+
+// An absent value keeps that of the existing cluster, or takes the default for a new one.
+struct LocalClusterOptions {
+  std::optional<SiteId> site_count;
+  std::optional<NodeId> nodes_per_site;
+  std::optional<RoundTripRange> round_trip_range;
+  std::optional<std::uint16_t> base_port;
+  std::vector<std::string> settings;  // KEY=VALUE
+};
+
+// A cluster on this machine: one process for each node, and a WAN proxy between the sites. All its
+// state is in one directory, so any process can construct this object. Failures are thrown.
+class LocalCluster {
+ public:
+  // Opens the existing cluster in `path`.
+  explicit LocalCluster(const std::filesystem::path& path);
+  // Creates a cluster in `path`, or applies `options` to the one that is there.
+  static LocalCluster configure(const std::filesystem::path& path,
+                                const LocalClusterOptions& options);
+
+  // Starts the processes that are not running, and returns when every site commits. After a
+  // failure, stops the processes that it started.
+  void start() const;
+  void stop() const;
+
+  // Returns `node`, or all nodes of `site`. Throws if they do not exist.
+  std::vector<NodeAddress> select_nodes(SiteId site, std::optional<NodeId> node = {}) const;
+  void kill_nodes(const std::vector<NodeAddress>& addresses) const;
+  // Stops running nodes gracefully, then starts all. Returns when they answer health checks, which
+  // may be before they have caught up.
+  void restart_nodes(const std::vector<NodeAddress>& addresses, bool is_recovery_forced) const;
+  void signal_nodes(const std::vector<NodeAddress>& addresses, int signal_number) const;
+  void partition_site(SiteId site) const;
+  void heal_partitions() const;
+  bool is_partitioned(SiteId site) const;
+
+  // Sorted by site, with each site's leader first. A role can also be "stopped" or "paused".
+  std::vector<NodeHealth> get_status() const;
+  const node::ClusterConfig& get_config() const { return config_; }
+  const ClusterDirectory& get_directory() const { return directory_; }
+  std::filesystem::path get_data_directory(NodeAddress address) const;
+  RoundTripRange read_round_trip_range() const;
+  Daemon get_proxy_daemon() const;
+  Daemon get_node_daemon(NodeAddress address) const;
+  // Returns libpq's connection string for the administrator at each site's leader.
+  std::vector<std::string> list_connection_strings() const;
+
+  // The body of the proxy process.
+  void run_proxy() const;
+
+ private:
+  static void create(const ClusterDirectory& directory, const LocalClusterOptions& options);
+  void reconfigure(const LocalClusterOptions& options);
+
+  std::string get_connection_string(NodeAddress address) const;
+  std::vector<Daemon> get_node_daemons(const std::vector<NodeAddress>& addresses) const;
+  const net::Endpoint& get_proxy_address() const;
+  void check_node_ports(NodeAddress address) const;
+  void start_node(NodeAddress address, bool is_recovery_forced) const;
+  // Polls until `is_ready` holds for all `addresses`. Throws if one exits, or after a timeout.
+  void wait_for_nodes(const std::vector<NodeAddress>& addresses,
+                      bool (*is_ready)(const NodeHealth&)) const;
+  // Polls until every site can reach every other. Throws after a timeout.
+  void wait_for_links() const;
+
+  ClusterDirectory directory_;
+  node::ClusterConfig config_;
+};
+
+}  // namespace interlock::cli

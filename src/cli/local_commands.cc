@@ -1,0 +1,162 @@
+#include <fmt/format.h>
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/connection_help.h"
+#include "cli/local_cluster.h"
+
+namespace interlock::cli {
+namespace {
+
+constexpr NodeId max_nodes_per_site = 9;
+
+struct LocalArguments {
+  std::string data_directory;
+  LocalClusterOptions options;
+  SiteId site = 0;
+  std::optional<NodeId> node;
+  bool is_json = false;
+  bool is_recovery_forced = false;
+};
+
+nlohmann::ordered_json convert_pid(std::optional<pid_t> pid) {
+  return pid ? nlohmann::ordered_json(*pid) : nullptr;
+}
+
+void print_status_json(const LocalCluster& cluster) {
+  const node::ClusterConfig& config = cluster.get_config();
+  auto nodes = nlohmann::ordered_json::array();
+  for (const NodeHealth& health : cluster.get_status()) {
+    nlohmann::ordered_json& node = nodes.emplace_back(convert_to_json(config, health));
+    node["pid"] = convert_pid(cluster.get_node_daemon(health.address).find_pid());
+    node["data_dir"] = cluster.get_data_directory(health.address);
+    node["is_partitioned"] = cluster.is_partitioned(health.address.site);
+  }
+  const nlohmann::ordered_json status = {
+      {"user", config.administrator_name},
+      {"password", cluster.get_directory().read_password()},
+      {"database", config.database},
+      {"nodes", nodes},
+      {"rtt_ms", format_round_trip_range(cluster.read_round_trip_range())},
+      {"proxy_pid", convert_pid(cluster.get_proxy_daemon().find_pid())}};
+  fmt::print("{}\n", status.dump(2));
+}
+
+void print_status_table(const LocalCluster& cluster) {
+  print_health_table(cluster.get_config(), cluster.get_status());
+  for (SiteId site = 1; site <= cluster.get_config().sites.size(); ++site) {
+    if (cluster.is_partitioned(site)) fmt::print("Site {} is partitioned.\n", site);
+  }
+}
+
+class LocalCommandBuilder {
+ public:
+  using ClusterAction = void (*)(const LocalCluster&, const LocalArguments&);
+
+  explicit LocalCommandBuilder(CLI::App& parent) : parent_(parent) {}
+
+  LocalArguments& get_arguments() const { return *arguments_; }
+
+  void add_up_command() const {
+    CLI::App* command = add_subcommand("up", "Create or restart a cluster, and wait until ready");
+    add_local_cluster_options(*command, arguments_->options);
+    command->callback([arguments = arguments_] {
+      const auto cluster = LocalCluster::configure(arguments->data_directory, arguments->options);
+      cluster.start();
+      print_connection_help(cluster);
+    });
+  }
+
+  CLI::App* add_cluster_command(const char* name, const char* help, ClusterAction action) const {
+    return add_subcommand(name, help)->callback([action, arguments = arguments_] {
+      action(LocalCluster(arguments->data_directory), *arguments);
+    });
+  }
+
+  CLI::App* add_site_command(const char* name, const char* help, ClusterAction action) const {
+    CLI::App* command = add_cluster_command(name, help, action);
+    command->add_option("--site", arguments_->site, "The site, from 1")->required();
+    return command;
+  }
+
+  CLI::App* add_node_command(const char* name, const char* help, ClusterAction action) const {
+    CLI::App* command = add_site_command(name, help, action);
+    command->add_option("--node", arguments_->node, "One node, from 1. Default: the whole site");
+    return command;
+  }
+
+ private:
+  CLI::App* add_subcommand(const char* name, const char* help) const {
+    CLI::App* command = parent_.add_subcommand(name, help);
+    command->add_option("--data-dir", arguments_->data_directory, "The cluster's directory")
+        ->required();
+    return command;
+  }
+
+  CLI::App& parent_;
+  std::shared_ptr<LocalArguments> arguments_ = std::make_shared<LocalArguments>();
+};
+
+}  // namespace
+
+void add_local_cluster_options(CLI::App& command, LocalClusterOptions& options) {
+  command.add_option("--sites", options.site_count, "Default: 8")
+      ->check(CLI::Range(SiteId{1}, max_site_count));
+  command.add_option("--nodes-per-site", options.nodes_per_site, "Default: 3")
+      ->check(CLI::Range(NodeId{1}, max_nodes_per_site));
+  command.add_option_function<std::string>(
+      "--rtt-ms",
+      [&](const std::string& text) { options.round_trip_range = parse_round_trip_range(text); },
+      "The range of round-trip times between sites. Default: 80:120");
+  command
+      .add_option("--base-port", options.base_port,
+                  "The first of 3 ports for each node and 1 for the proxy. Default: 6400")
+      ->check(CLI::Range(1, UINT16_MAX));
+  command.add_option("--set", options.settings, "A setting: [site.S.]KEY=VALUE");
+}
+
+void add_local_commands(CLI::App& application) {
+  const LocalCommandBuilder builder(
+      *application.add_subcommand("local", "Run a cluster on this machine, with WAN delay")
+           ->require_subcommand(1));
+  builder.add_up_command();
+  builder
+      .add_cluster_command("status", "List the nodes, with each site's leader first",
+                           [](auto& cluster, auto& arguments) {
+                             (arguments.is_json ? print_status_json : print_status_table)(cluster);
+                           })
+      ->add_flag("--json", builder.get_arguments().is_json, "Print JSON, with the password");
+  builder.add_cluster_command("down", "Stop all processes, and keep the data",
+                              [](auto& cluster, auto&) { cluster.stop(); });
+  builder.add_site_command(
+      "partition", "Silently drop a site's WAN traffic",
+      [](auto& cluster, auto& arguments) { cluster.partition_site(arguments.site); });
+  builder.add_cluster_command("heal", "End all partitions",
+                              [](auto& cluster, auto&) { cluster.heal_partitions(); });
+  builder.add_node_command("kill", "End nodes with SIGKILL", [](auto& cluster, auto& arguments) {
+    cluster.kill_nodes(cluster.select_nodes(arguments.site, arguments.node));
+  });
+  builder
+      .add_node_command("restart", "Start nodes, after a graceful stop if they are running",
+                        [](auto& cluster, auto& arguments) {
+                          cluster.restart_nodes(
+                              cluster.select_nodes(arguments.site, arguments.node),
+                              arguments.is_recovery_forced);
+                        })
+      ->add_flag("--force-recovery", builder.get_arguments().is_recovery_forced,
+                 "As for `interlock node`");
+  builder.add_node_command("pause", "Send SIGSTOP to nodes", [](auto& cluster, auto& arguments) {
+    cluster.signal_nodes(cluster.select_nodes(arguments.site, arguments.node), SIGSTOP);
+  });
+  builder.add_node_command("resume", "Send SIGCONT to nodes", [](auto& cluster, auto& arguments) {
+    cluster.signal_nodes(cluster.select_nodes(arguments.site, arguments.node), SIGCONT);
+  });
+  builder
+      .add_cluster_command("proxy", "Run the cluster's WAN proxy",
+                           [](auto& cluster, auto&) { cluster.run_proxy(); })
+      ->group("");  // Hidden: `up` starts it.
+}
+
+}  // namespace interlock::cli

@@ -1,0 +1,100 @@
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include "cli/address_parser.h"
+#include "cli/cluster_directory.h"
+#include "cli/commands.h"
+#include "node/node.h"
+
+namespace interlock::cli {
+namespace {
+
+constexpr std::uint16_t default_sql_port = 6400;
+
+struct InitArguments {
+  std::string output_directory;
+  std::vector<std::string> sites;
+  std::vector<std::string> settings;
+};
+
+struct NodeArguments {
+  std::string config_path;
+  NodeAddress address;
+  std::string data_directory;
+  bool is_recovery_forced = false;
+
+  node::NodeOptions load_options() const {
+    return {node::load_config(config_path), address, data_directory, is_recovery_forced};
+  }
+};
+
+node::SiteConfig parse_site(const std::string& text) {
+  node::SiteConfig site;
+  for (const auto address : absl::StrSplit(text, ',')) {
+    const net::Endpoint endpoint = parse_endpoint(std::string(address), default_sql_port);
+    site.nodes.push_back({.host = endpoint.host,
+                          .sql_port = endpoint.port,
+                          .peer_port = static_cast<std::uint16_t>(endpoint.port + 2),
+                          .http_port = static_cast<std::uint16_t>(endpoint.port + 1)});
+  }
+  return site;
+}
+
+void initialize_cluster(const InitArguments& arguments) {
+  node::ClusterConfig config;
+  for (const std::string& site : arguments.sites) config.sites.push_back(parse_site(site));
+  for (const std::string& setting : arguments.settings) {
+    node::assign_setting(config.settings, setting);
+  }
+  const ClusterDirectory directory(arguments.output_directory);
+  directory.create(config);
+  fmt::print(
+      "Wrote {} and the certificates of {} nodes.\n"
+      "The password of user {} is in {}.\n"
+      "On each node, run `interlock bootstrap` once, then `interlock node`.\n",
+      directory.get_config_path().string(), config.list_nodes().size(), config.administrator_name,
+      directory.get_password_path().string());
+}
+
+void add_init_command(CLI::App& application) {
+  const auto arguments = std::make_shared<InitArguments>();
+  CLI::App* command = application.add_subcommand(
+      "init", "Generate the configuration, certificates and password of a new cluster");
+  command->add_option("--output-dir", arguments->output_directory, "A missing or empty directory")
+      ->required();
+  command
+      ->add_option("--site", arguments->sites,
+                   "The nodes of one site: HOST[:PORT],... A node uses PORT (default 6400) for "
+                   "SQL, PORT+1 for HTTP and PORT+2 for peers. Repeat for each site")
+      ->required();
+  command->add_option("--set", arguments->settings, "A setting: KEY=VALUE");
+  command->callback([arguments] { initialize_cluster(*arguments); });
+}
+
+void add_node_options(CLI::App& command, NodeArguments& arguments) {
+  command.add_option("--config", arguments.config_path, "The cluster file")->required();
+  command.add_option("--site", arguments.address.site, "The site, from 1")->required();
+  command.add_option("--node", arguments.address.node, "The node in its site, from 1")->required();
+  command.add_option("--data-dir", arguments.data_directory, "The node's data")->required();
+}
+
+}  // namespace
+
+void add_node_commands(CLI::App& application) {
+  add_init_command(application);
+  const auto arguments = std::make_shared<NodeArguments>();
+
+  CLI::App* bootstrap = application.add_subcommand(
+      "bootstrap", "Create the data directory of a new cluster's node; never for a replacement");
+  add_node_options(*bootstrap, *arguments);
+  bootstrap->callback([arguments] { node::initialize_data_directory(arguments->load_options()); });
+
+  CLI::App* run = application.add_subcommand("node", "Run one node until SIGTERM or SIGINT");
+  add_node_options(*run, *arguments);
+  run->add_flag("--force-recovery", arguments->is_recovery_forced,
+                "Recover the site from a majority of its nodes. Acknowledged transactions that "
+                "only the other nodes hold are lost");
+  run->callback([arguments] { node::run_node(arguments->load_options()); });
+}
+
+}  // namespace interlock::cli

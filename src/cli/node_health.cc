@@ -1,0 +1,60 @@
+#include "cli/node_health.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <nlohmann/json.hpp>
+
+#include "base/time.h"
+#include "cli/parallel.h"
+
+namespace interlock::cli {
+namespace {
+
+constexpr Duration request_timeout = 2s;
+
+void fetch_node_health(const node::NodeConfig& node, NodeHealth& health) {
+  boost::asio::ip::tcp::iostream stream;
+  stream.expires_after(request_timeout);
+  stream.connect(node.host, std::to_string(node.http_port));
+  stream << "GET /health HTTP/1.0\r\n\r\n" << std::flush;
+  for (std::string line; std::getline(stream, line) && line != "\r";) {
+  }
+  const auto body = nlohmann::json::parse(stream, nullptr, /*allow_exceptions=*/false);
+  if (!body.is_object()) return;
+  health.role = body.value("role", health.role);
+  health.is_serving = body.value("is_serving", false);
+}
+
+}  // namespace
+
+std::vector<NodeHealth> fetch_health(const node::ClusterConfig& config,
+                                     const std::vector<NodeAddress>& addresses) {
+  std::vector<NodeHealth> results(addresses.size());
+  run_in_parallel(addresses.size(), [&](std::size_t index) {
+    results[index].address = addresses[index];
+    fetch_node_health(config.get_node(addresses[index]), results[index]);
+  });
+  return results;
+}
+
+nlohmann::ordered_json convert_to_json(const node::ClusterConfig& config,
+                                       const NodeHealth& health) {
+  const node::NodeConfig& node = config.get_node(health.address);
+  return {{"site", health.address.site}, {"node", health.address.node},
+          {"role", health.role},         {"is_serving", health.is_serving},
+          {"host", node.host},           {"sql_port", node.sql_port},
+          {"http_port", node.http_port}};
+}
+
+void print_health_table(const node::ClusterConfig& config, const std::vector<NodeHealth>& nodes) {
+  constexpr const char* row_format = "{:>4} {:>4}  {:<13} {:<7} {:>8} {:>9}  {}\n";
+  fmt::print(row_format, "site", "node", "role", "serving", "sql_port", "http_port", "host");
+  for (const NodeHealth& health : nodes) {
+    const node::NodeConfig& node = config.get_node(health.address);
+    fmt::print(row_format, health.address.site, health.address.node, health.role,
+               health.is_serving ? "yes" : "no", node.sql_port, node.http_port, node.host);
+  }
+}
+
+}  // namespace interlock::cli

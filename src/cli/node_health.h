@@ -1,0 +1,27 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "node/config.h"
+
+namespace interlock::cli {
+
+struct NodeHealth {
+  NodeAddress address;
+  std::string role = "unreachable";  // Otherwise the role that the node reports.
+  bool is_serving = false;
+
+  bool is_reachable() const { return role != "unreachable"; }
+  bool is_leader() const { return role == "leader"; }
+};
+
+// Requests GET /health from the nodes at `addresses` in parallel. The result has the same order.
+std::vector<NodeHealth> fetch_health(const node::ClusterConfig& config,
+                                     const std::vector<NodeAddress>& addresses);
+
+nlohmann::ordered_json convert_to_json(const node::ClusterConfig& config, const NodeHealth& health);
+void print_health_table(const node::ClusterConfig& config, const std::vector<NodeHealth>& nodes);
+
+}  // namespace interlock::cli

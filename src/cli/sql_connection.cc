@@ -1,0 +1,135 @@
+#include "cli/sql_connection.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+
+#include <array>
+#include <optional>
+
+#include "base/error.h"
+
+namespace interlock::cli {
+namespace {
+
+PGconn* open_connection(const std::string& connection_string) {
+  const std::array<const char*, 4> keys = {"dbname", "client_encoding",
+                                           "fallback_application_name"};
+  const std::array<const char*, 4> values = {connection_string.c_str(), "UTF8", "interlock"};
+  return PQconnectdbParams(keys.data(), values.data(), /*expand_dbname=*/1);
+}
+
+Error make_connection_error(const PGconn* connection) {
+  return {error_code::connection_failure,
+          std::string(absl::StripAsciiWhitespace(PQerrorMessage(connection)))};
+}
+
+std::optional<Error> find_error(const PGconn* connection, const PGresult* result) {
+  if (PQresultStatus(result) != PGRES_FATAL_ERROR) return std::nullopt;
+  const auto get_field = [&](int field) {
+    const char* value = PQresultErrorField(result, field);
+    return std::string(value == nullptr ? "" : value);
+  };
+  if (get_field(PG_DIAG_SQLSTATE).empty()) return make_connection_error(connection);
+  Error error(get_field(PG_DIAG_SQLSTATE), get_field(PG_DIAG_MESSAGE_PRIMARY));
+  error.detail = get_field(PG_DIAG_MESSAGE_DETAIL);
+  error.hint = get_field(PG_DIAG_MESSAGE_HINT);
+  error.table_name = get_field(PG_DIAG_TABLE_NAME);
+  error.column_name = get_field(PG_DIAG_COLUMN_NAME);
+  return error;
+}
+
+std::vector<const char*> get_pointers(std::span<const std::string> parameters) {
+  std::vector<const char*> pointers;
+  for (const std::string& parameter : parameters) pointers.push_back(parameter.c_str());
+  return pointers;
+}
+
+}  // namespace
+
+SqlConnection::SqlConnection(const std::string& connection_string)
+    : connection_(open_connection(connection_string), PQfinish) {
+  check_sent(PQstatus(connection_.get()) == CONNECTION_OK);
+  PQsetNoticeProcessor(connection_.get(), [](void*, const char*) {}, nullptr);
+}
+
+SqlConnection::Rows SqlConnection::execute(const std::string& sql,
+                                           std::span<const std::string> parameters) {
+  const ResultPointer result = check_result(
+      parameters.empty() ? PQexec(connection_.get(), sql.c_str())
+                         : PQexecParams(connection_.get(), sql.c_str(), parameters.size(), nullptr,
+                                        get_pointers(parameters).data(), nullptr, nullptr, 0));
+  Rows rows(PQntuples(result.get()));
+  for (int row = 0; row < PQntuples(result.get()); ++row) {
+    for (int column = 0; column < PQnfields(result.get()); ++column) {
+      rows[row].emplace_back(PQgetvalue(result.get(), row, column));
+    }
+  }
+  return rows;
+}
+
+std::vector<ColumnDescription> SqlConnection::describe_result(const std::string& sql) {
+  prepare("", sql);
+  const ResultPointer result = check_result(PQdescribePrepared(connection_.get(), ""));
+  std::vector<ColumnDescription> columns(PQnfields(result.get()));
+  for (int index = 0; index < PQnfields(result.get()); ++index) {
+    columns[index] = {PQfname(result.get(), index), PQftype(result.get(), index)};
+  }
+  return columns;
+}
+
+void SqlConnection::prepare(const char* statement_name, const std::string& sql) {
+  check_result(PQprepare(connection_.get(), statement_name, sql.c_str(), 0, nullptr));
+}
+
+void SqlConnection::execute_pipeline(std::span<const PreparedCall> calls) {
+  PGconn* connection = connection_.get();
+  check_sent(PQenterPipelineMode(connection));
+  for (const PreparedCall& call : calls) {
+    check_sent(PQsendQueryPrepared(connection, call.statement_name, call.parameters.size(),
+                                   get_pointers(call.parameters).data(), nullptr, nullptr, 0));
+  }
+  check_sent(PQpipelineSync(connection));
+  std::optional<Error> error;
+  while (PQstatus(connection) == CONNECTION_OK) {
+    const ResultPointer result(PQgetResult(connection), PQclear);
+    if (!result) continue;  // Separates the results of two statements.
+    if (PQresultStatus(result.get()) == PGRES_PIPELINE_SYNC) break;
+    if (!error) error = find_error(connection, result.get());
+  }
+  const int exit_status = PQexitPipelineMode(connection);
+  if (error) throw std::move(*error);
+  check_sent(exit_status);
+}
+
+void SqlConnection::copy_in(const std::string& sql, std::string_view data) {
+  constexpr std::size_t message_bytes = 256 << 10;
+  check_result(PQexec(connection_.get(), sql.c_str()));
+  for (std::size_t offset = 0; offset < data.size(); offset += message_bytes) {
+    const std::string_view message = data.substr(offset, message_bytes);
+    // After a failure, the result below reports the cause.
+    if (PQputCopyData(connection_.get(), message.data(), message.size()) != 1) break;
+  }
+  PQputCopyEnd(connection_.get(), nullptr);
+  check_result(PQgetResult(connection_.get()));
+  while (PGresult* result = PQgetResult(connection_.get())) check_result(result);
+}
+
+void SqlConnection::roll_back() {
+  if (PQtransactionStatus(connection_.get()) != PQTRANS_IDLE) execute("ROLLBACK");
+}
+
+std::string SqlConnection::quote_identifier(std::string_view name) {
+  return '"' + absl::StrReplaceAll(std::string(name), {{"\"", "\"\""}}) + '"';
+}
+
+SqlConnection::ResultPointer SqlConnection::check_result(PGresult* result) const {
+  ResultPointer pointer(result, PQclear);
+  if (std::optional<Error> error = find_error(connection_.get(), result)) throw std::move(*error);
+  return pointer;
+}
+
+void SqlConnection::check_sent(int status) const {
+  if (status != 1) throw make_connection_error(connection_.get());
+}
+
+}  // namespace interlock::cli

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <libpq-fe.h>
+
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace interlock::cli {
+
+struct ColumnDescription {
+  std::string name;
+  Oid type = 0;
+  bool operator==(const ColumnDescription&) const = default;
+};
+
+struct PreparedCall {
+  const char* statement_name = nullptr;
+  std::vector<std::string> parameters;
+};
+
+// A blocking libpq connection. Values are in text format, and NULL is read as an empty string.
+// Failures are thrown as Error with the server's SQLSTATE, or connection_failure. Not thread-safe.
+class SqlConnection {
+ public:
+  using Rows = std::vector<std::vector<std::string>>;
+
+  // `connection_string` is libpq's: a URL or KEY=VALUE pairs. PG* variables supply the rest.
+  explicit SqlConnection(const std::string& connection_string);
+
+  Rows execute(const std::string& sql, std::span<const std::string> parameters = {});
+  std::vector<ColumnDescription> describe_result(const std::string& sql);
+  void prepare(const char* statement_name, const std::string& sql);
+  // Sends all `calls` before it reads any result, so that they take one round trip.
+  void execute_pipeline(std::span<const PreparedCall> calls);
+  void copy_in(const std::string& sql, std::string_view data);
+  // Ends the open transaction, if there is one.
+  void roll_back();
+
+  static std::string quote_identifier(std::string_view name);
+
+ private:
+  using ResultPointer = std::unique_ptr<PGresult, decltype(&PQclear)>;
+
+  ResultPointer check_result(PGresult* result) const;
+  void check_sent(int status) const;
+
+  std::unique_ptr<PGconn, decltype(&PQfinish)> connection_;
+};
+
+}  // namespace interlock::cli
