@@ -1,0 +1,93 @@
+"""The HTTP port and the log."""
+import json
+import socket
+
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+from http_client import fetch_path, fetch_status, get_credentials
+from local_cluster import wait_until
+
+
+def fetch_metrics(cluster, node):
+    status, text = fetch_path(cluster, node, "/metrics", get_credentials(cluster), use_tls=True)
+    assert status == 200, text
+    return {sample.name: sample for family in text_string_to_metric_families(text)
+            for sample in family.samples}
+
+
+def exchange_bytes(node, request):
+    with socket.create_connection((node["host"], node["http_port"]), timeout=30) as client:
+        client.sendall(request)
+        return client.makefile("rb").read()
+
+
+def test_health_needs_no_password(cluster):
+    leader = cluster.wait_for_leader(2)
+    status, text = fetch_path(cluster, leader, "/health")
+    assert (status, json.loads(text)) == (
+        200, {"site": 2, "node": leader["node"], "role": "leader", "is_serving": True})
+
+
+@pytest.mark.parametrize("path", ["/", "/status", "/metrics", "/unknown"])
+def test_other_paths_need_the_password(cluster, path):
+    node = cluster.wait_for_leader(1)
+    credentials = get_credentials(cluster)
+    user, password = credentials.split(":")
+    for wrong in [None, "", user, f"{user}:", f"{user}:{password}x", f"other:{password}"]:
+        assert fetch_path(cluster, node, path, wrong)[0] == 401
+    assert fetch_path(cluster, node, path, credentials)[0] == (404 if path == "/unknown" else 200)
+
+
+def test_only_the_leader_reports_the_metrics_of_its_site(cluster, table_name):
+    leader = cluster.wait_for_leader(1)
+    before = fetch_metrics(cluster, leader)["interlock_commits_total"]
+    assert before.labels == {"site": "1", "node": str(leader["node"])}
+    with cluster.connect(1) as connection:
+        connection.execute(f"CREATE TABLE {table_name} (id integer PRIMARY KEY)")
+        for key in range(20):
+            connection.execute(f"INSERT INTO {table_name} VALUES ({key})")
+        assert fetch_metrics(cluster, leader)["interlock_sql_connections"].value >= 1
+    wait_until(lambda: fetch_metrics(cluster, leader)["interlock_commits_total"].value
+               >= before.value + 20)
+    follower_metrics = fetch_metrics(cluster, cluster.get_nodes(1)[1])
+    assert follower_metrics["interlock_leader"].value == 0
+    assert "interlock_commits_total" not in follower_metrics
+
+
+def test_status_covers_every_site_from_a_follower(cluster):
+    follower = cluster.get_nodes(3)[1]
+
+    def fetch_complete_status():
+        status = fetch_status(cluster, follower)
+        return all(site["history"] and not site["error"] for site in status["sites"]) and status
+
+    status = wait_until(fetch_complete_status)
+    assert [row["site"] for row in status["views"]["interlock_sites"]] == [1, 2, 3]
+    assert all(row["timeout_ms"] > 0 for row in status["views"]["interlock_timeouts"])
+    later = fetch_status(cluster, follower, f"?since_ms={status['time_ms']}")
+    assert all(sample["time_ms"] > status["time_ms"]
+               for site in later["sites"] for sample in site["history"])
+
+
+def test_pipelined_requests_are_answered_in_order(cluster):
+    response = exchange_bytes(cluster.wait_for_leader(1),
+                              b"GET /health HTTP/1.1\r\n\r\nGET / HTTP/1.0\r\n\r\n")
+    assert response.startswith(b"HTTP/1.1 200") and b"}\nHTTP/1.1 401" in response
+
+
+@pytest.mark.parametrize("request_bytes, expected_status", [
+    (b"\x00\x01\x02 /\r\n\r\n", b"400"),
+    (b"GET /health HTTP/1.1\r\nName: " + b"x" * 100_000, b"400"),
+    (b"POST /health HTTP/1.1\r\nContent-Length: 1\r\n\r\nx", b"405"),
+], ids=["binary", "oversized", "post"])
+def test_invalid_request_is_refused(cluster, request_bytes, expected_status):
+    assert exchange_bytes(cluster.wait_for_leader(1), request_bytes).split()[1] == expected_status
+
+
+def test_log_lines_are_json(cluster):
+    lines = (cluster.directory / "site1-node2.log").read_text().splitlines()
+    assert lines
+    for record in map(json.loads, lines):
+        assert list(record) == ["time", "level", "site", "node", "message"]
+        assert (record["site"], record["node"]) == (1, 2)
