@@ -9,6 +9,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <mutex>
 #include <optional>
+#include <tuple>
 
 #include "base/error.h"
 #include "net/byte_queue.h"
@@ -88,7 +89,7 @@ class Stream::State : public std::enable_shared_from_this<State> {
     resolver_.reset();
     close_timer_.reset();
     SystemError ignored;
-    socket_.close(ignored);  // NOLINT(bugprone-unused-return-value): it repeats `ignored`.
+    std::ignore = socket_.close(ignored);
   }
 
   std::string& get_output_buffer() {
@@ -188,7 +189,7 @@ class Stream::State : public std::enable_shared_from_this<State> {
       is_open = tls_->decrypt(ciphertext, plaintext);
     } catch (const Error& error) {
       tls_->take_output(unwritten_.get_tail());
-      write_to_socket();  // The alert tells the other side the cause.
+      std::ignore = write_to_socket();  // The alert tells the other side the cause.
       return fail(error.message);
     }
     // The session may have answered, in the handshake or in a key update.

@@ -37,7 +37,7 @@ void verify_own_certificate(SSL_CTX* context, const std::filesystem::path& path,
                             expected_identity));
   }
   STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(context, &chain);
+  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
   const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
   X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context), certificate, chain);
   if (X509_verify_cert(verifier.get()) != 1) {

@@ -7,7 +7,7 @@
 #include <thread>
 
 namespace boost::asio {
-class thread_pool;
+class thread_pool;  // NOLINT(readability-identifier-naming)
 }
 
 namespace interlock::node {
