@@ -16,7 +16,7 @@ namespace {
 // The tokens between a pair of brackets, or between CASE and END.
 struct Group {
   bool is_case = false;
-  bool is_in_between = false;   // The next AND belongs to BETWEEN.
+  bool is_in_between = false;    // The next AND belongs to BETWEEN.
   std::size_t chain_length = 0;  // Joins and set operations, which nest across list separators.
   std::size_t item_token_count = 0;
   std::size_t item_child_depth = 0;

@@ -23,7 +23,8 @@ struct NormalizedStatement {
 };
 
 // Splits `query` into statements and replaces their literals by parameters, in one pass. Returns
-// false unless every statement is plain SELECT, INSERT, UPDATE, DELETE, CALL or transaction control.
+// false unless every statement is plain SELECT, INSERT, UPDATE, DELETE, CALL or transaction
+// control.
 //
 // If a normalized statement parses and prepares, and its literals convert to the inferred types,
 // it gives the same result as the original. After any error in those steps, the caller must use the

@@ -18,13 +18,13 @@ inline constexpr std::size_t max_nesting_depth = 600;
 
 struct ParsedStatement {
   const PgQuery__Node* node = nullptr;
-  std::string_view query;  // The whole query, which node locations index.
-  std::string_view text;   // This statement, without its semicolon.
+  std::string_view query;             // The whole query, which node locations index.
+  std::string_view text;              // This statement, without its semicolon.
   std::shared_ptr<const void> owner;  // Keeps the three members above valid.
 };
 
-// Parses zero or more statements with PostgreSQL 15's grammar. `query` is valid UTF-8. Throws Error:
-// 42601 with a position, or 54000 or 54001 past a limit. Thread-safe.
+// Parses zero or more statements with PostgreSQL 15's grammar. `query` is valid UTF-8. Throws
+// Error: 42601 with a position, or 54000 or 54001 past a limit. Thread-safe.
 std::vector<ParsedStatement> parse_query(std::string_view query);
 
 }  // namespace interlock::sql

@@ -4,25 +4,29 @@
 
 #include <cstdint>
 #include <utility>
+#include <vector>
+
+#include "sql/plan/statement_context.h"
 
 namespace interlock::sql {
 
 // The unused identity values that one gateway thread has allocated. Not thread-safe.
 class IdentityCache {
  public:
-  // The values in [next, end).
+  // Returns `count` values for `column` that no other caller in the cluster receives. If the cache
+  // has too few, a side transaction allocates a block. `table` must outlive the task.
+  Task<std::vector<std::int64_t>> take_values(StatementContext& context, const Table& table,
+                                              std::uint32_t column, std::size_t count);
+
+ private:
+  // The counter values in [next, end).
   struct Block {
     std::int64_t next = 0;
     std::int64_t end = 0;
   };
 
-  // The reference is valid until the next call.
-  Block& get_block(std::uint64_t table_id, std::uint32_t column) {
-    return blocks_[{table_id, column}];
-  }
-
- private:
-  absl::flat_hash_map<std::pair<std::uint64_t, std::uint32_t>, Block> blocks_;
+  // By table id and column. Sessions that found no value at the same time each add a block.
+  absl::flat_hash_map<std::pair<std::uint64_t, std::uint32_t>, std::vector<Block>> blocks_;
 };
 
 }  // namespace interlock::sql

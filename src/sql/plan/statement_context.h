@@ -65,8 +65,8 @@ class StatementContext : public RoundRunner {
   // commits, the session must reload its shared catalog.
   virtual void set_transaction_catalog(std::shared_ptr<const Catalog> catalog) = 0;
 
-  // True if this statement is all of its transaction: no BEGIN, and no other statement in its batch.
-  // Such a statement may use side transactions only, and then has no deadline.
+  // True if this statement is all of its transaction: no BEGIN, and no other statement in its
+  // batch. Such a statement may use side transactions only, and then has no deadline.
   virtual bool is_whole_transaction() const = 0;
   // As run_operations(), but in a new transaction that commits with this round. Always throws Error
   // on failure, leaving the statement's own transaction intact. `retry_count` selects the backoff.

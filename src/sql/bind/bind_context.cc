@@ -1,0 +1,79 @@
+#include "sql/bind/bind_context.h"
+
+#include <algorithm>
+#include <array>
+
+#include "sql/types/utf8.h"
+
+namespace interlock::sql {
+namespace {
+
+constexpr auto unsupported_type_names = std::to_array<std::string_view>(
+    {"bit",     "bytea", "char",   "cidr",     "float4", "inet",   "json",
+     "jsonb",   "money", "name",   "oid",      "point",  "record", "regclass",
+     "regtype", "time",  "timetz", "tsvector", "varbit", "xml"});
+
+}  // namespace
+
+void BindBudget::count_statement() {
+  if (++statement_count_ <= max_statement_count) return;
+  throw_error(error_code::statement_too_complex,
+              "statement has more than {} subqueries, tables, calls and routine statements",
+              max_statement_count);
+}
+
+const Expression& BindBudget::count_copy(const Expression& expression) {
+  visit_nodes(expression, [&](const Expression&) { ++copied_node_count_; });
+  if (copied_node_count_ <= max_copied_node_count) return expression;
+  throw_error(error_code::statement_too_complex, "statement repeats more than {} expression nodes",
+              max_copied_node_count);
+}
+
+void BindContext::set_position(Error& error, int location) const {
+  if (error.position != 0 || location < 0 || query.empty()) return;
+  error.position = static_cast<int>(count_characters(query.substr(0, location))) + 1;
+}
+
+const VirtualTable* BindContext::find_virtual_table(const PgQuery__RangeVar& relation) const {
+  if (is_set(relation.catalogname)) return nullptr;
+  return system_objects.find_table(relation.schemaname, relation.relname);
+}
+
+std::shared_ptr<const Table> BindContext::get_table(const PgQuery__RangeVar& relation) const {
+  try {
+    if (find_virtual_table(relation) != nullptr) {
+      throw_error(error_code::wrong_object_type, "\"{}\" is a read-only system view",
+                  relation.relname);
+    }
+    if (auto table = catalog.find_table(get_relation_name(relation))) return table;
+    throw_error(error_code::undefined_table, "relation \"{}\" does not exist", relation.relname);
+  } catch (Error& error) {
+    set_position(error, relation.location);
+    throw;
+  }
+}
+
+Type bind_type(const PgQuery__TypeName& type_name) {
+  refuse_if(type_name.n_array_bounds != 0, "an array type");
+  refuse_if(type_name.pct_type != 0, "%TYPE");
+  const std::string_view name = get_object_name({type_name.names, type_name.n_names});
+  if (std::ranges::count(unsupported_type_names, name) != 0) {
+    throw_unsupported(fmt::format("type {}", name == "float4" ? "real" : name));
+  }
+  const std::optional<TypeId> id = find_type_by_name(name);
+  if (!id || id == TypeId::unknown) {
+    throw_error(error_code::undefined_object, "type \"{}\" does not exist", name);
+  }
+  refuse_if(id == TypeId::interval && type_name.n_typmods != 0, "an interval qualifier");
+  std::vector<int> modifiers;
+  for (const Node* modifier : NodeList(type_name.typmods, type_name.n_typmods)) {
+    if (modifier->node_case != PG_QUERY__NODE__NODE_A_CONST ||
+        modifier->a_const->val_case != PG_QUERY__A__CONST__VAL_IVAL) {
+      throw_error(error_code::syntax_error, "type modifiers must be integer constants");
+    }
+    modifiers.push_back(modifier->a_const->ival->ival);
+  }
+  return make_type(*id, modifiers);
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/bind/scope.h"
+#include "sql/bind/system_objects.h"
+#include "sql/catalog/catalog.h"
+#include "sql/parse/nodes.h"
+
+namespace interlock::sql {
+
+// Bounds the work of binding one statement, with the routines that it calls. Each method throws
+// Error past its limit.
+class BindBudget {
+ public:
+  static constexpr std::size_t max_statement_count = 1000;
+  static constexpr std::size_t max_copied_node_count = 1'000'000;
+
+  // Counts a subquery, a FROM item, a call, or a statement of a routine.
+  void count_statement();
+  // Counts an expression that is duplicated, such as the operand of BETWEEN.
+  const Expression& count_copy(const Expression& expression);
+
+ private:
+  std::size_t statement_count_ = 0;
+  std::size_t copied_node_count_ = 0;
+};
+
+// The state that the binders of one statement, or of one routine's body, share.
+struct BindContext {
+  // Sets the position of `error` to the byte offset `location`, unless it has one.
+  void set_position(Error& error, int location) const;
+  // Throws Error if there is no such table.
+  std::shared_ptr<const Table> get_table(const PgQuery__RangeVar& relation) const;
+  // Returns nullptr unless `relation` names a virtual table.
+  const VirtualTable* find_virtual_table(const PgQuery__RangeVar& relation) const;
+  std::uint32_t allocate_slot() { return parameter_types.size() + subquery_count++; }
+  std::uint32_t get_slot_count() const { return parameter_types.size() + subquery_count; }
+
+  const Catalog& catalog;
+  const SystemObjects& system_objects;
+  BindBudget& budget;
+  std::string_view query;  // Empty if positions would not refer to the client's text.
+
+  std::vector<Type> parameter_types;         // An unknown type is inferred at its first use.
+  std::vector<std::string> parameter_names;  // In a routine's body.
+  std::vector<std::string> routine_names;    // The routines being bound, the innermost last.
+  std::uint32_t subquery_count = 0;
+  std::vector<const Scope*> outer_scopes;
+  bool is_write = false;
+};
+
+// Throws Error for an unknown or unsupported type.
+Type bind_type(const PgQuery__TypeName& type_name);
+
+}  // namespace interlock::sql

@@ -1,0 +1,247 @@
+#include "sql/bind/expression_binder.h"
+
+#include <algorithm>
+#include <charconv>
+#include <limits>
+
+#include "sql/expression/expression_builder.h"
+#include "sql/types/text_format.h"
+
+namespace interlock::sql {
+namespace {
+
+// The grammar reports every number beyond 32 bits as a Float.
+Expression bind_number(std::string_view text) {
+  std::int64_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc{} || end != text.end()) {
+    return make_constant(parse_text(text, TypeId::numeric, {}), TypeId::numeric);
+  }
+  return make_constant(Value(value),
+                       std::in_range<std::int32_t>(value) ? TypeId::integer : TypeId::bigint);
+}
+
+Expression bind_constant(const PgQuery__AConst& constant) {
+  if (constant.isnull != 0) return make_constant({}, TypeId::unknown);
+  switch (constant.val_case) {
+    case PG_QUERY__A__CONST__VAL_IVAL:
+      return make_constant(Value(constant.ival->ival), TypeId::integer);
+    case PG_QUERY__A__CONST__VAL_FVAL:
+      return bind_number(constant.fval->fval);
+    case PG_QUERY__A__CONST__VAL_BOOLVAL:
+      return make_constant(Value(constant.boolval->boolval != 0), TypeId::boolean);
+    case PG_QUERY__A__CONST__VAL_SVAL:
+      return make_constant(Value(std::string(constant.sval->sval)), TypeId::unknown);
+    default:
+      throw_unsupported("a bit string");
+  }
+}
+
+int compute_depth(const Expression& expression) {
+  int depth = 0;
+  for (const Expression& argument : expression.arguments) {
+    depth = std::max(depth, compute_depth(argument));
+  }
+  return depth + 1;
+}
+
+}  // namespace
+
+Expression ExpressionBinder::bind_expression(const Node& node) {
+  try {
+    ++depth_;
+    Expression expression = infer_parameters(bind_node(node));
+    if (--depth_ == 0 && compute_depth(expression) >= max_expression_depth) {
+      throw_error(error_code::statement_too_complex, "expression exceeds max_expression_depth={}",
+                  max_expression_depth);
+    }
+    return expression;
+  } catch (Error& error) {
+    context_.set_position(error, get_location(node));
+    throw;
+  }
+}
+
+Expression ExpressionBinder::bind_condition(const Node& node) {
+  return infer_parameters(make_condition(bind_expression(node), clause_.name));
+}
+
+std::vector<Expression> ExpressionBinder::bind_list(NodeList nodes) {
+  std::vector<Expression> expressions;
+  expressions.reserve(nodes.size());
+  for (const Node* node : nodes) expressions.push_back(bind_expression(*node));
+  return expressions;
+}
+
+Expression ExpressionBinder::cast_expression(Expression operand, Type type,
+                                             CastContext cast_context) {
+  return infer_parameters(make_cast(std::move(operand), type, cast_context));
+}
+
+Expression ExpressionBinder::cast_for_column(Expression value, const Column& column) {
+  if (!can_cast(value.type.id, column.type.id, CastContext::assignment)) {
+    throw_error(error_code::datatype_mismatch,
+                "column \"{}\" is of type {} but expression is of type {}", column.name,
+                format_type(column.type.id), format_type(value.type.id));
+  }
+  return cast_expression(std::move(value), column.type, CastContext::assignment);
+}
+
+Expression ExpressionBinder::bind_node(const Node& node) {
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_A_CONST:
+      return bind_constant(*node.a_const);
+    case PG_QUERY__NODE__NODE_COLUMN_REF:
+      return bind_column(*node.column_ref);
+    case PG_QUERY__NODE__NODE_PARAM_REF:
+      return bind_parameter(std::int64_t{node.param_ref->number} - 1);
+    case PG_QUERY__NODE__NODE_A_EXPR:
+      return bind_operator(*node.a_expr);
+    case PG_QUERY__NODE__NODE_BOOL_EXPR:
+      return bind_boolean(*node.bool_expr);
+    case PG_QUERY__NODE__NODE_BOOLEAN_TEST:
+      return bind_boolean_test(*node.boolean_test);
+    case PG_QUERY__NODE__NODE_NULL_TEST: {
+      Expression test = make_is_null(bind_expression(*node.null_test->arg));
+      if (node.null_test->nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NULL) return test;
+      return make_not(std::move(test));
+    }
+    case PG_QUERY__NODE__NODE_TYPE_CAST: {
+      const Type type = bind_type(*node.type_cast->type_name);
+      return make_cast(bind_expression(*node.type_cast->arg), type, CastContext::explicit_cast);
+    }
+    case PG_QUERY__NODE__NODE_CASE_EXPR:
+      return bind_case(*node.case_expr);
+    case PG_QUERY__NODE__NODE_COALESCE_EXPR: {
+      std::vector<Expression> arguments;
+      for (const Node* argument : NodeList(node.coalesce_expr->args, node.coalesce_expr->n_args)) {
+        arguments.push_back(arguments.empty() ? bind_expression(*argument)
+                                              : bind_conditional(*argument));
+      }
+      return make_coalesce(std::move(arguments));
+    }
+    case PG_QUERY__NODE__NODE_MIN_MAX_EXPR: {
+      const PgQuery__MinMaxExpr& call = *node.min_max_expr;
+      return make_call(call.op == PG_QUERY__MIN_MAX_OP__IS_GREATEST ? "greatest" : "least",
+                       bind_list({call.args, call.n_args}));
+    }
+    case PG_QUERY__NODE__NODE_FUNC_CALL:
+      return bind_call(*node.func_call);
+    case PG_QUERY__NODE__NODE_SQLVALUE_FUNCTION:
+      return bind_value_function(*node.sqlvalue_function);
+    case PG_QUERY__NODE__NODE_SUB_LINK:
+      return bind_sublink(*node.sub_link);
+    case PG_QUERY__NODE__NODE_SET_TO_DEFAULT:
+      throw_error(error_code::syntax_error, "DEFAULT is not allowed in this context");
+    default:
+      throw_unsupported(describe_node(node));
+  }
+}
+
+Expression ExpressionBinder::bind_conditional(const Node& node) {
+  const bool was_evaluated_once = std::exchange(clause_.is_evaluated_once, false);
+  Expression expression = bind_expression(node);
+  clause_.is_evaluated_once = was_evaluated_once;
+  return expression;
+}
+
+Expression ExpressionBinder::bind_column(const PgQuery__ColumnRef& reference) {
+  NodeList fields(reference.fields, reference.n_fields);
+  refuse_if(fields.back()->node_case == PG_QUERY__NODE__NODE_A_STAR, "\"*\" inside an expression");
+  const std::string_view name = get_string(*fields.back());
+  const std::string_view range_name =
+      fields.size() == 1 ? "" : get_object_name(fields.first(fields.size() - 1));
+  if (const ScopeColumn* column = scope_.find_column(range_name, name)) {
+    return make_column(column->index, column->type);
+  }
+  for (const Scope* outer_scope : context_.outer_scopes) {
+    if (outer_scope->find_column(range_name, name) == nullptr) continue;
+    throw_unsupported(fmt::format(
+        "a correlated subquery or function call (it refers to the outer column \"{}\")", name));
+  }
+  const auto parameter = std::ranges::find(context_.parameter_names, name);
+  if (parameter != context_.parameter_names.end() &&
+      (range_name.empty() || range_name == context_.routine_names.back())) {
+    return bind_parameter(parameter - context_.parameter_names.begin());
+  }
+  if (range_name.empty()) {
+    refuse_if(scope_.find_range(name) != nullptr, "a whole-row reference");
+    throw_error(error_code::undefined_column, "column \"{}\" does not exist", name);
+  }
+  if (scope_.find_range(range_name) == nullptr) {
+    throw_error(error_code::undefined_table, "missing FROM-clause entry for table \"{}\"",
+                range_name);
+  }
+  throw_error(error_code::undefined_column, "column {}.{} does not exist", range_name, name);
+}
+
+Expression ExpressionBinder::bind_parameter(std::int64_t index) const {
+  if (index < 0 || index >= std::ssize(context_.parameter_types)) {
+    throw_error(error_code::undefined_parameter, "there is no parameter ${}", index + 1);
+  }
+  return make_parameter(index, context_.parameter_types[index]);
+}
+
+Expression ExpressionBinder::bind_boolean(const PgQuery__BoolExpr& expression) {
+  if (expression.boolop == PG_QUERY__BOOL_EXPR_TYPE__NOT_EXPR) {
+    return make_not(make_condition(bind_expression(*expression.args[0]), "NOT"));
+  }
+  const bool is_and = expression.boolop == PG_QUERY__BOOL_EXPR_TYPE__AND_EXPR;
+  std::vector<Expression> operands;
+  for (const Node* operand : NodeList(expression.args, expression.n_args)) {
+    operands.push_back(
+        infer_parameters(make_condition(bind_conditional(*operand), is_and ? "AND" : "OR")));
+  }
+  return is_and ? make_and(std::move(operands)) : make_or(std::move(operands));
+}
+
+Expression ExpressionBinder::bind_boolean_test(const PgQuery__BooleanTest& test) {
+  Expression operand = make_condition(bind_expression(*test.arg), "IS");
+  // The enumerators are IS TRUE, IS NOT TRUE, IS FALSE, IS NOT FALSE, IS UNKNOWN, IS NOT UNKNOWN.
+  const int ordinal = test.booltesttype - PG_QUERY__BOOL_TEST_TYPE__IS_TRUE;
+  const Value expected = ordinal / 2 == 2 ? Value() : Value(ordinal / 2 == 0);
+  Expression differs =
+      make_is_distinct(std::move(operand), make_constant(expected, TypeId::boolean));
+  return ordinal % 2 == 1 ? std::move(differs) : make_not(std::move(differs));
+}
+
+Expression ExpressionBinder::bind_case(const PgQuery__CaseExpr& expression) {
+  std::optional<Expression> operand;
+  if (expression.arg != nullptr) {
+    operand = bind_expression(*expression.arg);
+    refuse_if(expression.n_args > 1 && is_volatile(*operand), "CASE with a volatile operand");
+    if (operand->type.id == TypeId::unknown) {
+      operand = cast_expression(std::move(*operand), TypeId::text, CastContext::implicit);
+    }
+  }
+  std::vector<Expression> arguments;
+  for (const Node* branch : NodeList(expression.args, expression.n_args)) {
+    Expression test = bind_conditional(*branch->case_when->expr);
+    if (operand) test = make_call("=", context_.budget.count_copy(*operand), std::move(test));
+    arguments.push_back(infer_parameters(make_condition(std::move(test), "CASE/WHEN")));
+    arguments.push_back(bind_conditional(*branch->case_when->result));
+  }
+  arguments.push_back(expression.defresult != nullptr ? bind_conditional(*expression.defresult)
+                                                      : make_constant({}, TypeId::unknown));
+  return make_case(std::move(arguments));
+}
+
+Expression ExpressionBinder::infer_parameters(Expression expression) {
+  if (context_.parameter_types.empty()) return expression;
+  visit_nodes(expression, [&](const Expression& node) {
+    if (node.kind != ExpressionKind::parameter || node.type.id == TypeId::unknown ||
+        node.index >= context_.parameter_types.size()) {
+      return;
+    }
+    Type& type = context_.parameter_types[node.index];
+    if (type.id == TypeId::unknown) type = node.type.id;
+    if (type.id != node.type.id) {
+      throw_error(error_code::ambiguous_parameter,
+                  "inconsistent types deduced for parameter ${}: {} versus {}", node.index + 1,
+                  format_type(type), format_type(node.type));
+    }
+  });
+  return expression;
+}
+
+}  // namespace interlock::sql

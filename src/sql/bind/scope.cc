@@ -1,0 +1,55 @@
+#include "sql/bind/scope.h"
+
+#include <algorithm>
+
+#include "sql/parse/nodes.h"
+
+namespace interlock::sql {
+
+const ScopeRange* Scope::find_range(std::string_view name) const {
+  const auto range = std::ranges::find(ranges, name, &ScopeRange::name);
+  return range == ranges.end() ? nullptr : &*range;
+}
+
+const ScopeColumn* Scope::find_column(std::string_view range_name, std::string_view name) const {
+  const ScopeRange* range = range_name.empty() ? nullptr : find_range(range_name);
+  if (!range_name.empty() && range == nullptr) return nullptr;
+  const ScopeColumn* match = nullptr;
+  for (const ScopeColumn& column : range != nullptr ? range->columns : columns) {
+    if (column.name != name) continue;
+    if (match != nullptr) {
+      throw_error(error_code::ambiguous_column, "column reference \"{}\" is ambiguous", name);
+    }
+    match = &column;
+  }
+  return match;
+}
+
+void Scope::append(Scope other) {
+  for (ScopeRange& range : other.ranges) {
+    if (find_range(range.name) != nullptr) {
+      throw_error(error_code::duplicate_alias, "table name \"{}\" specified more than once",
+                  range.name);
+    }
+    ranges.push_back(std::move(range));
+  }
+  std::ranges::move(other.columns, std::back_inserter(columns));
+}
+
+Scope make_scope(ScopeRange range) {
+  Scope scope{.columns = range.columns};
+  scope.ranges.push_back(std::move(range));
+  return scope;
+}
+
+ScopeRange make_table_range(const Table& table, std::string_view name, std::uint32_t first_column) {
+  ScopeRange range{.name = std::string(name)};
+  for (std::uint32_t index = 0; index < table.columns.size(); ++index) {
+    const Column& column = table.columns[index];
+    if (!column.is_hidden)
+      range.columns.push_back({column.name, first_column + index, column.type});
+  }
+  return range;
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/descriptors.h"
+
+namespace interlock::sql {
+
+struct ScopeColumn {
+  std::string name;
+  std::uint32_t index = 0;
+  Type type;
+};
+
+// A table, view, subquery or function in FROM, under its name or alias.
+struct ScopeRange {
+  std::string name;
+  std::vector<ScopeColumn> columns;
+};
+
+// The column names that an expression can use.
+struct Scope {
+  // Returns nullptr if there is none.
+  const ScopeRange* find_range(std::string_view name) const;
+  // `range_name` may be empty. Returns nullptr if there is none; throws Error if there are several.
+  const ScopeColumn* find_column(std::string_view range_name, std::string_view name) const;
+  // Adds the names of `other`. Throws Error if a range name occurs twice.
+  void append(Scope other);
+
+  std::vector<ScopeRange> ranges;
+  std::vector<ScopeColumn> columns;  // Those that need no qualifier, in the order of "*".
+};
+
+Scope make_scope(ScopeRange range);
+ScopeRange make_table_range(const Table& table, std::string_view name,
+                            std::uint32_t first_column = 0);
+
+}  // namespace interlock::sql

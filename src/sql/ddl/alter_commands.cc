@@ -1,0 +1,116 @@
+#include "sql/bind/write_binder.h"
+#include "sql/ddl/commands.h"
+#include "sql/ddl/table_change.h"
+#include "sql/ddl/table_editor.h"
+#include "sql/expression/evaluator.h"
+
+namespace interlock::sql {
+namespace {
+
+// Returns null, after a notice, if there is no such table and `allows_missing`.
+std::shared_ptr<const Table> find_altered_table(SchemaContext& context,
+                                                const PgQuery__RangeVar& relation,
+                                                bool allows_missing) {
+  if (!allows_missing || context.has_relation(relation.relname)) {
+    return context.get_bind_context().get_table(relation);
+  }
+  context.get_session().add_notice(
+      fmt::format("relation \"{}\" does not exist, skipping", relation.relname));
+  return nullptr;
+}
+
+// Existing rows are not rewritten: they read as the default's value at this time.
+void add_column(SchemaContext& context, TableEditor& editor, const PgQuery__ColumnDef& definition) {
+  const std::uint32_t position = editor.add_column(definition);
+  Column& column = editor.get_table().columns[position];
+  refuse_if(column.identity != Identity::none ||
+                (column.default_value && is_volatile(*column.default_value)),
+            "ADD COLUMN with an identity or a volatile default");
+  if (column.default_value) {
+    column.missing_value = evaluate_expression(
+        *column.default_value, {.environment = context.get_session().get_environment()});
+  }
+  if (!column.missing_value.is_null()) editor.skip_not_null_validation(position);
+  for (const Node* item : NodeList(definition.constraints, definition.n_constraints)) {
+    if (is_table_constraint(*item->constraint)) editor.add_constraint(*item->constraint, position);
+  }
+}
+
+void apply_command(SchemaContext& context, TableEditor& editor,
+                   const PgQuery__AlterTableCmd& command) {
+  const Table& table = editor.get_table();
+  const auto add_skip_notice = [&](std::string_view kind, const char* name,
+                                   std::string_view state) {
+    context.get_session().add_notice(
+        fmt::format("{} \"{}\" of relation \"{}\" {}, skipping", kind, name, table.name, state));
+  };
+  switch (command.subtype) {
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn:
+      if (command.missing_ok != 0 && table.find_column(command.def->column_def->colname)) {
+        return add_skip_notice("column", command.def->column_def->colname, "already exists");
+      }
+      return add_column(context, editor, *command.def->column_def);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn:
+      if (command.missing_ok != 0 && !table.find_column(command.name)) {
+        return add_skip_notice("column", command.name, "does not exist");
+      }
+      return editor.drop_column(resolve_column(table, command.name));
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
+      return editor.set_default(resolve_column(table, command.name), command.def);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
+      return editor.set_not_null(resolve_column(table, command.name), true);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
+      return editor.set_not_null(resolve_column(table, command.name), false);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint:
+      return editor.add_constraint(*command.def->constraint, std::nullopt);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropConstraint:
+      if (editor.drop_constraint(command.name)) return;
+      if (command.missing_ok != 0)
+        return add_skip_notice("constraint", command.name, "does not exist");
+      throw_error(error_code::undefined_object,
+                  "constraint \"{}\" of relation \"{}\" does not exist", command.name, table.name);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType:
+      throw_unsupported("ALTER COLUMN TYPE");
+    default:
+      // The names have the form AT_SetTableSpace.
+      const std::string_view name = protobuf_c_enum_descriptor_get_value(
+                                        &pg_query__alter_table_type__descriptor, command.subtype)
+                                        ->name;
+      throw_unsupported(fmt::format("the ALTER TABLE action {}", name.substr(3)));
+  }
+}
+
+}  // namespace
+
+Task<> alter_table(SchemaContext& context) {
+  const PgQuery__AlterTableStmt& node = *context.get_node().alter_table_stmt;
+  refuse_if(node.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE, "ALTER of this kind of object");
+  const auto table = find_altered_table(context, *node.relation, node.missing_ok != 0);
+  if (table == nullptr) co_return;
+  TableEditor editor(context, *table);
+  for (const Node* command : NodeList(node.cmds, node.n_cmds)) {
+    apply_command(context, editor, *command->alter_table_cmd);
+  }
+  TableEdit edit = editor.take_edit();
+  const bool adds_only_index =
+      node.n_cmds == 1 && edit.added_indexes.size() == 1 &&
+      node.cmds[0]->alter_table_cmd->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint;
+  Task<> change = adds_only_index ? apply_index_addition(context, std::move(edit))
+                                  : apply_table_edit(context, std::move(edit));
+  co_await change;
+}
+
+Task<> rename_table(SchemaContext& context) {
+  const PgQuery__RenameStmt& node = *context.get_node().rename_stmt;
+  refuse_if(node.rename_type != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE,
+            "renaming anything other than a table");
+  const auto table = find_altered_table(context, *node.relation, node.missing_ok != 0);
+  if (table == nullptr) co_return;
+  context.check_new_relation(node.newname, false);
+  TableEditor editor(context, *table);
+  editor.get_table().name = node.newname;
+  TableEdit edit = editor.take_edit();
+  co_await apply_table_edit(context, std::move(edit));
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,57 @@
+#include "sql/ddl/schema_context.h"
+
+#include "sql/catalog/keys.h"
+#include "sql/execute/raw_operations.h"
+#include "sql/plan/catalog_loader.h"
+
+namespace interlock::sql {
+
+SchemaContext::SchemaContext(StatementContext& session, const ParsedStatement& parsed,
+                             const PrepareEnvironment& environment)
+    : session_(session),
+      parsed_(parsed),
+      catalog_(environment.catalog),
+      bind_context_{*environment.catalog, *environment.system_objects, budget_, parsed.query} {}
+
+KeySpace SchemaContext::draw_key_space() { return make_key_space(draw_id()); }
+
+bool SchemaContext::has_relation(std::string_view name) const {
+  return catalog_->find_table(name) != nullptr || catalog_->find_indexed_table(name) != nullptr ||
+         bind_context_.system_objects.find_table("", name) != nullptr;
+}
+
+bool SchemaContext::check_new_relation(std::string_view name, bool allows_existing) {
+  if (!has_relation(name)) return true;
+  if (!allows_existing) {
+    throw_error(error_code::duplicate_table, "relation \"{}\" already exists", name);
+  }
+  session_.add_notice(fmt::format("relation \"{}\" already exists, skipping", name));
+  return false;
+}
+
+Task<> SchemaContext::apply_change(RoundRunner& runner, CatalogChange change) {
+  change.version = draw_id();
+  const proto::Operation operation = make_catalog_change_operation(catalog_->get_version(), change);
+  SiteOperations operations;
+  for (SiteId site = 1; site <= session_.get_site_count(); ++site) {
+    operations.push_back({site, operation});
+  }
+  co_await runner.run_operations(std::move(operations), Continuation::more_rounds);
+  catalog_ = std::make_shared<const Catalog>(catalog_->apply_change(change));
+  session_.set_transaction_catalog(catalog_);
+}
+
+Task<> SchemaContext::reload_catalog(RoundRunner& runner) {
+  catalog_ = co_await load_catalog(runner, session_.get_home_site());
+}
+
+std::string_view get_new_relation_name(const PgQuery__RangeVar& relation) {
+  refuse_if(std::string_view(relation.relpersistence) != "p", "a TEMPORARY or UNLOGGED table");
+  if (is_set(relation.schemaname) && std::string_view(relation.schemaname) != "public") {
+    throw_error(error_code::invalid_schema_name, "schema \"{}\" does not exist",
+                relation.schemaname);
+  }
+  return get_relation_name(relation);
+}
+
+}  // namespace interlock::sql

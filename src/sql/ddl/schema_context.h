@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+
+#include "sql/bind/bind_context.h"
+#include "sql/plan/statement.h"
+
+namespace interlock::sql {
+
+// The state of one execution of a DDL statement. Its methods throw Error.
+class SchemaContext {
+ public:
+  // The arguments must outlive the context.
+  SchemaContext(StatementContext& session, const ParsedStatement& parsed,
+                const PrepareEnvironment& environment);
+
+  StatementContext& get_session() { return session_; }
+  const Node& get_node() const { return *parsed_.node; }
+  std::string_view get_text() const { return parsed_.text; }
+  // Returns the catalog with the changes so far. The reference is valid until the next change.
+  const Catalog& get_catalog() const { return *catalog_; }
+  // Resolves names in the catalog as it was when the statement began.
+  BindContext& get_bind_context() { return bind_context_; }
+
+  // Returns a new id or version.
+  std::uint64_t draw_id() { return session_.get_environment().draw_random_bits(); }
+  KeySpace draw_key_space();
+
+  // Tables, indexes and system views share one namespace.
+  bool has_relation(std::string_view name) const;
+  // Returns false, after a notice, if `name` exists and `allows_existing`.
+  bool check_new_relation(std::string_view name, bool allows_existing);
+
+  // Applies `change` at every site through `runner`. Fails with stale_catalog if another statement
+  // has changed the catalog.
+  Task<> apply_change(RoundRunner& runner, CatalogChange change);
+  Task<> reload_catalog(RoundRunner& runner);
+
+ private:
+  StatementContext& session_;
+  const ParsedStatement& parsed_;
+  std::shared_ptr<const Catalog> catalog_;
+  BindBudget budget_;
+  BindContext bind_context_;
+};
+
+// Returns the name of a relation that a statement creates.
+std::string_view get_new_relation_name(const PgQuery__RangeVar& relation);
+
+}  // namespace interlock::sql

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "sql/plan/statement_context.h"
+
+namespace interlock::sql {
+
+// A base for contexts that change part of another one's behaviour.
+class ForwardingContext : public StatementContext {
+ public:
+  explicit ForwardingContext(StatementContext& parent) : parent_(parent) {}
+
+  Task<OperationResults> run_operations(SiteOperations operations,
+                                        Continuation continuation) override {
+    return parent_.run_operations(std::move(operations), continuation);
+  }
+  SiteId get_home_site() const override { return parent_.get_home_site(); }
+  SiteId get_site_count() const override { return parent_.get_site_count(); }
+  Environment& get_environment() override { return parent_.get_environment(); }
+  void add_notice(std::string message) override { parent_.add_notice(std::move(message)); }
+  Task<Value> call_session_function(const SessionFunction& function, Row arguments) override {
+    return parent_.call_session_function(function, std::move(arguments));
+  }
+  Task<std::vector<Row>> read_virtual_table(const VirtualTable& table) override {
+    return parent_.read_virtual_table(table);
+  }
+  void set_transaction_catalog(std::shared_ptr<const Catalog> catalog) override {
+    parent_.set_transaction_catalog(std::move(catalog));
+  }
+  bool is_whole_transaction() const override { return parent_.is_whole_transaction(); }
+  Task<OperationResults> run_side_transaction(SiteOperations operations,
+                                              std::uint32_t retry_count) override {
+    return parent_.run_side_transaction(std::move(operations), retry_count);
+  }
+  IdentityCache& get_identity_cache() override { return parent_.get_identity_cache(); }
+  PlanTrace* get_plan_trace() override { return parent_.get_plan_trace(); }
+
+ private:
+  StatementContext& parent_;
+};
+
+}  // namespace interlock::sql
