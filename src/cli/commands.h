@@ -10,11 +10,12 @@ namespace interlock::cli {
 
 struct LocalClusterOptions;
 
-void add_node_commands(CLI::App& application);  // init, bootstrap, node
+void add_node_commands(CLI::App& application);  // init, bootstrap, restore, node
 void add_local_commands(CLI::App& application);
 void add_proxy_command(CLI::App& application);
 void add_demo_command(CLI::App& application);
 void add_import_command(CLI::App& application);
+void add_backup_command(CLI::App& application);
 void add_status_command(CLI::App& application);
 
 // Adds the options that `local up` and `demo` share. `options` must outlive `command`.

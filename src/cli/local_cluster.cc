@@ -8,6 +8,8 @@
 #include <thread>
 
 #include "base/error.h"
+#include "cli/backup/backup_directory.h"
+#include "cli/backup/restore.h"
 #include "cli/parallel.h"
 #include "cli/partition_set.h"
 #include "cli/sql_connection.h"
@@ -76,6 +78,9 @@ LocalCluster LocalCluster::configure(const std::filesystem::path& path,
                                      const LocalClusterOptions& options) {
   if (!std::filesystem::exists(path / round_trip_file_name)) {
     create(ClusterDirectory(path), options);
+  } else if (options.backup_directory) {
+    throw std::runtime_error(fmt::format(
+        "--restore needs a new --data-dir, but {} already holds a cluster", path.string()));
   }
   LocalCluster cluster(path);
   cluster.reconfigure(options);
@@ -83,18 +88,23 @@ LocalCluster LocalCluster::configure(const std::filesystem::path& path,
 }
 
 void LocalCluster::create(const ClusterDirectory& directory, const LocalClusterOptions& options) {
+  const std::optional<std::string>& backup = options.backup_directory;
+  const SiteId site_count =
+      options.site_count.value_or(backup ? read_manifest(*backup).size() : default_site_count);
+  if (backup) verify_backup(*backup, site_count);
   node::ClusterConfig config;
-  config.sites = make_local_sites(options.site_count.value_or(default_site_count),
-                                  options.nodes_per_site.value_or(default_nodes_per_site),
-                                  options.base_port.value_or(default_base_port));
+  config.sites =
+      make_local_sites(site_count, options.nodes_per_site.value_or(default_nodes_per_site),
+                       options.base_port.value_or(default_base_port));
   assign_settings(config, options.settings);
   directory.create(config);
   config = node::load_config(directory.get_config_path());
-  for (const NodeAddress address : config.list_nodes()) {
-    node::initialize_data_directory({.config = config,
-                                     .address = address,
-                                     .data_directory = get_node_path(directory, address)});
-  }
+  const std::vector<NodeAddress> addresses = config.list_nodes();
+  run_in_parallel(addresses.size(), [&](std::size_t index) {
+    const node::NodeOptions node{config, addresses[index],
+                                 get_node_path(directory, addresses[index])};
+    backup ? restore_node(*backup, node) : node::initialize_data_directory(node);
+  });
   storage::replace_file(directory.get_path() / round_trip_file_name, format_round_trip_range({}));
 }
 

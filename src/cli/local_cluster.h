@@ -20,7 +20,8 @@ struct LocalClusterOptions {
   std::optional<NodeId> nodes_per_site;
   std::optional<RoundTripRange> round_trip_range;
   std::optional<std::uint16_t> base_port;
-  std::vector<std::string> settings;  // KEY=VALUE
+  std::vector<std::string> settings;            // KEY=VALUE
+  std::optional<std::string> backup_directory;  // Only for a new cluster.
 };
 
 // A cluster on this machine: one process for each node, and a WAN proxy between the sites. All its

@@ -62,6 +62,8 @@ class LocalCommandBuilder {
   void add_up_command() const {
     CLI::App* command = add_subcommand("up", "Create or restart a cluster, and wait until ready");
     add_local_cluster_options(*command, arguments_->options);
+    command->add_option("--restore", arguments_->options.backup_directory,
+                        "Start the new cluster from the backup in this directory");
     command->callback([arguments = arguments_] {
       const auto cluster = LocalCluster::configure(arguments->data_directory, arguments->options);
       cluster.start();

@@ -30,6 +30,7 @@ int main(int argc, char** argv) {
   interlock::cli::add_node_commands(application);
   interlock::cli::add_status_command(application);
   interlock::cli::add_import_command(application);
+  interlock::cli::add_backup_command(application);
   interlock::cli::add_proxy_command(application);
 
   try {

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "cli/address_parser.h"
+#include "cli/backup/restore.h"
 #include "cli/cluster_directory.h"
 #include "cli/commands.h"
 #include "node/node.h"
@@ -22,6 +23,7 @@ struct NodeArguments {
   NodeAddress address;
   std::string data_directory;
   bool is_recovery_forced = false;
+  std::string backup_directory;
 
   node::NodeOptions load_options() const {
     return {node::load_config(config_path), address, data_directory, is_recovery_forced};
@@ -88,6 +90,14 @@ void add_node_commands(CLI::App& application) {
       "bootstrap", "Create the data directory of a new cluster's node; never for a replacement");
   add_node_options(*bootstrap, *arguments);
   bootstrap->callback([arguments] { node::initialize_data_directory(arguments->load_options()); });
+
+  CLI::App* restore = application.add_subcommand(
+      "restore", "As bootstrap, but the new cluster's node starts from a backup");
+  add_node_options(*restore, *arguments);
+  restore->add_option("--backup", arguments->backup_directory, "The backup's directory")
+      ->required();
+  restore->callback(
+      [arguments] { restore_node(arguments->backup_directory, arguments->load_options()); });
 
   CLI::App* run = application.add_subcommand("node", "Run one node until SIGTERM or SIGINT");
   add_node_options(*run, *arguments);

@@ -5,10 +5,14 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <condition_variable>
+#include <deque>
+#include <mutex>
 #include <utility>
 
 #include "storage/checksummed_message.h"
 #include "storage/failure.h"
+#include "storage/rocksdb_row_store.h"
 #include "storage/segmented_log_store.h"
 
 namespace interlock::storage {
@@ -44,14 +48,46 @@ void check_identity(const fs::path& directory, const NodeIdentity& expected) {
   }
 }
 
+// The calling thread stands in for the replica thread, and runs the store's callbacks.
+void install_snapshot(const fs::path& rows_path, const SnapshotSource& snapshot) {
+  std::mutex mutex;
+  std::condition_variable has_callback;
+  std::deque<std::function<void()>> callbacks;  // Guarded by mutex.
+  const auto store = open_row_store(rows_path, {}, [&](std::function<void()> callback) {
+    const std::scoped_lock lock(mutex);
+    callbacks.push_back(std::move(callback));
+    has_callback.notify_one();
+  });
+  bool is_done = false;
+  const auto set_done = [&] { is_done = true; };
+  const auto wait_until_done = [&] {
+    while (!std::exchange(is_done, false)) {
+      std::unique_lock lock(mutex);
+      has_callback.wait(lock, [&] { return !callbacks.empty(); });
+      const auto ready_callbacks = std::exchange(callbacks, {});
+      lock.unlock();
+      for (const auto& callback : ready_callbacks) callback();
+    }
+  };
+  const auto writer = store->receive_snapshot();
+  snapshot([&](std::string chunk) {
+    writer->write_chunk(std::move(chunk), set_done);
+    wait_until_done();
+  });
+  writer->install(set_done);
+  wait_until_done();
+}
+
 }  // namespace
 
-void initialize_data_directory(const fs::path& path, const NodeIdentity& identity) {
+void initialize_data_directory(const fs::path& path, const NodeIdentity& identity,
+                               const SnapshotSource& snapshot) {
   if (has_node_data(path)) {
     throw Error(error_code::object_not_in_prerequisite_state,
                 fmt::format("data directory \"{}\" already holds a node's data", path.native()));
   }
   const DataDirectory directory(path, identity);
+  if (snapshot) install_snapshot(directory.get_rows_path(), snapshot);
   create_initialized_log(directory.get_log_path());
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 
 #include "base/ids.h"
@@ -13,9 +14,15 @@ struct NodeIdentity {
   NodeAddress address;
 };
 
+using ChunkConsumer = std::function<void(std::string chunk)>;
+// Passes the chunks of a kv::SnapshotReader to its argument, in order.
+using SnapshotSource = std::function<void(const ChunkConsumer&)>;
+
 // Creates the data directory of a founding member of a new site. Only such a directory can
-// bootstrap a site. Throws Error if `path` already holds a node's data.
-void initialize_data_directory(const std::filesystem::path& path, const NodeIdentity& identity);
+// bootstrap a site. It starts with `snapshot`, if given. Throws Error if `path` already holds a
+// node's data.
+void initialize_data_directory(const std::filesystem::path& path, const NodeIdentity& identity,
+                               const SnapshotSource& snapshot = {});
 
 // True if `path` holds a node's data.
 bool has_node_data(const std::filesystem::path& path);

@@ -1,0 +1,88 @@
+#include "cli/backup/backup_directory.h"
+
+#include <fmt/format.h>
+
+#include <boost/endian/buffers.hpp>
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "base/error.h"
+#include "storage/checksummed_message.h"
+
+namespace interlock::cli {
+namespace {
+
+using PageSize = boost::endian::little_uint32_buf_t;
+
+constexpr std::uint32_t backup_format_version = 1;
+constexpr const char* manifest_name = "manifest.json";
+
+}  // namespace
+
+void write_manifest(const std::filesystem::path& directory,
+                    const std::vector<SiteFileSummary>& sites) {
+  nlohmann::ordered_json manifest = {{"format_version", backup_format_version}};
+  for (const SiteFileSummary& site : sites) {
+    manifest["sites"].push_back({{"byte_count", site.byte_count}, {"crc32", site.checksum}});
+  }
+  storage::replace_file(directory / manifest_name, manifest.dump(2) + "\n");
+}
+
+std::vector<SiteFileSummary> read_manifest(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / manifest_name;
+  if (!std::filesystem::exists(path)) {
+    throw Error(error_code::data_corrupted,
+                fmt::format("\"{}\" is not a complete backup: it has no {}", directory.native(),
+                            manifest_name));
+  }
+  try {
+    const auto manifest = nlohmann::json::parse(storage::read_file(path));
+    if (manifest.at("format_version") != backup_format_version) {
+      throw Error(
+          error_code::feature_not_supported,
+          fmt::format("\"{}\" has format_version={}, but this build reads only {}", path.native(),
+                      manifest.at("format_version").dump(), backup_format_version));
+    }
+    std::vector<SiteFileSummary> sites;
+    for (const auto& site : manifest.at("sites")) {
+      sites.push_back({site.at("byte_count"), site.at("crc32")});
+    }
+    return sites;
+  } catch (const nlohmann::json::exception& error) {
+    throw Error(error_code::data_corrupted,
+                fmt::format("\"{}\" is malformed: {}", path.native(), error.what()));
+  }
+}
+
+SiteFile::SiteFile(const std::filesystem::path& directory, SiteId site, int flags)
+    : file_(directory / fmt::format("site{}.pages", site), flags) {}
+
+void SiteFile::append_page(const proto::BackupPage& page) {
+  const std::string encoded = storage::encode_checksummed(page);
+  const PageSize size(encoded.size());
+  file_.write_at(offset_, {reinterpret_cast<const char*>(size.data()), sizeof size});
+  file_.write_at(offset_ + sizeof size, encoded);
+  offset_ += sizeof size + encoded.size();
+  checksum_.process_bytes(encoded.data(), encoded.size());
+}
+
+std::optional<proto::BackupPage> SiteFile::read_page() {
+  const std::string header = file_.read_at(offset_, sizeof(PageSize));
+  if (header.empty()) return std::nullopt;
+  PageSize size(0);
+  header.copy(reinterpret_cast<char*>(size.data()), sizeof size);
+  const std::string encoded =
+      file_.read_at(offset_ + sizeof size, std::min<std::uint64_t>(size.value(), file_.get_size()));
+  proto::BackupPage page;
+  try {
+    storage::decode_checksummed(encoded, get_path().native(), page);
+  } catch (const Error&) {  // Its advice is for a data directory.
+    throw Error(error_code::data_corrupted, fmt::format("backup file \"{}\" is corrupt at byte {}",
+                                                        get_path().native(), offset_));
+  }
+  offset_ += sizeof size + encoded.size();
+  checksum_.process_bytes(encoded.data(), encoded.size());
+  return page;
+}
+
+}  // namespace interlock::cli

@@ -1,0 +1,106 @@
+"""Backups taken under load restore to one consistent state."""
+import json
+import random
+import shutil
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from local_cluster import EXECUTABLE, wait_until
+
+ACCOUNTS_PER_SITE = 20000
+CLIENT_COUNT = 24
+
+
+def run_backup(cluster, directory):
+    subprocess.run([EXECUTABLE, "backup", "--data-dir", cluster.directory, "--output-dir",
+                    directory], check=True)
+
+
+def restore_backup(cluster, directory):
+    cluster.run_command("up", "--restore", directory, "--base-port", cluster.base_port,
+                        "--rtt-ms", cluster.rtt_ms)
+
+
+def run_transfers(cluster, client, acknowledged_ids, stop_event):
+    """Each transfer moves one unit between sites, and adds a row at a third."""
+    generator = random.Random(client)
+    with cluster.connect(site=client % cluster.site_count + 1) as connection:
+        while not stop_event.is_set():
+            source, target, log_site = generator.sample(cluster.sites, 3)
+            transfer_id = generator.getrandbits(60)
+            account = generator.randint(1, ACCOUNTS_PER_SITE)
+            try:
+                connection.execute(f"""
+                    UPDATE accounts SET sent = sent + 1 WHERE site = {source} AND id = {account};
+                    UPDATE accounts SET received = received + 1, last_id = {transfer_id}
+                        WHERE site = {target} AND id = {account};
+                    INSERT INTO transfers VALUES ({log_site}, {transfer_id})""")
+                acknowledged_ids.append(transfer_id)
+            except (psycopg.errors.SerializationFailure, psycopg.errors.DeadlockDetected):
+                pass
+
+
+def test_backup_under_load_restores_whole_transactions(create_cluster, tmp_path):
+    cluster = create_cluster(rtt_ms="10:60")
+    cluster.execute("""
+        CREATE TABLE accounts (site int, id int, sent bigint, received bigint, last_id bigint,
+                               PRIMARY KEY (site, id)) WITH (site_column = 'site');
+        CREATE TABLE transfers (site int, id bigint, PRIMARY KEY (site, id))
+            WITH (site_column = 'site')""")
+    for site in cluster.sites:
+        cluster.execute(f"INSERT INTO accounts SELECT {site}, n, 0, 0, NULL "
+                        f"FROM generate_series(1, {ACCOUNTS_PER_SITE}) AS n")
+    acknowledged_ids, stop_event = [], threading.Event()
+    with ThreadPoolExecutor(CLIENT_COUNT) as executor:
+        clients = [executor.submit(run_transfers, cluster, client, acknowledged_ids, stop_event)
+                   for client in range(CLIENT_COUNT)]
+        try:
+            wait_until(lambda: len(acknowledged_ids) > 200)
+            run_backup(cluster, tmp_path / "first")
+            earlier_ids = set(acknowledged_ids)
+            run_backup(cluster, tmp_path / "second")
+        finally:
+            stop_event.set()
+        for client in clients:
+            client.result()
+
+    restored = create_cluster(start=False)
+    restore_backup(restored, tmp_path / "second")
+    wait_until(lambda: restored.execute(
+        "SELECT sum(prepared_transactions) FROM interlock_sites") == [(0,)])
+    restored_ids = {row[0] for row in restored.execute("SELECT id FROM transfers")}
+    assert earlier_ids <= restored_ids <= set(acknowledged_ids)
+    assert restored.execute("SELECT count(*), sum(sent), sum(received) FROM accounts") == [
+        (3 * ACCOUNTS_PER_SITE, len(restored_ids), len(restored_ids))]
+
+
+def flip_byte(directory):
+    content = bytearray((directory / "site2.pages").read_bytes())
+    content[len(content) // 2] ^= 1
+    (directory / "site2.pages").write_bytes(content)
+
+
+def raise_version(directory):
+    manifest = json.loads((directory / "manifest.json").read_text())
+    (directory / "manifest.json").write_text(json.dumps(manifest | {"format_version": 99}))
+
+
+def test_damaged_backup_is_refused(create_cluster, tmp_path):
+    run_backup(create_cluster(nodes_per_site=1), tmp_path / "intact")
+    restored = create_cluster(start=False)
+    damages = {
+        "is corrupt": flip_byte,
+        "format_version=99": raise_version,
+        "not a complete backup": lambda path: (path / "manifest.json").unlink(),
+        "does not match": lambda path: (path / "site1.pages").write_bytes(b""),
+    }
+    for index, (message, damage_backup) in enumerate(damages.items()):
+        directory = shutil.copytree(tmp_path / "intact", tmp_path / str(index))
+        damage_backup(directory)
+        with pytest.raises(RuntimeError, match=message):
+            restore_backup(restored, directory)
+        assert not list(restored.directory.iterdir())
