@@ -1,0 +1,4 @@
+add_executable(executor_benchmark EXCLUDE_FROM_ALL main.cc)
+target_include_directories(executor_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_compile_options(executor_benchmark PRIVATE ${INTERLOCK_WARNINGS})
+target_link_libraries(executor_benchmark PRIVATE interlock_sql jemalloc)

@@ -1,0 +1,1 @@
+interlock_add_test(sql_site interlock_sql)

@@ -1,0 +1,70 @@
+#include <gtest/gtest.h>
+
+#include "unit/sql_site/test_site.h"
+
+namespace interlock::sql {
+namespace {
+
+class CatalogTest : public testing::Test, protected TestSite {
+ protected:
+  proto::OperationResult run_operation(const proto::Operation& operation) {
+    return executor->execute_operation(operation, view);
+  }
+  Catalog load_catalog() { return decode_catalog(run_operation(make_catalog_read_operation())); }
+};
+
+TEST_F(CatalogTest, AppliedChangeEqualsReloadedCatalog) {
+  const Catalog before = load_catalog();
+  Table replacement = table;
+  replacement.id = 3;
+  replacement.columns.push_back(make_hidden_key_column());
+  CatalogChange change{.version = 99};
+  change.drop_table(table);
+  change.put_table(replacement);
+  change.put_user({"alice", "verifier"});
+  change.put_routine({"book", true, {{"price", TypeId::bigint}}, "CREATE PROCEDURE"});
+  run_operation(make_catalog_change_operation(before.get_version(), change));
+
+  for (const Catalog& catalog : {before.apply_change(change), load_catalog()}) {
+    EXPECT_EQ(catalog.get_version(), 99);
+    EXPECT_EQ(encode_table(*catalog.find_table("slots")), encode_table(replacement));
+    EXPECT_EQ(catalog.find_indexed_table("slots_pkey")->id, 3);
+    EXPECT_EQ(catalog.find_user("alice")->password_verifier, "verifier");
+    EXPECT_EQ(catalog.find_routine("book")->parameters.at(0).type, TypeId::bigint);
+    EXPECT_EQ(catalog.find_table("wagons"), nullptr);
+  }
+}
+
+TEST_F(CatalogTest, ChangeOfAnOlderVersionFails) {
+  EXPECT_EQ(
+      get_error_code([&] { run_operation(make_catalog_change_operation(0, {.version = 5})); }),
+      error_code::stale_catalog);
+}
+
+TEST_F(CatalogTest, DroppingATableRemovesItsRowsAndSequences) {
+  run_program({.kind = ProgramKind::insert},
+              {.rows = std::vector<Row>{{Value(1), Value(), Value(1)}}});
+  const proto::Operation increment = make_increment_operation(make_sequence_key(table.id, 0), 100);
+  EXPECT_EQ(run_operation(increment).row_count(), 100);
+  EXPECT_EQ(run_operation(increment).row_count(), 200);
+  CatalogChange change{.version = 5};
+  change.drop_table(table);
+  run_operation(make_catalog_change_operation(table.version, change));
+  ASSERT_EQ(view.rows.size(), 1);
+  EXPECT_EQ(view.rows.begin()->first, make_catalog_version_key());
+}
+
+TEST_F(CatalogTest, DescribesKeysAndRangeBounds) {
+  const auto describe_key = [&](std::string_view key) {
+    const kv::KeyDescription description = executor->describe_key(key, view);
+    return description.table_name + description.key_text;
+  };
+  EXPECT_EQ(describe_key(make_point(1042).begin), "slots(1042)");
+  EXPECT_EQ(describe_key(make_full_span().end), "slots(...)");
+  EXPECT_EQ(describe_key(make_table_version_key(table.id)), "slots(schema)");
+  EXPECT_EQ(describe_key(get_catalog_range().begin), "catalog(schema)");
+  EXPECT_EQ(describe_key("ab"), "unknown(0x6162)");
+}
+
+}  // namespace
+}  // namespace interlock::sql
