@@ -1,20 +1,17 @@
 #include <fmt/format.h>
 
 #include "pgwire/copy_format.h"
+#include "sql/parse/nodes.h"
 #include "sql/session/session_commands.h"
 #include "sql/session/setting_definitions.h"
 
 namespace interlock::pgwire {
 namespace {
 
-[[noreturn]] void throw_unsupported(std::string message) {
-  throw Error(error_code::feature_not_supported, std::move(message));
-}
-
 char get_single_byte(std::string_view name, std::string_view value) {
   if (value.size() != 1 || value == "\n" || value == "\r") {
-    throw_unsupported(
-        fmt::format("COPY {} must be a single one-byte character other than a line ending", name));
+    sql::throw_error(error_code::feature_not_supported,
+                     "COPY {} must be a single one-byte character other than a line ending", name);
   }
   return value[0];
 }
@@ -23,8 +20,7 @@ CopyFormat parse_format(std::string_view name) {
   if (name == "text") return CopyFormat::text;
   if (name == "csv") return CopyFormat::csv;
   if (name == "binary") return CopyFormat::binary;
-  throw Error(error_code::invalid_parameter_value,
-              fmt::format("COPY format \"{}\" not recognized", name));
+  sql::throw_error(error_code::invalid_parameter_value, "COPY format \"{}\" not recognized", name);
 }
 
 std::string get_value_text(const PgQuery__DefElem& option) {
@@ -55,7 +51,7 @@ CopyOptions parse_copy_options(const PgQuery__CopyStmt& statement) {
     error.hint = "Use STDIN or STDOUT, or psql's \\copy.";
     throw error;
   }
-  if (statement.where_clause != nullptr) throw_unsupported("COPY ... WHERE is not supported");
+  sql::refuse_if(statement.where_clause != nullptr, "COPY ... WHERE");
 
   const std::span nodes(statement.options, statement.n_options);
   CopyOptions options;
@@ -74,7 +70,7 @@ CopyOptions parse_copy_options(const PgQuery__CopyStmt& statement) {
     const std::string_view name = node->def_elem->defname;
     if (name == "format" || name == "freeze") continue;  // Rows have no visibility to freeze.
     if (name.starts_with("force_")) {
-      throw_unsupported(fmt::format("COPY option {} is not supported", name));
+      sql::throw_unsupported(fmt::format("COPY option {}", name));
     }
     const std::string value = get_value_text(*node->def_elem);
     if (name == "delimiter" && !is_binary) {
@@ -89,8 +85,7 @@ CopyOptions parse_copy_options(const PgQuery__CopyStmt& statement) {
       escape = get_single_byte(name, value);
     } else if (name != "encoding" ||
                !sql::find_setting_definition("client_encoding")->normalize(value)) {
-      throw_unsupported(
-          fmt::format("COPY option {} \"{}\" is not supported in this format", name, value));
+      sql::throw_unsupported(fmt::format("COPY option {} \"{}\" in this format", name, value));
     }
   }
   options.escape = escape.value_or(options.quote);

@@ -7,6 +7,7 @@
 #include "pgwire/client_stream.h"
 #include "pgwire/copy_format.h"
 #include "pgwire/message_reader.h"
+#include "sql/parse/nodes.h"
 #include "sql/types/binary_format.h"
 #include "sql/types/text_format.h"
 
@@ -46,8 +47,8 @@ void CopyReader::append_input(std::string_view bytes) {
   input_.erase(0, row_offset_);
   scan_offset_ -= std::exchange(row_offset_, 0);
   if (input_.size() > max_message_bytes) {
-    throw Error(error_code::program_limit_exceeded,
-                fmt::format("COPY line {} exceeds {} bytes", line_number_ + 1, max_message_bytes));
+    sql::throw_error(error_code::program_limit_exceeded, "COPY line {} exceeds {} bytes",
+                     line_number_ + 1, max_message_bytes);
   }
   input_.append(bytes);
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "pgwire/message_writer.h"
+#include "sql/parse/nodes.h"
 #include "sql/types/binary_format.h"
 #include "sql/types/text_format.h"
 
@@ -12,8 +13,7 @@ Formats::Formats(MessageReader& reader) {
   for (int remaining = reader.read_uint16(); remaining > 0; --remaining) {
     const std::uint16_t code = reader.read_uint16();
     if (code > 1) {
-      throw Error(error_code::invalid_parameter_value,
-                  fmt::format("unsupported format code: {}", code));
+      sql::throw_error(error_code::invalid_parameter_value, "unsupported format code: {}", code);
     }
     is_binary_.push_back(code == 1);
   }

@@ -88,7 +88,7 @@ Task<> Scheduler::run_merged_round(bool should_commit) {
   round.set_commit(should_commit);
   round.set_record_outcome(is_id_revealed_);
   Result<proto::RoundResult> result = co_await run_round(get_attempt(), std::move(round));
-  if (!result.has_value() && !has_operations) throw_error(result.error());
+  if (!result.has_value() && !has_operations) report_failure(result.error());
 
   for (const std::unique_ptr<Execution>& execution : executions_) {
     if (execution->get_state() != State::awaiting_round) continue;
@@ -100,7 +100,7 @@ Task<> Scheduler::run_merged_round(bool should_commit) {
     if (execution->get_state() != State::failed) continue;
     // The earlier results are withheld too, so that the whole attempt can run again.
     if (can_restart_ && execution->get_error().code == error_code::stale_catalog) {
-      throw_error(execution->get_error());
+      report_failure(execution->get_error());
     }
     break;
   }
@@ -131,7 +131,7 @@ kv::Transaction& Scheduler::get_attempt() {
 void Scheduler::deliver_results(bool withholds_last_result) {
   while (!executions_.empty()) {
     Execution& first = *executions_.front();
-    if (first.get_state() == State::failed) throw_error(first.get_error());
+    if (first.get_state() == State::failed) report_failure(first.get_error());
     if (first.get_state() != State::succeeded) return;
     if (withholds_last_result && executions_.size() == 1) return;
     if (first.has_run_round()) can_restart_ = false;
@@ -142,7 +142,7 @@ void Scheduler::deliver_results(bool withholds_last_result) {
   cancel_reason_.reset();
 }
 
-void Scheduler::throw_error(const Error& error) {
+void Scheduler::report_failure(const Error& error) {
   has_thrown_ = true;
   throw error;
 }

@@ -73,7 +73,7 @@ class Scheduler {
   Task<Result<proto::RoundResult>> run_round(kv::Transaction& transaction, proto::Round round);
   kv::Transaction& get_attempt();
   void deliver_results(bool withholds_last_result);
-  [[noreturn]] void throw_error(const Error& error);
+  [[noreturn]] void report_failure(const Error& error);
 
   Session& session_;
   std::unique_ptr<kv::Transaction> transaction_;  // Null until the first round.

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "sql/parse/nodes.h"
 #include "sql/session/session_commands.h"
 #include "sql/session/system_catalog.h"
 #include "sql/session/user_statements.h"
@@ -229,16 +230,15 @@ Task<> Session::require_administrator(std::string_view action) {
 
 void Session::check_outside_block(std::string_view command) const {
   if (status_ == TransactionStatus::idle && statement_count_ == 1) return;
-  throw Error(error_code::active_sql_transaction,
-              fmt::format("{} cannot run inside a transaction block", command));
+  throw_error(error_code::active_sql_transaction, "{} cannot run inside a transaction block",
+              command);
 }
 
 void Session::check_writable(const StatementDescription& description) const {
   if (description.effect == StatementEffect::read || !settings_.is_read_only()) return;
   const std::string_view command = description.command;
-  throw Error(error_code::read_only_sql_transaction,
-              fmt::format("cannot execute {} in a read-only transaction",
-                          command.substr(0, command.find(" 0"))));
+  throw_error(error_code::read_only_sql_transaction, "cannot execute {} in a read-only transaction",
+              command.substr(0, command.find(" 0")));
 }
 
 void Session::send_notice(NoticeLevel level, const Error& notice) {

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "sql/parse/nodes.h"
 #include "sql/session/session.h"
 
 namespace interlock::sql {
@@ -106,7 +107,7 @@ void execute_vacuum(Session& session, const PgQuery__VacuumStmt& statement) {
   for (const PgQuery__Node* node : std::span(statement.rels, statement.n_rels)) {
     const char* name = node->vacuum_relation->relation->relname;
     if (!session.get_catalog()->find_table(name)) {
-      throw Error(error_code::undefined_table, fmt::format("relation \"{}\" does not exist", name));
+      throw_error(error_code::undefined_table, "relation \"{}\" does not exist", name);
     }
   }
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "kv/site_calls.h"
+#include "sql/parse/nodes.h"
 #include "sql/session/session.h"
 #include "sql/session/site_views.h"
 
@@ -92,8 +93,8 @@ SiteId get_site_argument(Session& session, const Value& argument) {
   const std::int64_t site = argument.get_integer();
   const SiteId site_count = session.get_engine().transactions.get_site_count();
   if (site < 1 || site > site_count) {
-    throw Error(error_code::invalid_parameter_value,
-                fmt::format("site {} is not between 1 and {}", site, site_count));
+    throw_error(error_code::invalid_parameter_value, "site {} is not between 1 and {}", site,
+                site_count);
   }
   return static_cast<SiteId>(site);
 }
@@ -105,8 +106,8 @@ Task<Value> get_transaction_status(Session& session, Row arguments) {
   call.set_site(interlock::get_home_site(static_cast<TransactionId>(id)));
   if (id < 0 || call.site() == 0 ||
       call.site() > session.get_engine().transactions.get_site_count()) {
-    throw Error(error_code::invalid_parameter_value,
-                fmt::format("transaction ID {} was not assigned by any site", id));
+    throw_error(error_code::invalid_parameter_value,
+                "transaction ID {} was not assigned by any site", id);
   }
   call.set_name(std::string(kv::site_call::get_transaction_status));
   call.add_arguments(std::to_string(id));

@@ -1,8 +1,6 @@
 #include "sql/session/setting_definitions.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -14,6 +12,7 @@
 #include <vector>
 
 #include "sql/session/settings.h"
+#include "sql/types/ascii.h"
 #include "sql/types/environment.h"
 #include "sql/types/utf8.h"
 
@@ -162,10 +161,7 @@ std::span<const SettingDefinition> get_setting_definitions() { return definition
 
 const SettingDefinition* find_setting_definition(std::string_view name) {
   for (const SettingDefinition& definition : definitions) {
-    if (absl::EqualsIgnoreCase({name.data(), name.size()},
-                               {definition.name.data(), definition.name.size()})) {
-      return &definition;
-    }
+    if (equals_ignoring_case(name, definition.name)) return &definition;
   }
   return nullptr;
 }
@@ -188,10 +184,6 @@ std::optional<bool> parse_boolean_option(std::string_view text) {
   if (select_choice(text, {"on", "true", "yes", "1"})) return true;
   if (select_choice(text, {"off", "false", "no", "0"})) return false;
   return std::nullopt;
-}
-
-std::string to_lower_case(std::string_view text) {
-  return absl::AsciiStrToLower({text.data(), text.size()});
 }
 
 }  // namespace interlock::sql

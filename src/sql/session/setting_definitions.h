@@ -26,6 +26,5 @@ const SettingDefinition* find_setting_definition(std::string_view name);
 std::optional<Duration> parse_duration(std::string_view text);
 // Accepts on, off, true, false, yes, no, 1 and 0.
 std::optional<bool> parse_boolean_option(std::string_view text);
-std::string to_lower_case(std::string_view text);
 
 }  // namespace interlock::sql

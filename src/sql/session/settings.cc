@@ -5,7 +5,9 @@
 #include <utility>
 
 #include "base/error.h"
+#include "sql/parse/nodes.h"
 #include "sql/session/setting_definitions.h"
+#include "sql/types/ascii.h"
 #include "sql/types/utf8.h"
 
 namespace interlock::sql {
@@ -15,8 +17,7 @@ constexpr std::size_t max_value_count = 200;
 constexpr std::size_t max_value_bytes = 8192;
 
 [[noreturn]] void throw_unrecognized(std::string_view name) {
-  throw Error(error_code::undefined_object,
-              fmt::format("unrecognized configuration parameter \"{}\"", name));
+  throw_error(error_code::undefined_object, "unrecognized configuration parameter \"{}\"", name);
 }
 
 // Returns nullptr for an application's own parameter, whose name has a dot.
@@ -24,16 +25,16 @@ const SettingDefinition* get_writable_definition(std::string_view name) {
   const SettingDefinition* definition = find_setting_definition(name);
   if (definition == nullptr && name.find('.') == std::string_view::npos) throw_unrecognized(name);
   if (definition != nullptr && definition->normalize == nullptr) {
-    throw Error(error_code::cant_change_runtime_param,
-                fmt::format("parameter \"{}\" cannot be changed", definition->name));
+    throw_error(error_code::cant_change_runtime_param, "parameter \"{}\" cannot be changed",
+                definition->name);
   }
   return definition;
 }
 
 std::string normalize_value(std::string_view name, std::string_view value) {
   if (name.size() + value.size() > max_value_bytes) {
-    throw Error(error_code::program_limit_exceeded,
-                fmt::format("a parameter's name and value exceed {} bytes", max_value_bytes));
+    throw_error(error_code::program_limit_exceeded, "a parameter's name and value exceed {} bytes",
+                max_value_bytes);
   }
   validate_utf8(name);
   validate_utf8(value);
@@ -53,8 +54,8 @@ void store_value(Settings::Values& values, const std::string& name,
   } else if (values.size() < max_value_count || values.contains(name)) {
     values[name] = *value;
   } else {
-    throw Error(error_code::program_limit_exceeded,
-                fmt::format("a session can set at most {} parameters", max_value_count));
+    throw_error(error_code::program_limit_exceeded, "a session can set at most {} parameters",
+                max_value_count);
   }
 }
 

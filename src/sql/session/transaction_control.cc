@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/parse/nodes.h"
 #include "sql/session/session.h"
 #include "sql/session/session_commands.h"
 
@@ -42,8 +43,8 @@ const char* get_command_name(PgQuery__TransactionStmtKind kind) {
 }
 
 [[noreturn]] void throw_outside_block(std::string_view command) {
-  throw Error(error_code::no_active_sql_transaction,
-              fmt::format("{} can only be used in transaction blocks", command));
+  throw_error(error_code::no_active_sql_transaction, "{} can only be used in transaction blocks",
+              command);
 }
 
 }  // namespace
@@ -118,8 +119,8 @@ void Session::execute_savepoint_command(const PgQuery__TransactionStmt& statemen
   const std::string_view name = statement.savepoint_name;
   if (statement.kind == savepoint_kind) {
     if (savepoints_.size() == max_savepoint_count) {
-      throw Error(error_code::program_limit_exceeded,
-                  fmt::format("a transaction can have at most {} savepoints", max_savepoint_count));
+      throw_error(error_code::program_limit_exceeded,
+                  "a transaction can have at most {} savepoints", max_savepoint_count);
     }
     savepoints_.push_back({std::string(name), scheduler_.has_attempt(),
                            scheduler_.get_write_count(), settings_.take_snapshot()});
@@ -128,8 +129,8 @@ void Session::execute_savepoint_command(const PgQuery__TransactionStmt& statemen
   const auto match = std::find_if(savepoints_.rbegin(), savepoints_.rend(),
                                   [&](const Savepoint& saved) { return saved.name == name; });
   if (match == savepoints_.rend()) {
-    throw Error(error_code::invalid_savepoint_specification,
-                fmt::format("savepoint \"{}\" does not exist", name));
+    throw_error(error_code::invalid_savepoint_specification, "savepoint \"{}\" does not exist",
+                name);
   }
   if (statement.kind == rollback_to_kind) roll_back_to_savepoint(*match);
   savepoints_.erase(match.base(), savepoints_.end());

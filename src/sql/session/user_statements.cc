@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "sql/execute/raw_operations.h"
+#include "sql/parse/nodes.h"
 #include "sql/session/session.h"
 #include "sql/session/session_commands.h"
 
@@ -51,8 +52,8 @@ std::string get_role_name(const PgQuery__RoleSpec& role, const Session& session)
 // Returns null if the user does not exist.
 std::shared_ptr<const User> find_mutable_user(Session& session, const std::string& name) {
   if (name == session.get_engine().administrator_name) {
-    throw Error(error_code::feature_not_supported,
-                fmt::format("role \"{}\" is defined by the nodes' configuration files", name));
+    throw_error(error_code::feature_not_supported,
+                "role \"{}\" is defined by the nodes' configuration files", name);
   }
   return session.get_catalog()->find_user(name);
 }
@@ -91,7 +92,7 @@ void plan_create(const PgQuery__CreateRoleStmt& statement, Session& session,
   user.can_login = statement.stmt_type == PG_QUERY__ROLE_STMT_TYPE__ROLESTMT_USER;
   if (user.name == session.get_engine().administrator_name ||
       session.get_catalog()->find_user(user.name)) {
-    throw Error(error_code::duplicate_object, fmt::format("role \"{}\" already exists", user.name));
+    throw_error(error_code::duplicate_object, "role \"{}\" already exists", user.name);
   }
   apply_options({statement.options, statement.n_options}, user, session);
   change.put_user(user);
