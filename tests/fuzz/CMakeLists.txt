@@ -13,3 +13,5 @@ endfunction()
 
 interlock_add_fuzzer(log interlock_storage)
 interlock_add_fuzzer(peer interlock_net interlock_kv)
+interlock_add_fuzzer(startup interlock_pgwire)
+interlock_add_fuzzer(wire interlock_simulation)
