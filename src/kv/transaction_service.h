@@ -13,7 +13,7 @@ namespace interlock::kv {
 
 // A transaction is aborted this long after it begins.
 inline constexpr Duration transaction_timeout = 25s;
-// The most bytes that one transaction may write at one site, or read from one site in one round.
+// The most bytes that one transaction may write at one site, or receive in one round.
 inline constexpr std::size_t max_transaction_bytes = std::size_t{64} << 20;
 
 // One attempt of a transaction. Destroying it aborts it, unless its commit round was sent, and

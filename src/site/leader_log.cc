@@ -8,13 +8,17 @@ namespace {
 // A large record gets an entry of its own, so that its sorted rows reach the store as one batch.
 constexpr std::size_t max_batch_bytes = std::size_t{256} << 10;
 
+std::size_t estimate_size(const proto::Record& record) {
+  return record.prepare().writes().size() + record.decision().counter_writes().size() +
+         record.commit().writes().size() + txn::estimate_size(record.commit().result());
+}
+
 }  // namespace
 
 void LeaderLog::append_record(proto::Record record, std::function<void()> on_applied) {
-  const std::size_t write_bytes =
-      record.prepare().writes().size() + record.commit().writes().size();
-  if (batch_write_bytes_ + write_bytes > max_batch_bytes) propose_records();
-  batch_write_bytes_ += write_bytes;
+  const std::size_t byte_count = estimate_size(record);
+  if (batch_bytes_ + byte_count > max_batch_bytes) propose_records();
+  batch_bytes_ += byte_count;
   *batch_.add_records() = std::move(record);
   apply_callbacks_.push_back(std::move(on_applied));
 }
@@ -34,7 +38,7 @@ void LeaderLog::propose_records() {
   batch_.set_format_version(record_format_version);
   raft_log_.propose(batch_.SerializeAsString());
   batch_.Clear();
-  batch_write_bytes_ = 0;
+  batch_bytes_ = 0;
 }
 
 void LeaderLog::complete_entry(LogIndex index, std::size_t record_count) {

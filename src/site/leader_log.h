@@ -50,7 +50,7 @@ class LeaderLog final : public txn::SiteLog {
   const ReplicatedState& state_;
   const kv::RowStore& row_store_;
   proto::RecordBatch batch_;
-  std::size_t batch_write_bytes_ = 0;
+  std::size_t batch_bytes_ = 0;
   std::uint64_t applied_count_ = 0;
   LogIndex applied_index_ = 0;
   std::deque<std::function<void()>> apply_callbacks_;  // One for each unapplied record.

@@ -276,6 +276,9 @@ void Coordinator::try_finish_round(Transaction& transaction) {
       !check_leases(transaction)) {
     return;
   }
+  if (estimate_size(transaction.result) > kv::max_transaction_bytes) {
+    return abort_transaction(transaction, kv::encode_error(make_result_size_error()));
+  }
   const proto::Round& round = transaction.request.round();
   if (round.commit() && !has_operation_error(transaction.result) &&
       (round.record_outcome() || std::ranges::any_of(transaction.sites, &SiteState::has_writes))) {

@@ -17,6 +17,14 @@ inline Error make_deadline_error() {
                            to_milliseconds(kv::transaction_timeout)));
 }
 
+inline Error make_result_size_error() {
+  Error error(
+      error_code::program_limit_exceeded,
+      fmt::format("the batch reads more than {} bytes of results", kv::max_transaction_bytes));
+  error.hint = "Read the rows in key ranges, or with LIMIT.";
+  return error;
+}
+
 // `condition` completes the sentence "site N ...".
 inline Error make_site_error(SiteId site, std::string_view condition) {
   return Error(error_code::serialization_failure, fmt::format("site {} {}", site, condition));

@@ -23,7 +23,7 @@ class IdAllocator {
 
   // True for an id that this term or a later one may yet issue.
   bool is_future_id(TransactionId id) const { return to_integer(id) >= get_next_id(); }
-  // True once the site should start a new term.
+  // True once the site should start a new term. A site of one node does so only by restarting.
   bool is_nearly_exhausted() const;
 
  private:

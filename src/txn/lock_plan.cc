@@ -53,6 +53,7 @@ void plan_declared_locks(Branch& branch) {
   std::size_t lock_count = branch.workspace->locks.size();
   for (const proto::Operation& operation : operations) lock_count += operation.locks_size();
 
+  std::size_t reservation_count = branch.workspace->writes.get_reservations().size();
   std::vector<proto::Lock> escalated_locks;
   for (int index = 0; index < operations.size(); ++index) {
     const proto::Operation& operation = operations[index];
@@ -61,7 +62,7 @@ void plan_declared_locks(Branch& branch) {
         continue;
       round.steps.push_back({{check.key(), {}, LockMode::shared, true}});
     }
-    if (operation.has_reservation()) {
+    if (operation.has_reservation() && reservation_count++ < max_reservation_count) {
       round.steps.push_back({{operation.reservation().key(), {}, LockMode::reservation}, index});
     }
     for (const proto::Lock& lock : operation.locks()) {

@@ -37,7 +37,8 @@ Participant::Participant(LeaderContext& context, const kv::RowReader& store,
       executor_(executor),
       rows_(store),
       lock_table_([this, row = std::string()](std::string_view key, std::uint32_t column) mutable {
-        return rows_.read_row(key, row) ? executor_.get_counter(row, column) : std::nullopt;
+        const bool is_reservable = rows_.read_row(key, row) && row.size() <= max_reserved_row_bytes;
+        return is_reservable ? executor_.get_counter(row, column) : std::nullopt;
       }),
       rounds_(context, branches_, lock_table_, rows_, executor, *this),
       duplicate_filters_(context.directory.get_site_count() + 1),

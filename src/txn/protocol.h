@@ -42,6 +42,11 @@ constexpr Duration get_transfer_allowance(std::size_t byte_count) {
   return Duration(byte_count);  // 1 MB/s.
 }
 
+// A commit logs each reserved row whole, so these bound the size of its record. An UPDATE past
+// either limit takes an exclusive lock instead.
+inline constexpr std::size_t max_reserved_row_bytes = std::size_t{16} << 10;
+inline constexpr std::size_t max_reservation_count = 1024;  // For one transaction at one site.
+
 // Larger messages use the bulk stream.
 inline constexpr std::size_t max_control_bytes = std::size_t{64} << 10;
 

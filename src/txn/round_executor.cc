@@ -182,11 +182,7 @@ void RoundExecutor::accept_run(Branch& branch, OperationRun run) {
   if (!run.missing_locks.empty()) return plan_missing_locks(branch, std::move(run.missing_locks));
   RoundProgress& round = *branch.round;
   round.result_byte_count += run.result.data().size();
-  if (round.result_byte_count > kv::max_transaction_bytes) {
-    run.error = Error(error_code::program_limit_exceeded,
-                      fmt::format("the batch returns more than {} bytes from site {}",
-                                  kv::max_transaction_bytes, context_.site));
-  }
+  if (round.result_byte_count > kv::max_transaction_bytes) run.error = make_result_size_error();
   if (run.error) {
     *round.result.mutable_error() = kv::encode_error(*run.error);
     return;
