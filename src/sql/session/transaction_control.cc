@@ -60,11 +60,8 @@ Task<> Session::execute_transaction_control(const PgQuery__TransactionStmt& stat
   if (statement.kind == begin_kind || statement.kind == start_kind) {
     begin_block(statement);
   } else if (statement.kind == commit_kind || statement.kind == rollback_kind) {
-    if (status_ == TransactionStatus::idle) {
-      if (statement.chain) throw_outside_block(description.command + " AND CHAIN");
-      send_notice(NoticeLevel::warning, Error(error_code::no_active_sql_transaction,
-                                              "there is no transaction in progress"));
-    }
+    const bool was_in_block = status_ != TransactionStatus::idle;
+    if (statement.chain && !was_in_block) throw_outside_block(description.command + " AND CHAIN");
     const bool was_read_only = settings_.is_read_only();
     if (should_commit) {
       co_await commit_transaction(false);
@@ -73,6 +70,10 @@ Task<> Session::execute_transaction_control(const PgQuery__TransactionStmt& stat
       scheduler_.abort();
       if (status_ != TransactionStatus::failed) scheduler_.record_ending(false);
       end_transaction(false);
+    }
+    if (!was_in_block) {
+      send_notice(NoticeLevel::warning, Error(error_code::no_active_sql_transaction,
+                                              "there is no transaction in progress"));
     }
     if (statement.chain) {
       begin_statement();

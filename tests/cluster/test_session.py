@@ -1,0 +1,173 @@
+"""Users, cancellation, settings, transaction ids and system views, through psycopg."""
+import threading
+
+import psycopg
+import pytest
+from psycopg import errors
+
+from local_cluster import wait_until
+
+
+@pytest.fixture
+def table(cluster, table_name):
+    cluster.execute(f"CREATE TABLE {table_name} (site integer PRIMARY KEY, amount integer) "
+                    f"WITH (site_column = 'site'); INSERT INTO {table_name} VALUES (1, 0), (2, 0)")
+    return table_name
+
+
+@pytest.fixture
+def user(cluster, table_name):
+    name = f"user_{table_name}"
+    cluster.execute(f"CREATE USER {name} PASSWORD 'secret'")
+    return name
+
+
+@pytest.fixture
+def locked_table(cluster, table):
+    with cluster.connect(2) as holder:
+        holder.execute(f"BEGIN; SELECT * FROM {table} WHERE site = 2 FOR UPDATE")
+        yield table
+
+
+@pytest.mark.parametrize("sslmode", ["disable", "require"])
+def test_login(cluster, sslmode):
+    with cluster.connect(sslmode=sslmode) as connection:
+        assert connection.pgconn.ssl_in_use == (sslmode == "require")
+        assert connection.execute("SHOW is_superuser").fetchone() == ("on",)
+
+
+@pytest.mark.parametrize("overrides, message", [
+    ({"password": "wrong"}, "password authentication failed"),
+    ({"user": "nobody"}, "password authentication failed"),
+    ({"dbname": "other"}, 'database "other" does not exist'),
+    ({"options": "-c DateStyle=German"}, 'invalid value for parameter "DateStyle"'),
+    ({"client_encoding": "LATIN1"}, 'invalid value for parameter "client_encoding"'),
+])
+def test_refused_login(cluster, overrides, message):
+    with pytest.raises(psycopg.OperationalError, match=message):
+        cluster.connect(**overrides)
+
+
+def test_startup_options_are_the_reset_values(cluster):
+    with cluster.connect(options="-c lock_timeout=7s") as connection:
+        connection.execute("SET lock_timeout = 1; RESET ALL")
+        assert connection.execute("SHOW lock_timeout").fetchone() == ("7s",)
+
+
+def test_user_changes_apply_at_every_site(cluster, user):
+    password = "p\u00e4ss\u00a0\u2168"  # SASLprep changes it.
+    with cluster.connect(3, user=user, password="secret") as connection:
+        assert connection.execute("SELECT current_user").fetchone() == (user,)
+        connection.execute(f"ALTER USER {user} PASSWORD '{password}'")
+    cluster.connect(2, user=user, password=password).close()
+    with pytest.raises(psycopg.OperationalError, match="authentication failed"):
+        cluster.connect(2, user=user, password="secret")
+    cluster.execute(f"ALTER USER {user} NOLOGIN")
+    with pytest.raises(psycopg.OperationalError, match="not permitted to log in"):
+        cluster.connect(2, user=user, password=password)
+    cluster.execute(f"DROP USER {user}")
+    with pytest.raises(psycopg.OperationalError, match="authentication failed"):
+        cluster.connect(2, user=user, password=password)
+
+
+def test_only_administrators_change_schema_users_and_tuning(cluster, user, table):
+    with cluster.connect(2, user=user, password="secret") as connection:
+        assert connection.execute(f"UPDATE {table} SET amount = 1").rowcount == 2
+        for sql in [f"DROP TABLE {table}", "CREATE TABLE refused (id integer PRIMARY KEY)",
+                    "CREATE USER refused", f"ALTER USER {user} SUPERUSER", "DROP USER refused",
+                    "SELECT interlock_reset_timeouts()",
+                    "SELECT interlock_call_site(1, 'interlock_sites', NULL, NULL)"]:
+            with pytest.raises(errors.InsufficientPrivilege):
+                connection.execute(sql)
+        cluster.execute(f"ALTER USER {user} SUPERUSER")
+        connection.execute(f"DROP TABLE {table}")
+
+
+def test_cancel_ends_a_lock_wait(cluster, locked_table):
+    def cancel_when_waiting():
+        wait_until(lambda: cluster.execute(
+            "SELECT * FROM interlock_lock_waits WHERE table_name = %s", [locked_table]) or None)
+        connection.cancel()
+
+    with cluster.connect(options="-c lock_timeout=20s") as connection:
+        canceller = threading.Thread(target=cancel_when_waiting)
+        canceller.start()
+        with pytest.raises(errors.QueryCanceled, match="user request"):
+            connection.execute(f"SELECT * FROM {locked_table}")
+        canceller.join()
+        assert connection.execute("SELECT 1").fetchone() == (1,)
+
+
+def test_statement_and_lock_timeouts(cluster, locked_table):
+    with cluster.connect(options="-c lock_timeout=20s -c statement_timeout=100") as connection:
+        for sql in [f"SELECT * FROM {locked_table}", "SELECT pg_sleep(20)"]:
+            with pytest.raises(errors.QueryCanceled, match="statement timeout"):
+                connection.execute(sql)
+        connection.execute("SET statement_timeout = 0; SET lock_timeout = 50")
+        with pytest.raises(errors.DeadlockDetected, match=locked_table):
+            connection.execute(f"SELECT * FROM {locked_table}")
+
+
+@pytest.mark.parametrize("writes", [False, True])
+@pytest.mark.parametrize("ending, expected", [("COMMIT", "committed"), ("ROLLBACK", "aborted")])
+def test_transaction_status(cluster, table, writes, ending, expected):
+    def get_status():
+        return cluster.execute(f"SELECT pg_xact_status('{transaction_id}'::xid8)", site=3)[0][0]
+
+    with cluster.connect() as connection:
+        connection.execute("BEGIN")
+        (transaction_id,) = connection.execute("SELECT pg_current_xact_id()").fetchone()
+        if writes:
+            connection.execute(f"UPDATE {table} SET amount = 1")
+        assert get_status() == "in progress"
+        connection.execute(ending)
+    assert wait_until(lambda: {get_status()} - {"in progress"} or None) == {expected}
+
+
+def test_views_cover_every_site(cluster):
+    assert cluster.execute("SELECT site FROM interlock_sites ORDER BY 1") == [(1,), (2,), (3,)]
+    assert cluster.execute("SELECT interlock_home_site(), interlock_site_count()", site=2) == [
+        (2, 3)]
+
+
+def test_view_skips_unreachable_site_with_a_warning(create_cluster):
+    cluster = create_cluster(site_count=2, nodes_per_site=1)
+    cluster.run_command("kill", site=2)
+    with cluster.connect() as connection:
+        warnings = []
+        connection.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
+        assert connection.execute("SELECT site FROM interlock_sites").fetchall() == [(1,)]
+        assert len(warnings) == 1 and warnings[0].startswith("site 2 was skipped")
+
+
+def test_pin_and_resume_timeouts(cluster):
+    select_table = ("SELECT timeout_ms FROM interlock_timeouts WHERE site = 2 AND locks_held < 3 "
+                    "ORDER BY locks_held")
+    assert cluster.execute("SELECT interlock_pin_timeouts(2, '900, 200, 300')") == [(1,)]
+    wait_until(lambda: cluster.execute(select_table) == [(900,), (200,), (300,)] or None)
+    assert cluster.execute("SELECT interlock_reset_timeouts(), interlock_resume_tuning()") == [
+        (3, 3)]
+
+
+def test_catalog_tables(cluster, table):
+    assert cluster.execute(
+        "SELECT column_name, data_type, is_nullable FROM information_schema.columns "
+        "WHERE table_name = %s ORDER BY ordinal_position", [table], site=2) == [
+            ("site", "integer", "NO"), ("amount", "integer", "YES")]
+    assert (table,) in cluster.execute("SELECT tablename FROM pg_tables", site=3)
+
+
+def test_copy_of_many_chunks_is_atomic(cluster, table_name):
+    cluster.execute(f"CREATE TABLE {table_name} (site integer, id integer, note text, "
+                    "PRIMARY KEY (site, id)) WITH (site_column = 'site')")
+    data = "\ufeff" + "".join(f"{index % 3 + 1},{index},{'x' * 200}\r\n" for index in range(30000))
+    with cluster.connect(2) as connection:
+        with pytest.raises(errors.InvalidTextRepresentation, match='line 30001, column "id"'):
+            with connection.cursor().copy(f"COPY {table_name} FROM STDIN CSV") as copy:
+                copy.write(data + "1,x,y\r\n")
+        assert connection.execute(f"SELECT count(*) FROM {table_name}").fetchone() == (0,)
+        cursor = connection.cursor()
+        with cursor.copy(f"COPY {table_name} FROM STDIN CSV") as copy:
+            copy.write(data)
+        assert cursor.rowcount == 30000
+        assert connection.execute(f"SELECT count(*) FROM {table_name}").fetchone() == (30000,)

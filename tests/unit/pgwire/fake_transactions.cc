@@ -1,0 +1,131 @@
+#include "fake_transactions.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "kv/error_conversion.h"
+#include "sql/execute/operation_executor.h"
+
+namespace interlock::pgwire {
+namespace {
+
+class MapView final : public kv::TransactionView {
+ public:
+  explicit MapView(FakeTransactions::SiteRows& rows) : rows_(rows) {}
+
+  bool read_row(std::string_view key, kv::Access, std::string& row) override {
+    const auto entry = rows_.find(std::string(key));
+    if (entry != rows_.end()) row = entry->second;
+    return entry != rows_.end();
+  }
+  void scan_rows(const kv::KeyRange& range, kv::Access, kv::ScanOrder order,
+                 kv::RowVisitor visitor) override {
+    std::vector<std::pair<std::string, std::string>> rows(rows_.lower_bound(range.begin),
+                                                          rows_.lower_bound(range.end));
+    if (order == kv::ScanOrder::descending) std::ranges::reverse(rows);
+    for (const auto& [key, row] : rows) {
+      if (!visitor(key, row)) return;
+    }
+  }
+  void scan_partitions(const kv::KeyRange& range, std::size_t,
+                       kv::PartitionVisitor visitor) override {
+    scan_rows(range, kv::Access::shared, kv::ScanOrder::ascending, [&](auto key, auto row) {
+      visitor(0, key, row);
+      return true;
+    });
+  }
+  std::string find_split_key(const kv::KeyRange& range, std::uint64_t) override {
+    return range.end;
+  }
+  void put_row(std::string_view key, std::string_view row) override {
+    rows_[std::string(key)] = row;
+  }
+  void erase_row(std::string_view key) override { rows_.erase(std::string(key)); }
+  void drop_range(const kv::KeyRange& range) override {
+    rows_.erase(rows_.lower_bound(range.begin), rows_.lower_bound(range.end));
+  }
+
+ private:
+  FakeTransactions::SiteRows& rows_;
+};
+
+}  // namespace
+
+class FakeTransactions::Attempt final : public kv::Transaction {
+ public:
+  explicit Attempt(FakeTransactions& service) : service_(service), rows_(service.committed_) {
+    ++service_.open_transaction_count;
+  }
+  ~Attempt() override { --service_.open_transaction_count; }
+
+  void run_round(proto::Round round,
+                 std::function<void(Result<proto::RoundResult>)> on_result) override {
+    service_.rounds.push_back(round);
+    service_.events_.emplace_back([this, round, on_result, token = std::weak_ptr(lifetime_token_)] {
+      if (!token.expired()) on_result(execute_round(round));
+    });
+  }
+  void cancel() override { is_canceled_ = true; }
+  TransactionId get_id() const override { return make_transaction_id(1, 1, 1); }
+
+ private:
+  Result<proto::RoundResult> execute_round(const proto::Round& round) {
+    if (is_canceled_) return Error(error_code::query_canceled, "canceled");
+    if (round.commit() && service_.commit_error) {
+      return *std::exchange(service_.commit_error, std::nullopt);
+    }
+    proto::RoundResult result;
+    bool should_commit = round.commit();
+    for (const proto::Part& part : round.parts()) {
+      proto::PartResult& part_result = *result.add_parts();
+      try {
+        for (const proto::Operation& operation : part.operations()) {
+          part_result.mutable_results()->Add(execute_operation(operation, rows_[part.site()]));
+        }
+      } catch (const Error& error) {
+        *part_result.mutable_error() = kv::encode_error(error);
+        should_commit = false;
+      }
+    }
+    if (should_commit) service_.committed_ = rows_;
+    return result;
+  }
+
+  proto::OperationResult execute_operation(const proto::Operation& operation, SiteRows& rows) {
+    for (const proto::VersionCheck& check : operation.version_checks()) {
+      const auto entry = rows.find(check.key());
+      if ((entry == rows.end() ? "" : entry->second) != check.expected_value()) {
+        throw Error(error_code::stale_catalog, "stale catalog");
+      }
+    }
+    MapView view(rows);
+    return service_.executor_->execute_operation(operation, view);
+  }
+
+  FakeTransactions& service_;
+  std::map<SiteId, SiteRows> rows_;
+  bool is_canceled_ = false;
+  std::shared_ptr<int> lifetime_token_ = std::make_shared<int>();
+};
+
+FakeTransactions::FakeTransactions() : executor_(sql::create_operation_executor()) {}
+
+std::unique_ptr<kv::Transaction> FakeTransactions::begin_transaction(std::uint32_t retry_count) {
+  retry_counts.push_back(retry_count);
+  return std::make_unique<Attempt>(*this);
+}
+
+void FakeTransactions::call_site(proto::SiteCall,
+                                 std::function<void(Result<proto::TextTable>)> on_result) {
+  events_.emplace_back([on_result] { on_result(proto::TextTable()); });
+}
+
+void FakeTransactions::run_until_idle() {
+  while (!events_.empty()) {
+    const std::function<void()> event = std::move(events_.front());
+    events_.pop_front();
+    event();
+  }
+}
+
+}  // namespace interlock::pgwire

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "kv/operation_executor.h"
+#include "kv/transaction_service.h"
+
+namespace interlock::pgwire {
+
+// Runs rounds on in-memory sites with the real executor, and records them. It takes no locks, so
+// transactions that write must not overlap.
+class FakeTransactions final : public kv::TransactionService {
+ public:
+  using SiteRows = std::map<std::string, std::string>;
+
+  FakeTransactions();
+
+  std::unique_ptr<kv::Transaction> begin_transaction(std::uint32_t retry_count) override;
+  void call_site(proto::SiteCall call,
+                 std::function<void(Result<proto::TextTable>)> on_result) override;
+  SiteId get_home_site() const override { return 1; }
+  SiteId get_site_count() const override { return 3; }
+
+  // Answers rounds until none is outstanding.
+  void run_until_idle();
+
+  std::vector<proto::Round> rounds;
+  std::vector<std::uint32_t> retry_counts;  // Of each transaction.
+  int open_transaction_count = 0;
+  std::optional<Error> commit_error;  // Fails the next round that has commit=true.
+
+ private:
+  class Attempt;
+
+  std::unique_ptr<kv::OperationExecutor> executor_;
+  std::map<SiteId, SiteRows> committed_;
+  std::deque<std::function<void()>> events_;
+};
+
+}  // namespace interlock::pgwire

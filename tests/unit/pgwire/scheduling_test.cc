@@ -1,0 +1,107 @@
+#include <gmock/gmock.h>
+
+#include "connection_fixture.h"
+
+namespace interlock::pgwire {
+namespace {
+
+using testing::ElementsAre;
+using SchedulingTest = ConnectionTest;
+
+std::string decrement_at(int site) {
+  return "UPDATE t SET n = n - 1 WHERE site = " + std::to_string(site);
+}
+
+const std::string booking =
+    encode_pipeline({"BEGIN", decrement_at(2), decrement_at(1), decrement_at(2), "COMMIT"});
+
+TEST_F(SchedulingTest, PipelineCommitsInOneRound) {
+  EXPECT_EQ(exchange(booking), "BEGIN, UPDATE 1, UPDATE 1, UPDATE 1, COMMIT, I");
+  ASSERT_EQ(transactions.rounds.size(), 1);
+  EXPECT_TRUE(transactions.rounds[0].commit());
+  EXPECT_EQ(transactions.rounds[0].parts_size(), 2);
+}
+
+TEST_F(SchedulingTest, PipelineSplitAtEveryByteIsStillOneRound) {
+  std::string replies;
+  for (const char byte : booking) replies += exchange(std::string(1, byte));
+  EXPECT_EQ(replies, "BEGIN, UPDATE 1, UPDATE 1, UPDATE 1, COMMIT, I");
+  EXPECT_EQ(transactions.rounds.size(), 1);
+}
+
+TEST_F(SchedulingTest, SimpleQueryCommitsInOneRound) {
+  EXPECT_EQ(exchange(encode_query(decrement_at(1) + ";" + decrement_at(2) + " RETURNING n")),
+            "UPDATE 1, UPDATE 1, I");
+  EXPECT_EQ(transactions.rounds.size(), 1);
+}
+
+TEST_F(SchedulingTest, ReadsThenWritesTakeTwoRounds) {
+  EXPECT_EQ(exchange(encode_pipeline({"BEGIN", "SET LOCAL lock_timeout = 7",
+                                      "SELECT * FROM t WHERE site = 2 FOR UPDATE",
+                                      "SELECT * FROM t WHERE site = 1 FOR UPDATE"})),
+            "BEGIN, SET, SELECT 1, SELECT 1, T");
+  EXPECT_EQ(exchange(encode_pipeline({decrement_at(1), decrement_at(2), "COMMIT"})),
+            "UPDATE 1, UPDATE 1, COMMIT, I");
+  ASSERT_EQ(transactions.rounds.size(), 2);
+  EXPECT_EQ(transactions.rounds[0].lock_timeout_us(), 7000);
+}
+
+TEST_F(SchedulingTest, GatewayErrorPreventsTheCommit) {
+  EXPECT_EQ(exchange(encode_pipeline({decrement_at(1), "SELECT (SELECT n FROM t)"})),
+            "UPDATE 1, 21000, I");
+  EXPECT_EQ(exchange(encode_query("SELECT * FROM t WHERE n = 100")), "SELECT 2, I");
+}
+
+TEST_F(SchedulingTest, AbortedRoundReportsOnlyTheRetryableErrorAndBacksOff) {
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    transactions.commit_error = Error(error_code::deadlock_detected, "timeout");
+    EXPECT_EQ(exchange(booking), "BEGIN, 40P01, E");
+    EXPECT_EQ(transactions.open_transaction_count, 0);
+    EXPECT_EQ(exchange(encode_query("SELECT 1")), "25P02, E");
+    EXPECT_EQ(exchange(encode_query("ROLLBACK")), "ROLLBACK, I");
+  }
+  exchange(booking);
+  exchange(booking);
+  EXPECT_THAT(transactions.retry_counts, ElementsAre(0, 1, 2, 0));
+}
+
+TEST_F(SchedulingTest, FailedExplicitCommitEndsTheBlock) {
+  exchange(encode_pipeline({"BEGIN", decrement_at(1)}));
+  transactions.commit_error = Error(error_code::serialization_failure, "aborted while idle");
+  EXPECT_EQ(exchange(encode_query("COMMIT")), "40001, I");
+}
+
+TEST_F(SchedulingTest, FailedImplicitCommitReplacesTheLastTag) {
+  transactions.commit_error = Error(error_code::serialization_failure, "lease lost");
+  EXPECT_EQ(exchange(encode_pipeline({decrement_at(1), "SELECT pg_current_xact_id()"})),
+            "UPDATE 1, 40001, I");
+  EXPECT_TRUE(transactions.rounds.back().record_outcome());
+}
+
+TEST_F(SchedulingTest, UnknownOutcomeLeavesNothingToRollBack) {
+  transactions.commit_error = Error(error_code::statement_completion_unknown, "no leader");
+  EXPECT_EQ(exchange(booking), "BEGIN, 40003, I");
+}
+
+TEST_F(SchedulingTest, OldCatalogRepeatsTheBatchOnlyBeforeItsFirstResult) {
+  const std::unique_ptr<Server> other_server = create_test_server();
+  TestClient other;
+  start_session(other, *other_server);
+  EXPECT_EQ(exchange(other, encode_query("CREATE TABLE u (id int PRIMARY KEY)")),
+            "CREATE TABLE, I");
+  EXPECT_EQ(exchange(encode_pipeline({decrement_at(1), "SELECT * FROM u"})),
+            "UPDATE 1, SELECT 0, I");
+
+  exchange(other, encode_query("TRUNCATE u"));
+  EXPECT_EQ(exchange(encode_pipeline({"BEGIN", decrement_at(1), "SELECT * FROM u", "COMMIT"})),
+            "BEGIN, UPDATE 1, SELECT 0, COMMIT, I");
+  EXPECT_EQ(exchange(encode_query("SELECT * FROM t WHERE n = 98")), "SELECT 1, I");
+
+  exchange(other, encode_query("TRUNCATE u"));
+  EXPECT_EQ(exchange(encode_pipeline({"BEGIN", decrement_at(1)})), "BEGIN, UPDATE 1, T");
+  EXPECT_EQ(exchange(encode_query("SELECT * FROM u")), "40001, E");
+  EXPECT_EQ(exchange(encode_query("ROLLBACK; SELECT * FROM u")), "ROLLBACK, SELECT 0, I");
+}
+
+}  // namespace
+}  // namespace interlock::pgwire
