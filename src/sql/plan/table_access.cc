@@ -33,7 +33,7 @@ Task<StatementResult> TableAccess::run_lookup(Execution execution, std::span<con
 
 SiteOperations TableAccess::build_operations(const Execution& execution,
                                              std::span<const Row> outer_rows) const {
-  Arguments arguments;
+  Arguments arguments{.allows_reservation = true};
   if (limit_.count) arguments.limit = evaluate_limit(limit_, execution).end;
   SiteOperations operations;
   const SpansBySite sites = path_.compute_spans(execution, outer_rows);
