@@ -72,6 +72,28 @@ TEST(Election, VoteCountsOnlyWhenDurable) {
   }
 }
 
+TEST(Election, NodeVotesOnceInTermEvenAcrossRestart) {
+  TestSite site(3);
+  site.wait_for_convergence();
+  int granted_count = 0;
+  site.filter = [&](const Envelope& envelope) {
+    if (envelope.message.vote_response().is_granted()) ++granted_count;
+    return false;
+  };
+  const auto request_vote = [&](NodeId candidate) {
+    Envelope envelope{.source = candidate, .destination = 3};
+    envelope.message.set_term(5);
+    envelope.message.mutable_vote_request()->set_last_term(4);
+    site.deliver_message(envelope);
+    site.run_for(20ms);
+  };
+  request_vote(1);
+  request_vote(2);
+  site.start_node(3);
+  request_vote(2);
+  EXPECT_EQ(granted_count, 1);
+}
+
 TEST(Election, SucceedsOnDisksSlowerThanTimeout) {
   TestSite site(3);
   site.wait_for_convergence();

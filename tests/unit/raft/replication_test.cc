@@ -59,6 +59,16 @@ TEST(Replication, EntryDoesNotCommitUntilDurableOnMajority) {
   EXPECT_EQ(site.get_status(1).term, term) << "slow disks caused an election";
 }
 
+TEST(Replication, LeaderCountsItselfOnlyWhenDurable) {
+  TestSite site(3);
+  site.wait_for_convergence();
+  site.isolate_node(3);
+  site.get_process(1).is_log_stalled = true;
+  const LogIndex index = site.get_process(1).propose("payload");
+  site.run_for(100ms);
+  EXPECT_LT(site.get_status(1).commit_index, index);
+}
+
 TEST(Replication, WindowBoundsBytesSentToStalledFollower) {
   Options options;
   options.max_inflight_bytes = 10'000;
