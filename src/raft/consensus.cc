@@ -187,9 +187,8 @@ void Consensus::start_campaign(Campaign::Phase phase) {
 
 void Consensus::handle_election_timeout() {
   if (node_.now - leader_contact_time_ >= node_.options.quorum_timeout) leader_id_ = 0;
-  if (is_installing_snapshot() || pending_vote_ ||
-      (campaign_ && !node_.log.is_hard_state_durable())) {
-    reset_election_deadline(node_.options.election_timeout);
+  if (is_installing_snapshot() || node_.log.has_pending_writes()) {
+    reset_election_deadline(get_pre_vote_interval());  // This node could not finish an election.
   } else if (!campaign_ || !campaign_->is_pre_vote()) {
     start_campaign(Campaign::Phase::pre_vote);
   } else if (node_.now - campaign_->get_start_time() < node_.options.forced_recovery_delay) {
@@ -241,9 +240,10 @@ void Consensus::advance() {
   if (campaign_) advance_campaign();
   if (leader_) {
     leader_->advance_commit_index();
-    if (leader_->has_quorum()) return;
+    if (leader_->has_quorum() && !leader_->is_disk_stalled()) return;
     node_.callbacks.log_event(
-        fmt::format("resigned as leader of term={}: no majority responds", node_.get_term()));
+        fmt::format("resigned as leader of term={}: {}", node_.get_term(),
+                    leader_->has_quorum() ? "the log's disk is stalled" : "no majority responds"));
     become_follower();
   } else if (node_.now >= election_deadline_) {
     handle_election_timeout();

@@ -10,7 +10,11 @@
 namespace interlock::raft {
 
 Leader::Leader(NodeState& node, Applier& applier, Quorum quorum)
-    : node_(node), applier_(applier), start_time_(node.now), next_batch_time_(node.now) {
+    : node_(node),
+      applier_(applier),
+      start_time_(node.now),
+      next_batch_time_(node.now),
+      disk_progress_time_(node.now) {
   first_index_ = append_entry("");
   for (NodeId member = 1; member <= node.membership.node_count; ++member) {
     if (member == node.membership.node) continue;
@@ -40,6 +44,10 @@ bool Leader::has_quorum() const {
   return node_.now - start_time_ < node_.options.quorum_timeout ||
          1 + std::ranges::count_if(replicators_, &Replicator::supports_quorum) >=
              node_.get_majority_count();
+}
+
+bool Leader::is_disk_stalled() const {
+  return node_.now - disk_progress_time_ >= node_.options.quorum_timeout;
 }
 
 LogIndex Leader::get_retained_index() const {
@@ -118,8 +126,12 @@ void Leader::admit_incarnation(NodeId follower, Incarnation incarnation) {
 }
 
 void Leader::advance_commit_index() {
-  const LogIndex index =
-      get_majority_value(node_.log.get_durable_index(), &Replicator::get_counted_index);
+  const LogIndex durable_index = node_.log.get_durable_index();
+  if (durable_index > observed_durable_index_ || durable_index >= node_.commit_index) {
+    observed_durable_index_ = durable_index;
+    disk_progress_time_ = node_.now;
+  }
+  const LogIndex index = get_majority_value(durable_index, &Replicator::get_counted_index);
   // Counting replicas commits only entries of this term (Figure 8 of the Raft paper).
   if (index >= first_index_) node_.commit_index = std::max(node_.commit_index, index);
 }

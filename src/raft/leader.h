@@ -27,6 +27,8 @@ class Leader {
   // Returns the largest requested sequence that a majority has acknowledged.
   std::uint64_t get_confirmed_sequence() const;
   bool has_quorum() const;
+  // True if the followers have committed entries that this node's own disk is too slow to store.
+  bool is_disk_stalled() const;
   // Returns the index after which some follower needs entries.
   LogIndex get_retained_index() const;
   TimePoint get_next_deadline() const;
@@ -65,6 +67,8 @@ class Leader {
   std::uint64_t required_sequence_ = 0;  // The latest requested sequence that has been started.
   TimePoint start_time_;
   TimePoint next_batch_time_;
+  LogIndex observed_durable_index_ = 0;
+  TimePoint disk_progress_time_;  // When the disk last advanced, or held every committed entry.
   std::optional<Transfer> transfer_;
 };
 

@@ -34,6 +34,7 @@ class Log {
   const HardState& get_hard_state() const { return hard_state_; }
   void set_hard_state(const HardState& hard_state);
   bool is_hard_state_durable() const;
+  bool has_pending_writes() const { return !is_hard_state_flushed_ || !pending_writes_.empty(); }
 
   LogIndex get_base_index() const { return term_starts_.front().index; }
   LogIndex get_last_index() const { return last_index_; }

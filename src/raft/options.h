@@ -12,7 +12,8 @@ struct Options {
   Duration heartbeat_interval = 50ms;
   // A follower campaigns after 1 to 1.5 times this long without a message from its leader.
   Duration election_timeout = 450ms;
-  // A leader steps down after this long without a response from a majority.
+  // A leader steps down after this long without a response from a majority, or with its
+  // own disk stalled behind the commit index.
   Duration quorum_timeout = 1500ms;
   // A leader tests for lost entries or resends snapshot chunks after this long without progress.
   Duration retransmission_timeout = 100ms;

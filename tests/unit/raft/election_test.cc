@@ -102,6 +102,16 @@ TEST(Election, SucceedsOnDisksSlowerThanTimeout) {
   site.wait_for_convergence();
 }
 
+TEST(Election, LeaderWithStalledDiskIsReplaced) {
+  TestSite site(3);
+  site.wait_for_convergence();
+  site.get_process(1).is_log_stalled = true;
+  site.get_process(1).propose("payload");
+  ASSERT_TRUE(site.run_until([&] { return site.find_leader() > 1; }, 2500ms));
+  site.commit_entries(1);
+  EXPECT_EQ(site.get_process(site.find_leader()).get_applied_count(), 2);
+}
+
 TEST(Election, TransferUnderLoadCommitsEarlierProposals) {
   TestSite site(3);
   TestProcess& leader = site.get_process(site.wait_for_convergence());
