@@ -82,7 +82,7 @@ function renderCharts(status) {
   const rangeMs = 1000 * getElement("range").value;
   const timeAxis = {
     ticks: [4, 3, 2, 1, 0].map(quarters => -quarters * rangeMs / 4),
-    formatTick: offsetMs => offsetMs === 0 ? "now" : `−${-offsetMs / 60000} min`,
+    formatTick: offsetMs => offsetMs === 0 ? "now" : new Date(status.time_ms + offsetMs).toLocaleTimeString("en-GB"),
     maxGap: maxSampleGapMs,
   };
   const renderHistory = (id, getValue, createYAxis) => {

@@ -59,11 +59,13 @@ function createLinearAxis(values) {
 }
 
 function createLogarithmicAxis(values) {
-  const exponents = (values.length > 0 ? values : [100]).map(Math.log10);
-  const first = Math.ceil(exponents.reduce((a, b) => Math.min(a, b))) - 1;
-  const last = Math.floor(exponents.reduce((a, b) => Math.max(a, b))) + 1;
-  const ticks = Array.from({length: last - first + 1}, (_, index) => 10 ** (first + index));
-  return {ticks, transform: Math.log10};
+  const minimum = values.reduce((a, b) => Math.min(a, b), values[0] ?? 100);
+  const maximum = values.reduce((a, b) => Math.max(a, b), minimum);
+  const factors = maximum / minimum > 50 ? [1] : [1, 2, 5];
+  const candidates = [-3, -2, -1, 0, 1, 2, 3, 4, 5].flatMap(exponent => factors.map(factor => factor * 10 ** exponent));
+  const first = candidates.findLast(tick => tick < minimum);
+  const last = candidates.find(tick => tick > maximum);
+  return {ticks: candidates.filter(tick => tick >= first && tick <= last), transform: Math.log10};
 }
 
 // `series` is [{site, points: [[x, y]]}], and `xAxis` is {ticks, formatTick, maxGap}. A line breaks
