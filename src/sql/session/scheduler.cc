@@ -42,10 +42,14 @@ bool Scheduler::can_start_statement() const {
 }
 
 bool Scheduler::can_commit_with_round() const {
-  return std::ranges::all_of(executions_, [](const auto& execution) {
-    return execution->get_state() == State::succeeded ||
-           (execution->get_state() == State::awaiting_round &&
-            execution->get_continuation() == Continuation::cannot_fail);
+  // The commit of a read-only transaction only releases locks, so an error may still follow it.
+  const bool is_commit_observable = write_count_ != 0 || is_id_revealed_;
+  return std::ranges::all_of(executions_, [&](const auto& execution) {
+    if (execution->get_state() != State::awaiting_round) {
+      return execution->get_state() == State::succeeded;
+    }
+    return execution->get_continuation() == Continuation::cannot_fail ||
+           (execution->get_continuation() == Continuation::may_fail && !is_commit_observable);
   });
 }
 
@@ -66,7 +70,7 @@ Task<> Scheduler::finish_statements() {
 Task<> Scheduler::commit(bool withholds_last_result) {
   while (!can_commit_with_round()) co_await serve_request(withholds_last_result);
   if (next_round_.is_empty()) deliver_results(withholds_last_result);
-  if (transaction_ || !next_round_.is_empty()) co_await run_merged_round(true);
+  if (has_sent_round_ || !next_round_.is_empty()) co_await run_merged_round(true);
   deliver_results(false);
   abort();
 }
@@ -87,7 +91,7 @@ Task<> Scheduler::run_merged_round(bool should_commit) {
   proto::Round round = merged.take_round();
   round.set_commit(should_commit);
   round.set_record_outcome(is_id_revealed_);
-  Result<proto::RoundResult> result = co_await run_round(get_attempt(), std::move(round));
+  Result<proto::RoundResult> result = co_await run_attempt_round(std::move(round));
   if (!result.has_value() && !has_operations) report_failure(result.error());
 
   for (const std::unique_ptr<Execution>& execution : executions_) {
@@ -119,6 +123,11 @@ Task<Result<proto::RoundResult>> Scheduler::run_round(kv::Transaction& transacti
     co_return *cancel_reason_;
   }
   co_return result;
+}
+
+Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round) {
+  has_sent_round_ = true;
+  return run_round(get_attempt(), std::move(round));
 }
 
 kv::Transaction& Scheduler::get_attempt() {
@@ -162,6 +171,8 @@ void Scheduler::discard_statements() {
 void Scheduler::abort() {
   discard_statements();
   transaction_.reset();
+  write_count_ = 0;
+  has_sent_round_ = false;
   can_restart_ = true;
   is_id_revealed_ = false;
 }
@@ -177,9 +188,9 @@ void Scheduler::cancel(Error reason) {
 }
 
 Task<TransactionId> Scheduler::reveal_transaction_id() {
-  if (!transaction_) {
+  if (!has_sent_round_) {
     proto::Round empty_round;
-    Result<proto::RoundResult> result = co_await run_round(get_attempt(), std::move(empty_round));
+    Result<proto::RoundResult> result = co_await run_attempt_round(std::move(empty_round));
     if (!result.has_value()) throw result.error();
   }
   is_id_revealed_ = true;
@@ -195,7 +206,11 @@ Task<OperationResults> Scheduler::run_side_transaction(SiteOperations operations
   round.set_commit(true);
   const auto transaction = session_.get_engine().transactions.begin_transaction(retry_count);
   Result<proto::RoundResult> result = co_await run_round(*transaction, std::move(round));
-  if (!result.has_value()) throw result.error();
+  if (!result.has_value()) {
+    // A canceled statement may need further side transactions to undo the earlier ones.
+    if (result.error().code == error_code::query_canceled) cancel_reason_.reset();
+    throw result.error();
+  }
   Result<OperationResults> results = merged.take_results(range, *result);
   if (!results.has_value()) throw results.error();
   // A schema change that is partly committed must not run again from its start.

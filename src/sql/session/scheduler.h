@@ -27,6 +27,9 @@ class Scheduler {
  public:
   explicit Scheduler(Session& session) : session_(session) {}
 
+  // Begins an attempt and its deadline. Otherwise the first round does.
+  void start_deadline() { get_attempt(); }
+
   // Requires can_start_statement().
   void start_statement(std::shared_ptr<const Statement> statement, Row parameters,
                        bool is_whole_transaction);
@@ -47,8 +50,8 @@ class Scheduler {
   bool is_failure_local() const;
   // True if nothing that the client has received depends on the running attempt.
   bool can_restart() const { return can_restart_; }
-  bool has_attempt() const { return transaction_ != nullptr; }
-  // The number of statements started that may write. It never decreases.
+  bool has_sent_round() const { return has_sent_round_; }  // In this attempt.
+  // The number of statements of this attempt that may write.
   std::uint64_t get_write_count() const { return write_count_; }
 
   void discard_statements();
@@ -71,14 +74,16 @@ class Scheduler {
   Task<> serve_request(bool withholds_last_result);
   Task<> run_merged_round(bool should_commit);
   Task<Result<proto::RoundResult>> run_round(kv::Transaction& transaction, proto::Round round);
+  Task<Result<proto::RoundResult>> run_attempt_round(proto::Round round);
   kv::Transaction& get_attempt();
   void deliver_results(bool withholds_last_result);
   [[noreturn]] void report_failure(const Error& error);
 
   Session& session_;
-  std::unique_ptr<kv::Transaction> transaction_;  // Null until the first round.
+  std::unique_ptr<kv::Transaction> transaction_;
   std::uint32_t retry_count_ = 0;
   std::uint64_t write_count_ = 0;
+  bool has_sent_round_ = false;
   bool can_restart_ = true;
   bool is_id_revealed_ = false;
   bool has_thrown_ = false;

@@ -13,6 +13,8 @@ namespace interlock::sql {
 namespace {
 
 constexpr int max_repeat_count = 5;
+// A new attempt has a new deadline of 25 s, and the client must have an answer within 30 s.
+constexpr Duration max_restart_age = 4s;
 
 // True if an error that the gateway raised may be due to an old catalog.
 bool may_depend_on_catalog(const Error& error) {
@@ -41,6 +43,7 @@ Session::Session(Engine& engine, SessionClient& client, std::string user_name,
 
 void Session::begin_transaction() {
   if (std::exchange(is_in_transaction_, true)) return;
+  transaction_start_ = engine_.environment.get_time();
   environment_.transaction_timestamp = to_timestamp(engine_.environment.get_wall_time());
 }
 
@@ -74,6 +77,7 @@ Task<> Session::execute_statement(CachedStatement& statement, Row parameters, bo
     return execute_plan(plan, std::move(parameters));
   }
   begin_statement();
+  is_whole_transaction_ = ends_batch && status_ == TransactionStatus::idle && statement_count_ == 1;
   const ParsedStatement& parsed = statement.get_parsed();
   switch (statement.get_kind()) {
     case StatementKind::transaction_control:
@@ -103,9 +107,7 @@ Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_b
     check_administrator(plan->get_description().command);
   }
   check_writable(plan->get_description());
-  const bool is_whole_transaction =
-      ends_batch && status_ == TransactionStatus::idle && statement_count_ == 1;
-  scheduler_.start_statement(std::move(plan), {}, is_whole_transaction);
+  scheduler_.start_statement(std::move(plan), {}, is_whole_transaction_);
   if (ends_batch) {
     co_await scheduler_.run_dependencies();
   } else {
@@ -133,9 +135,12 @@ Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat
     }
   }
   const bool should_repeat = co_await reload_after_failure(error);
-  if (should_repeat && can_repeat && ++repeat_count_ <= max_repeat_count) {
+  const bool is_too_late = error.code == error_code::stale_catalog &&
+                           engine_.environment.get_time() - transaction_start_ > max_restart_age;
+  if (should_repeat && can_repeat && !is_too_late && ++repeat_count_ <= max_repeat_count) {
     // The repeated statement must not count twice: it may have to be the whole transaction.
-    if (status_ == TransactionStatus::idle && statement_count_ == 1 && !scheduler_.has_attempt()) {
+    if (status_ == TransactionStatus::idle && statement_count_ == 1 &&
+        !scheduler_.has_sent_round()) {
       statement_count_ = 0;
     }
     co_return std::nullopt;

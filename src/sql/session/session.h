@@ -71,6 +71,8 @@ class Session {
   TransactionStatus get_status() const { return status_; }
   // True in an implicit transaction too.
   bool is_in_transaction() const { return is_in_transaction_; }
+  // True if the running statement is outside a block and alone in its batch.
+  bool is_whole_transaction() const { return is_whole_transaction_; }
   // Increases whenever a transaction ends.
   std::uint64_t get_transaction_number() const { return transaction_number_; }
 
@@ -103,7 +105,7 @@ class Session {
  private:
   struct Savepoint {
     std::string name;
-    bool had_attempt;
+    bool follows_round;
     std::uint64_t write_count;
     Settings::Snapshot settings;
   };
@@ -118,6 +120,7 @@ class Session {
   Task<> execute_transaction_control(const PgQuery__TransactionStmt& statement);
   Task<> commit_transaction(bool is_implicit);
   void begin_block(const PgQuery__TransactionStmt& statement);
+  void open_block();
   void execute_savepoint_command(const PgQuery__TransactionStmt& statement);
   void roll_back_to_savepoint(const Savepoint& savepoint);
 
@@ -130,6 +133,8 @@ class Session {
 
   TransactionStatus status_ = TransactionStatus::idle;
   bool is_in_transaction_ = false;
+  bool is_whole_transaction_ = false;
+  TimePoint transaction_start_;
   std::uint64_t transaction_number_ = 0;
   std::uint64_t statement_count_ = 0;  // Of this transaction, including the running statement.
   std::vector<Savepoint> savepoints_;

@@ -54,7 +54,7 @@ const char* find_command_name(const PgQuery__Node& node) {
 }
 
 void warn_outside_block(Session& session, std::string_view command) {
-  if (session.get_status() != TransactionStatus::idle) return;
+  if (!session.is_whole_transaction()) return;
   session.send_notice(NoticeLevel::warning,
                       Error(error_code::no_active_sql_transaction,
                             fmt::format("{} can only be used in transaction blocks", command)));

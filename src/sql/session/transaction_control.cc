@@ -77,7 +77,7 @@ Task<> Session::execute_transaction_control(const PgQuery__TransactionStmt& stat
     }
     if (statement.chain) {
       begin_statement();
-      status_ = TransactionStatus::in_block;
+      open_block();
       settings_.set_value("transaction_read_only", was_read_only ? "on" : "off", true);
     }
   } else {
@@ -87,7 +87,7 @@ Task<> Session::execute_transaction_control(const PgQuery__TransactionStmt& stat
 }
 
 Task<> Session::commit_transaction(bool is_implicit) {
-  const bool has_attempt = scheduler_.has_attempt() || scheduler_.has_pending_statements();
+  const bool has_rounds = scheduler_.has_sent_round() || scheduler_.has_pending_statements();
   try {
     co_await scheduler_.commit(is_implicit);
   } catch (const Error&) {
@@ -95,7 +95,7 @@ Task<> Session::commit_transaction(bool is_implicit) {
     if (!scheduler_.has_pending_statements()) status_ = TransactionStatus::idle;
     throw;
   }
-  if (has_attempt) scheduler_.record_ending(false);
+  if (has_rounds) scheduler_.record_ending(false);
   const bool has_changed_catalog = transaction_catalog_ != nullptr;
   end_transaction(true);
   // If this fails, the first statement that uses the old catalog reloads it.
@@ -108,7 +108,12 @@ void Session::begin_block(const PgQuery__TransactionStmt& statement) {
                                             "there is already a transaction in progress"));
   }
   apply_transaction_options(settings_, {statement.options, statement.n_options}, false);
+  open_block();
+}
+
+void Session::open_block() {
   status_ = TransactionStatus::in_block;
+  scheduler_.start_deadline();
 }
 
 void Session::execute_savepoint_command(const PgQuery__TransactionStmt& statement) {
@@ -123,7 +128,7 @@ void Session::execute_savepoint_command(const PgQuery__TransactionStmt& statemen
       throw_error(error_code::program_limit_exceeded,
                   "a transaction can have at most {} savepoints", max_savepoint_count);
     }
-    savepoints_.push_back({std::string(name), scheduler_.has_attempt(),
+    savepoints_.push_back({std::string(name), scheduler_.has_sent_round(),
                            scheduler_.get_write_count(), settings_.take_snapshot()});
     return;
   }
@@ -140,7 +145,7 @@ void Session::execute_savepoint_command(const PgQuery__TransactionStmt& statemen
 
 // Sites cannot undo part of a transaction, so this works only if it undoes everything or nothing.
 void Session::roll_back_to_savepoint(const Savepoint& savepoint) {
-  if (!savepoint.had_attempt) {
+  if (!savepoint.follows_round) {
     scheduler_.abort();
     transaction_catalog_.reset();
   } else if (status_ == TransactionStatus::failed ||
@@ -152,7 +157,7 @@ void Session::roll_back_to_savepoint(const Savepoint& savepoint) {
     throw error;
   }
   settings_.restore_snapshot(savepoint.settings);
-  status_ = TransactionStatus::in_block;
+  open_block();
 }
 
 }  // namespace interlock::sql

@@ -53,7 +53,7 @@ class MapView final : public kv::TransactionView {
 
 class FakeTransactions::Attempt final : public kv::Transaction {
  public:
-  explicit Attempt(FakeTransactions& service) : service_(service), rows_(service.committed_) {
+  explicit Attempt(FakeTransactions& service) : service_(service) {
     ++service_.open_transaction_count;
   }
   ~Attempt() override { --service_.open_transaction_count; }
@@ -74,6 +74,7 @@ class FakeTransactions::Attempt final : public kv::Transaction {
     if (round.commit() && service_.commit_error) {
       return *std::exchange(service_.commit_error, std::nullopt);
     }
+    if (rows_.empty()) rows_ = service_.committed_;
     proto::RoundResult result;
     bool should_commit = round.commit();
     for (const proto::Part& part : round.parts()) {

@@ -52,6 +52,19 @@ TEST_F(SchedulingTest, GatewayErrorPreventsTheCommit) {
   EXPECT_EQ(exchange(encode_query("SELECT * FROM t WHERE n = 100")), "SELECT 2, I");
 }
 
+TEST_F(SchedulingTest, ReadOnlyStatementThatMayFailCommitsInOneRound) {
+  EXPECT_EQ(exchange(encode_query("SELECT 1000 / sum(n) FROM t")), "SELECT 1, I");
+  EXPECT_EQ(exchange(encode_query("BEGIN; SELECT 1 / min(n) FROM t; COMMIT")), "BEGIN, 22012, E");
+  EXPECT_EQ(transactions.rounds.size(), 2);
+}
+
+TEST_F(SchedulingTest, DeadlineStartsAtBegin) {
+  exchange(encode_query("BEGIN"));
+  EXPECT_EQ(transactions.open_transaction_count, 1);
+  EXPECT_EQ(exchange(encode_query("COMMIT")), "COMMIT, I");
+  EXPECT_EQ(transactions.rounds.size(), 0);
+}
+
 TEST_F(SchedulingTest, AbortedRoundReportsOnlyTheRetryableErrorAndBacksOff) {
   for (int attempt = 0; attempt < 2; ++attempt) {
     transactions.commit_error = Error(error_code::deadlock_detected, "timeout");
