@@ -1,0 +1,35 @@
+#include "simulation/availability_probe.h"
+
+#include <utility>
+
+namespace interlock::simulation {
+namespace {
+
+constexpr Duration max_latency = 3s;
+
+}  // namespace
+
+Task<> probe_availability(Context& context, const Scenario& scenario, Cluster& cluster,
+                          SqlClient& client, TimePoint end_time) {
+  const SiteId site = client.get_site();
+  for (std::uint64_t id = std::uint64_t{site} << 20; context.get_time() < end_time; id += 2) {
+    co_await context.sleep_for(context.draw_exponential(scenario.load_duration / 12));
+    co_await client.connect();
+    const SiteId other_site = 1 + context.random.draw_below(scenario.get_site_count());
+    const TimePoint start_time = context.get_time();
+    std::vector<Statement> statements = {{"INSERT INTO probes VALUES ($1, $2), ($3, $4)",
+                                          {std::to_string(site), std::to_string(id),
+                                           std::to_string(other_site), std::to_string(id + 1)}}};
+    const Response response = co_await client.execute_batch(std::move(statements));
+    if (!cluster.is_undisturbed_since(site, other_site, start_time)) continue;
+    ++context.statistics["availability probes"];
+    const Duration latency = context.get_time() - start_time;
+    if (!response.is_success() || latency > max_latency) {
+      throw Violation("unavailable: a write at sites {} and {} gave \"{} {}\" after {} ms", site,
+                      other_site, response.error_code, response.error_message,
+                      to_milliseconds(latency));
+    }
+  }
+}
+
+}  // namespace interlock::simulation

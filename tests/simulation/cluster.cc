@@ -1,0 +1,107 @@
+#include "simulation/cluster.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace interlock::simulation {
+namespace {
+
+// After a fault, a site has this long to elect a leader and to reach the others again.
+constexpr Duration recovery_allowance = 3s;
+
+}  // namespace
+
+Cluster::Cluster(Context& context, const Scenario& scenario)
+    : context_(context),
+      scenario_(scenario),
+      network_(context, scenario, [this](Network::Link link, proto::PeerMessage message) {
+        const std::unique_ptr<Process>& process = nodes_.at(link.second).process;
+        if (process) process->receive_message(link.first, std::move(message));
+      }) {
+  for (SiteId site = 1; site <= scenario.get_site_count(); ++site) {
+    for (NodeAddress address{site, 1}; address.node <= scenario.node_counts[site - 1];
+         ++address.node) {
+      Node& node = nodes_.emplace(address, Node{{address, Clock(context)}}).first->second;
+      node.machine.disk.log.hard_state.is_initialized = true;
+      start_node(node);
+    }
+  }
+}
+
+std::vector<Node*> Cluster::get_site_nodes(SiteId site) {
+  std::vector<Node*> nodes;
+  for (auto& [address, node] : nodes_) {
+    if (address.site == site) nodes.push_back(&node);
+  }
+  return nodes;
+}
+
+Node* Cluster::find_leader(SiteId site) {
+  const std::map<Term, NodeId>& leaders = site_histories_[site].leaders;
+  if (leaders.empty()) return nullptr;
+  Node& node = nodes_.at({site, leaders.rbegin()->second});
+  const bool is_leader = node.process && node.process->get_status().raft.role == raft::Role::leader;
+  return is_leader ? &node : nullptr;
+}
+
+void Cluster::start_node(Node& node) {
+  context_.trace_event("{} starts", node.machine.address);
+  site_histories_[node.machine.address.site].checked_indexes[node.machine.address.node] = 0;
+  node.process = std::make_unique<Process>(context_, scenario_, network_, node.machine,
+                                           [this, &node] { check_raft_invariants(node); });
+}
+
+bool Cluster::has_converged() {
+  return std::ranges::all_of(nodes_, [this](const auto& entry) {
+    const std::unique_ptr<Process>& process = entry.second.process;
+    const Node* leader = find_leader(entry.first.site);
+    return process && leader != nullptr && process->get_status().is_serving &&
+           process->get_rows() == leader->process->get_rows();
+  });
+}
+
+void Cluster::record_fault(SiteId site, SiteId other_site, TimePoint end_time) {
+  TimePoint& recorded = fault_end_times_[std::minmax(site, other_site)];
+  recorded = std::max(recorded, end_time);
+}
+
+bool Cluster::is_undisturbed_since(SiteId site, SiteId other_site, TimePoint time) const {
+  const auto is_undisturbed = [&](SiteId first, SiteId second) {
+    const auto entry = fault_end_times_.find(std::minmax(first, second));
+    return entry == fault_end_times_.end() || entry->second + recovery_allowance < time;
+  };
+  return is_undisturbed(site, site) && is_undisturbed(other_site, other_site) &&
+         is_undisturbed(site, other_site);
+}
+
+void Cluster::check_raft_invariants(Node& node) {
+  const NodeAddress address = node.machine.address;
+  const raft::Status status = node.process->get_status().raft;
+  SiteHistory& history = site_histories_[address.site];
+
+  if (status.role == raft::Role::leader) {
+    const auto [entry, is_new] = history.leaders.emplace(status.term, address.node);
+    if (entry->second != address.node) {
+      throw Violation("two leaders: {} and node {} lead term={}", address, entry->second,
+                      status.term);
+    }
+    if (is_new) ++context_.statistics["elections"];
+    if (is_new && election_observer_) election_observer_(node);
+  }
+
+  // The disk may still hold entries that a queued write replaces, so only an idle log is compared.
+  const support::LogContents& log = node.machine.disk.log;
+  if (!node.process->is_log_synced()) return;
+  LogIndex& index = history.checked_indexes[address.node];
+  for (index = std::max(index, log.first_index); index <= status.commit_index; ++index) {
+    const raft::LogEntry* entry = log.find_entry(index);
+    if (entry == nullptr) break;
+    const Term term = history.committed_terms.emplace(index, entry->term).first->second;
+    if (term != entry->term) {
+      throw Violation("diverged logs: {} committed index={} with term={}, another node with term={}",
+                      address, index, entry->term, term);
+    }
+  }
+}
+
+}  // namespace interlock::simulation

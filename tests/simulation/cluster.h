@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "simulation/network.h"
+#include "simulation/process.h"
+
+namespace interlock::simulation {
+
+struct Node {
+  Machine machine;
+  std::unique_ptr<Process> process;  // Null while the node is down.
+  Duration pause_duration{};  // The total of its pauses, through `pause_end_time`.
+  TimePoint pause_end_time;
+
+  // Returns the time before `now` that the node has lost to pauses and to a slow clock.
+  Duration get_lost_time(TimePoint now) const {
+    return pause_duration - std::max(Duration(0), pause_end_time - now) + machine.clock.get_lag();
+  }
+};
+
+// Every node and the network. It checks Raft's invariants as the nodes run, and throws Violation.
+class Cluster {
+ public:
+  // Starts every node with a newly initialized disk.
+  Cluster(Context& context, const Scenario& scenario);
+
+  Network& get_network() { return network_; }
+  std::map<NodeAddress, Node>& get_nodes() { return nodes_; }
+  std::vector<Node*> get_site_nodes(SiteId site);
+  // Returns the running leader with the highest term, or null.
+  Node* find_leader(SiteId site);
+
+  void start_node(Node& node);
+  // Calls `observer` once for each new leader, from within its process.
+  void set_election_observer(std::function<void(Node&)> observer) {
+    election_observer_ = std::move(observer);
+  }
+
+  // True if every node runs, has caught up, and has the same rows as the others of its site.
+  bool has_converged();
+
+  // Records that a fault affects `site`, or the links from `site` to `other_site`, until `end_time`.
+  void record_fault(SiteId site, SiteId other_site, TimePoint end_time);
+  // True if no fault has affected the two sites, or the links between them, since shortly before `time`.
+  bool is_undisturbed_since(SiteId site, SiteId other_site, TimePoint time) const;
+
+ private:
+  struct SiteHistory {
+    std::map<Term, NodeId> leaders;
+    std::map<LogIndex, Term> committed_terms;
+    std::map<NodeId, LogIndex> checked_indexes;
+  };
+
+  void check_raft_invariants(Node& node);
+
+  Context& context_;
+  const Scenario& scenario_;
+  Network network_;
+  std::map<SiteId, SiteHistory> site_histories_;
+  std::map<std::pair<SiteId, SiteId>, TimePoint> fault_end_times_;
+  std::function<void(Node&)> election_observer_;
+  std::map<NodeAddress, Node> nodes_;
+};
+
+}  // namespace interlock::simulation

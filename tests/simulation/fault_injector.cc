@@ -1,0 +1,247 @@
+#include "simulation/fault_injector.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+namespace interlock::simulation {
+namespace {
+
+constexpr Duration expected_graceful_stop_duration = 3s;
+
+bool is_stopping(const Node& node) { return node.process && node.process->is_stopping(); }
+
+}  // namespace
+
+FaultInjector::FaultInjector(Context& context, const Scenario& scenario, Cluster& cluster)
+    : context_(context), scenario_(scenario), cluster_(cluster) {
+  cluster.set_election_observer([this](Node& node) { isolate_new_leader(node); });
+}
+
+Task<> FaultInjector::inject_faults(TimePoint end_time) {
+  end_time_ = end_time;
+  const std::vector<FaultKind>& kinds = scenario_.fault_kinds;
+  const bool needs_copies = std::ranges::count(kinds, FaultKind::restore_old_disk) > 0;
+  while (!kinds.empty()) {
+    for (const auto& [address, node] : cluster_.get_nodes()) {
+      std::vector<Disk>& copies = disk_copies_[address];
+      if (needs_copies && (copies.empty() || context_.random.draw_chance(0.3))) {
+        copies.push_back(node.machine.disk);
+      }
+    }
+    const Duration interval = context_.draw_exponential(scenario_.mean_fault_interval);
+    if (context_.get_time() + interval >= end_time) break;
+    co_await context_.sleep_for(interval);
+    inject_fault(kinds[context_.random.draw_below(kinds.size())]);
+  }
+  while (std::ranges::any_of(cluster_.get_nodes() | std::views::values, is_stopping) ||
+         context_.get_time() <= std::max({end_time, last_fault_end_time_,
+                                          cluster_.get_network().get_quiet_time()})) {
+    co_await context_.sleep_for(100ms);
+  }
+  context_.trace_event("all faults have ended");
+}
+
+void FaultInjector::inject_fault(FaultKind kind) {
+  Random& random = context_.random;
+  const SiteId site = 1 + random.draw_below(scenario_.get_site_count());
+  const SiteId other_site = 1 + (site + random.draw_below(2)) % scenario_.get_site_count();
+  const std::vector<Node*> site_nodes = cluster_.get_site_nodes(site);
+  Node& node = draw_node(site);
+  const Duration max_duration = scenario_.max_fault_duration;
+  const Duration duration = context_.draw_duration(
+      random.draw_chance(0.3) ? Duration(2ms) : max_duration / 5, max_duration);
+
+  switch (kind) {
+    case FaultKind::crash_node:
+      return crash_node(node, duration);
+    case FaultKind::crash_site:
+      for (Node* member : site_nodes) crash_node(*member, context_.draw_duration(1ms, duration));
+      return;
+    case FaultKind::crash_cluster:
+      for (auto& [address, member] : cluster_.get_nodes()) {
+        crash_node(member, context_.draw_duration(1ms, duration));
+      }
+      return;
+    case FaultKind::stop_node_gracefully:
+      return stop_node_gracefully(node, duration);
+    case FaultKind::restore_old_disk:
+    case FaultKind::erase_disk:
+      return replace_disk(node, kind == FaultKind::erase_disk, duration);
+    case FaultKind::pause_node:
+      return pause_node(node, duration);
+    case FaultKind::pause_site:
+      for (Node* member : site_nodes) pause_node(*member, duration);
+      return;
+    case FaultKind::isolate_node:
+      record_node_fault("isolate node", node, duration);
+      cut_links({&node}, site_nodes, duration);
+      // A deposed leader that other sites still reach is the harder case.
+      if (other_site != site && random.draw_chance(0.3)) {
+        cut_links({&node}, cluster_.get_site_nodes(other_site), duration);
+      }
+      return;
+    case FaultKind::cut_node_link: {
+      record_node_fault("cut one link of node", node, duration);
+      Node& peer = draw_node(random.draw_chance(0.6) ? site : other_site);
+      return cut_links({&node}, {&peer}, duration);
+    }
+    case FaultKind::isolate_site:
+    case FaultKind::cut_site_link:
+      for (SiteId peer = 1; peer <= scenario_.get_site_count(); ++peer) {
+        if (peer == site || (kind == FaultKind::cut_site_link && peer != other_site)) continue;
+        record_fault("cut site link", site, peer, duration);
+        cut_links(site_nodes, cluster_.get_site_nodes(peer), duration);
+      }
+      return;
+    case FaultKind::degrade_site_network:
+      return degrade_links(site, site, duration);
+    case FaultKind::degrade_wide_area_network:
+      return degrade_links(site, other_site, duration);
+    case FaultKind::slow_disk:
+      record_node_fault("slow disk", node, duration + 3s);
+      node.machine.slow_disk_end_time = context_.get_time() + duration;
+      return;
+    case FaultKind::jump_clock:
+    case FaultKind::skew_clock:
+      return change_clock(node, kind, duration);
+    case FaultKind::isolate_new_leaders:
+      remaining_isolation_counts_[site] = 2 + random.draw_below(6);
+      return isolate_new_leader(node);
+  }
+}
+
+Node& FaultInjector::draw_node(SiteId site) {
+  Node* leader = cluster_.find_leader(site);
+  if (leader != nullptr && context_.random.draw_chance(0.5)) return *leader;
+  const std::vector<Node*> nodes = cluster_.get_site_nodes(site);
+  return *nodes[context_.random.draw_below(nodes.size())];
+}
+
+void FaultInjector::record_fault(std::string_view name, SiteId site, SiteId other_site,
+                                 Duration duration) {
+  context_.trace_event("FAULT {}: sites {} and {}, {} ms", name, site, other_site,
+                       to_milliseconds(duration));
+  ++context_.statistics[fmt::format("fault: {}", name)];
+  last_fault_end_time_ = std::max(last_fault_end_time_, context_.get_time() + duration);
+  cluster_.record_fault(site, other_site, context_.get_time() + duration);
+}
+
+void FaultInjector::record_node_fault(std::string_view name, const Node& node, Duration duration) {
+  context_.trace_event("the next fault strikes {}", node.machine.address);
+  record_fault(name, node.machine.address.site, node.machine.address.site, duration);
+}
+
+void FaultInjector::crash_node(Node& node, Duration duration) {
+  if (!node.process) return;
+  record_node_fault("crash", node, duration);
+  node.process.reset();
+  context_.loop.schedule_task(duration, [this, &node] { cluster_.start_node(node); });
+}
+
+void FaultInjector::stop_node_gracefully(Node& node, Duration duration) {
+  if (!node.process || node.process->is_stopping()) return;
+  record_node_fault("graceful stop", node, expected_graceful_stop_duration);
+  node.process->stop_gracefully([this, &node, duration] {
+    context_.loop.schedule_task(1ms, [this, &node, duration] {
+      if (is_stopping(node)) crash_node(node, duration);
+    });
+  });
+}
+
+void FaultInjector::replace_disk(Node& node, bool is_empty, Duration duration) {
+  const NodeAddress address = node.machine.address;
+  Node*& previous = replaced_disk_nodes_[address.site];
+  const bool is_other_disk_behind =
+      previous != nullptr && previous != &node &&
+      (!previous->process || previous->process->get_status().raft.is_recovering);
+  if (scenario_.node_counts[address.site - 1] == 1 || is_other_disk_behind) return;
+  previous = &node;
+  crash_node(node, duration);
+  record_node_fault(is_empty ? "empty disk" : "old disk", node, duration);
+  const std::vector<Disk>& copies = disk_copies_[address];
+  node.machine.disk = is_empty ? Disk() : copies[context_.random.draw_below(copies.size())];
+}
+
+void FaultInjector::pause_node(Node& node, Duration duration) {
+  if (!node.process || node.process->is_paused()) return;
+  record_node_fault("pause", node, duration);
+  node.pause_end_time = context_.get_time() + duration;
+  node.pause_duration += duration;
+  node.process->pause_until(node.pause_end_time);
+}
+
+void FaultInjector::change_clock(Node& node, FaultKind kind, Duration duration) {
+  const auto notify_process = [&node] {
+    if (node.process) node.process->notify_clock_changed();
+  };
+  if (kind == FaultKind::jump_clock) {
+    record_node_fault("clock jump", node, 1ms);
+    node.machine.clock.jump_forward(context_.draw_duration(10ms, 100s));
+  } else {
+    record_node_fault("clock drift", node, duration);
+    node.machine.clock.set_rate(draw_choice(context_.random, {0.05, 0.5, 0.9, 1.1, 2.0, 10.0}));
+    context_.loop.schedule_task(duration, [&node, notify_process] {
+      node.machine.clock.set_rate(1);
+      notify_process();
+    });
+  }
+  notify_process();
+}
+
+// Leaders that replicate only part of their log produce the histories of the Raft paper's Figure 8.
+void FaultInjector::isolate_new_leader(Node& node) {
+  std::uint64_t& remaining_count = remaining_isolation_counts_[node.machine.address.site];
+  if (remaining_count == 0 || context_.get_time() >= end_time_) return;
+  --remaining_count;
+  const Duration delay = context_.random.draw_chance(0.4)
+                             ? Duration(0)
+                             : context_.draw_duration(200us, 5ms + 2 * scenario_.max_disk_latency);
+  const Duration duration = context_.draw_duration(600ms, 1500ms);
+  record_node_fault("isolate new leader", node, delay + duration);
+  const auto isolate_node = [this, &node, duration] {
+    add_link_faults({&node}, cluster_.get_site_nodes(node.machine.address.site),
+                    {.loss_probability = 1}, /*is_one_way=*/false, duration);
+  };
+  context_.loop.schedule_task(delay, isolate_node);
+}
+
+void FaultInjector::add_link_faults(const std::vector<Node*>& sources,
+                                    const std::vector<Node*>& destinations, const LinkFault& fault,
+                                    bool is_one_way, Duration duration) {
+  for (const Node* source : sources) {
+    for (const Node* destination : destinations) {
+      if (source == destination) continue;
+      const NodeAddress from = source->machine.address;
+      const NodeAddress to = destination->machine.address;
+      cluster_.get_network().add_fault({from, to}, fault, duration);
+      if (!is_one_way) cluster_.get_network().add_fault({to, from}, fault, duration);
+    }
+  }
+}
+
+void FaultInjector::cut_links(std::vector<Node*> first, std::vector<Node*> second,
+                              Duration duration) {
+  Random& random = context_.random;
+  const LinkFault fault = random.draw_chance(0.6)
+                              ? LinkFault{.loss_probability = 1}
+                              : LinkFault{.hold_until = context_.get_time() + duration};
+  if (random.draw_chance(0.5)) std::swap(first, second);
+  const bool is_one_way = random.draw_chance(0.35);
+  context_.trace_event("cut from {} to {}: one_way={} loss={}", first[0]->machine.address,
+                       second[0]->machine.address, is_one_way, fault.loss_probability);
+  add_link_faults(first, second, fault, is_one_way, duration);
+}
+
+void FaultInjector::degrade_links(SiteId site, SiteId other_site, Duration duration) {
+  Random& random = context_.random;
+  const LinkFault fault{.loss_probability = draw_choice(random, {0.0, 0.02, 0.2}),
+                        .repeat_probability = draw_choice(random, {0.0, 0.1, 0.5}),
+                        .delay_probability = draw_choice(random, {0.0, 0.1, 0.5}),
+                        .max_delay = draw_choice<Duration>(random, {20ms, 500ms, 5s})};
+  record_fault("lose, delay and repeat messages", site, other_site, duration + fault.max_delay);
+  add_link_faults(cluster_.get_site_nodes(site), cluster_.get_site_nodes(other_site), fault,
+                  /*is_one_way=*/site == other_site, duration);
+}
+
+}  // namespace interlock::simulation

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+
+#include "simulation/context.h"
+#include "support/memory_log_store.h"
+#include "support/memory_row_store.h"
+
+namespace interlock::simulation {
+
+// A monotonic clock that can jump forward and run at the wrong rate.
+class Clock {
+ public:
+  explicit Clock(Context& context)
+      : context_(context), local_origin_(context.draw_duration(1ms, 10'000h)) {}
+
+  TimePoint get_time() const {
+    return local_origin_ + scale_duration(context_.get_time() - true_origin_, rate_);
+  }
+  // Returns the true time that passes until get_time() reaches `deadline`, at the current rate.
+  Duration get_delay(TimePoint deadline) const {
+    return scale_duration(deadline - get_time(), 1 / rate_) + 1us;
+  }
+  // Returns the total by which the clock has fallen behind while it ran slowly.
+  Duration get_lag() const {
+    return lag_ + scale_duration(context_.get_time() - true_origin_, std::max(0.0, 1 - rate_));
+  }
+
+  void jump_forward(Duration duration) { local_origin_ += duration; }
+  void set_rate(double rate) {
+    local_origin_ = get_time();
+    lag_ = get_lag();
+    true_origin_ = context_.get_time();
+    rate_ = rate;
+  }
+
+ private:
+  static Duration scale_duration(Duration duration, double factor) {
+    return std::chrono::floor<Duration>(duration * factor);
+  }
+
+  Context& context_;
+  TimePoint local_origin_;
+  TimePoint true_origin_;
+  Duration lag_{};
+  double rate_ = 1;
+};
+
+struct Disk {
+  support::LogContents log;
+  support::RowContents rows;
+};
+
+// The hardware of one node, which outlives its processes.
+struct Machine {
+  NodeAddress address;
+  Clock clock;
+  Disk disk;
+  TimePoint slow_disk_end_time;
+};
+
+}  // namespace interlock::simulation

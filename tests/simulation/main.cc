@@ -1,0 +1,118 @@
+// Runs a range of simulation seeds. See docs/simulation.md.
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <cstring>
+#include <map>
+#include <thread>
+
+#include "base/check.h"
+#include "simulation/simulation.h"
+
+namespace interlock::simulation {
+namespace {
+
+constexpr rlim_t max_cpu_seconds_per_seed = 120;
+
+struct RunnerOptions {
+  std::pair<std::uint64_t, std::uint64_t> seeds{1, 1000};
+  unsigned job_count = std::thread::hardware_concurrency();
+  std::uint64_t max_failure_count = 20;
+  TraceLevel trace_level = TraceLevel::none;
+};
+
+// Each seed runs in its own process, so that a failed CHECK or an endless loop fails only that seed.
+class SeedRunner {
+ public:
+  explicit SeedRunner(const RunnerOptions& options) : options_(options) {}
+
+  // Returns true if every seed passed.
+  bool run_seeds() {
+    const unsigned job_count = options_.trace_level == TraceLevel::none ? options_.job_count : 1;
+    for (std::uint64_t seed = options_.seeds.first;
+         seed <= options_.seeds.second && failure_count_ < options_.max_failure_count; ++seed) {
+      start_child(seed);
+      if (children_.size() >= job_count) wait_for_child();
+    }
+    while (!children_.empty()) wait_for_child();
+    for (const auto& [name, count] : statistics_) fmt::print("{:>12} {}\n", count, name);
+    fmt::print("{} seeds, {} failed\n", seed_count_, failure_count_);
+    return failure_count_ == 0;
+  }
+
+ private:
+  struct Child {
+    std::uint64_t seed;
+    int result_descriptor;
+  };
+
+  // The child writes its violation on the first line, then one statistic on each.
+  void start_child(std::uint64_t seed) {
+    const int descriptor = memfd_create("result", 0);
+    std::fflush(stdout);
+    const pid_t process_id = fork();
+    CHECK(descriptor >= 0 && process_id >= 0);
+    if (process_id > 0) {
+      children_[process_id] = {seed, descriptor};
+      return;
+    }
+    const rlimit cpu_limit{max_cpu_seconds_per_seed, max_cpu_seconds_per_seed};
+    setrlimit(RLIMIT_CPU, &cpu_limit);
+    std::setvbuf(stdout, nullptr, _IOLBF, 0);
+    const SimulationResult result = run_simulation(seed, options_.trace_level);
+    std::string text = result.violation.value_or("");
+    for (const auto& [name, count] : result.statistics) text += fmt::format("\n{} {}", count, name);
+    std::_Exit(write(descriptor, text.data(), text.size()) == std::ssize(text) ? 0 : 1);
+  }
+
+  void wait_for_child() {
+    int status = 0;
+    const Child child = children_.extract(wait(&status)).mapped();
+    std::string text(lseek(child.result_descriptor, 0, SEEK_END), '\0');
+    CHECK(pread(child.result_descriptor, text.data(), text.size(), 0) == std::ssize(text));
+    close(child.result_descriptor);
+
+    const std::vector<std::string> lines = absl::StrSplit(text, '\n');
+    for (std::size_t index = 1; index < lines.size(); ++index) {
+      statistics_[lines[index].substr(lines[index].find(' ') + 1)] += std::stoull(lines[index]);
+    }
+    ++seed_count_;
+    if (status == 0 && lines[0].empty()) return;
+    ++failure_count_;
+    fmt::print("seed {}: {}\n", child.seed,
+               status == 0 ? lines[0] : fmt::format("crash: wait status={}", status));
+  }
+
+  const RunnerOptions options_;
+  std::map<pid_t, Child> children_;
+  Statistics statistics_;
+  std::uint64_t seed_count_ = 0;
+  std::uint64_t failure_count_ = 0;
+};
+
+}  // namespace
+}  // namespace interlock::simulation
+
+int main(int argument_count, char** arguments) {
+  using interlock::simulation::TraceLevel;
+  interlock::simulation::RunnerOptions options;
+  CLI::App application("Runs whole Interlock clusters under faults, in virtual time");
+  application.add_option("--seeds", options.seeds, "The first and last seed, as FIRST:LAST")
+      ->delimiter(':');
+  application.add_option("--jobs", options.job_count, "The number of seeds that run at once");
+  application.add_option("--max-failures", options.max_failure_count,
+                         "Start no more seeds after this many failures");
+  application.add_flag_callback(
+      "--trace", [&] { options.trace_level = TraceLevel::events; },
+      "Print faults, node events, statements and answers");
+  application.add_flag_callback(
+      "--trace-messages", [&] { options.trace_level = TraceLevel::messages; },
+      "Also print every message between nodes");
+  CLI11_PARSE(application, argument_count, arguments);
+  return interlock::simulation::SeedRunner(options).run_seeds() ? 0 : 1;
+}

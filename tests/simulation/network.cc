@@ -1,0 +1,71 @@
+#include "simulation/network.h"
+
+#include <algorithm>
+
+#include "simulation/message_format.h"
+
+namespace interlock::simulation {
+namespace {
+
+constexpr Duration site_latency = 100us;
+
+}  // namespace
+
+Network::Network(Context& context, const Scenario& scenario, DeliverFunction deliver)
+    : context_(context), deliver_(std::move(deliver)) {
+  for (SiteId first = 1; first <= scenario.get_site_count(); ++first) {
+    for (SiteId second = first; second <= scenario.get_site_count(); ++second) {
+      const Duration latency =
+          first == second
+              ? site_latency
+              : context.draw_duration(scenario.min_round_trip, scenario.max_round_trip) / 2;
+      for (NodeId left = 1; left <= scenario.node_counts[first - 1]; ++left) {
+        for (NodeId right = 1; right <= scenario.node_counts[second - 1]; ++right) {
+          links_[{{first, left}, {second, right}}].latency = latency;
+          links_[{{second, right}, {first, left}}].latency = latency;
+        }
+      }
+    }
+  }
+}
+
+void Network::send_message(Link link, site::Lane lane, const proto::PeerMessage& message) {
+  LinkState& state = links_.at(link);
+  const TimePoint now = context_.get_time();
+  Random& random = context_.random;
+  std::erase_if(state.faults, [&](const auto& entry) { return entry.second <= now; });
+
+  const Duration latency = state.latency + Duration(random.draw_below(site_latency.count()));
+  TimePoint arrival_time = now + latency;
+  for (const auto& [fault, end_time] : state.faults) {
+    if (random.draw_chance(fault.loss_probability)) return;
+    const TimePoint late_time = now + latency + context_.draw_duration(1ms, fault.max_delay);
+    if (random.draw_chance(fault.repeat_probability)) schedule_delivery(link, late_time, message);
+    if (random.draw_chance(fault.delay_probability)) {
+      schedule_delivery(link, late_time, message);
+      return;
+    }
+    arrival_time = std::max(arrival_time, fault.hold_until + latency);
+  }
+  TimePoint& last_arrival_time = state.last_arrival_times.at(static_cast<std::size_t>(lane));
+  last_arrival_time = std::max(last_arrival_time, arrival_time);
+  schedule_delivery(link, last_arrival_time, message);
+}
+
+void Network::add_fault(Link link, const LinkFault& fault, Duration duration) {
+  LinkState& state = links_.at(link);
+  const TimePoint end_time = context_.get_time() + duration;
+  state.faults.emplace_back(fault, end_time);
+  quiet_time_ = std::max(quiet_time_, end_time + fault.max_delay + 2 * state.latency);
+}
+
+void Network::schedule_delivery(Link link, TimePoint time, const proto::PeerMessage& message) {
+  context_.loop.schedule_task(time - context_.get_time(), [this, link, copy = message]() mutable {
+    if (context_.trace_level == TraceLevel::messages) {
+      context_.trace_event("{} -> {}: {}", link.first, link.second, format_message(copy));
+    }
+    deliver_(link, std::move(copy));
+  });
+}
+
+}  // namespace interlock::simulation

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "proto/peer.pb.h"
+#include "simulation/context.h"
+#include "simulation/scenario.h"
+#include "site/replica.h"
+
+namespace interlock::simulation {
+
+// What a fault does to the messages of a link.
+struct LinkFault {
+  double loss_probability = 0;
+  double repeat_probability = 0;
+  double delay_probability = 0;  // A delayed message is overtaken by later ones.
+  Duration max_delay = 1ms;
+  // Every message waits until this time, in order, as on a TCP connection that stalls.
+  TimePoint hold_until{};
+};
+
+// One-way links between all nodes. Without a fault, each lane of a link delivers once and in order.
+class Network {
+ public:
+  using Link = std::pair<NodeAddress, NodeAddress>;  // Source and destination.
+  using DeliverFunction = std::function<void(Link, proto::PeerMessage)>;
+
+  Network(Context& context, const Scenario& scenario, DeliverFunction deliver);
+
+  void send_message(Link link, site::Lane lane, const proto::PeerMessage& message);
+
+  // Applies `fault` to `link` for `duration`, together with its other faults.
+  void add_fault(Link link, const LinkFault& fault, Duration duration);
+  // Returns the time by which every fault, and every message that one delayed, has ended.
+  TimePoint get_quiet_time() const { return quiet_time_; }
+
+ private:
+  struct LinkState {
+    Duration latency;
+    std::array<TimePoint, 2> last_arrival_times;  // For each lane.
+    std::vector<std::pair<LinkFault, TimePoint>> faults;  // With their end times.
+  };
+
+  void schedule_delivery(Link link, TimePoint time, const proto::PeerMessage& message);
+
+  Context& context_;
+  DeliverFunction deliver_;
+  std::map<Link, LinkState> links_;
+  TimePoint quiet_time_;
+};
+
+}  // namespace interlock::simulation

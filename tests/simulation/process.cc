@@ -1,0 +1,208 @@
+#include "simulation/process.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "sql/execute/operation_executor.h"
+
+namespace interlock::simulation {
+namespace {
+
+constexpr Duration client_latency = 100us;
+constexpr std::size_t max_overdue_turn_count = 2000;
+
+}  // namespace
+
+class Process::ClientTransport final : public pgwire::Transport {
+ public:
+  ClientTransport(Process& process, ConnectionId id, std::shared_ptr<ClientSocket> socket)
+      : process_(process), id_(id), socket_(std::move(socket)) {}
+
+  ~ClientTransport() override {
+    connection.reset();
+    process_.context_.loop.schedule_task(client_latency,
+                                         [socket = socket_] { socket->on_closed(); });
+  }
+
+  void send_bytes(std::string_view bytes) override {
+    process_.context_.loop.schedule_task(
+        client_latency, [socket = socket_, copy = std::string(bytes)] { socket->on_bytes(copy); });
+  }
+  std::size_t get_unsent_byte_count() const override { return 0; }
+  void set_reading_paused(bool /*is_paused*/) override {}
+  void start_tls() override {}
+  void close() override { process_.close_connection(id_); }
+
+  std::unique_ptr<pgwire::Connection> connection;
+
+ private:
+  Process& process_;
+  ConnectionId id_;
+  std::shared_ptr<ClientSocket> socket_;
+};
+
+Process::Process(Context& context, const Scenario& scenario, Network& network, Machine& machine,
+                 std::function<void()> on_progress)
+    : context_(context),
+      scenario_(scenario),
+      network_(network),
+      machine_(machine),
+      on_progress_(std::move(on_progress)),
+      thread_latency_(context.draw_duration(5us, 500us)),
+      disk_environment_{std::bind_front(&Process::schedule_task, this),
+                        std::bind_front(&Process::draw_disk_latency, this), context.random},
+      log_store_(machine.disk.log, disk_environment_),
+      row_store_(machine.disk.rows, disk_environment_),
+      executor_(sql::create_operation_executor()) {
+  replica_ = site::create_replica({.address = machine.address,
+                                   .node_counts = scenario.node_counts,
+                                   .raft = scenario.raft,
+                                   .tuner = scenario.tuner,
+                                   .seed = context.random.draw_bits()},
+                                  log_store_, row_store_, *executor_, *this);
+  gateway_ = txn::create_gateway({.address = machine.address,
+                                  .site_count = scenario.get_site_count(),
+                                  .is_retry_backoff_enabled = scenario.tuner.retry_backoff_enabled,
+                                  .seed = context.random.draw_bits()},
+                                 *this);
+  server_ = pgwire::create_server({.is_authentication_enabled = false}, *gateway_, *this);
+  schedule_turn(Duration(0));
+}
+
+Process::~Process() {
+  *is_alive_ = false;
+  log_store_.simulate_crash();
+  row_store_.simulate_crash();
+  context_.statistics["snapshots installed"] += row_store_.get_installed_snapshot_count();
+}
+
+void Process::receive_message(NodeAddress source, proto::PeerMessage message) {
+  schedule_task(Duration(0), [this, source, message = std::move(message)]() mutable {
+    replica_->receive_message(source, std::move(message));
+  });
+}
+
+Process::ConnectionId Process::accept_connection(std::shared_ptr<ClientSocket> socket) {
+  const ConnectionId id = context_.random.draw_bits();
+  transports_[id] = std::make_unique<ClientTransport>(*this, id, std::move(socket));
+  schedule_task(client_latency, [this, id] {
+    ClientTransport& transport = *transports_.at(id);
+    transport.connection = server_->accept_connection(transport, {});
+  });
+  return id;
+}
+
+void Process::receive_bytes(ConnectionId id, std::string bytes) {
+  schedule_task(client_latency, [this, id, bytes = std::move(bytes)] {
+    const auto transport = transports_.find(id);
+    if (transport != transports_.end()) transport->second->connection->receive_bytes(bytes);
+  });
+}
+
+void Process::close_connection(ConnectionId id) {
+  schedule_task(client_latency, [this, id] { transports_.erase(id); });
+}
+
+void Process::pause_until(TimePoint end_time) {
+  pause_end_time_ = std::max(pause_end_time_, end_time);
+  context_.loop.schedule_task(end_time - context_.get_time(), [this, is_alive = is_alive_] {
+    if (*is_alive && !is_paused()) run_ready_tasks();
+  });
+}
+
+void Process::stop_gracefully(std::function<void()> on_stopped) {
+  is_stopping_ = true;
+  schedule_task(Duration(0), [this, on_stopped = std::move(on_stopped)] {
+    for (const auto& [id, transport] : transports_) {
+      if (transport->connection) transport->connection->shut_down();
+    }
+    replica_->stop_gracefully(on_stopped);
+  });
+}
+
+void Process::send_message(NodeAddress destination, site::Lane lane,
+                           const proto::PeerMessage& message) {
+  if (*is_alive_) network_.send_message({machine_.address, destination}, lane, message);
+}
+
+void Process::send_gateway_reply(proto::GatewayReply reply) {
+  schedule_task(thread_latency_, [this, reply = std::move(reply)]() mutable {
+    gateway_->receive_reply(std::move(reply));
+  });
+}
+
+void Process::run_in_background(std::function<void()> work, std::function<void()> on_done) {
+  const Duration max_delay = context_.random.draw_chance(0.05) ? 300ms : 2ms;
+  const Duration delay = context_.draw_duration(10us, max_delay);
+  schedule_task(delay, std::move(work));
+  schedule_task(delay + context_.draw_duration(10us, max_delay), std::move(on_done));
+}
+
+void Process::log_event(std::string_view message) {
+  context_.trace_event("{}: {}", machine_.address, message);
+}
+
+void Process::send_request(proto::GatewayRequest request) {
+  schedule_task(thread_latency_, [this, request = std::move(request)]() mutable {
+    replica_->receive_gateway_request(std::move(request));
+  });
+}
+
+WallTime Process::get_wall_time() const { return WallTime(get_time().time_since_epoch()); }
+
+void Process::fill_secure_random(std::span<char> bytes) {
+  for (char& byte : bytes) byte = static_cast<char>(context_.random.draw_bits());
+}
+
+void Process::broadcast_cancel(pgwire::CancelKey key) {
+  schedule_task(thread_latency_, [this, key] { server_->cancel_request(key); });
+}
+
+void Process::schedule_task(Duration delay, std::function<void()> task) {
+  context_.loop.schedule_task(delay, [this, is_alive = is_alive_, task = std::move(task)]() mutable {
+    if (!*is_alive) return;
+    ready_tasks_.push_back(std::move(task));
+    if (!is_paused()) run_ready_tasks();
+  });
+}
+
+void Process::run_ready_tasks() {
+  for (const std::function<void()>& task : ready_tasks_) task();
+  ready_tasks_.clear();
+  schedule_turn(thread_latency_ / 4);
+}
+
+void Process::schedule_turn(Duration delay) {
+  const TimePoint time = context_.get_time() + delay;
+  if (time >= next_turn_time_) return;
+  next_turn_time_ = time;
+  context_.loop.schedule_task(delay, [this, is_alive = is_alive_, time] {
+    if (!*is_alive || time != next_turn_time_) return;
+    next_turn_time_ = TimePoint::max();
+    if (!is_paused()) run_turn();
+  });
+}
+
+void Process::run_turn() {
+  if (get_time() >= server_->get_next_deadline()) server_->run_timers();
+  if (get_time() >= gateway_->get_next_deadline()) gateway_->run_timers();
+  replica_->process_pending_work();
+  on_progress_();
+
+  const TimePoint now = get_time();
+  const TimePoint deadline = std::min({replica_->get_next_deadline(), gateway_->get_next_deadline(),
+                                       server_->get_next_deadline(), now + 1h});
+  overdue_turn_count_ = deadline <= now ? overdue_turn_count_ + 1 : 0;
+  if (overdue_turn_count_ > max_overdue_turn_count) {
+    throw Violation("busy loop: the next deadline of {} stays in the past", machine_.address);
+  }
+  schedule_turn(machine_.clock.get_delay(std::max(deadline, now + 5us)));
+}
+
+Duration Process::draw_disk_latency() {
+  return context_.get_time() < machine_.slow_disk_end_time
+             ? context_.draw_duration(20ms, 1500ms)
+             : context_.draw_duration(100us, scenario_.max_disk_latency);
+}
+
+}  // namespace interlock::simulation

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "pgwire/connection.h"
+#include "simulation/machine.h"
+#include "simulation/network.h"
+#include "site/replica.h"
+#include "txn/gateway.h"
+
+namespace interlock::simulation {
+
+// The client's end of a connection. The process holds it until the connection ends.
+struct ClientSocket {
+  std::function<void(std::string_view)> on_bytes;
+  std::function<void()> on_closed;
+};
+
+// One start of a node: the production replica, gateway and protocol server, wired as src/node wires
+// them but on virtual time. Destroying it is a crash with loss of power.
+class Process final : site::ReplicaEnvironment,
+                      txn::GatewayEnvironment,
+                      pgwire::ServerEnvironment {
+ public:
+  using ConnectionId = std::uint64_t;
+
+  // `on_progress` runs after each turn of the replica.
+  Process(Context& context, const Scenario& scenario, Network& network, Machine& machine,
+          std::function<void()> on_progress);
+  ~Process() override;
+
+  void receive_message(NodeAddress source, proto::PeerMessage message);
+
+  ConnectionId accept_connection(std::shared_ptr<ClientSocket> socket);
+  // These ignore a connection that has ended, or that belongs to another process.
+  void receive_bytes(ConnectionId id, std::string bytes);
+  void close_connection(ConnectionId id);
+
+  // Runs nothing until `end_time`, as after SIGSTOP.
+  void pause_until(TimePoint end_time);
+  bool is_paused() const { return context_.get_time() < pause_end_time_; }
+  void stop_gracefully(std::function<void()> on_stopped);
+  bool is_stopping() const { return is_stopping_; }
+  // Call it after changing the machine's clock.
+  void notify_clock_changed() { schedule_turn(Duration(0)); }
+
+  site::ReplicaStatus get_status() const { return replica_->get_status(); }
+  bool is_log_synced() const { return log_store_.is_synced(); }
+  const support::RowMap& get_rows() const { return row_store_.get_rows(); }
+
+ private:
+  class ClientTransport;
+
+  TimePoint get_time() const override { return machine_.clock.get_time(); }
+  void send_message(NodeAddress destination, site::Lane lane,
+                    const proto::PeerMessage& message) override;
+  void send_gateway_reply(proto::GatewayReply reply) override;
+  void run_in_background(std::function<void()> work, std::function<void()> on_done) override;
+  void log_event(std::string_view message) override;
+  void send_request(proto::GatewayRequest request) override;
+  WallTime get_wall_time() const override;
+  void fill_secure_random(std::span<char> bytes) override;
+  void broadcast_cancel(pgwire::CancelKey key) override;
+
+  // Runs `task` after `delay` or the current pause, unless the process has ended by then.
+  void schedule_task(Duration delay, std::function<void()> task);
+  void run_ready_tasks();
+  // A turn runs the timers and pending work of every component.
+  void schedule_turn(Duration delay);
+  void run_turn();
+  Duration draw_disk_latency();
+
+  Context& context_;
+  const Scenario& scenario_;
+  Network& network_;
+  Machine& machine_;
+  std::function<void()> on_progress_;
+  const Duration thread_latency_;  // From one thread of the node to another.
+  std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
+  bool is_stopping_ = false;
+  TimePoint pause_end_time_;
+  std::vector<std::function<void()>> ready_tasks_;
+  TimePoint next_turn_time_ = TimePoint::max();
+  std::size_t overdue_turn_count_ = 0;
+
+  support::DiskEnvironment disk_environment_;
+  support::MemoryLogStore log_store_;
+  support::MemoryRowStore row_store_;
+  std::unique_ptr<kv::OperationExecutor> executor_;
+  std::unique_ptr<site::Replica> replica_;
+  std::unique_ptr<txn::Gateway> gateway_;
+  std::unique_ptr<pgwire::Server> server_;
+  std::map<ConnectionId, std::unique_ptr<ClientTransport>> transports_;
+};
+
+}  // namespace interlock::simulation

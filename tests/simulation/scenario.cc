@@ -1,0 +1,78 @@
+#include "simulation/scenario.h"
+
+#include <fmt/format.h>
+
+#include "simulation/context.h"
+
+namespace interlock::simulation {
+namespace {
+
+// Small limits make checkpoints, log reads and snapshots happen within seconds.
+raft::Options draw_raft_options(Random& random) {
+  raft::Options options;
+  options.checkpoint_entry_count = draw_choice<std::uint64_t>(random, {10, 40, 200, 200'000});
+  options.retained_log_bytes = draw_choice<std::uint64_t>(random, {0, 1000, 1 << 20});
+  options.max_retained_log_bytes =
+      options.retained_log_bytes + draw_choice<std::uint64_t>(random, {0, 4000, 1 << 20});
+  options.max_cache_bytes = draw_choice<std::size_t>(random, {0, 2000, 1 << 20});
+  options.max_message_bytes = draw_choice<std::size_t>(random, {100, 1000, 1 << 20});
+  options.max_inflight_bytes = draw_choice<std::size_t>(random, {2000, 1 << 20});
+  return options;
+}
+
+}  // namespace
+
+Scenario draw_scenario(Random& random) {
+  Scenario scenario;
+  scenario.node_counts.resize(draw_choice<std::size_t>(random, {1, 2, 2, 3, 3, 3, 3, 4}));
+  for (NodeId& count : scenario.node_counts) {
+    count = draw_choice<NodeId>(random, {1, 1, 2, 3, 3, 3, 3, 3, 3, 3, 3, 5});
+  }
+  scenario.min_round_trip = draw_choice<Duration>(random, {2ms, 20ms, 80ms, 80ms, 80ms, 160ms});
+  scenario.max_round_trip = scenario.min_round_trip * 3 / 2;
+  scenario.max_disk_latency = draw_choice<Duration>(random, {300us, 3ms, 30ms});
+  scenario.raft = draw_raft_options(random);
+  if (random.draw_chance(0.6)) {
+    scenario.tuner.initial_timeout_ms = draw_choice<double>(random, {5, 100, 1000, 5000});
+  }
+  scenario.tuner.retry_backoff_enabled = random.draw_chance(0.7);
+
+  // A few runs outlast the transaction deadline and the lifetime of id blocks.
+  const bool is_long = random.draw_chance(0.04);
+  scenario.load_duration = is_long ? 45s : draw_choice<Duration>(random, {4s, 8s, 12s});
+  scenario.clients_per_site = 2 + random.draw_below(5);
+  const auto transaction_count = draw_choice<std::int64_t>(random, {150, 300, 600});
+  scenario.mean_think_time = scenario.load_duration * scenario.clients_per_site *
+                             scenario.get_site_count() / transaction_count;
+  scenario.rows_per_site = draw_choice(random, {1, 2, 4, 8});
+  scenario.max_statement_count = draw_choice<std::size_t>(random, {2, 3, 6});
+  scenario.remote_probability = draw_choice(random, {0.2, 0.4, 0.8});
+  scenario.counter_probability = draw_choice(random, {0.0, 0.4, 0.4, 0.95});
+  scenario.read_probability = draw_choice(random, {0.1, 0.4, 0.6});
+  scenario.scan_probability = draw_choice(random, {0.0, 0.1, 0.4});
+  scenario.has_schema_changes = random.draw_chance(0.3);
+
+  const double kind_probability = random.draw_chance(0.05) ? 0 : draw_choice(random, {0.15, 0.5});
+  for (std::size_t kind = 0; kind < fault_kind_count; ++kind) {
+    if (random.draw_chance(kind_probability)) {
+      scenario.fault_kinds.push_back(static_cast<FaultKind>(kind));
+    }
+  }
+  scenario.mean_fault_interval =
+      scenario.load_duration / draw_choice<std::int64_t>(random, {2, 5, 12, 25});
+  scenario.max_fault_duration = is_long ? 40s : draw_choice<Duration>(random, {1s, 3s, 7s});
+  return scenario;
+}
+
+std::string format_scenario(const Scenario& scenario) {
+  return fmt::format(
+      "node_counts={} round_trip_ms={} disk_ms={} load_ms={} clients_per_site={} rows_per_site={} "
+      "initial_timeout_ms={} checkpoint_entry_count={} schema_changes={} fault_kind_count={}",
+      fmt::join(scenario.node_counts, ","), to_milliseconds(scenario.min_round_trip),
+      to_milliseconds(scenario.max_disk_latency), to_milliseconds(scenario.load_duration),
+      scenario.clients_per_site, scenario.rows_per_site,
+      scenario.tuner.initial_timeout_ms.value_or(0), scenario.raft.checkpoint_entry_count,
+      scenario.has_schema_changes, scenario.fault_kinds.size());
+}
+
+}  // namespace interlock::simulation

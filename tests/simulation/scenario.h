@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/random.h"
+#include "base/time.h"
+#include "raft/options.h"
+#include "tuner/tuner_options.h"
+
+namespace interlock::simulation {
+
+enum class FaultKind {
+  crash_node,
+  crash_site,
+  crash_cluster,
+  stop_node_gracefully,
+  restore_old_disk,
+  erase_disk,
+  pause_node,
+  pause_site,
+  isolate_node,
+  cut_node_link,
+  isolate_site,
+  cut_site_link,
+  degrade_site_network,
+  degrade_wide_area_network,
+  slow_disk,
+  jump_clock,
+  skew_clock,
+  isolate_new_leaders,
+};
+inline constexpr std::size_t fault_kind_count = 18;
+
+// The shape of one run. Each seed enables only some faults and statements, which finds more defects
+// than mixing all of them in every run.
+struct Scenario {
+  std::vector<NodeId> node_counts;  // For each site.
+  Duration min_round_trip{};
+  Duration max_round_trip{};
+  Duration max_disk_latency{};
+  raft::Options raft;
+  tuner::TunerOptions tuner;
+
+  Duration load_duration{};
+  std::size_t clients_per_site = 0;
+  Duration mean_think_time{};
+  int rows_per_site = 0;  // In each table.
+  std::size_t max_statement_count = 0;
+  double remote_probability = 0;
+  double counter_probability = 0;
+  double read_probability = 0;
+  double scan_probability = 0;
+  bool has_schema_changes = false;
+
+  std::vector<FaultKind> fault_kinds;  // May be empty.
+  Duration mean_fault_interval{};
+  Duration max_fault_duration{};
+
+  SiteId get_site_count() const { return node_counts.size(); }
+};
+
+Scenario draw_scenario(Random& random);
+std::string format_scenario(const Scenario& scenario);
+
+}  // namespace interlock::simulation

@@ -1,0 +1,150 @@
+#include "simulation/simulation.h"
+
+#include <algorithm>
+#include <deque>
+#include <utility>
+#include <vector>
+
+#include "simulation/availability_probe.h"
+#include "simulation/fault_injector.h"
+#include "simulation/schema_client.h"
+#include "simulation/transaction_client.h"
+
+namespace interlock::simulation {
+namespace {
+
+class Simulation {
+ public:
+  explicit Simulation(Context& context)
+      : context_(context),
+        scenario_(draw_scenario(context.random)),
+        cluster_(context, scenario_),
+        fault_injector_(context, scenario_, cluster_),
+        workload_(context, scenario_),
+        administrator_(context, cluster_, 1, "administrator"),
+        schema_client_(context, scenario_, cluster_) {
+    context.trace_event("{}", format_scenario(scenario_));
+    for (SiteId site = 1; site <= scenario_.get_site_count(); ++site) {
+      probe_clients_.emplace_back(context, cluster_, site, fmt::format("probe {}", site));
+      for (std::size_t index = 1; index <= scenario_.clients_per_site; ++index) {
+        clients_.emplace_back(context, scenario_, cluster_, workload_, site,
+                              fmt::format("client {}.{}", site, index));
+      }
+    }
+  }
+
+  void run_phases() {
+    wait_for_convergence();
+    start_task(create_schema());
+    wait_for_tasks("unavailable: the schema is not created", 20s);
+
+    const TimePoint end_time = context_.get_time() + scenario_.load_duration;
+    start_task(fault_injector_.inject_faults(end_time));
+    start_task(schema_client_.change_schema(end_time));
+    for (TransactionClient& client : clients_) start_task(client.run_transactions(end_time));
+    for (SqlClient& client : probe_clients_) {
+      start_task(probe_availability(context_, scenario_, cluster_, client, end_time));
+    }
+    wait_for_tasks("no answer: a client or a graceful stop still waits",
+                   scenario_.load_duration + 2 * scenario_.max_fault_duration + 120s);
+
+    wait_for_convergence();
+    start_task(wait_for_idle_sites());
+    wait_for_tasks("locks left: a site still has locks or transactions", 10s);
+    for (TransactionClient& client : clients_) start_task(client.settle_outcomes());
+    wait_for_tasks("in doubt: pg_xact_status() gives no definite answer", 30s);
+    start_task(schema_client_.check_schema());
+    wait_for_tasks("unavailable: the schema cannot be read", 30s);
+    start_task(clients_.front().read_final_state());
+    wait_for_tasks("unavailable: the final state cannot be read", 10s);
+    check_history(workload_.get_history());
+    wait_for_convergence();
+  }
+
+ private:
+  void start_task(Task<> task) { tasks_.emplace_back(std::move(task)).start(); }
+
+  // Rethrows the first exception of a task.
+  void wait_for_tasks(std::string_view violation, Duration timeout) {
+    wait_until(violation, timeout, [this] {
+      std::erase_if(tasks_, [](Task<>& task) {
+        if (task.is_done()) task.take_result();
+        return task.is_done();
+      });
+      return tasks_.empty();
+    });
+  }
+
+  void wait_for_convergence() {
+    wait_until("diverged replicas: a node lags or has other rows than its leader", 25s,
+               [this] { return cluster_.has_converged(); });
+  }
+
+  void wait_until(std::string_view violation, Duration timeout,
+                  const std::function<bool()>& is_done) {
+    const TimePoint deadline = context_.get_time() + timeout;
+    while (!is_done()) {
+      if (context_.get_time() >= deadline) {
+        throw Violation("{} after {} ms", violation, to_milliseconds(timeout));
+      }
+      context_.loop.run_for(20ms);
+    }
+  }
+
+  Task<> create_schema() {
+    const std::vector<std::string> statements = workload_.get_setup_statements();
+    for (auto statement = statements.begin(); statement != statements.end();) {
+      const Response response = co_await administrator_.execute_query(*statement);
+      if (response.is_success()) {
+        ++statement;
+      } else if (is_retryable_abort(response)) {
+        co_await context_.sleep_for(100ms);
+      } else {
+        throw Violation("unexpected error: \"{}\" received {} {}", *statement, response.error_code,
+                        response.error_message);
+      }
+    }
+  }
+
+  Task<> wait_for_idle_sites() {
+    const std::string query =
+        "SELECT active_transactions, prepared_transactions, locks FROM interlock_sites";
+    const Row idle_row = {"0", "0", "0"};
+    const std::vector<Row> expected(scenario_.get_site_count(), idle_row);
+    while (true) {
+      const Response response = co_await administrator_.execute_query(query);
+      if (response.is_success() && response.results.at(0).rows == expected) break;
+      co_await context_.sleep_for(200ms);
+    }
+  }
+
+  Context& context_;
+  const Scenario scenario_;
+  Cluster cluster_;
+  FaultInjector fault_injector_;
+  Workload workload_;
+  SqlClient administrator_;
+  SchemaClient schema_client_;
+  std::deque<SqlClient> probe_clients_;
+  std::deque<TransactionClient> clients_;
+  std::vector<Task<>> tasks_;
+};
+
+}  // namespace
+
+SimulationResult run_simulation(std::uint64_t seed, TraceLevel trace_level) {
+  Context context(seed, trace_level);
+  SimulationResult result;
+  try {
+    Simulation(context).run_phases();
+  } catch (const Violation& violation) {
+    result.violation = violation.what();
+  } catch (const std::exception& failure) {
+    result.violation = fmt::format("exception: {}", failure.what());
+  }
+  context.statistics["simulated seconds"] = context.get_time().time_since_epoch() / 1s;
+  result.statistics = std::move(context.statistics);
+  return result;
+}
+
+}  // namespace interlock::simulation

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "simulation/context.h"
+
+namespace interlock::simulation {
+
+struct SimulationResult {
+  std::optional<std::string> violation;
+  Statistics statistics;
+};
+
+// Runs the cluster, clients and faults that `seed` determines, and checks every promise.
+SimulationResult run_simulation(std::uint64_t seed, TraceLevel trace_level);
+
+}  // namespace interlock::simulation
