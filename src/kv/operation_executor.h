@@ -31,6 +31,9 @@ class TransactionView {
   // As RowReader::scan_partitions(), under a shared lock. `visitor` must not use the view.
   virtual void scan_partitions(const KeyRange& range, std::size_t partition_count,
                                PartitionVisitor visitor) = 0;
+  // Visits the committed rows of a small `range` at one recent instant, without a lock. They may be
+  // out of date, and lack this transaction's writes. Requires that Operation.is_bulk is false.
+  virtual void scan_rows_unlocked(const KeyRange& range, RowVisitor visitor) = 0;
   // Returns the key after about `row_count` rows of `range`, or its end if there are no more. It
   // takes no lock, so it only serves to choose the bounds of a scan. Requires Operation.is_bulk.
   virtual std::string find_split_key(const KeyRange& range, std::uint64_t row_count) = 0;

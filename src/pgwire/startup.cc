@@ -141,10 +141,10 @@ Task<sql::User> look_up_user(const std::string& name, const StartupContext& cont
     co_return user;
   }
   // Always reloading makes DROP USER and a new password take effect at every gateway at once.
-  const std::optional<Error> error = co_await sql::reload_catalog(context.engine);
-  if (error) {
+  const sql::CatalogLoad load = co_await sql::reload_catalog(context.engine);
+  if (!load.is_usable) {
     sql::throw_error(error_code::cannot_connect_now, "could not read the list of users: {}",
-                     error->message);
+                     load.error->message);
   }
   if (const auto stored = context.engine.catalog_cache.get_catalog()->find_user(name)) {
     user = *stored;

@@ -64,7 +64,7 @@ std::optional<Quorum> Campaign::find_quorum() const {
     return Quorum::majority;
   }
   if (granted_count == votes_.size() && (is_pre_vote() || get_voters() == pre_voters_) &&
-      count_granted_votes(&Vote::is_initialized) >= majority_count) {
+      granted_count - count_granted_votes(&Vote::is_initialized) < majority_count) {
     return Quorum::unanimous;
   }
   return std::nullopt;

@@ -12,7 +12,8 @@ namespace interlock::raft {
 enum class Quorum {
   // A majority of admitted members that are not recovering.
   majority,
-  // Every member, recovering or not, and a majority of them with initialized disks. Each voter must
+  // Every member, recovering or not, with too few empty disks to have held a commit alone. Each
+  // voter must
   // be the incarnation that granted the pre-vote: a member that restarts during the election may
   // have forgotten a vote for a later candidate, which had already voted in this election.
   unanimous,

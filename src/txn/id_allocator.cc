@@ -27,7 +27,7 @@ std::optional<TransactionId> IdAllocator::issue_block(TimePoint now) {
 }
 
 bool IdAllocator::claim_id(TransactionId id) {
-  if (to_integer(id) < first_id_ || is_future_id(id)) return false;
+  if (is_expired_id(id) || is_future_id(id)) return false;
   const std::uint64_t offset = to_integer(id) - first_id_;
   auto is_claimed = blocks_[offset / id_block_size].is_claimed[offset % id_block_size];
   if (is_claimed) return false;

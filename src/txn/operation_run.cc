@@ -90,6 +90,10 @@ class View final : public kv::TransactionView {
                            });
   }
 
+  void scan_rows_unlocked(const kv::KeyRange& range, kv::RowVisitor visitor) override {
+    store_.scan_rows(range, kv::ScanOrder::ascending, visitor);
+  }
+
   std::string find_split_key(const kv::KeyRange& range, std::uint64_t row_count) override {
     std::string split_key = range.end;
     store_.scan_rows(range, kv::ScanOrder::ascending, [&](std::string_view key, std::string_view) {

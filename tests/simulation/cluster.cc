@@ -98,8 +98,9 @@ void Cluster::check_raft_invariants(Node& node) {
     if (entry == nullptr) break;
     const Term term = history.committed_terms.emplace(index, entry->term).first->second;
     if (term != entry->term) {
-      throw Violation("diverged logs: {} committed index={} with term={}, another node with term={}",
-                      address, index, entry->term, term);
+      throw Violation(
+          "diverged logs: {} committed index={} with term={}, another node with term={}", address,
+          index, entry->term, term);
     }
   }
 }

@@ -12,7 +12,7 @@ namespace interlock::simulation {
 struct Node {
   Machine machine;
   std::unique_ptr<Process> process;  // Null while the node is down.
-  Duration pause_duration{};  // The total of its pauses, through `pause_end_time`.
+  Duration pause_duration{};         // The total of its pauses, through `pause_end_time`.
   TimePoint pause_end_time;
 
   // Returns the time before `now` that the node has lost to pauses and to a slow clock.
@@ -42,9 +42,11 @@ class Cluster {
   // True if every node runs, has caught up, and has the same rows as the others of its site.
   bool has_converged();
 
-  // Records that a fault affects `site`, or the links from `site` to `other_site`, until `end_time`.
+  // Records that a fault affects `site`, or the links from `site` to `other_site`, until
+  // `end_time`.
   void record_fault(SiteId site, SiteId other_site, TimePoint end_time);
-  // True if no fault has affected the two sites, or the links between them, since shortly before `time`.
+  // True if no fault has affected the two sites, or the links between them, since shortly before
+  // `time`.
   bool is_undisturbed_since(SiteId site, SiteId other_site, TimePoint time) const;
 
  private:

@@ -35,8 +35,8 @@ Task<> FaultInjector::inject_faults(TimePoint end_time) {
     inject_fault(kinds[context_.random.draw_below(kinds.size())]);
   }
   while (std::ranges::any_of(cluster_.get_nodes() | std::views::values, is_stopping) ||
-         context_.get_time() <= std::max({end_time, last_fault_end_time_,
-                                          cluster_.get_network().get_quiet_time()})) {
+         context_.get_time() <=
+             std::max({end_time, last_fault_end_time_, cluster_.get_network().get_quiet_time()})) {
     co_await context_.sleep_for(100ms);
   }
   context_.trace_event("all faults have ended");

@@ -23,7 +23,8 @@ class HistoryChecker {
  public:
   explicit HistoryChecker(const History& history)
       : history_(history), transactions_(history.transactions), edges_(transactions_.size()) {
-    for (const Read& read : transactions_.back().reads) final_writers_.emplace(read.item, read.writers);
+    for (const Read& read : transactions_.back().reads)
+      final_writers_.emplace(read.item, read.writers);
     for (TransactionNumber number = 0; number < transactions_.size(); ++number) {
       for (const Write& write : transactions_[number].writes) writes_[write.item][number] = &write;
     }
@@ -113,8 +114,8 @@ class HistoryChecker {
       delta_sum += writes_[read.item][writer]->delta;
       if (writer == reader) continue;
       if (!contains(final_writers, writer)) {
-        throw Violation("dirty read: T{} saw a write of T{} that {} lacks in the end", reader, writer,
-                        item_name);
+        throw Violation("dirty read: T{} saw a write of T{} that {} lacks in the end", reader,
+                        writer, item_name);
       }
       if (read.item.kind == ItemKind::list &&
           (index >= final_writers.size() || final_writers[index] != writer)) {
@@ -126,15 +127,15 @@ class HistoryChecker {
     for (const TransactionNumber writer : final_writers) {
       if (writer >= transactions_.size() || is_observed[writer] || writer == reader) continue;
       if (is_acknowledged_before(writer, read.send_time)) {
-        throw Violation("stale read: T{} missed the acknowledged write of T{} to {}", reader, writer,
-                        item_name);
+        throw Violation("stale read: T{} missed the acknowledged write of T{} to {}", reader,
+                        writer, item_name);
       }
       edges_[reader].push_back({writer, read.item, "does not see"});
     }
     if (read.item.kind != ItemKind::counter) return;
     if (read.stock != history_.initial_stocks.at(read.item) + delta_sum) {
-      throw Violation("wrong sum: T{} saw stock={} in {}, which its writes do not add up to", reader,
-                      read.stock, item_name);
+      throw Violation("wrong sum: T{} saw stock={} in {}, which its writes do not add up to",
+                      reader, read.stock, item_name);
     }
     if (read.stock < 0) {
       throw Violation("oversold: T{} saw stock={} in {}", reader, read.stock, item_name);
@@ -155,8 +156,8 @@ class HistoryChecker {
       }
     }
     if (min_stock + refused.delta >= 0) {
-      throw Violation("false sold out: T{} was refused {} units of {}, which had at least {}", number,
-                      -refused.delta, format_item(refused.item), min_stock);
+      throw Violation("false sold out: T{} was refused {} units of {}, which had at least {}",
+                      number, -refused.delta, format_item(refused.item), min_stock);
     }
   }
 

@@ -58,7 +58,7 @@ enum class Outcome { committed, aborted, unknown };
 
 struct Transaction {
   Outcome outcome = Outcome::unknown;
-  TimePoint end_time = TimePoint::max();  // When the client learned the outcome.
+  TimePoint end_time = TimePoint::max();    // When the client learned the outcome.
   std::optional<Outcome> reported_outcome;  // From pg_xact_status().
   std::vector<Write> writes;
   std::vector<Read> reads;

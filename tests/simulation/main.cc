@@ -26,7 +26,8 @@ struct RunnerOptions {
   TraceLevel trace_level = TraceLevel::none;
 };
 
-// Each seed runs in its own process, so that a failed CHECK or an endless loop fails only that seed.
+// Each seed runs in its own process, so that a failed CHECK or an endless loop fails only that
+// seed.
 class SeedRunner {
  public:
   explicit SeedRunner(const RunnerOptions& options) : options_(options) {}

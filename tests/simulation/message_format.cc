@@ -13,8 +13,8 @@ std::string format_raft_message(const proto::RaftMessage& message) {
   }
   if (message.has_append_request()) {
     const proto::RaftAppendRequest& append = message.append_request();
-    text += fmt::format(" append(previous_index={} entry_term={} count={})", append.previous_index(),
-                        append.entry_term(), append.payloads_size());
+    text += fmt::format(" append(previous_index={} entry_term={} count={})",
+                        append.previous_index(), append.entry_term(), append.payloads_size());
   }
   if (message.has_follower_response()) {
     text += fmt::format(" response(durable_index={} rejected={})",

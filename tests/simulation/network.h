@@ -41,7 +41,7 @@ class Network {
  private:
   struct LinkState {
     Duration latency;
-    std::array<TimePoint, 2> last_arrival_times;  // For each lane.
+    std::array<TimePoint, 2> last_arrival_times;          // For each lane.
     std::vector<std::pair<LinkFault, TimePoint>> faults;  // With their end times.
   };
 

@@ -159,11 +159,12 @@ void Process::broadcast_cancel(pgwire::CancelKey key) {
 }
 
 void Process::schedule_task(Duration delay, std::function<void()> task) {
-  context_.loop.schedule_task(delay, [this, is_alive = is_alive_, task = std::move(task)]() mutable {
-    if (!*is_alive) return;
-    ready_tasks_.push_back(std::move(task));
-    if (!is_paused()) run_ready_tasks();
-  });
+  context_.loop.schedule_task(delay,
+                              [this, is_alive = is_alive_, task = std::move(task)]() mutable {
+                                if (!*is_alive) return;
+                                ready_tasks_.push_back(std::move(task));
+                                if (!is_paused()) run_ready_tasks();
+                              });
 }
 
 void Process::run_ready_tasks() {

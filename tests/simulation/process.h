@@ -22,9 +22,7 @@ struct ClientSocket {
 
 // One start of a node: the production replica, gateway and protocol server, wired as src/node wires
 // them but on virtual time. Destroying it is a crash with loss of power.
-class Process final : site::ReplicaEnvironment,
-                      txn::GatewayEnvironment,
-                      pgwire::ServerEnvironment {
+class Process final : site::ReplicaEnvironment, txn::GatewayEnvironment, pgwire::ServerEnvironment {
  public:
   using ConnectionId = std::uint64_t;
 

@@ -32,7 +32,8 @@ Task<> SchemaClient::change_schema(TimePoint end_time) {
     } else if (kind == 1) {
       // The first gives reads another access path. The second ends the use of reservations.
       const bool is_on_buckets = random.draw_chance(0.7);
-      const std::string_view target = is_on_buckets ? "buckets (site, id_copy)" : "counters (stock)";
+      const std::string_view target =
+          is_on_buckets ? "buckets (site, id_copy)" : "counters (stock)";
       const Outcome outcome =
           co_await execute_change(fmt::format("CREATE INDEX index_{} ON {}", number, target));
       if (outcome == Outcome::committed && random.draw_chance(0.3)) {
@@ -43,7 +44,8 @@ Task<> SchemaClient::change_schema(TimePoint end_time) {
           "CREATE TABLE table_{} (site integer PRIMARY KEY) WITH (site_column = 'site')", number));
       if (outcome == Outcome::committed && random.draw_chance(0.5)) {
         const Outcome drop = co_await execute_change(fmt::format("DROP TABLE table_{}", number));
-        if (drop != Outcome::aborted) outcome = drop == Outcome::committed ? Outcome::aborted : drop;
+        if (drop != Outcome::aborted)
+          outcome = drop == Outcome::committed ? Outcome::aborted : drop;
       }
       objects_.push_back({fmt::format("SELECT count(*) FROM table_{}", number), outcome});
     }

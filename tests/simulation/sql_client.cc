@@ -118,8 +118,9 @@ TimePoint SqlClient::get_node_time() const {
 Task<Response> SqlClient::execute_batch(std::vector<Statement> statements) {
   const bool is_traced = context_.trace_level != TraceLevel::none;
   if (is_traced) context_.trace_event("{} > {}", name_, format_batch(statements));
-  std::string bytes = uses_extended_protocol_ ? encode_pipeline(statements)
-                                              : "Q" + prepend_length(format_batch(statements) + '\0');
+  std::string bytes = uses_extended_protocol_
+                          ? encode_pipeline(statements)
+                          : "Q" + prepend_length(format_batch(statements) + '\0');
   Response response = co_await exchange_messages(std::move(bytes));
   // The server skips the Parse messages that follow an error.
   if (!response.is_success()) {
@@ -178,7 +179,8 @@ Task<Response> SqlClient::exchange_messages(std::string bytes) {
   if (node_->process) {
     const std::size_t split_offset =
         context_.random.draw_chance(0.1) ? context_.random.draw_below(bytes.size()) : 0;
-    if (split_offset > 0) node_->process->receive_bytes(connection_id_, bytes.substr(0, split_offset));
+    if (split_offset > 0)
+      node_->process->receive_bytes(connection_id_, bytes.substr(0, split_offset));
     node_->process->receive_bytes(connection_id_, bytes.substr(split_offset));
   }
   struct Awaiter : std::suspend_always {

@@ -80,7 +80,7 @@ class SqlClient {
   bool has_requested_cancel_ = false;
   std::string cancel_key_;
   std::map<std::string, std::string> prepared_names_;  // By statement text.
-  std::vector<std::string> new_statement_texts_;  // First prepared by the running batch.
+  std::vector<std::string> new_statement_texts_;       // First prepared by the running batch.
   std::uint64_t prepared_count_ = 0;
 
   std::string input_;

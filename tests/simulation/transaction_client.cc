@@ -123,8 +123,8 @@ Task<> TransactionClient::run_transaction(TransactionNumber number, std::vector<
       statements.push_back(steps[end_index++].start());
     } while (end_index < steps.size() && !steps[end_index].needs_earlier_results &&
              !random.draw_chance(split_probability));
-    has_commit =
-        end_index == steps.size() && (ending == Ending::commit || ending == Ending::implicit_commit);
+    has_commit = end_index == steps.size() &&
+                 (ending == Ending::commit || ending == Ending::implicit_commit);
 
     const TimePoint deadline = std::max(node_deadline, client_.get_node_time() + late_batch_bound);
     schedule_interruption();
@@ -181,8 +181,7 @@ void TransactionClient::schedule_interruption() {
 void TransactionClient::check_answer(TransactionNumber number, const Response& response,
                                      TimePoint start_time, bool has_commit) const {
   const SiteId site = client_.get_site();
-  const bool has_home_fault =
-      !cluster_.is_undisturbed_since(site, site, start_time);
+  const bool has_home_fault = !cluster_.is_undisturbed_since(site, site, start_time);
   bool is_allowed = response.is_success() || is_retryable_abort(response);
   if (response.error_code == error_code::query_canceled) {
     is_allowed = client_.has_requested_cancel();

@@ -124,8 +124,9 @@ Step Workload::make_read(TransactionNumber number, const Selection& selection) {
       fmt::format("SELECT site, id, {}", sources.at(static_cast<std::size_t>(selection.kind)))};
   const auto add_condition = [&](std::string_view column, std::int64_t value) {
     statement.parameters.push_back(to_string(value));
-    statement.text += fmt::format(" {} {} = ${}", statement.parameters.size() == 1 ? "WHERE" : "AND",
-                                  column, statement.parameters.size());
+    statement.text +=
+        fmt::format(" {} {} = ${}", statement.parameters.size() == 1 ? "WHERE" : "AND", column,
+                    statement.parameters.size());
   };
   const bool uses_copy = selection.kind == ItemKind::bucket && selection.uses_secondary_column;
   if (selection.site) add_condition("site", *selection.site);
@@ -173,20 +174,20 @@ void Workload::add_list_write(TransactionNumber number, Item item, std::vector<S
   }
   const bool returns_row = context_.random.draw_chance(0.5);
   const auto position = std::make_shared<ReadPosition>();
-  steps.push_back(
-      {.start =
-           [=, this] {
-             Statement statement = make_update(
-                 "UPDATE lists SET writers = writers || $3 WHERE site = $1 AND id = $2", suffix);
-             if (returns_row) statement.text += " RETURNING site, id, writers";
-             *position = get_read_position(number);
-             return statement;
-           },
-       .on_result =
-           [=, this](const StatementResult& result) {
-             check_one_row_changed(result);
-             if (returns_row) record_rows(number, selection, *position, result.rows);
-           }});
+  steps.push_back({.start =
+                       [=, this] {
+                         Statement statement = make_update(
+                             "UPDATE lists SET writers = writers || $3 WHERE site = $1 AND id = $2",
+                             suffix);
+                         if (returns_row) statement.text += " RETURNING site, id, writers";
+                         *position = get_read_position(number);
+                         return statement;
+                       },
+                   .on_result =
+                       [=, this](const StatementResult& result) {
+                         check_one_row_changed(result);
+                         if (returns_row) record_rows(number, selection, *position, result.rows);
+                       }});
 }
 
 Step Workload::make_counter_write(TransactionNumber number, Item item) {
@@ -197,13 +198,13 @@ Step Workload::make_counter_write(TransactionNumber number, Item item) {
   const bool is_return = random.draw_chance(item.id % 2 == 0 ? 0.3 : 0.0);
   const bool has_guard = !is_return && random.draw_chance(0.5);
 
-  Statement statement{fmt::format("UPDATE counters SET stock = stock {0} $3, {1} = {1} + $4 "
-                                  "WHERE site = $1 AND id = $2{2}",
-                                  is_return ? '+' : '-',
-                                  bit < bits_per_mask ? "low_mask" : "high_mask",
-                                  has_guard ? " AND stock >= $3" : ""),
-                      {to_string(item.site), to_string(item.id), to_string(amount),
-                       to_string(std::int64_t{1} << bit % bits_per_mask)}};
+  Statement statement{
+      fmt::format("UPDATE counters SET stock = stock {0} $3, {1} = {1} + $4 "
+                  "WHERE site = $1 AND id = $2{2}",
+                  is_return ? '+' : '-', bit < bits_per_mask ? "low_mask" : "high_mask",
+                  has_guard ? " AND stock >= $3" : ""),
+      {to_string(item.site), to_string(item.id), to_string(amount),
+       to_string(std::int64_t{1} << bit % bits_per_mask)}};
   const auto record_answer = [=, this](Write::State state) {
     ++context_.statistics[state == Write::State::refused ? "sales refused" : "counter writes"];
     Write& write = *find_write(number, item);
@@ -277,8 +278,8 @@ void Workload::record_rows(TransactionNumber number, const Selection& selection,
                     reads.size());
   }
   for (const Row& row : rows) {
-    const auto read =
-        reads.find({selection.kind, static_cast<SiteId>(std::stoul(row.at(0))), std::stoi(row.at(1))});
+    const auto read = reads.find(
+        {selection.kind, static_cast<SiteId>(std::stoul(row.at(0))), std::stoi(row.at(1))});
     if (read == reads.end()) throw Violation("wrong rows: T{} received an unselected row", number);
     decode_row(row, read->second);
   }

@@ -60,7 +60,8 @@ class Workload {
   void record_write(TransactionNumber number, Write write);
   Write* find_write(TransactionNumber number, Item item);
   ReadPosition get_read_position(TransactionNumber number) const;
-  void record_rows(TransactionNumber number, const Selection& selection, ReadPosition position, const std::vector<Row>& rows);
+  void record_rows(TransactionNumber number, const Selection& selection, ReadPosition position,
+                   const std::vector<Row>& rows);
   void decode_row(const Row& row, Read& read);
 
   Context& context_;

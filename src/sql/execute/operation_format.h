@@ -19,6 +19,7 @@ enum class Opcode : char {
   write = 3,
   change_catalog = 4,
   increment = 5,
+  read_catalog_unlocked = 6,
 };
 
 struct DecodedArguments {

@@ -68,6 +68,16 @@ proto::OperationResult run_scan(std::string_view arguments, kv::TransactionView&
   return result;
 }
 
+proto::OperationResult run_unlocked_catalog_read(kv::TransactionView& view) {
+  proto::OperationResult result;
+  view.scan_rows_unlocked(get_catalog_range(), [&](std::string_view key, std::string_view row) {
+    append_bytes(*result.mutable_data(), key);
+    append_bytes(*result.mutable_data(), row);
+    return true;
+  });
+  return result;
+}
+
 proto::OperationResult run_increment(std::string_view arguments, kv::TransactionView& view) {
   const std::string_view key = consume_bytes(arguments);
   const std::uint64_t amount = consume_varint(arguments);
@@ -114,6 +124,10 @@ proto::Operation make_erase_operation(std::string_view key) {
 
 proto::Operation make_catalog_read_operation() { return make_scan_operation(get_catalog_range()); }
 
+proto::Operation make_unlocked_catalog_read_operation() {
+  return make_operation(Opcode::read_catalog_unlocked);
+}
+
 Catalog decode_catalog(const proto::OperationResult& result) {
   return Catalog(decode_key_values(result));
 }
@@ -149,6 +163,8 @@ proto::OperationResult run_raw_operation(const proto::Operation& operation,
   switch (static_cast<Opcode>(consume_byte(program))) {
     case Opcode::scan:
       return run_scan(arguments, view);
+    case Opcode::read_catalog_unlocked:
+      return run_unlocked_catalog_read(view);
     case Opcode::increment:
       return run_increment(arguments, view);
     case Opcode::change_catalog:

@@ -23,6 +23,8 @@ proto::Operation make_erase_operation(std::string_view key);
 
 // Reads the whole catalog.
 proto::Operation make_catalog_read_operation();
+// Reads a consistent catalog without waiting for a schema change, which it may therefore lack.
+proto::Operation make_unlocked_catalog_read_operation();
 Catalog decode_catalog(const proto::OperationResult& result);
 
 // Applies `change`, or fails with stale_catalog unless the site's catalog has `expected_version`.

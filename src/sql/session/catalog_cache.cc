@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "kv/error_conversion.h"
+#include "sql/catalog/keys.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/session/engine.h"
 #include "sql/session/future.h"
@@ -12,6 +13,8 @@ namespace {
 
 // A reload may follow a round that ends at the transaction's deadline of 25 s.
 constexpr Duration reload_timeout = 4s;
+// Long enough for the decision on an acknowledged schema change to arrive from another site.
+constexpr Duration lock_timeout = 500ms;
 
 }  // namespace
 
@@ -22,23 +25,42 @@ void CatalogCache::request_load(LoadCallback on_loaded) {
 
 void CatalogCache::start_load() {
   running_callbacks_ = std::exchange(queued_callbacks_, {});
-  proto::Round round;
-  round.set_commit(true);
-  proto::Part& part = *round.add_parts();
-  part.set_site(transactions_.get_home_site());
-  *part.add_operations() = make_catalog_read_operation();
-  transaction_ = transactions_.begin_transaction(0);
-  transaction_->run_round(std::move(round), [this](Result<proto::RoundResult> result) {
-    finish_load(std::move(result));
+  run_read({make_catalog_read_operation()}, [this](std::optional<Error> error) {
+    if (error && error->is_retryable()) return read_past_schema_change(std::move(*error));
+    finish_load({.error = error, .is_usable = !error});
   });
 }
 
-void CatalogCache::finish_load(Result<proto::RoundResult> result) {
-  const std::optional<Error> error = install_catalog(std::move(result));
+// A schema change that is in doubt keeps its locks until its site is reachable again. Without this
+// read, no user could log in until then, and a restarted node could run no statement.
+void CatalogCache::read_past_schema_change(Error conflict) {
+  run_read({make_scan_operation(get_catalog_range(CatalogRowKind::user)),
+            make_unlocked_catalog_read_operation()},
+           [this, conflict = std::move(conflict)](const std::optional<Error>& error) {
+             finish_load({.error = conflict, .is_usable = !error});
+           });
+}
+
+void CatalogCache::run_read(std::vector<proto::Operation> operations,
+                            std::function<void(std::optional<Error>)> on_installed) {
+  proto::Round round;
+  round.set_commit(true);
+  round.set_lock_timeout_us(lock_timeout.count());
+  proto::Part& part = *round.add_parts();
+  part.set_site(transactions_.get_home_site());
+  for (proto::Operation& operation : operations) *part.add_operations() = std::move(operation);
+  transaction_ = transactions_.begin_transaction(0);
+  transaction_->run_round(std::move(round), [this, on_installed = std::move(on_installed)](
+                                                Result<proto::RoundResult> result) {
+    on_installed(install_catalog(std::move(result)));
+  });
+}
+
+void CatalogCache::finish_load(const CatalogLoad& load) {
   const std::vector<LoadCallback> callbacks = std::exchange(running_callbacks_, {});
   transaction_.reset();
   if (!queued_callbacks_.empty()) start_load();
-  for (const LoadCallback& callback : callbacks) callback(error);
+  for (const LoadCallback& callback : callbacks) callback(load);
 }
 
 std::optional<Error> CatalogCache::install_catalog(Result<proto::RoundResult> result) {
@@ -49,22 +71,23 @@ std::optional<Error> CatalogCache::install_catalog(Result<proto::RoundResult> re
   }
   const proto::PartResult& part = result->parts(0);
   if (part.has_error()) return kv::decode_error(part.error());
-  if (part.results(0).data() == encoded_catalog_) return std::nullopt;
+  const proto::OperationResult& last_result = *part.results().rbegin();
+  if (last_result.data() == encoded_catalog_) return std::nullopt;
   try {
-    catalog_ = std::make_shared<Catalog>(decode_catalog(part.results(0)));
+    catalog_ = std::make_shared<Catalog>(decode_catalog(last_result));
   } catch (const Error& error) {
     return error;
   }
-  encoded_catalog_ = part.results(0).data();
+  encoded_catalog_ = last_result.data();
   return std::nullopt;
 }
 
-Task<std::optional<Error>> reload_catalog(Engine& engine) {
-  Future<std::optional<Error>> loaded;
+Task<CatalogLoad> reload_catalog(Engine& engine) {
+  Future<CatalogLoad> loaded;
   engine.catalog_cache.request_load(loaded.get_resolver());
   const auto timer = engine.start_timer(reload_timeout, [resolve = loaded.get_resolver()] {
-    resolve(Error(error_code::serialization_failure,
-                  "could not read the catalog at the home site within 4 s"));
+    resolve(CatalogLoad{Error(error_code::serialization_failure,
+                              "could not read the catalog at the home site within 4 s")});
   });
   co_return co_await loaded;
 }

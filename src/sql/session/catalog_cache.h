@@ -15,11 +15,19 @@ namespace interlock::sql {
 
 struct Engine;
 
+struct CatalogLoad {
+  // Set unless the cache now has every schema change that was acknowledged before the load.
+  std::optional<Error> error;
+  // Also true despite `error` if the cache lacks only a running or in-doubt schema change. Its
+  // users are then current, and sites refuse statements on the tables that the change has locked.
+  bool is_usable = false;
+};
+
 // A gateway thread's copy of the catalog. It may be out of date, and starts empty: sites check the
 // table versions of every operation, and sessions reload it when a statement fails.
 class CatalogCache {
  public:
-  using LoadCallback = std::function<void(std::optional<Error>)>;
+  using LoadCallback = std::function<void(CatalogLoad)>;
 
   explicit CatalogCache(kv::TransactionService& transactions) : transactions_(transactions) {}
 
@@ -32,7 +40,10 @@ class CatalogCache {
 
  private:
   void start_load();
-  void finish_load(Result<proto::RoundResult> result);
+  void read_past_schema_change(Error conflict);
+  void run_read(std::vector<proto::Operation> operations,
+                std::function<void(std::optional<Error>)> on_installed);
+  void finish_load(const CatalogLoad& load);
   std::optional<Error> install_catalog(Result<proto::RoundResult> result);
 
   kv::TransactionService& transactions_;
@@ -43,7 +54,7 @@ class CatalogCache {
   std::vector<LoadCallback> queued_callbacks_;
 };
 
-// Brings the catalog of `engine` up to date, within 4 s. Returns the error if it could not.
-Task<std::optional<Error>> reload_catalog(Engine& engine);
+// Brings the catalog of `engine` up to date, within 4 s.
+Task<CatalogLoad> reload_catalog(Engine& engine);
 
 }  // namespace interlock::sql

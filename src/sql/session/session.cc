@@ -169,9 +169,10 @@ Task<bool> Session::reload_after_failure(Error& error) {
   } else {
     co_return false;
   }
-  const std::optional<Error> load_error = co_await reload_catalog(engine_);
-  if (load_error && (is_stale || is_unknown_name(error))) error = *load_error;
-  co_return is_repeatable && !load_error && (is_stale || get_catalog() != planned_catalog);
+  const CatalogLoad load = co_await reload_catalog(engine_);
+  if (load.error && (is_stale || is_unknown_name(error))) error = *load.error;
+  co_return is_repeatable&& load.is_usable &&
+      ((is_stale && !load.error) || get_catalog() != planned_catalog);
 }
 
 void Session::abort_transaction(const Error& error) {
@@ -210,8 +211,8 @@ const std::shared_ptr<const Catalog>& Session::get_catalog() const {
 Task<> Session::refresh_catalog() {
   // After a schema change the transaction holds the catalog's lock, so its copy is current.
   if (transaction_catalog_) co_return;
-  const std::optional<Error> error = co_await reload_catalog(engine_);
-  if (error) throw *error;
+  const CatalogLoad load = co_await reload_catalog(engine_);
+  if (load.error) throw Error(*load.error);
   if (batch_catalog_ && !scheduler_.has_pending_statements()) batch_catalog_ = get_catalog();
 }
 

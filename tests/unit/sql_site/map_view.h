@@ -58,6 +58,10 @@ class MapView : public kv::TransactionView, public kv::RowReader {
     std::as_const(*this).scan_partitions(range, partition_count, visitor);
   }
 
+  void scan_rows_unlocked(const kv::KeyRange& range, kv::RowVisitor visitor) override {
+    std::as_const(*this).scan_rows(range, kv::ScanOrder::ascending, visitor);
+  }
+
   std::string find_split_key(const kv::KeyRange& range, std::uint64_t row_count) override {
     auto entry = rows.lower_bound(range.begin);
     for (; row_count > 0 && entry != rows.end(); --row_count) ++entry;
