@@ -34,6 +34,9 @@ class MapView final : public kv::TransactionView {
       return true;
     });
   }
+  void scan_rows_unlocked(const kv::KeyRange& range, kv::RowVisitor visitor) override {
+    scan_rows(range, kv::Access::shared, kv::ScanOrder::ascending, visitor);
+  }
   std::string find_split_key(const kv::KeyRange& range, std::uint64_t) override {
     return range.end;
   }
