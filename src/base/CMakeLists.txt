@@ -1,3 +1,3 @@
-interlock_add_library(base fmt::fmt Threads::Threads absl::flat_hash_map absl::flat_hash_set
-                      absl::node_hash_map absl::btree absl::inlined_vector absl::strings
+interlock_add_library(base interlock_fmt Threads::Threads absl::flat_hash_map
+                      absl::flat_hash_set absl::node_hash_map absl::btree absl::inlined_vector absl::strings
                       absl::function_ref)

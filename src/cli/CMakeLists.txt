@@ -1,7 +1,6 @@
 find_package(Boost REQUIRED)
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
-find_package(PostgreSQL REQUIRED)
 
 interlock_add_library(cli interlock_node interlock_net interlock_pgwire interlock_storage
                       Boost::headers CLI11::CLI11 nlohmann_json::nlohmann_json
@@ -16,3 +15,7 @@ add_executable(interlock main.cc)
 target_compile_definitions(interlock PRIVATE INTERLOCK_VERSION="${PROJECT_VERSION}")
 target_compile_options(interlock PRIVATE ${INTERLOCK_WARNINGS})
 target_link_libraries(interlock PRIVATE interlock_cli)
+
+# These files only parse arguments, and CLI11 takes long to optimize.
+file(GLOB_RECURSE parser_sources main.cc connection_options.cc *_command.cc *_commands.cc)
+set_source_files_properties(${parser_sources} PROPERTIES COMPILE_OPTIONS -O0)

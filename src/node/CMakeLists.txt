@@ -1,9 +1,9 @@
-find_package(tomlplusplus REQUIRED)
+find_path(TOML_INCLUDE_DIRECTORY toml++/toml.h REQUIRED)  # Header-only.
 find_package(nlohmann_json REQUIRED)
-find_library(JEMALLOC_LIBRARY jemalloc REQUIRED)
+find_library(JEMALLOC_LIBRARY jemalloc_pic REQUIRED)
 
 interlock_add_library(node interlock_net interlock_pgwire interlock_site interlock_sql
-                      interlock_storage tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json)
+                      interlock_storage nlohmann_json::nlohmann_json)
 
 # Sanitizers bring their own allocator.
 if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")

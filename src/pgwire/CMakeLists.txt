@@ -1,4 +1,3 @@
-find_package(OpenSSL REQUIRED)
 find_library(IDN_LIBRARY idn REQUIRED)
 
 interlock_add_library(pgwire interlock_sql OpenSSL::Crypto ${IDN_LIBRARY})

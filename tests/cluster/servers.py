@@ -5,6 +5,7 @@ import pwd
 import subprocess
 import tempfile
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
@@ -41,8 +42,8 @@ class Server:
 
 class Cluster(local_cluster.LocalCluster, Server):
     def kill_all_nodes(self):
-        for site in self.sites:
-            self.run_command("kill", site=site)
+        with ThreadPoolExecutor(self.site_count) as executor:
+            list(executor.map(lambda site: self.run_command("kill", site=site), self.sites))
 
     def read_logs(self):
         return "".join(f"--- {path.name}\n{path.read_text()[-2000:]}"

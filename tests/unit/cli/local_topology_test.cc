@@ -1,0 +1,52 @@
+#include "cli/local_topology.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+namespace interlock::cli {
+namespace {
+
+TEST(LocalTopologyTest, SpreadsRoundTripTimesEvenlyAndFairly) {
+  constexpr SiteId site_count = 8;
+  const RoundTripRange range{80ms, 107ms};  // 28 pairs, 1 ms apart.
+  std::set<Duration> times;
+  for (SiteId site = 1; site <= site_count; ++site) {
+    Duration total{};
+    for (SiteId other = 1; other <= site_count; ++other) {
+      if (other == site) continue;
+      const Duration time = get_round_trip_time(range, site_count, site, other);
+      EXPECT_EQ(time, get_round_trip_time(range, site_count, other, site));
+      times.insert(time);
+      total += time;
+    }
+    EXPECT_NEAR(to_milliseconds(total) / (site_count - 1), 93.5, 3) << "site " << site;
+  }
+  std::set<Duration> expected;
+  for (Duration time = range.minimum; time <= range.maximum; time += 1ms) expected.insert(time);
+  EXPECT_EQ(times, expected);
+}
+
+TEST(LocalTopologyTest, ParsesRoundTripRanges) {
+  EXPECT_EQ(parse_round_trip_range("0.5:120"), (RoundTripRange{500us, 120ms}));
+  EXPECT_EQ(parse_round_trip_range("7"), (RoundTripRange{7ms, 7ms}));
+  for (const char* text : {"", "120:80", "-1:5", "1:2:3", "nan", "1:1e9", "80-120"}) {
+    EXPECT_THROW(parse_round_trip_range(text), std::invalid_argument) << text;
+  }
+}
+
+TEST(LocalTopologyTest, UsesConsecutivePorts) {
+  std::set<int> ports;
+  for (const node::SiteConfig& site : make_local_sites(8, 3, 6400)) {
+    for (const node::NodeConfig& node : site.nodes) {
+      ports.insert({node.sql_port, node.http_port, node.peer_port, node.wan_address->port});
+    }
+  }
+  EXPECT_EQ(ports.size(), 73);
+  EXPECT_EQ(*ports.begin(), 6400);
+  EXPECT_EQ(*ports.rbegin(), 6472);
+  EXPECT_THROW(make_local_sites(8, 3, 65500), std::invalid_argument);
+}
+
+}  // namespace
+}  // namespace interlock::cli
