@@ -22,7 +22,7 @@ void select_in_key_order(ProgramRun& run) {
 }
 
 std::size_t estimate_byte_count(const Row& row) {
-  std::size_t byte_count = sizeof(row);
+  std::size_t byte_count = sizeof(Row);
   for (const Value& value : row) {
     byte_count += 8 + (value.get_kind() == ValueKind::string ? value.get_string().size() : 0);
   }

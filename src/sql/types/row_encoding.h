@@ -16,7 +16,7 @@ namespace interlock::sql {
 
 inline std::string_view consume_prefix(std::string_view& input, std::size_t size) {
   if (size > input.size()) throw_malformed_encoding();
-  const std::string_view prefix(input.data(), size);
+  const std::string_view prefix = input.substr(0, size);
   input.remove_prefix(size);
   return prefix;
 }

@@ -1,0 +1,230 @@
+"""Compares types, casts, operators and functions with PostgreSQL: type, bytes and SQLSTATE."""
+import itertools
+import random
+
+import pytest
+from psycopg import pq
+
+TIME_ZONES = ["UTC", "Europe/Berlin", "America/St_Johns"]
+
+INTEGER_LITERALS = ["0", " 42 ", "+7", "-32768", "32768", "2147483648", "-9223372036854775808",
+                    "9223372036854775808", "", "1.0", "1e3", "4 2", "--1", "+-1"]
+NUMBER_LITERALS = ["0", "-0", "0.00", ".5", "5.", "-1.50", "1e3", "1.5E-7", "1e15", "0.0001",
+                   "123456789012345678901234567890.123456789", "999.995", "999.994", "1e400",
+                   "", ".", "e5", "1.2.3", "1e"]
+DATETIME_LITERALS = [
+    "2027-01-08", "20270108", "2027-1-8", "1/8/2027", "1/8/27", "Jan 8 2027", "8 January 2027",
+    "January 8, 2027 4:05 PM", "2027-01-08 04:05:06.789", "2027-01-08T04:05:06Z",
+    "2027-01-08 04:05+05:30", "2027-01-08 04:05:06 -0800", "2027-01-08 +00",
+    "2027-07-01 12:00 CET", "2027-07-01 12:00 America/New_York", "2027-01-08 24:00:00",
+    "2027-01-08 23:59:60", "2027-01-08 04:05:06.9999996", "2027-03-28 02:30", "2027-10-31 02:30",
+    "1850-01-01 00:00", "0044-03-15 12:00 BC", "12345-06-07", "epoch", "infinity", "-infinity",
+    "2028-02-29", "2027-02-29", "2027-13-01", "0000-01-01", "2027-01-08 25:00", "2027-01-08 1:60",
+    "2027-01-08 04:05+16", "2027-01-08 04:05 Mars/Base", "2027-01-08 nonsense", "300000-01-01",
+    "", "2027", "soon"]
+LITERALS = {
+    "boolean": ["t", "TRUE", " yes ", "on", "1", "f", "of", "no", "0", "o", "2", ""],
+    "smallint": INTEGER_LITERALS,
+    "integer": INTEGER_LITERALS,
+    "bigint": INTEGER_LITERALS,
+    "numeric": NUMBER_LITERALS,
+    "numeric(5,2)": NUMBER_LITERALS,
+    "double precision": NUMBER_LITERALS + ["NaN", "-Infinity", "inf", "1e-400", "5e-324"],
+    "text": ["", "Zürich 🚂 "],
+    "varchar(3)": ["äöü", "abcd", "ab   "],
+    "char(3)": ["", "ä", "abcd"],
+    "date": DATETIME_LITERALS,
+    "timestamp": DATETIME_LITERALS,
+    "timestamp(1)": ["2027-01-08 04:05:06.75", "1999-01-08 04:05:06.75"],
+    "timestamptz": DATETIME_LITERALS,
+    "interval": ["0", "90", "1 day", "-1 days +02:03", "1 year 2 mons 3 days 04:05:06.7",
+                 "1.5 years", "1.75 months", "1.5 weeks", "2.5d", "3h 4m 5s", "100:00",
+                 "-1:30:15.5", "1-2", "3 4:05:06", "@ 2 hours ago", "1 day, 0:00:05",
+                 "P1Y2M3DT4H5M6.5S", "P2W", "PT-1H",
+                 "250 ms", "1 century", "-1 mon 1 day", "1 day 1 day", "3000000000 days", "1:60",
+                 "1 fortnight", "day", ""],
+    "uuid": ["a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11", "{A0EEBC999C0B4EF8BB6D6BB9BD380A11}",
+             "a0ee-bc99-9c0b-4ef8-bb6d-6bb9-bd38-0a11", "a0eebc99", "", "g" * 32],
+}
+
+NUMBERS = ["0", "3", "(-7)", "2147483647", "(-32768)::smallint", "2::smallint", "(-1)::bigint",
+           "'-9223372036854775808'::bigint", "2.50", "(-0.003)", "12345678901234567890.12",
+           "2.5::float8", "1e308::float8", "NULL::integer"]
+TIMES = ["date '2027-01-31'", "timestamp '2027-03-27 02:30:15.25'",
+         "timestamptz '2027-10-30 02:30'", "timestamptz '1999-12-31 23:59:59.5+00'",
+         "timestamp '0101-01-01 12:00 BC'", "interval '1 year 1 month 1 day 01:00:01.5'",
+         "interval '-17 months 45 days -30:10'"]
+STRINGS = ["''::text", "'Zürich Hbf'::text", "'a '::varchar(4)", "'a'::char(3)", "'12'::text"]
+OTHERS = ["true", "NULL::boolean", "'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'::uuid"]
+TIME_FIELDS = ["microseconds", "milliseconds", "second", "minute", "hour", "day", "week", "month",
+               "quarter", "year", "decade", "century", "millennium", "dow", "isodow", "doy",
+               "isoyear", "epoch", "timezone", "timezone_hour", "timezone_minute", "fortnight"]
+
+
+def expand(template, *choices):
+    return [template.format(*values) for values in itertools.product(*choices)]
+
+
+def draw_decimals(count):
+    generator = random.Random(1)
+    return [f"({generator.randint(-10 ** digits, 10 ** digits)}e{generator.randint(-20, 5)})"
+            for digits in generator.choices(range(1, 30), k=count)]
+
+
+# char(n) pads only while its length is known, so these leave it out where the length is lost.
+UNPADDED = [value for value in STRINGS if "::char" not in value]
+SAMPLES = ["3", "4::bigint", "2.50", "2.5::float8", "'3'", "NULL", *UNPADDED[1:], *TIMES[:3],
+           TIMES[-1], *OTHERS]
+
+EXPRESSIONS = {
+    "literals": [f"'{text}'::{name}" for name, texts in LITERALS.items() for text in texts],
+    "casts": expand("({})::{}", NUMBERS + TIMES + STRINGS + OTHERS, LITERALS),
+    "arithmetic": expand("{} {} {}", NUMBERS, "+-*/%", NUMBERS),
+    "decimals": expand("{} {} {}", draw_decimals(14), "+-*/%<", draw_decimals(14)),
+    "bits": expand("{} {} {}", NUMBERS[:8], ["&", "|", "#", "<<", ">>"], ["3", "33"]),
+    "math": expand("{}({})", ["-", "+", "abs", "sign", "round", "trunc", "floor", "ceil"], NUMBERS)
+    + expand("{}({}, {})", ["round", "trunc"], ["1234.5678", "-15", "2.5::float8"], [2, 0, -1, 6])
+    + expand("{}({})", ["sqrt", "ln", "log", "exp"], ["0", "2", "-1", "1000::float8"])
+    + expand("{} ^ {}", ["0", "2", "(-8)"], ["3", "(-1)", "0.5::float8", "2000"]),
+    "comparisons": expand("{} {} {}", SAMPLES, ["=", "<", "IS DISTINCT FROM"], SAMPLES)
+    + expand("{} {} {}", STRINGS + ["'a  '"], ["=", ">="], STRINGS + ["'a  '"]),
+    "common_types": expand("{}({}, {})", ["coalesce", "greatest", "least"], SAMPLES, SAMPLES)
+    + expand("CASE WHEN false THEN {} ELSE {} END", SAMPLES, SAMPLES)
+    + expand("nullif({}, {})", SAMPLES, SAMPLES),
+    "logic": expand("{} {} {}", ["true", "false", "NULL"], ["AND", "OR"], ["true", "false", "NULL"])
+    + expand("{} IS {}", ["true", "false", "NULL::boolean"],
+             ["TRUE", "NOT FALSE", "UNKNOWN", "NULL"])
+    + expand("{} {} ({})", ["1", "NULL::integer"], ["IN", "NOT IN"], ["1, 2", "2, NULL", "1.0, 3"])
+    + expand("2 {} BETWEEN {} AND {}", ["", "NOT"], ["1", "3", "NULL"], ["1", "2.5", "NULL"])
+    + ["NOT 1", "CASE 2 WHEN 1 THEN 'a' WHEN 2 THEN 'b' END", "CASE WHEN true THEN 1 END"],
+    "concatenation": expand("{} || {}", SAMPLES + STRINGS, ["'x'", "1", "NULL"])
+    + expand("concat({}, 'x')", SAMPLES + STRINGS),
+    "like": expand("{} {} '{}'", STRINGS + ["'50%_a'"], ["LIKE", "NOT ILIKE"],
+                   ["", "%", "a", "a%", "_", "Z_r%", "z%h%F", "%h", "%_%_", r"50\%\_a", "1\\"])
+    + expand("'5%\\' LIKE '{}' ESCAPE '{}'", ["5!%\\", "5%", "5!!%"], ["!", "", "!!"]),
+    "strings": expand("{}({})", ["length", "btrim", "ltrim", "rtrim", "reverse"], STRINGS)
+    + expand("{}('Hbf 1')", ["lower", "upper", "octet_length"])
+    + expand("{}('Zürich', {})", ["left", "right", "substr", "lpad", "rpad", "repeat"],
+             [-9, -2, 0, 2, 9])
+    + expand("substring('Zürich' FROM {} FOR {})", [-1, 2, 9], [-1, 0, 3, 2147483647])
+    + expand("{}('üaübü', '{}')", ["strpos", "btrim", "ltrim", "rtrim", "starts_with"],
+             ["", "ü", "bü"])
+    + expand("split_part('a,b,,c', '{}', {})", [",", ""], [-5, -1, 0, 1, 3, 5])
+    + expand("replace('aaa', '{}', '{}')", ["", "a", "aa"], ["", "ü"])
+    + ["lpad('a', 6, 'xü')", "position('r' IN 'Zürich')", "trim(BOTH 'x' FROM 'xax')", "length(1)"],
+    "time_arithmetic": expand("{} {} {}", TIMES, "+-", TIMES + ["30", "'1 day'"])
+    + expand("{} {} {}", TIMES[-2:], "*/", ["3", "0", "0.3", "(-7.5)", "1e12"])
+    + expand("{} AT TIME ZONE '{}'", TIMES[1:4], ["UTC", "Asia/Kolkata", "PST", "UTC+3", "Mars"])
+    + ["date '2027-01-31' + 2147483647", "timestamp 'infinity' + interval '1 day'",
+       "to_timestamp(1800000000.5)", "make_date(2027, 2, 28)", "make_date(2027, 2, 29)",
+       "interval '1 month' = interval '30 days'", "now() = current_timestamp",
+       "current_date = now()::date", "'today'::date = current_date", "interval '2' day"],
+    "time_fields": expand("extract({} FROM {})", TIME_FIELDS, TIMES)
+    + expand("date_part('{}', {})", ["second", "hour", "epoch"], TIMES)
+    + expand("date_trunc('{}', {})", TIME_FIELDS[:13] + ["fortnight"], TIMES),
+}
+TIME_ZONE_GROUPS = ["literals", "casts", "time_arithmetic", "time_fields"]
+
+COLUMN_VALUES = {
+    "smallint": ["-32768", "-1", "0", "200", "32767"],
+    "bigint": ["-9223372036854775808", "-257", "119", "120", "9223372036854775807", "256"],
+    "numeric": ["-100", "-99.5", "-0.001", "0.00", "1.50", "15", "1e30"],
+    "numeric(6,2)": ["-9999.99", "0.005", "10"],
+    "double precision": ["-1e100", "-0.5", "0", "1e-5", "Infinity", "NaN"],
+    "text": ["", "a", "a b", "ab", "B", "ü", "x" * 100],
+    "char(3)": ["a", "ab", "b  "],
+    "boolean": ["t", "f"],
+    "date": ["-infinity", "0044-03-15 BC", "1999-12-31", "2000-01-01", "infinity"],
+    "timestamptz": ["1999-12-31 23:59:59.999999+00", "2027-01-08 04:05+05", "infinity"],
+    "interval": ["-1 day", "23:00", "1 mon", "31 days", "1 year -01:00"],
+    "uuid": ["00000000-0000-0000-0000-000000000001", "00010000-0000-0000-0000-000000000000",
+             "ff" * 16],
+}
+
+
+def run_query(connection, query, result_format=pq.Format.TEXT, parameters=(), **options):
+    """Returns the SQLSTATE of an error, or the column types and the bytes of each value."""
+    result = connection.pgconn.exec_params(query.encode(), parameters, **options,
+                                           result_format=result_format)
+    if result.status == pq.ExecStatus.FATAL_ERROR:
+        return result.error_field(pq.DiagnosticField.SQLSTATE).decode()
+    columns = range(result.nfields)
+    return ([result.ftype(column) for column in columns],
+            [[result.get_value(row, column) for column in columns]
+             for row in range(result.ntuples)])
+
+
+@pytest.fixture
+def connections(cluster, postgresql):
+    with cluster.connect() as actual, postgresql.connect() as expected:
+        yield actual, expected
+
+
+def assert_same_results(connections, queries):
+    differences = []
+    for query in queries:
+        for result_format in pq.Format:
+            actual, expected = (run_query(each, query, result_format) for each in connections)
+            if actual != expected:
+                differences.append(f"{query}: {actual}, expected {expected}")
+                break
+    assert not differences, "\n".join(differences)
+
+
+@pytest.mark.parametrize(
+    "group, time_zone", [(group, zone) for group in EXPRESSIONS for zone in TIME_ZONES
+                         if zone == "UTC" or group in TIME_ZONE_GROUPS])
+def test_expressions(connections, group, time_zone):
+    for connection in connections:
+        connection.execute(f"SET TIME ZONE '{time_zone}'")
+    assert_same_results(connections, [f"SELECT {each}" for each in EXPRESSIONS[group]])
+
+
+@pytest.mark.parametrize("type_name", LITERALS)
+def test_binary_parameters(connections, type_name):
+    """What PostgreSQL sends in binary format reads back as the same value."""
+    connection, reference = connections
+    compared_count = 0
+    for text in LITERALS[type_name]:
+        query = f"SELECT '{text}'::{type_name}"
+        binary_result = run_query(reference, query, pq.Format.BINARY)
+        if isinstance(binary_result, str):
+            continue
+        actual = run_query(connection, f"SELECT $1::{type_name}", parameters=binary_result[1][0],
+                           param_formats=[pq.Format.BINARY])
+        assert actual == run_query(reference, query), text
+        compared_count += 1
+    assert compared_count > 0
+
+
+@pytest.mark.parametrize("type_name", COLUMN_VALUES)
+def test_stored_values(connections, table_name, type_name):
+    """Each type as a primary key, as a stored column, and as the input of aggregates."""
+    values = COLUMN_VALUES[type_name]
+    for connection in connections:
+        connection.execute(f"CREATE TABLE {table_name} (k {type_name} PRIMARY KEY, v {type_name})")
+    statements = [f"INSERT INTO {table_name} VALUES ('{value}', '{value}')"
+                  for value in reversed(values + values[:1])]
+    statements += expand("SELECT * FROM {0} WHERE {1} {2} '{3}' ORDER BY {1} DESC",
+                         [table_name], "kv", ["=", "<", ">="], values)
+    statements.append(f"UPDATE {table_name} SET v = NULL WHERE k = '{values[0]}' RETURNING *")
+    aggregates = ["count", "sum", "avg"] + ([] if type_name == "uuid" else ["min", "max"])
+    statements += expand(f"SELECT {{}}(v) FROM {table_name}", aggregates)
+    assert_same_results(connections, statements)
+    connections[0].execute(f"DROP TABLE {table_name}")
+
+
+@pytest.mark.parametrize("expression", ["'NaN'::numeric", "'Infinity'::float8::numeric"])
+def test_non_finite_numeric_is_refused(connections, expression):
+    assert run_query(connections[0], f"SELECT {expression}") == "0A000"
+
+
+def test_random_values_differ_between_rows_and_sessions(cluster, table_name):
+    cluster.execute(f"CREATE TABLE {table_name} (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), "
+                    "n integer)")
+    for site in (1, 2):
+        cluster.execute(f"INSERT INTO {table_name} (n) SELECT generate_series FROM "
+                        "generate_series(1, 1500)", site=site)
+    ids = [row[0] for row in cluster.execute(f"SELECT id FROM {table_name}")]
+    assert len(set(ids)) == 3000
+    assert {each.version for each in ids} == {4}
