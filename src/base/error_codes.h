@@ -20,6 +20,7 @@ inline constexpr std::string_view datetime_field_overflow = "22008";
 inline constexpr std::string_view invalid_time_zone_displacement_value = "22009";
 inline constexpr std::string_view substring_error = "22011";
 inline constexpr std::string_view division_by_zero = "22012";
+inline constexpr std::string_view interval_field_overflow = "22015";
 inline constexpr std::string_view invalid_regular_expression = "2201B";
 inline constexpr std::string_view invalid_argument_for_logarithm = "2201E";
 inline constexpr std::string_view invalid_argument_for_power_function = "2201F";

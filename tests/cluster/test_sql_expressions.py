@@ -118,7 +118,9 @@ EXPRESSIONS = {
     + ["date '2027-01-31' + 2147483647", "timestamp 'infinity' + interval '1 day'",
        "to_timestamp(1800000000.5)", "make_date(2027, 2, 28)", "make_date(2027, 2, 29)",
        "interval '1 month' = interval '30 days'", "now() = current_timestamp",
-       "current_date = now()::date", "'today'::date = current_date", "interval '2' day"],
+       "current_date = now()::date", "'today'::date = current_date"],
+    "interval_fields": expand("interval '{}' {}", ["2", "-1.5", "14 mons 3 days 04:05:06.7"],
+                              ["year", "month", "day", "hour", "minute", "second"]),
     "time_fields": expand("extract({} FROM {})", TIME_FIELDS, TIMES)
     + expand("date_part('{}', {})", ["second", "hour", "epoch"], TIMES)
     + expand("date_trunc('{}', {})", TIME_FIELDS[:13] + ["fortnight"], TIMES),
@@ -162,13 +164,16 @@ def connections(cluster, postgresql):
 
 def assert_same_results(connections, queries):
     differences = []
+    success_count = 0
     for query in queries:
         for result_format in pq.Format:
             actual, expected = (run_query(each, query, result_format) for each in connections)
             if actual != expected:
                 differences.append(f"{query}: {actual}, expected {expected}")
                 break
+        success_count += not isinstance(expected, str)
     assert not differences, "\n".join(differences)
+    assert success_count > len(queries) / 4, "too few queries are valid in PostgreSQL"
 
 
 @pytest.mark.parametrize(
@@ -217,6 +222,13 @@ def test_stored_values(connections, table_name, type_name):
 @pytest.mark.parametrize("expression", ["'NaN'::numeric", "'Infinity'::float8::numeric"])
 def test_non_finite_numeric_is_refused(connections, expression):
     assert run_query(connections[0], f"SELECT {expression}") == "0A000"
+
+
+def test_nested_calls_with_many_arguments(connections):
+    """Each call expands to a tree, whose depth must not overflow the stack."""
+    queries = ["SELECT " + f"{name}(" * 150 + "1" + (", 2" * 29 + ")") * 150
+               for name in ("concat", "greatest")]
+    assert_same_results(connections, queries + ["SELECT concat(1" + ", 2" * 100 + ")"])
 
 
 def test_random_values_differ_between_rows_and_sessions(cluster, table_name):

@@ -64,7 +64,6 @@ Type bind_type(const PgQuery__TypeName& type_name) {
   if (!id || id == TypeId::unknown) {
     throw_error(error_code::undefined_object, "type \"{}\" does not exist", name);
   }
-  refuse_if(id == TypeId::interval && type_name.n_typmods != 0, "an interval qualifier");
   std::vector<int> modifiers;
   for (const Node* modifier : NodeList(type_name.typmods, type_name.n_typmods)) {
     if (modifier->node_case != PG_QUERY__NODE__NODE_A_CONST ||

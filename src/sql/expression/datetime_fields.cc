@@ -121,14 +121,6 @@ absl::CivilDay truncate_day(TimeUnit unit, absl::CivilDay day) {
   return origin + divide_floor(absl::CivilMonth(day) - origin, length) * length;
 }
 
-Interval truncate_interval(TimeUnit unit, Interval interval) {
-  const Interval length = get_unit_length(unit);
-  if (length.months != 0) return {interval.months / length.months * length.months, 0, 0};
-  interval.microseconds -=
-      length.days != 0 ? interval.microseconds : interval.microseconds % length.microseconds;
-  return interval;
-}
-
 }  // namespace
 
 Value extract_field(std::string_view field_name, const Value& value, TypeId type,

@@ -135,21 +135,29 @@ std::optional<Value> cast_constant(const Expression& constant, Type type, CastCo
   return std::nullopt;
 }
 
-// greatest() and least() become a chain of calls with two arguments.
-Expression make_extreme(const BuiltinFunction& function, std::vector<Expression> arguments) {
-  const Type type =
-      convert_to_common_type(arguments, function.name == "least" ? "LEAST" : "GREATEST");
-  Expression result = std::move(arguments.front());
-  for (Expression& argument : std::span(arguments).subspan(1)) {
-    result = make_call_node(function, type, make_list(std::move(result), std::move(argument)));
-  }
-  return result;
+// Combines `operands` with the associative binary `function`, as a tree of minimal depth.
+Expression make_call_tree(const BuiltinFunction& function, Type type,
+                          std::span<Expression> operands) {
+  if (operands.size() == 1) return std::move(operands.front());
+  const std::size_t half = operands.size() / 2;
+  return make_call_node(function, type,
+                        make_list(make_call_tree(function, type, operands.first(half)),
+                                  make_call_tree(function, type, operands.subspan(half))));
+}
+
+Expression make_extreme(std::string_view name, std::vector<Expression> arguments) {
+  const Type type = convert_to_common_type(arguments, name == "least" ? "LEAST" : "GREATEST");
+  return make_call_tree(get_overloads(name).front(), type, arguments);
 }
 
 Expression make_nullif(std::vector<Expression> arguments) {
+  const Type first_type = arguments[0].type;
   arguments = make_comparison(ExpressionKind::equal, "=", std::move(arguments)).arguments;
   const Type type = arguments[0].type.id == TypeId::varchar ? TypeId::text : arguments[0].type;
-  return make_call_node(get_overloads("nullif").front(), type, std::move(arguments));
+  Expression call = make_call_node(get_overloads("nullif").front(), type, std::move(arguments));
+  // PostgreSQL compares dates and timestamps without a cast, so the first keeps its type.
+  if (get_type_info(first_type.id).category != TypeCategory::datetime) return call;
+  return make_cast(std::move(call), first_type, CastContext::assignment);
 }
 
 // Restores the trailing spaces of a char(n), which LIKE and concat() see.
@@ -162,15 +170,16 @@ Expression pad_character(Expression operand) {
 // concat() uses the output format of each argument, and skips NULL.
 Expression make_concat(std::vector<Expression> arguments) {
   const Expression empty = make_constant(Value(std::string()), TypeId::text);
-  Expression result = empty;
   for (Expression& argument : arguments) {
-    const Type type =
-        argument.type.id == TypeId::boolean ? Type(TypeId::varchar, 1 + 4) : Type(TypeId::text);
+    // A boolean is "t" or "f": the first character of its cast.
+    const Type type = argument.type.id == TypeId::boolean
+                          ? make_type(TypeId::varchar, std::array{1})
+                          : TypeId::text;
     Expression text =
         make_cast(pad_character(std::move(argument)), type, CastContext::explicit_cast);
-    result = make_call("||", std::move(result), make_coalesce(make_list(std::move(text), empty)));
+    argument = make_coalesce(make_list(std::move(text), empty));
   }
-  return result;
+  return make_call_tree(get_overloads("||").front(), TypeId::text, arguments);
 }
 
 }  // namespace
@@ -237,7 +246,7 @@ Expression make_call(std::string_view name, std::vector<Expression> arguments) {
   if (!arguments.empty()) {
     if (name == "concat") return make_concat(std::move(arguments));
     if (name == "greatest" || name == "least") {
-      return make_extreme(get_overloads(name).front(), std::move(arguments));
+      return make_extreme(name, std::move(arguments));
     }
   }
   const BuiltinFunction& function = resolve_function(name, get_type_ids(arguments));

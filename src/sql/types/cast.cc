@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "sql/types/datetime.h"
 #include "sql/types/text_format.h"
+#include "sql/types/time_unit.h"
 #include "sql/types/utf8.h"
 
 namespace interlock::sql {
@@ -149,6 +150,10 @@ bool can_cast(TypeId from, TypeId to, CastContext context) {
 Value cast_value(const Value& value, Type from, Type to, CastContext context,
                  const Environment& environment) {
   if (value.is_null()) return {};
+  // The field of an interval literal is also the unit of its number.
+  if (from.id == TypeId::unknown && to.id == TypeId::interval) {
+    return parse_text(value.get_string(), to, environment);
+  }
   return apply_modifier(convert_value(value, from.id, to.id, environment), to, context);
 }
 
@@ -159,6 +164,11 @@ Value apply_modifier(Value value, Type type, CastContext context) {
       return Value(fit_string(value.get_string(), type, context));
     case ValueKind::numeric:
       return Value(fit_numeric(value.get_numeric(), type));
+    case ValueKind::interval: {
+      const TimeUnit unit = *find_interval_field(type.get_field_mask());
+      return unit == TimeUnit::second ? value
+                                      : Value(truncate_interval(unit, value.get_interval()));
+    }
     default:
       return Value(round_timestamp(value.get_integer(), type.modifier));
   }

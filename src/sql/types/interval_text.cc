@@ -5,10 +5,10 @@
 #include <cmath>
 #include <iterator>
 
+#include "base/error.h"
 #include "sql/types/ascii.h"
 #include "sql/types/datetime.h"
 #include "sql/types/datetime_text.h"
-#include "sql/types/time_unit.h"
 
 namespace interlock::sql {
 namespace {
@@ -111,7 +111,7 @@ std::optional<Interval> parse_iso_interval(std::string_view text) {
 }
 
 // Consumes a clock time, "years-months", or a quantity with its unit.
-bool consume_field(std::string_view& text, IntervalBuilder& builder) {
+bool consume_field(std::string_view& text, TimeUnit default_unit, IntervalBuilder& builder) {
   const int sign = consume_sign(text);
   if (const auto time = consume_clock_time(text)) return builder.add_clock_time(sign * *time);
   const std::optional<Quantity> quantity = consume_quantity(text, sign);
@@ -125,15 +125,13 @@ bool consume_field(std::string_view& text, IntervalBuilder& builder) {
   const std::string_view unit_name = consume_characters(text, "abcdefghijklmnopqrstuvwxyz");
   if (const auto unit = find_time_unit(unit_name)) return builder.add_quantity(*quantity, *unit);
   if (!unit_name.empty()) return false;
-  if (text.empty()) return builder.add_quantity(*quantity, TimeUnit::second);
+  if (text.empty()) return builder.add_quantity(*quantity, default_unit);
   std::string_view next_field = text;
   consume_sign(next_field);
   return consume_clock_time(next_field) && builder.add_quantity(*quantity, TimeUnit::day);
 }
 
-}  // namespace
-
-std::optional<Interval> parse_interval(std::string_view text) {
+std::optional<Interval> parse_fields(std::string_view text, TimeUnit default_unit) {
   const std::string lower_case_text = to_lower_case(text);
   std::string_view rest = lower_case_text;
   if (text.starts_with('P')) return parse_iso_interval(rest.substr(1));
@@ -141,9 +139,20 @@ std::optional<Interval> parse_interval(std::string_view text) {
   const int sign = skip_suffix(rest, " ago") ? -1 : 1;
   IntervalBuilder builder;
   for (skip_spaces(rest); !rest.empty(); skip_spaces(rest)) {
-    if (!consume_field(rest, builder)) return std::nullopt;
+    if (!consume_field(rest, default_unit, builder)) return std::nullopt;
   }
   return builder.build_interval(sign);
+}
+
+}  // namespace
+
+std::optional<Interval> parse_interval(std::string_view text, TimeUnit default_unit) {
+  try {
+    return parse_fields(text, default_unit);
+  } catch (const Error&) {
+    throw Error(error_code::interval_field_overflow,
+                fmt::format("interval field value out of range: \"{}\"", text));
+  }
 }
 
 void append_interval(std::string& output, const Interval& interval) {

@@ -4,13 +4,15 @@
 #include <string>
 #include <string_view>
 
+#include "sql/types/time_unit.h"
 #include "sql/types/value.h"
 
 namespace interlock::sql {
 
 // Accepts PostgreSQL's syntax ("1 day 02:00 ago") and ISO 8601 designators ("P1DT2H"). Returns
-// nullopt for a syntax error, and throws Error for a value out of range.
-std::optional<Interval> parse_interval(std::string_view text);
+// nullopt for a syntax error, and throws Error for a value out of range. A final number
+// with no unit has `default_unit`.
+std::optional<Interval> parse_interval(std::string_view text, TimeUnit default_unit);
 
 // Uses IntervalStyle=postgres.
 void append_interval(std::string& output, const Interval& interval);

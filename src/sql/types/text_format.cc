@@ -78,8 +78,9 @@ std::optional<std::string> parse_uuid(std::string_view text) {
   return absl::HexStringToBytes(digits);
 }
 
-std::optional<Value> parse_value(std::string_view text, TypeId type,
+std::optional<Value> parse_value(std::string_view text, Type full_type,
                                  const Environment& environment) {
+  const TypeId type = full_type.id;
   const std::string_view trimmed = trim_whitespace(text);
   switch (type) {
     case TypeId::boolean:
@@ -97,7 +98,8 @@ std::optional<Value> parse_value(std::string_view text, TypeId type,
     case TypeId::timestamptz:
       return to_value(parse_datetime(trimmed, type, environment));
     case TypeId::interval:
-      return to_value(parse_interval(trimmed));
+      return to_value(parse_interval(
+          trimmed, find_interval_field(full_type.get_field_mask()).value_or(TimeUnit::second)));
     case TypeId::uuid:
       return to_value(parse_uuid(text));
     default:
@@ -127,7 +129,7 @@ void append_uuid(std::string& output, std::string_view bytes) {
 
 Value parse_text(std::string_view text, Type type, const Environment& environment) {
   validate_utf8(text);
-  std::optional<Value> value = parse_value(text, type.id, environment);
+  std::optional<Value> value = parse_value(text, type, environment);
   if (!value) {
     const TypeCategory category = get_type_info(type.id).category;
     const bool is_time = category == TypeCategory::datetime || category == TypeCategory::timespan;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "sql/types/datetime.h"
 
@@ -42,6 +43,30 @@ std::optional<TimeUnit> find_time_unit(std::string_view name) {
 
 Interval get_unit_length(TimeUnit unit) {
   return unit_infos[static_cast<std::size_t>(unit)].length;
+}
+
+std::optional<TimeUnit> find_interval_field(int field_mask) {
+  for (const auto& [bit, unit] : {std::pair{1, TimeUnit::month},
+                                  {2, TimeUnit::year},
+                                  {3, TimeUnit::day},
+                                  {10, TimeUnit::hour},
+                                  {11, TimeUnit::minute},
+                                  {12, TimeUnit::second}}) {
+    if (field_mask == 1 << bit) return unit;
+  }
+  return std::nullopt;
+}
+
+std::string_view get_unit_name(TimeUnit unit) {
+  return unit_infos[static_cast<std::size_t>(unit)].names.front();
+}
+
+Interval truncate_interval(TimeUnit unit, Interval interval) {
+  const Interval length = get_unit_length(unit);
+  if (length.months != 0) return {interval.months / length.months * length.months, 0, 0};
+  interval.microseconds -=
+      length.days != 0 ? interval.microseconds : interval.microseconds % length.microseconds;
+  return interval;
 }
 
 }  // namespace interlock::sql

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "sql/types/time_unit.h"
 
 namespace interlock::sql {
 namespace {
@@ -87,8 +88,11 @@ Type make_type(TypeId id, std::span<const int> modifiers) {
       return {id, precision};
     }
     case TypeId::interval:
-      throw Error(error_code::feature_not_supported,
-                  "interval field and precision specifications are not supported");
+      if (modifiers.size() > 1 || !find_interval_field(modifiers[0])) {
+        throw Error(error_code::feature_not_supported,
+                    "an interval with a precision or a range of fields is not supported");
+      }
+      return {id, (modifiers[0] << 16) | 0xffff};
     default:
       throw Error(error_code::syntax_error,
                   fmt::format("type modifier is not allowed for type \"{}\"", format_type(id)));
@@ -104,6 +108,8 @@ std::string format_type(Type type) {
     case TypeId::timestamp:
     case TypeId::timestamptz:
       return fmt::format("timestamp({}){}", type.modifier, name.substr(name.find(' ')));
+    case TypeId::interval:
+      return fmt::format("interval {}", get_unit_name(*find_interval_field(type.get_field_mask())));
     default:
       return fmt::format("{}({})", name, type.get_max_length());
   }

@@ -55,6 +55,9 @@ struct Type {
   int get_precision() const { return (modifier - 4) >> 16; }  // numeric(p,s)
   int get_scale() const { return (modifier - 4) & 0xffff; }   // numeric(p,s)
 
+  // Of an interval: see find_interval_field(). -1 if there is no modifier.
+  int get_field_mask() const { return modifier >> 16; }
+
   TypeId id;
   std::int32_t modifier;  // PostgreSQL's typmod; -1 means none.
 };
