@@ -9,7 +9,7 @@
 namespace interlock::sql {
 namespace {
 
-using State = Execution::State;
+using State = PendingStatement::State;
 
 // These bound the memory that pending statements hold.
 constexpr std::size_t max_pending_statement_count = 1000;
@@ -20,22 +20,22 @@ constexpr std::size_t max_pending_row_count = 1000;
 void Scheduler::start_statement(std::shared_ptr<const Statement> statement, Row parameters,
                                 bool is_whole_transaction) {
   const Duration timeout = session_.get_settings().get_statement_timeout();
-  if (executions_.empty() && timeout != 0s) {
+  if (statements_.empty() && timeout != 0s) {
     statement_timer_ = session_.get_engine().start_timer(timeout, [this] {
       cancel(Error(error_code::query_canceled, "canceling statement due to statement timeout"));
     });
   }
   if (statement->get_description().effect != StatementEffect::read) ++write_count_;
-  executions_.push_back(std::make_unique<Execution>(session_, next_round_, std::move(statement),
-                                                    std::move(parameters), is_whole_transaction));
+  statements_.push_back(std::make_unique<PendingStatement>(
+      session_, next_round_, std::move(statement), std::move(parameters), is_whole_transaction));
 }
 
 bool Scheduler::can_start_statement() const {
-  if (executions_.empty()) return true;
-  if (executions_.size() >= max_pending_statement_count) return false;
-  Execution& last = *executions_.back();
+  if (statements_.empty()) return true;
+  if (statements_.size() >= max_pending_statement_count) return false;
+  PendingStatement& last = *statements_.back();
   if (last.get_state() == State::succeeded) {
-    return executions_.size() == 1 || last.get_result().rows.size() < max_pending_row_count;
+    return statements_.size() == 1 || last.get_result().rows.size() < max_pending_row_count;
   }
   return last.get_state() == State::awaiting_round &&
          last.get_continuation() != Continuation::more_rounds;
@@ -44,18 +44,18 @@ bool Scheduler::can_start_statement() const {
 bool Scheduler::can_commit_with_round() const {
   // The commit of a read-only transaction only releases locks, so an error may still follow it.
   const bool is_commit_observable = write_count_ != 0 || is_id_revealed_;
-  return std::ranges::all_of(executions_, [&](const auto& execution) {
-    if (execution->get_state() != State::awaiting_round) {
-      return execution->get_state() == State::succeeded;
+  return std::ranges::all_of(statements_, [&](const auto& statement) {
+    if (statement->get_state() != State::awaiting_round) {
+      return statement->get_state() == State::succeeded;
     }
-    return execution->get_continuation() == Continuation::cannot_fail ||
-           (execution->get_continuation() == Continuation::may_fail && !is_commit_observable);
+    return statement->get_continuation() == Continuation::cannot_fail ||
+           (statement->get_continuation() == Continuation::may_fail && !is_commit_observable);
   });
 }
 
 bool Scheduler::has_unfinished_statement() const {
   return !next_round_.is_empty() ||
-         (!executions_.empty() && executions_.back()->get_state() != State::succeeded);
+         (!statements_.empty() && statements_.back()->get_state() != State::succeeded);
 }
 
 Task<> Scheduler::run_dependencies() {
@@ -78,9 +78,9 @@ Task<> Scheduler::commit(bool withholds_last_result) {
 Task<> Scheduler::serve_request(bool withholds_last_result) {
   if (!next_round_.is_empty()) {
     co_await run_merged_round(false);
-  } else if (executions_.back()->get_state() == State::awaiting_turn) {
+  } else if (statements_.back()->get_state() == State::awaiting_turn) {
     deliver_results(withholds_last_result);
-    co_await executions_.back()->take_turn();
+    co_await statements_.back()->take_turn();
   }
   deliver_results(withholds_last_result);
 }
@@ -94,17 +94,17 @@ Task<> Scheduler::run_merged_round(bool should_commit) {
   Result<proto::RoundResult> result = co_await run_attempt_round(std::move(round));
   if (!result.has_value() && !has_operations) report_failure(result.error());
 
-  for (const std::unique_ptr<Execution>& execution : executions_) {
-    if (execution->get_state() != State::awaiting_round) continue;
+  for (const std::unique_ptr<PendingStatement>& statement : statements_) {
+    if (statement->get_state() != State::awaiting_round) continue;
     if (result.has_value()) {
-      execution->resume_after_round(merged.take_results(execution->get_operation_range(), *result));
+      statement->resume_after_round(merged.take_results(statement->get_operation_range(), *result));
     } else {
-      execution->resume_after_round(result.error());
+      statement->resume_after_round(result.error());
     }
-    if (execution->get_state() != State::failed) continue;
+    if (statement->get_state() != State::failed) continue;
     // The earlier results are withheld too, so that the whole attempt can run again.
-    if (can_restart_ && execution->get_error().code == error_code::stale_catalog) {
-      report_failure(execution->get_error());
+    if (can_restart_ && statement->get_error().code == error_code::stale_catalog) {
+      report_failure(statement->get_error());
     }
     break;
   }
@@ -138,14 +138,14 @@ kv::Transaction& Scheduler::get_attempt() {
 }
 
 void Scheduler::deliver_results(bool withholds_last_result) {
-  while (!executions_.empty()) {
-    Execution& first = *executions_.front();
+  while (!statements_.empty()) {
+    PendingStatement& first = *statements_.front();
     if (first.get_state() == State::failed) report_failure(first.get_error());
     if (first.get_state() != State::succeeded) return;
-    if (withholds_last_result && executions_.size() == 1) return;
+    if (withholds_last_result && statements_.size() == 1) return;
     if (first.has_run_round()) can_restart_ = false;
     session_.get_client().deliver_result(first.get_description(), std::move(first.get_result()));
-    executions_.pop_front();
+    statements_.pop_front();
   }
   statement_timer_ = {};
   cancel_reason_.reset();
@@ -157,11 +157,11 @@ void Scheduler::report_failure(const Error& error) {
 }
 
 bool Scheduler::is_failure_local() const {
-  return executions_.empty() || !executions_.front()->has_run_round();
+  return statements_.empty() || !statements_.front()->has_run_round();
 }
 
 void Scheduler::discard_statements() {
-  executions_.clear();
+  statements_.clear();
   has_thrown_ = false;
   if (!next_round_.is_empty()) next_round_ = {};
   statement_timer_ = {};
@@ -182,7 +182,7 @@ void Scheduler::record_ending(bool is_retryable_abort) {
 }
 
 void Scheduler::cancel(Error reason) {
-  if (executions_.empty() || cancel_reason_) return;
+  if (statements_.empty() || cancel_reason_) return;
   cancel_reason_ = std::move(reason);
   if (const auto interrupt = std::exchange(interrupt_wait_, nullptr)) interrupt();
 }
@@ -214,7 +214,7 @@ Task<OperationResults> Scheduler::run_side_transaction(SiteOperations operations
   Result<OperationResults> results = merged.take_results(range, *result);
   if (!results.has_value()) throw results.error();
   // A schema change that is partly committed must not run again from its start.
-  if (executions_.back()->get_description().effect == StatementEffect::schema_change) {
+  if (statements_.back()->get_description().effect == StatementEffect::schema_change) {
     can_restart_ = false;
   }
   co_return std::move(*results);

@@ -9,8 +9,8 @@
 
 #include "base/task.h"
 #include "kv/transaction_service.h"
-#include "sql/session/execution.h"
 #include "sql/session/merged_round.h"
+#include "sql/session/pending_statement.h"
 #include "sql/session/timer_queue.h"
 
 namespace interlock::sql {
@@ -34,7 +34,7 @@ class Scheduler {
   void start_statement(std::shared_ptr<const Statement> statement, Row parameters,
                        bool is_whole_transaction);
   bool can_start_statement() const;
-  bool has_pending_statements() const { return !executions_.empty(); }
+  bool has_pending_statements() const { return !statements_.empty(); }
 
   // Runs rounds until can_start_statement().
   Task<> run_dependencies();
@@ -63,7 +63,7 @@ class Scheduler {
   // Makes the pending statements fail with `reason`, unless they commit first.
   void cancel(Error reason);
 
-  // These are for a statement's turn (Execution::run_in_turn()).
+  // These are for a statement's turn (PendingStatement::run_in_turn()).
   Task<TransactionId> reveal_transaction_id();
   Task<OperationResults> run_side_transaction(SiteOperations operations, std::uint32_t retry_count);
   Task<> sleep_for(Duration duration);
@@ -90,7 +90,7 @@ class Scheduler {
 
   MergedRound next_round_;
   // Only the last can have Continuation::more_rounds or State::awaiting_turn.
-  std::deque<std::unique_ptr<Execution>> executions_;
+  std::deque<std::unique_ptr<PendingStatement>> statements_;
 
   std::optional<Error> cancel_reason_;
   std::function<void()> interrupt_wait_;

@@ -16,7 +16,7 @@ class Session;
 
 // One execution of a statement. It never waits by itself: it suspends with a request, and the
 // Scheduler resumes it once the request is served.
-class Execution final : public StatementContext {
+class PendingStatement final : public StatementContext {
  public:
   enum class State {
     awaiting_round,  // Its operations are in the scheduler's next round.
@@ -26,8 +26,9 @@ class Execution final : public StatementContext {
   };
 
   // Runs the statement until its first request. Operations are added to `next_round`.
-  Execution(Session& session, MergedRound& next_round, std::shared_ptr<const Statement> statement,
-            Row parameters, bool is_whole_transaction);
+  PendingStatement(Session& session, MergedRound& next_round,
+                   std::shared_ptr<const Statement> statement, Row parameters,
+                   bool is_whole_transaction);
 
   State get_state() const { return state_; }
   // Requires State::awaiting_round.

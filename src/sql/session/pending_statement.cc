@@ -1,4 +1,4 @@
-#include "sql/session/execution.h"
+#include "sql/session/pending_statement.h"
 
 #include <utility>
 
@@ -9,9 +9,9 @@
 
 namespace interlock::sql {
 
-Execution::Execution(Session& session, MergedRound& next_round,
-                     std::shared_ptr<const Statement> statement, Row parameters,
-                     bool is_whole_transaction)
+PendingStatement::PendingStatement(Session& session, MergedRound& next_round,
+                                   std::shared_ptr<const Statement> statement, Row parameters,
+                                   bool is_whole_transaction)
     : session_(session),
       next_round_(next_round),
       statement_(std::move(statement)),
@@ -21,7 +21,7 @@ Execution::Execution(Session& session, MergedRound& next_round,
   collect_result();
 }
 
-void Execution::collect_result() {
+void PendingStatement::collect_result() {
   if (!task_.is_done()) return;
   try {
     result_ = task_.take_result();
@@ -32,7 +32,7 @@ void Execution::collect_result() {
   }
 }
 
-void Execution::resume_after_round(Result<OperationResults> results) {
+void PendingStatement::resume_after_round(Result<OperationResults> results) {
   has_run_round_ = true;
   if (!results.has_value()) {
     error_ = std::make_unique<Error>(std::move(results.error()));
@@ -47,7 +47,7 @@ void Execution::resume_after_round(Result<OperationResults> results) {
   CHECK(declared_continuation == Continuation::more_rounds || task_.is_done());
 }
 
-Task<> Execution::take_turn() {
+Task<> PendingStatement::take_turn() {
   try {
     Task<> task = std::move(turn_task_);
     co_await task;
@@ -58,8 +58,8 @@ Task<> Execution::take_turn() {
   collect_result();
 }
 
-Task<OperationResults> Execution::run_operations(SiteOperations operations,
-                                                 Continuation continuation) {
+Task<OperationResults> PendingStatement::run_operations(SiteOperations operations,
+                                                        Continuation continuation) {
   CHECK(!operations.empty());
   operation_range_ = next_round_.add_operations(std::move(operations));
   continuation_ = continuation;
@@ -69,42 +69,45 @@ Task<OperationResults> Execution::run_operations(SiteOperations operations,
   co_return std::move(operation_results_);
 }
 
-SiteId Execution::get_home_site() const {
+SiteId PendingStatement::get_home_site() const {
   return session_.get_engine().transactions.get_home_site();
 }
 
-SiteId Execution::get_site_count() const {
+SiteId PendingStatement::get_site_count() const {
   return session_.get_engine().transactions.get_site_count();
 }
 
-Environment& Execution::get_environment() { return session_.get_environment(); }
+Environment& PendingStatement::get_environment() { return session_.get_environment(); }
 
-void Execution::add_notice(std::string message) {
+void PendingStatement::add_notice(std::string message) {
   session_.send_notice(NoticeLevel::notice,
                        Error(error_code::successful_completion, std::move(message)));
 }
 
-Task<Value> Execution::call_session_function(const SessionFunction& function, Row arguments) {
+Task<Value> PendingStatement::call_session_function(const SessionFunction& function,
+                                                    Row arguments) {
   const auto& definition = static_cast<const SessionFunctionDefinition&>(function);
   Task<Value> call = definition.call(session_, std::move(arguments));
   if (definition.is_immediate) return call;
   return run_in_turn(std::move(call));
 }
 
-Task<std::vector<Row>> Execution::read_virtual_table(const VirtualTable& table) {
+Task<std::vector<Row>> PendingStatement::read_virtual_table(const VirtualTable& table) {
   return run_in_turn(static_cast<const VirtualTableDefinition&>(table).read(session_, table));
 }
 
-void Execution::set_transaction_catalog(std::shared_ptr<const Catalog> catalog) {
+void PendingStatement::set_transaction_catalog(std::shared_ptr<const Catalog> catalog) {
   session_.set_transaction_catalog(std::move(catalog));
 }
 
-Task<OperationResults> Execution::run_side_transaction(SiteOperations operations,
-                                                       std::uint32_t retry_count) {
+Task<OperationResults> PendingStatement::run_side_transaction(SiteOperations operations,
+                                                              std::uint32_t retry_count) {
   return run_in_turn(
       session_.get_scheduler().run_side_transaction(std::move(operations), retry_count));
 }
 
-IdentityCache& Execution::get_identity_cache() { return session_.get_engine().identity_cache; }
+IdentityCache& PendingStatement::get_identity_cache() {
+  return session_.get_engine().identity_cache;
+}
 
 }  // namespace interlock::sql
