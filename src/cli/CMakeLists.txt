@@ -15,7 +15,3 @@ add_executable(interlock main.cc)
 target_compile_definitions(interlock PRIVATE INTERLOCK_VERSION="${PROJECT_VERSION}")
 target_compile_options(interlock PRIVATE ${INTERLOCK_WARNINGS})
 target_link_libraries(interlock PRIVATE interlock_cli)
-
-# These files only parse arguments, and CLI11 takes long to optimize.
-file(GLOB_RECURSE parser_sources main.cc connection_options.cc *_command.cc *_commands.cc)
-set_source_files_properties(${parser_sources} PROPERTIES COMPILE_OPTIONS -O0)

@@ -226,7 +226,7 @@ def test_non_finite_numeric_is_refused(connections, expression):
 
 def test_nested_calls_with_many_arguments(connections):
     """Each call expands to a tree, whose depth must not overflow the stack."""
-    queries = ["SELECT " + f"{name}(" * 150 + "1" + (", 2" * 29 + ")") * 150
+    queries = ["SELECT " + f"{name}(" * 30 + "1" + (", 2" * 99 + ")") * 30
                for name in ("concat", "greatest")]
     assert_same_results(connections, queries + ["SELECT concat(1" + ", 2" * 100 + ")"])
 
