@@ -1,6 +1,7 @@
 """Reserves consecutive loopback ports against other processes that use this module."""
 import contextlib
 import os
+import random
 import socket
 from collections.abc import Iterator
 
@@ -23,15 +24,15 @@ def lock_port(port: int) -> socket.socket:
 @contextlib.contextmanager
 def reserve_ports(port_count: int) -> Iterator[int]:
     """Yields the first of `port_count` free ports."""
-    with contextlib.ExitStack() as locks:
-        first_port = FIRST_PORT
-        for port in range(FIRST_PORT, END_PORT):
+    # In a fixed order, concurrent callers would keep colliding on the same ports.
+    candidates = range(FIRST_PORT, END_PORT - port_count + 1)
+    for first_port in random.SystemRandom().sample(candidates, len(candidates)):
+        with contextlib.ExitStack() as locks:
             try:
-                locks.enter_context(lock_port(port))
+                for port in range(first_port, first_port + port_count):
+                    locks.enter_context(lock_port(port))
             except OSError:
-                locks.close()
-                first_port = port + 1
-            if port + 1 - first_port == port_count:
-                yield first_port
-                return
+                continue
+            yield first_port
+            return
     raise RuntimeError(f"no {port_count} consecutive free ports in {FIRST_PORT}:{END_PORT}")

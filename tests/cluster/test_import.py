@@ -63,15 +63,19 @@ def format_records(ids):
     '0,5; 2 ;"a ""b""\nc\\N";;2,0;\n',
     '"site"\t"id"\t"route_name"\t"price"\t"departs_on"\n"1"\t"1"\t"Köln, Süd"\t"1,234.50"\t'
     '"12/31/2026"\n"2"\t"2"\t"a ""b""\nc\\N"\t".5"\t""\n',
-], ids=["clean", "no_final_newline", "bom", "utf16", "crlf", "title", "regional", "tabs"])
+    'site, id, route_name, price, departs_on\n1, 1, "Köln, Süd", 1234.5, 2026-12-31\n'
+    '2, 2, "a ""b""\nc\\N", 0.5, \n',
+], ids=["clean", "no_final_newline", "bom", "utf16", "crlf", "title", "regional", "tabs",
+        "spaces"])
 def test_spreadsheet_files_load_like_clean_ones(importer, content):
     assert "imported 2 rows" in importer.run(content).stdout
     assert importer.read_rows() == EXPECTED_ROWS
 
 
 def test_options_settle_ambiguous_files(importer):
-    importer.run((HEADER + '1,1,Köln,"1,234",01/02/2026\n').encode("cp1252"),
-                 "--encoding=WINDOWS-1252", "--decimal-mark=point", "--date-order=dmy")
+    text = 'site, id, Note, route_name, price, departs_on\n1, 1, -, Köln, "1,234", 01/02/2026\n'
+    importer.run(text.encode("cp1252"), "--encoding=WINDOWS-1252", "--decimal-mark=point",
+                 "--date-order=dmy", "--skip-column=note")
     assert importer.read_rows() == [(1, 1, "Köln", 1234, datetime.date(2026, 2, 1))]
 
 

@@ -22,7 +22,8 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr unsigned clients_per_site_and_core = 8;
+// One core is left to the idle work of the nodes.
+constexpr unsigned clients_per_site_and_core = 10;
 constexpr unsigned max_clients_per_site = 300;
 constexpr std::int64_t rows_per_site_and_core = 15'000;
 constexpr std::int64_t max_rows_per_site = 400'000;
@@ -123,19 +124,29 @@ void run_client(BookingClient& client, LiveFigures& figures) {
   }
 }
 
+std::vector<std::optional<BookingClient>> connect_clients(
+    const std::vector<std::string>& connection_strings, const BookingScale& scale,
+    unsigned clients_per_site) {
+  std::vector<std::optional<BookingClient>> clients(std::size_t{clients_per_site} *
+                                                    scale.site_count);
+  const std::uint64_t seed = std::random_device()();
+  run_in_parallel(scale.site_count, [&](SiteId site_index) {
+    for (std::size_t index = site_index; index < clients.size(); index += scale.site_count) {
+      clients[index].emplace(connection_strings[site_index], scale, site_index + 1, seed + index);
+    }
+  });
+  return clients;
+}
+
 // Returns the number of acknowledged bookings.
-std::int64_t run_clients(const std::vector<std::string>& connection_strings,
-                         const BookingScale& scale, unsigned client_count,
+std::int64_t run_clients(std::vector<std::optional<BookingClient>> clients,
                          unsigned duration_seconds) {
   LiveFigures figures;
-  const std::uint64_t seed = std::random_device()();
-  // The last thread prints. The first thread that ends, normally or not, stops the others.
-  run_in_parallel(client_count + 1, [&](std::size_t index) {
+  // The first thread prints. A thread that ends, normally or not, stops the others.
+  run_in_parallel(clients.size() + 1, [&](std::size_t index) {
     const absl::Cleanup stop_others = [] { is_stopping = true; };
-    if (index == client_count) return figures.print_intervals(duration_seconds);
-    const SiteId site = index % scale.site_count + 1;
-    BookingClient client(connection_strings[site - 1], scale, site, seed + index);
-    run_client(client, figures);
+    if (index == 0) return figures.print_intervals(duration_seconds);
+    run_client(*clients[index - 1], figures);
   });
   return figures.get_commit_count();
 }
@@ -160,7 +171,7 @@ void run_demo(const DemoOptions& options) {
   }
   const unsigned core_count = count_usable_cores();
   const unsigned clients_per_site = options.clients_per_site.value_or(
-      std::min(core_count * clients_per_site_and_core, max_clients_per_site));
+      std::min(std::max(core_count - 1, 1U) * clients_per_site_and_core, max_clients_per_site));
   const unsigned duration_seconds = options.duration_seconds.value_or(
       isatty(STDOUT_FILENO) != 0 ? interactive_duration_seconds : batch_duration_seconds);
 
@@ -184,7 +195,7 @@ void run_demo(const DemoOptions& options) {
       "A booking locks 6 to 10 rows, 40% of them at other sites. Latency includes retries.\n\n",
       clients_per_site, duration_seconds);
   const std::int64_t acknowledged_count =
-      run_clients(connection_strings, scale, clients_per_site * scale.site_count, duration_seconds);
+      run_clients(connect_clients(connection_strings, scale, clients_per_site), duration_seconds);
   check_totals(read_booking_totals(connection), acknowledged_count);
   fmt::print("Removing the cluster. `interlock local up --data-dir DIR` starts one that stays.\n");
 }

@@ -8,7 +8,9 @@ void add_demo_command(CLI::App& application) {
   CLI::App* command = application.add_subcommand(
       "demo", "Book rail cargo on a temporary local cluster, with live figures");
   add_local_cluster_options(*command, options->cluster);
-  command->add_option("--clients", options->clients_per_site, "At each site. Default: 8 per core")
+  command
+      ->add_option("--clients", options->clients_per_site,
+                   "At each site. Default: 10 to 300, by cores")
       ->check(CLI::Range(1, 1000));
   command->add_option("--seconds", options->duration_seconds,
                       "How long to book. Default: 600 on a terminal, otherwise 30");

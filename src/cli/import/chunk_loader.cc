@@ -95,7 +95,9 @@ CsvError ChunkLoader::locate_error(const CopyData& data, Error error) {
   }
   const CsvPosition position = data.row_positions[last_index];
   std::string message = error.message;
-  if (!error.detail.empty()) message += ": " + error.detail;
+  // The server's position counts from the start of the chunk, not of the file.
+  const std::string detail = error.detail.substr(0, error.detail.find("COPY line "));
+  if (!detail.empty()) message += fmt::format(": {}", trim_whitespace(detail));
   if (error.code == error_code::character_not_in_repertoire) {
     message += "; pass the file's --encoding, for example WINDOWS-1252";
   }

@@ -73,36 +73,54 @@ std::string join_names(std::span<const ColumnDescription> columns) {
 }
 
 CsvLayout make_layout(const HeaderCandidate& header,
-                      std::span<const ColumnDescription> table_columns) {
-  CsvLayout layout{header.delimiter, {}, true, header.end};
-  for (const CsvField& field : header.record.fields) {
-    std::optional<ColumnDescription>& column = layout.columns.emplace_back();
+                      std::span<const ColumnDescription> table_columns,
+                      std::span<const std::string> skipped_names) {
+  const std::vector<CsvField>& fields = header.record.fields;
+  CsvLayout layout{.delimiter = header.delimiter,
+                   .is_every_field_quoted = true,
+                   .has_space_after_delimiter =
+                       fields.size() > 1 && std::all_of(fields.begin() + 1, fields.end(),
+                                                        [](const CsvField& field) {
+                                                          return field.text.starts_with(' ');
+                                                        }),
+                   .first_record = header.end};
+  for (const CsvField& field : fields) {
+    CsvColumn& column = layout.columns.emplace_back();
     const std::string name = unescape_field(field);
-    if (trim_whitespace(name).empty()) continue;
+    column.is_skipped = std::ranges::count(skipped_names, normalize_name(name), normalize_name) > 0;
+    if (column.is_skipped || trim_whitespace(name).empty()) continue;
     const auto make_error = [&](const std::string& problem) {
       return CsvError(header.record.position.line, std::to_string(layout.columns.size()),
                       fmt::format("the header \"{:.80}\" {}", name, problem));
     };
     const std::vector<ColumnDescription> matches = find_columns(name, table_columns);
-    if (matches.empty()) throw make_error("is not one of the columns " + join_names(table_columns));
+    if (matches.empty()) {
+      throw make_error(fmt::format("is not one of the columns {}; --skip-column leaves it out",
+                                   join_names(table_columns)));
+    }
     if (matches.size() > 1) throw make_error("could mean any of " + join_names(matches));
-    if (std::ranges::count(layout.columns, matches.front()) > 0) {
+    if (std::ranges::count(layout.columns, matches.front(), &CsvColumn::target) > 0) {
       throw make_error("repeats the column " + matches.front().name);
     }
-    column = matches.front();
+    column.target = matches.front();
     layout.is_every_field_quoted &= field.is_quoted;
+  }
+  if (std::ranges::none_of(layout.columns,
+                           [](auto& column) { return column.target.has_value(); })) {
+    throw CsvError(header.record.position.line, "", "every column is skipped");
   }
   return layout;
 }
 
 // One misspelled name should be reported, not make the record a title.
 bool is_header(const HeaderCandidate& candidate) {
-  return candidate.match_count > 0 && candidate.match_count * 2 >= candidate.value_count;
+  return candidate.match_count >= std::clamp<std::size_t>(candidate.value_count - 1, 1, 2);
 }
 
 }  // namespace
 
-CsvLayout read_header(std::string_view text, std::span<const ColumnDescription> table_columns) {
+CsvLayout read_header(std::string_view text, std::span<const ColumnDescription> table_columns,
+                      std::span<const std::string> skipped_names) {
   const HeaderCandidate first = read_candidate(text, {}, table_columns);
   if (first.value_count == 0) throw CsvError(1, "", "the file has no header");
   HeaderCandidate candidate = first;
@@ -110,7 +128,7 @@ CsvLayout read_header(std::string_view text, std::span<const ColumnDescription> 
     if (is_header(candidate) || candidate.value_count == 0) break;
     candidate = read_candidate(text, candidate.end, table_columns);
   }
-  if (!is_header(candidate)) return make_layout(first, table_columns);
+  if (!is_header(candidate)) return make_layout(first, table_columns, skipped_names);
 
   // A record with as many values as the header may be data, so it is never skipped.
   CsvReader reader(text.substr(0, candidate.record.position.offset), candidate.delimiter);
@@ -121,7 +139,7 @@ CsvLayout read_header(std::string_view text, std::span<const ColumnDescription> 
       throw CsvError(title.position.line, "", "this record precedes the header and is not a title");
     }
   }
-  return make_layout(candidate, table_columns);
+  return make_layout(candidate, table_columns, skipped_names);
 }
 
 }  // namespace interlock::cli

@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include "base/error.h"
 #include "cli/commands.h"
 #include "cli/connection_options.h"
 #include "cli/import/importer.h"
@@ -47,6 +46,8 @@ void add_import_command(CLI::App& application) {
   command->add_option("--chunk-rows", options.chunk_row_count, "Rows in each transaction")
       ->capture_default_str()
       ->check(CLI::Range(1, 100'000));
+  command->add_option("--skip-column", options.skipped_column_names, "A header to leave out")
+      ->allow_extra_args(false);
   command->add_option("--encoding", options.encoding, "For example WINDOWS-1252")
       ->capture_default_str();
   command

@@ -62,7 +62,8 @@ ImportResult import_file(const std::filesystem::path& path, const ImportOptions&
   const std::string table_name = resolve_table_name(options.table_name);
   const std::string quoted_name = SqlConnection::quote_identifier(table_name);
   const CsvLayout layout =
-      read_header(file.get_text(), connection.describe_result("SELECT * FROM " + quoted_name));
+      read_header(file.get_text(), connection.describe_result("SELECT * FROM " + quoted_name),
+                  options.skipped_column_names);
   const ImportSource source{file.get_text(), RowConverter(layout, options.spelling), quoted_name,
                             ImportLog(table_name, std::filesystem::canonical(path))};
 

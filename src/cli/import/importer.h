@@ -11,9 +11,10 @@ namespace interlock::cli {
 struct ImportOptions {
   std::vector<std::string> connection_strings;  // Jobs are spread over them.
   std::string table_name;
+  std::vector<std::string> skipped_column_names;
   std::string encoding = "UTF-8";
   SpellingOptions spelling;
-  unsigned job_count = 16;
+  unsigned job_count = 32;
   std::size_t chunk_row_count = 10'000;
   bool is_restarted = false;  // Forget which rows of the file were imported.
 };

@@ -34,8 +34,8 @@ ValueKind get_value_kind(Oid type) {
 
 RowConverter::RowConverter(CsvLayout layout, SpellingOptions spelling)
     : layout_(std::move(layout)), spelling_(spelling) {
-  for (const std::optional<ColumnDescription>& column : layout_.columns) {
-    if (column) columns_.push_back(*column);
+  for (const CsvColumn& column : layout_.columns) {
+    if (column.target) columns_.push_back(*column.target);
   }
 }
 
@@ -43,16 +43,22 @@ void RowConverter::convert_record(const CsvRecord& record, std::vector<Value>& v
   const std::size_t line = record.position.line;
   values.clear();
   for (std::size_t index = 0; index < record.fields.size(); ++index) {
-    const CsvField& field = record.fields[index];
-    if (index >= layout_.columns.size() || !layout_.columns[index]) {
+    CsvField field = record.fields[index];
+    if (index > 0 && layout_.has_space_after_delimiter && !field.is_quoted &&
+        field.text.starts_with(' ')) {
+      field.text.remove_prefix(1);
+    }
+    const bool has_header = index < layout_.columns.size();
+    if (has_header && layout_.columns[index].is_skipped) continue;
+    if (!has_header || !layout_.columns[index].target) {
       if (trim_whitespace(field.text).empty()) continue;
       throw CsvError(line, std::to_string(index + 1),
                      fmt::format("the value \"{:.80}\" has no header", field.text));
     }
     try {
-      values.push_back(convert_field(field, layout_.columns[index]->type));
+      values.push_back(convert_field(field, layout_.columns[index].target->type));
     } catch (const std::invalid_argument& error) {
-      throw CsvError(line, layout_.columns[index]->name, error.what());
+      throw CsvError(line, layout_.columns[index].target->name, error.what());
     }
   }
   if (values.size() < columns_.size()) {
