@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/expression/expression_builder.h"
 #include "sql/types/utf8.h"
 
 namespace interlock::sql {
@@ -51,6 +52,31 @@ std::shared_ptr<const Table> BindContext::get_table(const PgQuery__RangeVar& rel
     set_position(error, relation.location);
     throw;
   }
+}
+
+std::vector<OuterReference> BindContext::bind_inside(const Scope& scope,
+                                                     absl::FunctionRef<void()> bind_nested) {
+  outer_scopes.push_back({&scope});
+  bind_nested();
+  std::vector<OuterReference> references = std::move(outer_scopes.back().references);
+  outer_scopes.pop_back();
+  return references;
+}
+
+std::optional<Expression> BindContext::bind_outer_column(std::string_view range_name,
+                                                         std::string_view name) {
+  for (auto outer = outer_scopes.rbegin(); outer != outer_scopes.rend(); ++outer) {
+    const ScopeColumn* column = outer->scope->find_column(range_name, name);
+    if (column == nullptr) continue;
+    ++outer_reference_count;
+    std::vector<OuterReference>& references = outer->references;
+    auto reference = std::ranges::find(references, column->index, &OuterReference::column);
+    if (reference == references.end()) {
+      reference = references.insert(reference, {column->index, allocate_slot()});
+    }
+    return make_parameter(reference->slot, column->type);
+  }
+  return std::nullopt;
 }
 
 Type bind_type(const PgQuery__TypeName& type_name) {

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/bind/bound_statement.h"
 #include "sql/bind/scope.h"
 #include "sql/bind/system_objects.h"
 #include "sql/catalog/catalog.h"
@@ -31,6 +32,12 @@ class BindBudget {
   std::size_t copied_node_count_ = 0;
 };
 
+// A query that encloses the one being bound, with those of its columns that have been used.
+struct OuterScope {
+  const Scope* scope = nullptr;
+  std::vector<OuterReference> references;
+};
+
 // The state that the binders of one statement, or of one routine's body, share.
 struct BindContext {
   // Sets the position of `error` to the byte offset `location`, unless it has one.
@@ -39,8 +46,14 @@ struct BindContext {
   std::shared_ptr<const Table> get_table(const PgQuery__RangeVar& relation) const;
   // Returns nullptr unless `relation` names a virtual table.
   const VirtualTable* find_virtual_table(const PgQuery__RangeVar& relation) const;
-  std::uint32_t allocate_slot() { return parameter_types.size() + subquery_count++; }
-  std::uint32_t get_slot_count() const { return parameter_types.size() + subquery_count; }
+  // Calls `bind_nested` with `scope` as an outer scope, and returns the columns of it that were
+  // used.
+  std::vector<OuterReference> bind_inside(const Scope& scope,
+                                          absl::FunctionRef<void()> bind_nested);
+  // Returns the parameter for a column of an enclosing query, if one has that name.
+  std::optional<Expression> bind_outer_column(std::string_view range_name, std::string_view name);
+  std::uint32_t allocate_slot() { return parameter_types.size() + allocated_slot_count++; }
+  std::uint32_t get_slot_count() const { return parameter_types.size() + allocated_slot_count; }
 
   const Catalog& catalog;
   const SystemObjects& system_objects;
@@ -50,8 +63,9 @@ struct BindContext {
   std::vector<Type> parameter_types;         // An unknown type is inferred at its first use.
   std::vector<std::string> parameter_names;  // In a routine's body.
   std::vector<std::string> routine_names;    // The routines being bound, the innermost last.
-  std::uint32_t subquery_count = 0;
-  std::vector<const Scope*> outer_scopes;
+  std::uint32_t allocated_slot_count = 0;
+  std::vector<OuterScope> outer_scopes;  // The innermost last.
+  std::size_t outer_reference_count = 0;
   bool is_write = false;
 };
 

@@ -21,6 +21,7 @@ struct RootVisitor {
   void operator()(ProgramDefinition& definition) const { visit_expressions(definition, visitor); }
   void operator()(Aggregate& aggregate) const { visitor(aggregate.argument); }
   void operator()(RowTemplate& row) const { visit_all(row.columns); }
+  void operator()(CorrelatedSubquery& subquery) const { visit_all(subquery.test); }
   void operator()(FromItem& item) const {
     if (auto* series = std::get_if<BoundSeries>(&item.source)) {
       visit_all(series->first, series->last, series->step);
@@ -29,12 +30,15 @@ struct RootVisitor {
     }
   }
   void operator()(BoundSelect& select) const {
-    visit_all(select.from, select.conditions, select.group_keys, select.aggregates, select.having,
-              select.outputs, select.limit.count, select.limit.offset);
+    visit_all(select.from, select.correlated.subqueries, select.conditions, select.group_keys,
+              select.aggregates, select.having, select.outputs, select.limit.count,
+              select.limit.offset);
   }
   void operator()(BoundValues& values) const { visit_all(values.rows); }
   void operator()(BoundInsert& insert) const { visit_all(insert.templates, insert.definition); }
-  void operator()(BoundModification& write) const { visit_all(write.conditions, write.definition); }
+  void operator()(BoundModification& write) const {
+    visit_all(write.correlated.subqueries, write.conditions, write.definition);
+  }
   void operator()(BoundSessionCall& call) const { visit_all(call.arguments); }
   void operator()(BoundRoutineCall& call) const { visit_all(call.arguments); }
 

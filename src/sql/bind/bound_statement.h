@@ -50,6 +50,38 @@ struct FromItem {
       source;
 };
 
+enum class SubqueryUse {
+  scalar,
+  exists,
+  // The slot stands for all the subquery's values, as the only item of an IN list.
+  value_list,
+};
+
+// A subquery or function call that runs before its statement. Its value becomes a parameter.
+struct Subquery {
+  SubqueryUse use = SubqueryUse::scalar;
+  std::uint32_t slot = 0;  // The index of that parameter, after those of the client.
+  BoundStatementPointer query;
+};
+
+// A column of the enclosing query, which a subquery sees as the parameter `slot`.
+struct OuterReference {
+  std::uint32_t column = 0;
+  std::uint32_t slot = 0;
+};
+
+// A subquery or function call that runs for each row. Its value becomes a column.
+struct CorrelatedSubquery : Subquery {
+  std::vector<OuterReference> outer_references;
+  std::optional<Expression> test;  // For IN: compares the operand with one value, in `slot`.
+};
+
+// Subquery i is the column first_column + i, after the columns of FROM.
+struct CorrelatedColumns {
+  std::uint32_t first_column = 0;
+  std::vector<CorrelatedSubquery> subqueries;
+};
+
 struct RowLimit {
   std::optional<Expression> count;
   std::optional<Expression> offset;
@@ -57,6 +89,7 @@ struct RowLimit {
 
 struct BoundSelect {
   std::optional<FromItem> from;
+  CorrelatedColumns correlated;
   std::vector<Expression> conditions;
   // If set, `having` and `outputs` refer to the group keys, followed by the aggregates.
   bool is_aggregate = false;
@@ -91,6 +124,7 @@ struct BoundInsert {
 // UPDATE or DELETE.
 struct BoundModification {
   std::shared_ptr<const Table> table;
+  CorrelatedColumns correlated;  // Only `conditions` use them.
   std::vector<Expression> conditions;
   ProgramDefinition definition;  // SET and RETURNING.
 };
@@ -109,20 +143,6 @@ struct BoundRoutineCall {
   // The result columns, over a row of the last statement. Empty if the routine returns nothing.
   std::vector<Expression> results;
   bool returns_set = false;
-};
-
-enum class SubqueryUse {
-  scalar,
-  exists,
-  // The slot stands for all the subquery's values, as the only item of an IN list.
-  value_list,
-};
-
-// A subquery or function call that runs before its statement. Its value becomes a parameter.
-struct Subquery {
-  SubqueryUse use = SubqueryUse::scalar;
-  std::uint32_t slot = 0;  // The index of that parameter, after those of the client.
-  BoundStatementPointer query;
 };
 
 struct BoundStatement {

@@ -25,14 +25,16 @@ Expression ExpressionBinder::bind_call(const PgQuery__FuncCall& call) {
   }
 
   const bool was_write = std::exchange(context_.is_write, false);
-  BoundStatement query = bind_nested([&] { return bind_function_call(context_, call); });
+  BoundStatement query;
+  auto references =
+      context_.bind_inside(scope_, [&] { query = bind_function_call(context_, call); });
   refuse_if(context_.is_write && !clause_.is_evaluated_once,
             "calling a function that writes, other than as SELECT f(...) or in FROM,");
   context_.is_write |= was_write;
   const auto* routine_call = std::get_if<BoundRoutineCall>(&query.body);
   refuse_if(query.columns.size() > 1 || (routine_call != nullptr && routine_call->returns_set),
             "calling a function that returns a set or several columns outside FROM");
-  return add_subquery(SubqueryUse::scalar, std::move(query));
+  return add_subquery(SubqueryUse::scalar, std::move(query), std::move(references));
 }
 
 Expression ExpressionBinder::bind_aggregate(std::string_view name, const PgQuery__FuncCall& call) {
@@ -47,7 +49,8 @@ Expression ExpressionBinder::bind_aggregate(std::string_view name, const PgQuery
     throw_error(error_code::wrong_object_type, "{}() needs an argument or *", name);
   }
   ExpressionBinder binder(context_, scope_,
-                          {.name = "an aggregate's argument", .subqueries = clause_.subqueries});
+                          {"an aggregate's argument", clause_.subqueries, clause_.correlated});
+  const std::size_t previous_reference_count = context_.outer_reference_count;
   Aggregate aggregate =
       make_aggregate(name, binder.bind_list({call.args, call.n_args}), call.agg_distinct != 0);
   aggregate.argument = infer_parameters(std::move(aggregate.argument));
@@ -56,7 +59,12 @@ Expression ExpressionBinder::bind_aggregate(std::string_view name, const PgQuery
     aggregate.argument =
         make_case({binder.bind_condition(*call.agg_filter), aggregate.argument, null});
   }
+  // In SQL, such an aggregate belongs to the enclosing query.
+  refuse_if(context_.outer_reference_count != previous_reference_count &&
+                !contains_kind(aggregate.argument, ExpressionKind::column),
+            "an aggregate over only the columns of an enclosing query");
   std::vector<Aggregate>& aggregates = *clause_.aggregates;
+  check_target_count(aggregates.size());
   const std::size_t index = std::ranges::find(aggregates, aggregate) - aggregates.begin();
   if (index == aggregates.size()) aggregates.push_back(std::move(aggregate));
   return make_column(first_aggregate_column + index, aggregates[index].type);
@@ -116,18 +124,21 @@ Expression ExpressionBinder::bind_value_function(const PgQuery__SQLValueFunction
   refuse_if(session_function == nullptr, name);
   return add_subquery(SubqueryUse::scalar,
                       {.body = BoundSessionCall{session_function},
-                       .columns = {{std::string(name), session_function->result_type}}});
+                       .columns = {{std::string(name), session_function->result_type}}},
+                      {});
 }
 
 Expression ExpressionBinder::bind_sublink(const PgQuery__SubLink& link) {
-  BoundStatement query = bind_nested(
-      [&] { return bind_query(context_, *link.subselect->select_stmt, {.is_nested = true}); });
+  BoundStatement query;
+  auto references = context_.bind_inside(scope_, [&] {
+    query = bind_query(context_, *link.subselect->select_stmt, {.is_nested = true});
+  });
   if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) {
     auto* select = std::get_if<BoundSelect>(&query.body);
     if (select != nullptr && !select->limit.count) {
       select->limit.count = make_constant(Value(1), TypeId::bigint);
     }
-    return add_subquery(SubqueryUse::exists, std::move(query));
+    return add_subquery(SubqueryUse::exists, std::move(query), std::move(references));
   }
   refuse_if(link.testexpr != nullptr && link.testexpr->node_case == PG_QUERY__NODE__NODE_ROW_EXPR,
             "comparing a row constructor with a subquery");
@@ -135,7 +146,7 @@ Expression ExpressionBinder::bind_sublink(const PgQuery__SubLink& link) {
     throw_error(error_code::syntax_error, "subquery must return only one column");
   }
   if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK) {
-    return add_subquery(SubqueryUse::scalar, std::move(query));
+    return add_subquery(SubqueryUse::scalar, std::move(query), std::move(references));
   }
 
   const std::string_view name =
@@ -143,30 +154,37 @@ Expression ExpressionBinder::bind_sublink(const PgQuery__SubLink& link) {
   const bool is_in = link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ANY_SUBLINK && name == "=";
   const bool is_not_in = link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ALL_SUBLINK && name == "<>";
   refuse_if(!is_in && !is_not_in, "an ARRAY, ANY or ALL subquery, other than = ANY and <> ALL,");
-  Expression operand = bind_expression(*link.testexpr);
-  Expression test =
-      make_call("=", std::move(operand), add_subquery(SubqueryUse::value_list, std::move(query)));
-  test.kind = ExpressionKind::in_list;
+  Expression test = add_subquery(SubqueryUse::value_list, std::move(query), std::move(references),
+                                 bind_expression(*link.testexpr));
   return is_in ? std::move(test) : make_not(std::move(test));
 }
 
-BoundStatement ExpressionBinder::bind_nested(absl::FunctionRef<BoundStatement()> bind_statement) {
-  context_.outer_scopes.push_back(&scope_);
-  BoundStatement statement = bind_statement();
-  context_.outer_scopes.pop_back();
-  return statement;
-}
-
-Expression ExpressionBinder::add_subquery(SubqueryUse use, BoundStatement query) {
-  if (clause_.subqueries == nullptr) {
-    throw_unsupported(
-        fmt::format("a subquery, session function or SQL function in {}", clause_.name));
+Expression ExpressionBinder::add_subquery(SubqueryUse use, BoundStatement query,
+                                          std::vector<OuterReference> outer_references,
+                                          std::optional<Expression> operand) {
+  const bool is_correlated = !outer_references.empty();
+  if (is_correlated ? clause_.correlated == nullptr : clause_.subqueries == nullptr) {
+    throw_unsupported(fmt::format("a {}subquery, session function or SQL function in {}",
+                                  is_correlated ? "correlated " : "", clause_.name));
   }
   context_.budget.count_statement();
   const Type type = use == SubqueryUse::exists ? TypeId::boolean : query.columns.front().type;
-  const std::uint32_t slot = context_.allocate_slot();
-  clause_.subqueries->push_back({use, slot, std::make_shared<BoundStatement>(std::move(query))});
-  return make_parameter(slot, type);
+  Subquery subquery{use, context_.allocate_slot(),
+                    std::make_shared<BoundStatement>(std::move(query))};
+  Expression value = make_parameter(subquery.slot, type);
+  if (operand) value = infer_parameters(make_call("=", std::move(*operand), std::move(value)));
+  if (!is_correlated) {
+    clause_.subqueries->push_back(std::move(subquery));
+    if (use == SubqueryUse::value_list) value.kind = ExpressionKind::in_list;
+    return value;
+  }
+
+  refuse_if(contains_aggregate(value), "an aggregate IN a correlated subquery");
+  auto& [first_column, subqueries] = *clause_.correlated;
+  Expression column = make_column(first_column + subqueries.size(), value.type);
+  subqueries.push_back({std::move(subquery), std::move(outer_references)});
+  if (use == SubqueryUse::value_list) subqueries.back().test = std::move(value);
+  return column;
 }
 
 }  // namespace interlock::sql

@@ -47,6 +47,19 @@ int compute_depth(const Expression& expression) {
 
 }  // namespace
 
+void check_target_count(std::size_t count) {
+  constexpr std::size_t max_target_count = 1664;
+  if (count <= max_target_count) return;
+  throw_error(error_code::too_many_columns, "target lists can have at most {} entries",
+              max_target_count);
+}
+
+bool contains_aggregate(const Expression& expression) {
+  return expression.kind == ExpressionKind::column
+             ? expression.index >= first_aggregate_column
+             : std::ranges::any_of(expression.arguments, contains_aggregate);
+}
+
 Expression ExpressionBinder::bind_expression(const Node& node) {
   try {
     ++depth_;
@@ -154,10 +167,8 @@ Expression ExpressionBinder::bind_column(const PgQuery__ColumnRef& reference) {
   if (const ScopeColumn* column = scope_.find_column(range_name, name)) {
     return make_column(column->index, column->type);
   }
-  for (const Scope* outer_scope : context_.outer_scopes) {
-    if (outer_scope->find_column(range_name, name) == nullptr) continue;
-    throw_unsupported(fmt::format(
-        "a correlated subquery or function call (it refers to the outer column \"{}\")", name));
+  if (scope_.find_range(range_name) == nullptr) {
+    if (auto outer_column = context_.bind_outer_column(range_name, name)) return *outer_column;
   }
   const auto parameter = std::ranges::find(context_.parameter_names, name);
   if (parameter != context_.parameter_names.end() &&

@@ -16,10 +16,17 @@ namespace interlock::sql {
 // Until grouping is resolved, aggregate i is the column first_aggregate_column + i.
 inline constexpr std::uint32_t first_aggregate_column = std::uint32_t{1} << 30;
 
+// Bounds each list of result columns, sort keys, group keys and aggregates. Throws Error.
+void check_target_count(std::size_t count);
+
+// True if `expression` has an aggregate whose grouping is not resolved yet.
+bool contains_aggregate(const Expression& expression);
+
 // What the expressions of one clause may contain, and where those parts are collected.
 struct Clause {
   std::string_view name;  // For error messages, such as "WHERE".
   std::vector<Subquery>* subqueries = nullptr;
+  CorrelatedColumns* correlated = nullptr;
   std::vector<Aggregate>* aggregates = nullptr;
   // Receives a call of generate_series(), which becomes column 0.
   std::optional<BoundSeries>* series = nullptr;
@@ -68,9 +75,10 @@ class ExpressionBinder {
   Expression bind_aggregate(std::string_view name, const PgQuery__FuncCall& call);
   Expression bind_value_function(const PgQuery__SQLValueFunction& function);
   Expression bind_sublink(const PgQuery__SubLink& link);
-  // Binds a nested statement, to which this scope is an outer scope.
-  BoundStatement bind_nested(absl::FunctionRef<BoundStatement()> bind_statement);
-  Expression add_subquery(SubqueryUse use, BoundStatement query);
+  // Returns the expression for the value of `query`, or for `operand` IN `query`.
+  Expression add_subquery(SubqueryUse use, BoundStatement query,
+                          std::vector<OuterReference> outer_references,
+                          std::optional<Expression> operand = {});
 
   BindContext& context_;
   const Scope& scope_;

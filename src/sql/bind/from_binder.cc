@@ -40,8 +40,15 @@ class FromBinder {
     switch (node.node_case) {
       case PG_QUERY__NODE__NODE_RANGE_VAR:
         return bind_relation(*node.range_var);
-      case PG_QUERY__NODE__NODE_RANGE_FUNCTION:
-        return bind_function(*node.range_function);
+      case PG_QUERY__NODE__NODE_RANGE_FUNCTION: {
+        // The arguments of a function see the items before it, even without the word LATERAL.
+        const Scope preceding_scope = preceding_scope_;
+        FromClause function;
+        const auto references = context_.bind_inside(
+            preceding_scope, [&] { function = bind_function(*node.range_function); });
+        refuse_if(!references.empty(), "a LATERAL function call");
+        return function;
+      }
       case PG_QUERY__NODE__NODE_RANGE_SUBSELECT: {
         const PgQuery__RangeSubselect& range = *node.range_subselect;
         refuse_if(range.lateral != 0, "LATERAL");
@@ -74,6 +81,7 @@ class FromBinder {
                   max_from_item_count);
     }
     apply_alias(alias, range);
+    preceding_scope_.append(make_scope(range));
     const std::uint32_t first_column = std::exchange(next_column_, next_column_ + column_count);
     return {FromItem{first_column, column_count, std::move(source)}, make_scope(std::move(range))};
   }
@@ -170,6 +178,7 @@ class FromBinder {
   BindContext& context_;
   std::vector<Subquery>& subqueries_;
   bool allows_writes_;
+  Scope preceding_scope_;
   std::uint32_t next_column_ = 0;
   std::size_t item_count_ = 0;
 };
@@ -202,14 +211,17 @@ void apply_locking_clause(BindContext& context, const PgQuery__LockingClause& cl
   // Every read holds a shared lock until the transaction ends, which is all that FOR SHARE asks.
   if (!from.item || clause.strength < PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORNOKEYUPDATE) return;
   context.is_write = true;
+  std::size_t locked_name_count = 0;
   visit_leaves(*from.item, [&](FromItem& item) {
-    refuse_if(std::holds_alternative<BoundStatementPointer>(item.source),
+    refuse_if(names.empty() && std::holds_alternative<BoundStatementPointer>(item.source),
               "FOR UPDATE with a subquery or function in FROM");
     auto* table = std::get_if<BoundTable>(&item.source);
-    if (table != nullptr && (names.empty() || std::ranges::count(names, table->alias) != 0)) {
-      table->is_for_update = true;
-    }
+    if (table == nullptr) return;
+    const std::size_t match_count = std::ranges::count(names, table->alias);
+    locked_name_count += match_count;
+    table->is_for_update |= names.empty() || match_count != 0;
   });
+  refuse_if(locked_name_count != names.size(), "FOR UPDATE OF a subquery, function or view");
 }
 
 void visit_leaves(FromItem& item, absl::FunctionRef<void(FromItem&)> visitor) {

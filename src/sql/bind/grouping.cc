@@ -20,6 +20,8 @@ class GroupingResolver {
         for (Expression& argument : expression.arguments) replace_keys(argument);
         return;
       }
+      refuse_if(expression.index >= from_.item->column_count,
+                "a correlated subquery that is evaluated after grouping");
       if (!is_determined_by_keys(expression.index)) throw_ungrouped(expression.index);
       keys_.push_back(expression);
     }

@@ -9,8 +9,6 @@
 namespace interlock::sql {
 namespace {
 
-constexpr std::size_t max_result_column_count = 1664;
-
 // Returns the columns that `node` expands to if it is "*" or "table.*", otherwise nullptr.
 const std::vector<ScopeColumn>* find_star_columns(const Scope& scope, const Node& node) {
   if (node.node_case != PG_QUERY__NODE__NODE_COLUMN_REF) return nullptr;
@@ -72,6 +70,8 @@ class SelectBinder {
   BoundStatement bind_select() {
     from_ = bind_from(context_, {node_.from_clause, node_.n_from_clause}, statement_.subqueries,
                       !options_.is_nested);
+    if (from_.item) select_.correlated.first_column = from_.item->column_count;
+    check_target_count(std::max(node_.n_sort_clause, node_.n_group_clause));
     bind_select_list();
     if (node_.where_clause != nullptr) {
       append_conjuncts(make_binder("WHERE").bind_condition(*node_.where_clause),
@@ -103,16 +103,17 @@ class SelectBinder {
  private:
   ExpressionBinder make_binder(std::string_view name,
                                std::vector<Aggregate>* aggregates = nullptr) {
-    return {context_, from_.scope, {name, &statement_.subqueries, aggregates}};
+    return {context_, from_.scope, {name, &statement_.subqueries, &select_.correlated, aggregates}};
   }
 
   void bind_select_list() {
     const bool is_evaluated_once = !options_.is_nested && !from_.item &&
                                    node_.where_clause == nullptr && node_.limit_count == nullptr &&
                                    node_.having_clause == nullptr;
-    ExpressionBinder binder(context_, from_.scope,
-                            {"SELECT", &statement_.subqueries, &select_.aggregates,
-                             from_.item ? nullptr : &series_target_, is_evaluated_once});
+    ExpressionBinder binder(
+        context_, from_.scope,
+        {"SELECT", &statement_.subqueries, &select_.correlated, &select_.aggregates,
+         from_.item ? nullptr : &series_target_, is_evaluated_once});
     const bool was_write = std::exchange(context_.is_write, false);
     bind_targets(binder, from_.scope, {node_.target_list, node_.n_target_list},
                  options_.expected_types, select_.outputs, statement_.columns);
@@ -178,11 +179,9 @@ class SelectBinder {
     ExpressionBinder binder = make_binder("GROUP BY");
     Expression key = output ? context_.budget.count_copy(select_.outputs[*output])
                             : resolve_unknown(binder, binder.bind_expression(node), TypeId::text);
-    visit_nodes(key, [](const Expression& part) {
-      if (part.kind == ExpressionKind::column && part.index >= first_aggregate_column) {
-        throw_error(error_code::grouping_error, "aggregate functions are not allowed in GROUP BY");
-      }
-    });
+    if (contains_aggregate(key)) {
+      throw_error(error_code::grouping_error, "aggregate functions are not allowed in GROUP BY");
+    }
     select_.group_keys.push_back(std::move(key));
   }
 
@@ -257,10 +256,7 @@ void bind_targets(ExpressionBinder& binder, const Scope& scope, NodeList targets
       columns.push_back(
           {is_set(target.name) ? target.name : get_column_name(*target.val), outputs.back().type});
     }
-    if (columns.size() > max_result_column_count) {
-      throw_error(error_code::too_many_columns, "target lists can have at most {} entries",
-                  max_result_column_count);
-    }
+    check_target_count(columns.size());
   }
 }
 

@@ -51,8 +51,10 @@ class WriteBinder {
                                    NodeList returning) {
     BoundModification modification{.table = table_};
     if (where_clause != nullptr) {
-      append_conjuncts(make_binder(scope_, "WHERE").bind_condition(*where_clause),
-                       modification.conditions);
+      modification.correlated.first_column = table_->columns.size();
+      ExpressionBinder binder(context_, scope_,
+                              {"WHERE", &statement_.subqueries, &modification.correlated});
+      append_conjuncts(binder.bind_condition(*where_clause), modification.conditions);
     }
     bind_returning(returning);
     bind_assignments(scope_, assignments);

@@ -4,6 +4,7 @@
 
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/write_binder.h"
+#include "sql/expression/evaluator.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/types/utf8.h"
 
@@ -21,6 +22,17 @@ std::optional<TypeId> find_serial_type(const PgQuery__TypeName& type_name) {
   if (name == "serial" || name == "serial4") return TypeId::integer;
   if (name == "bigserial" || name == "serial8") return TypeId::bigint;
   return std::nullopt;
+}
+
+// Converts literals now, so that a stored expression does not depend on a later session's time
+// zone.
+Expression convert_literals(Expression expression, Environment& environment) {
+  rewrite_nodes(expression, [&](Expression& node) {
+    if (node.kind == ExpressionKind::cast && node.arguments.front().type.id == TypeId::unknown) {
+      fold_constants(node, {.environment = environment});
+    }
+  });
+  return expression;
 }
 
 std::vector<std::uint32_t> get_used_columns(const Expression& expression) {
@@ -123,8 +135,9 @@ void TableEditor::add_constraint(const PgQuery__Constraint& constraint,
 void TableEditor::add_check(const PgQuery__Constraint& constraint) {
   Table& table = edit_.table;
   const Scope scope = make_scope(make_table_range(table, table.name));
-  Expression condition = ExpressionBinder(context_.get_bind_context(), scope, {"CHECK"})
-                             .bind_condition(*constraint.raw_expr);
+  ExpressionBinder binder(context_.get_bind_context(), scope, {"CHECK"});
+  Expression condition = convert_literals(binder.bind_condition(*constraint.raw_expr),
+                                          context_.get_session().get_environment());
   std::vector<std::uint32_t> columns = get_used_columns(condition);
   if (columns.size() != 1) columns.clear();
   const std::string name =
@@ -213,7 +226,9 @@ void TableEditor::set_default(std::uint32_t position, const Node* expression) {
   if (expression == nullptr) return;
   const Scope scope;
   ExpressionBinder binder(context_.get_bind_context(), scope, {"DEFAULT"});
-  column.default_value = binder.cast_for_column(binder.bind_expression(*expression), column);
+  column.default_value =
+      convert_literals(binder.cast_for_column(binder.bind_expression(*expression), column),
+                       context_.get_session().get_environment());
   column.default_text = deparse_expression(*expression);
 }
 

@@ -1,11 +1,28 @@
 #include "sql/execute/program_run.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
 #include <utility>
 
+#include "base/error.h"
 #include "sql/types/row_encoding.h"
 
 namespace interlock::sql {
 namespace {
+
+// The gateway decodes a value of one byte into about 40. It cannot refuse a result itself, because
+// the round that returns it may have committed.
+constexpr std::uint64_t max_result_value_count = 8'000'000;
+
+void check_result_size(const proto::OperationResult& result, std::size_t column_count) {
+  check_byte_count(result.data().size(), "the statement's result");
+  if (result.row_count() * std::max<std::size_t>(column_count, 1) <= max_result_value_count) return;
+  throw Error(
+      error_code::program_limit_exceeded,
+      fmt::format("the statement's result has more than {} values (rows times columns) at one site",
+                  max_result_value_count));
+}
 
 std::vector<bool> find_needed_columns(const Table& table, ProgramDefinition& definition) {
   const bool needs_all = definition.kind != ProgramKind::select;
@@ -70,13 +87,13 @@ void ProgramRun::add_result_row(std::span<const Value> table_row) {
       append_value(data, evaluate_expression(output, context));
     }
   }
-  check_byte_count(data.size(), "the statement's result");
+  check_result_size(result, definition.outputs.size());
 }
 
 void ProgramRun::add_output_row(std::span<const Value> outputs) {
   result.set_row_count(result.row_count() + 1);
   append_row(*result.mutable_data(), outputs);
-  check_byte_count(result.data().size(), "the statement's result");
+  check_result_size(result, outputs.size());
 }
 
 }  // namespace interlock::sql

@@ -166,7 +166,8 @@ PlanPointer plan_series_insert(BoundInsert insert) {
   const auto* select = std::get_if<BoundSelect>(&insert.source->body);
   if (select == nullptr || !select->from || select->is_aggregate || select->is_distinct ||
       !select->sort_keys.empty() || select->limit.count || select->limit.offset ||
-      !insert.source->subqueries.empty() || !insert.templates.front().identity_columns.empty() ||
+      !insert.source->subqueries.empty() || !select->correlated.subqueries.empty() ||
+      !insert.templates.front().identity_columns.empty() ||
       insert.definition.conflict_action == ConflictAction::do_update) {
     return nullptr;
   }

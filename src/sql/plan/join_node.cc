@@ -21,7 +21,10 @@ class JoinNode final : public PlanNode {
       inputs[0] = co_await plan_.outer->run(execution, Continuation::more_rounds);
       inputs[1] = co_await plan_.inner_lookup->run_lookup(execution, inputs[0].rows, continuation);
     } else {
-      inputs = co_await run_in_merged_rounds(execution, inputs_, continuation);
+      std::vector<PlanRun> runs = {{plan_.outer.get(), execution.parameters},
+                                   {plan_.inner.get(), execution.parameters}};
+      inputs = co_await run_in_merged_rounds(execution, std::move(runs), PlanOrder::concurrent,
+                                             continuation);
     }
     co_return StatementResult{.rows = join_rows(execution, inputs[0].rows, inputs[1].rows)};
   }
@@ -77,7 +80,6 @@ class JoinNode final : public PlanNode {
   }
 
   JoinPlan plan_;
-  std::vector<const PlanNode*> inputs_ = {plan_.outer.get(), plan_.inner.get()};
 };
 
 }  // namespace

@@ -54,8 +54,9 @@ inline Continuation add_local_step(Continuation continuation, bool can_fail) {
 // False only if evaluating `expressions` certainly raises no error.
 bool can_fail(std::span<const Expression> expressions);
 
-// The most values, or pairs of rows compared, that a join or a series produces on the gateway.
-inline constexpr std::size_t max_gateway_value_count = 4'000'000;
+// The most values that a join, a series or a list of keys produces on the gateway. It bounds
+// memory, and the time for which one statement occupies the gateway's thread.
+inline constexpr std::size_t max_gateway_value_count = 10'000'000;
 // Throws Error if `value_count` exceeds max_gateway_value_count.
 void check_gateway_value_count(std::size_t value_count, std::string_view construct);
 

@@ -1,11 +1,11 @@
 #include "sql/plan/planner.h"
 
 #include "sql/plan/insert_planner.h"
+#include "sql/plan/modification_planner.h"
 #include "sql/plan/routine_planner.h"
 #include "sql/plan/row_sources.h"
 #include "sql/plan/select_planner.h"
 #include "sql/plan/subquery_planner.h"
-#include "sql/plan/table_access.h"
 
 namespace interlock::sql {
 namespace {
@@ -17,9 +17,7 @@ struct BodyPlanner {
   PlanPointer operator()(BoundValues& values) const { return plan_values(std::move(values)); }
   PlanPointer operator()(BoundInsert& insert) const { return plan_insert(std::move(insert)); }
   PlanPointer operator()(BoundModification& write) const {
-    return std::make_unique<TableAccess>(
-        choose_access_path({std::move(write.table), std::move(write.conditions)}),
-        std::move(write.definition));
+    return plan_modification(std::move(write));
   }
   PlanPointer operator()(BoundSessionCall& call) const {
     return plan_session_call(std::move(call));

@@ -1,72 +1,151 @@
 #include "sql/plan/round_merger.h"
 
+#include <coroutine>
 #include <iterator>
+#include <optional>
 
 #include "sql/plan/forwarding_context.h"
 
 namespace interlock::sql {
 namespace {
 
-// A plan that asks for its last round runs the remaining plans from inside that request. The
-// innermost request sends the round, and the outer ones find their results when it returns.
+// The plans never wait on the parent context. They leave a request and suspend, and run_plans()
+// serves it. So only run_plans() resumes them, and the stack does not grow with their number.
 class RoundMerger final : public ForwardingContext {
  public:
-  RoundMerger(Execution execution, std::span<const PlanNode* const> plans,
-              Continuation continuation)
-      : ForwardingContext(execution.context),
-        execution_{*this, execution.environment, execution.parameters},
-        plans_(plans),
-        plan_results_(plans.size()),
-        final_continuation_(continuation) {}
+  explicit RoundMerger(StatementContext& parent) : ForwardingContext(parent) {}
 
-  Task<> run_remaining_plans() {
-    while (next_plan_ < plans_.size()) {
-      const std::size_t index = next_plan_++;
-      plan_results_[index] = co_await plans_[index]->run(execution_, Continuation::cannot_fail);
+  Task<std::vector<StatementResult>> run_plans(std::vector<PlanRun> runs, PlanOrder order,
+                                               Continuation continuation) {
+    results_.resize(runs.size());
+    tasks_.reserve(runs.size());
+    while (true) {
+      while (tasks_.size() < runs.size() &&
+             (order == PlanOrder::concurrent || continuation_ != Continuation::more_rounds)) {
+        start_plan(runs[tasks_.size()]);
+        while (pending_call_) co_await serve_call();
+      }
+      if (waiters_.empty()) co_return std::move(results_);
+
+      SiteOperations round = std::exchange(operations_, {});
+      const std::vector<Waiter> waiters = std::exchange(waiters_, {});
+      const Continuation round_continuation =
+          std::min(continuation, std::exchange(continuation_, Continuation::cannot_fail));
+      round_results_ =
+          co_await ForwardingContext::run_operations(std::move(round), round_continuation);
+      for (const Waiter& waiter : waiters) {
+        resume_plan(waiter);
+        while (pending_call_) co_await serve_call();
+      }
     }
   }
-
-  std::vector<StatementResult> take_results() { return std::move(plan_results_); }
 
   Task<OperationResults> run_operations(SiteOperations operations,
                                         Continuation continuation) override {
-    const std::size_t begin = results_.size() + pending_.size();
+    const std::size_t begin = operations_.size();
     const std::size_t end = begin + operations.size();
-    std::ranges::move(operations, std::back_inserter(pending_));
-    if (continuation != Continuation::more_rounds) {
-      // This plan finishes after all later ones, so its continuation limits theirs.
-      final_continuation_ = std::min(final_continuation_, continuation);
-      co_await run_remaining_plans();
-      continuation = final_continuation_;
-    }
-    if (results_.size() < end) {
-      SiteOperations round = std::exchange(pending_, {});
-      OperationResults results =
-          co_await ForwardingContext::run_operations(std::move(round), continuation);
-      std::ranges::move(results, std::back_inserter(results_));
-    }
-    const auto first = std::make_move_iterator(results_.begin());
-    co_return OperationResults(first + begin, first + end);
+    std::ranges::move(operations, std::back_inserter(operations_));
+    continuation_ = std::min(continuation_, continuation);
+    waiters_.push_back({running_plan_});
+    Suspension suspension{{}, waiters_.back().handle};
+    co_await suspension;
+    const auto results = std::make_move_iterator(round_results_.begin());
+    co_return OperationResults(results + begin, results + end);
+  }
+
+  Task<Value> call_session_function(const SessionFunction& function, Row arguments) override {
+    return forward_call(ForwardingContext::call_session_function(function, std::move(arguments)));
+  }
+  Task<std::vector<Row>> read_virtual_table(const VirtualTable& table) override {
+    return forward_call(ForwardingContext::read_virtual_table(table));
+  }
+  Task<OperationResults> run_side_transaction(SiteOperations operations,
+                                              std::uint32_t retry_count) override {
+    return forward_call(
+        ForwardingContext::run_side_transaction(std::move(operations), retry_count));
   }
 
  private:
-  Execution execution_;
-  std::span<const PlanNode* const> plans_;
-  std::vector<StatementResult> plan_results_;
-  std::size_t next_plan_ = 0;
-  Continuation final_continuation_;
-  OperationResults results_;  // Of every operation that has run.
-  SiteOperations pending_;
+  struct Waiter {
+    std::size_t plan_index = 0;
+    std::coroutine_handle<> handle;
+  };
+
+  struct Suspension : std::suspend_always {
+    void await_suspend(std::coroutine_handle<> suspended) const { handle = suspended; }
+    std::coroutine_handle<>& handle;
+  };
+
+  template <typename T>
+  static Task<> store_result(Task<T> call, std::optional<T>& result) {
+    result = co_await call;
+  }
+
+  template <typename T>
+  Task<T> forward_call(Task<T> call) {
+    std::optional<T> result;
+    pending_call_ = store_result(std::move(call), result);
+    caller_.plan_index = running_plan_;
+    Suspension suspension{{}, caller_.handle};
+    co_await suspension;
+    co_return std::move(*result);
+  }
+
+  Task<> serve_call() {
+    Task<> call = std::move(pending_call_);
+    co_await call;
+    resume_plan(caller_);
+  }
+
+  void start_plan(const PlanRun& run) {
+    running_plan_ = tasks_.size();
+    tasks_.push_back(
+        run.plan->run({*this, get_environment(), run.parameters}, Continuation::cannot_fail));
+    tasks_.back().start();
+    collect_result();
+  }
+
+  void resume_plan(Waiter waiter) {
+    running_plan_ = waiter.plan_index;
+    waiter.handle.resume();
+    collect_result();
+  }
+
+  // Rethrows the error of the plan that has just run, if it failed.
+  void collect_result() {
+    Task<StatementResult>& task = tasks_[running_plan_];
+    if (task.is_done()) results_[running_plan_] = std::exchange(task, {}).take_result();
+  }
+
+  std::vector<Task<StatementResult>> tasks_;
+  std::vector<StatementResult> results_;
+  std::size_t running_plan_ = 0;
+
+  // The next round.
+  SiteOperations operations_;
+  std::vector<Waiter> waiters_;
+  Continuation continuation_ = Continuation::cannot_fail;
+  OperationResults round_results_;  // Of the previous round.
+
+  // A request other than a round.
+  Task<> pending_call_;
+  Waiter caller_;
 };
 
 }  // namespace
 
 Task<std::vector<StatementResult>> run_in_merged_rounds(Execution execution,
-                                                        std::span<const PlanNode* const> plans,
+                                                        std::vector<PlanRun> runs, PlanOrder order,
                                                         Continuation continuation) {
-  RoundMerger merger(execution, plans, continuation);
-  co_await merger.run_remaining_plans();
-  co_return merger.take_results();
+  RoundMerger merger(execution.context);
+  co_return co_await merger.run_plans(std::move(runs), order, continuation);
+}
+
+std::vector<PlanRun> make_runs(std::span<const PlanPointer> plans, std::span<Value> parameters) {
+  std::vector<PlanRun> runs;
+  runs.reserve(plans.size());
+  for (const PlanPointer& plan : plans) runs.push_back({plan.get(), parameters});
+  return runs;
 }
 
 }  // namespace interlock::sql

@@ -7,25 +7,25 @@
 
 namespace interlock::sql {
 
-// Runs `plans` as if one after another, and returns their results. Each plan's first round is
-// merged with the last round of the plan before it, so plans of one round each take one round
-// together. No plan may need an earlier one's result. `plans` must outlive the task.
+enum class PlanOrder {
+  // As if one after another: a plan starts once the one before it is in its last round.
+  sequential,
+  // All start at once. For plans that do not write.
+  concurrent,
+};
+
+struct PlanRun {
+  const PlanNode* plan = nullptr;
+  std::span<Value> parameters;
+};
+
+// Runs plans that need none of each other's results, sending their operations in shared rounds.
+// Returns their results in order. The plans and parameters must outlive the task.
 Task<std::vector<StatementResult>> run_in_merged_rounds(Execution execution,
-                                                        std::span<const PlanNode* const> plans,
+                                                        std::vector<PlanRun> runs, PlanOrder order,
                                                         Continuation continuation);
 
-// A list of plans that owns them.
-class PlanSequence {
- public:
-  void append(PlanPointer plan) {
-    nodes_.push_back(plan.get());
-    owners_.push_back(std::move(plan));
-  }
-  std::span<const PlanNode* const> get_nodes() const { return nodes_; }
-
- private:
-  std::vector<PlanPointer> owners_;
-  std::vector<const PlanNode*> nodes_;
-};
+// Returns a run of each of `plans` with the same `parameters`.
+std::vector<PlanRun> make_runs(std::span<const PlanPointer> plans, std::span<Value> parameters);
 
 }  // namespace interlock::sql

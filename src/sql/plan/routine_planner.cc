@@ -33,18 +33,19 @@ class RoutineCall final : public PlanNode {
  public:
   explicit RoutineCall(BoundRoutineCall call)
       : call_(std::move(call)), can_result_fail_(can_fail(call_.results)) {
-    body_.append(std::make_unique<DefinitionCheck>(*call_.routine));
+    body_.push_back(std::make_unique<DefinitionCheck>(*call_.routine));
     for (const BoundStatementPointer& statement : std::exchange(call_.body, {})) {
-      body_.append(plan_statement(*statement));
+      body_.push_back(plan_statement(*statement));
     }
   }
 
   Task<StatementResult> run(Execution execution, Continuation continuation) const override {
     Row arguments = execution.evaluate_row(call_.arguments);
     arguments.resize(call_.slot_count);
-    execution.parameters = arguments;
-    std::vector<StatementResult> results = co_await run_in_merged_rounds(
-        execution, body_.get_nodes(), add_local_step(continuation, can_result_fail_));
+    std::vector<PlanRun> runs = make_runs(body_, arguments);
+    std::vector<StatementResult> results =
+        co_await run_in_merged_rounds(execution, std::move(runs), PlanOrder::sequential,
+                                      add_local_step(continuation, can_result_fail_));
     co_return StatementResult{.rows = compute_result(execution, std::move(results.back().rows))};
   }
 
@@ -64,7 +65,7 @@ class RoutineCall final : public PlanNode {
 
   BoundRoutineCall call_;
   bool can_result_fail_;
-  PlanSequence body_;
+  std::vector<PlanPointer> body_;
 };
 
 }  // namespace

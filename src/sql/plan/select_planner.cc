@@ -1,6 +1,7 @@
 #include "sql/plan/select_planner.h"
 
 #include "sql/expression/expression_builder.h"
+#include "sql/plan/correlated_subqueries.h"
 #include "sql/plan/from_planner.h"
 #include "sql/plan/row_sources.h"
 #include "sql/plan/row_stages.h"
@@ -24,19 +25,42 @@ void mark_join_columns(const FromItem& item, std::vector<bool>& is_used) {
   }
 }
 
+bool uses_column_from(const Expression& expression, std::uint32_t first_column) {
+  if (expression.kind == ExpressionKind::column) return expression.index >= first_column;
+  return std::ranges::any_of(expression.arguments, [&](const Expression& argument) {
+    return uses_column_from(argument, first_column);
+  });
+}
+
+std::size_t count_input_columns(const BoundSelect& select) {
+  return (select.from ? select.from->column_count : 0) + select.correlated.subqueries.size();
+}
+
 // Plans the rows that FROM and WHERE produce.
 PlanPointer plan_input_rows(BoundSelect& select) {
-  if (!select.from) {
-    return add_filter(plan_values({.rows = {{}}}), std::move(select.conditions));
-  }
-  std::vector<bool> is_used(select.from->column_count);
+  if (!select.from) return add_filter(plan_values({.rows = {{}}}), std::move(select.conditions));
+  std::vector<bool> is_used(count_input_columns(select));
   mark_join_columns(*select.from, is_used);
   mark_columns(select.conditions, is_used);
   mark_columns(select.is_aggregate ? select.group_keys : select.outputs, is_used);
   for (const Aggregate& aggregate : select.aggregates) {
     mark_columns({&aggregate.argument, 1}, is_used);
   }
-  return plan_from(std::move(*select.from), std::move(select.conditions), is_used);
+  for (const CorrelatedSubquery& subquery : select.correlated.subqueries) {
+    for (const OuterReference& reference : subquery.outer_references)
+      is_used[reference.column] = true;
+    if (subquery.test) mark_columns({&*subquery.test, 1}, is_used);
+  }
+
+  std::vector<Expression> from_conditions;
+  std::vector<Expression> correlated_conditions;
+  for (Expression& condition : select.conditions) {
+    const bool is_correlated = uses_column_from(condition, select.from->column_count);
+    (is_correlated ? correlated_conditions : from_conditions).push_back(std::move(condition));
+  }
+  PlanPointer plan = plan_from(std::move(*select.from), std::move(from_conditions), is_used);
+  plan = add_correlated_subqueries(std::move(plan), std::move(select.correlated.subqueries));
+  return add_filter(std::move(plan), std::move(correlated_conditions));
 }
 
 // Returns the sort keys as columns of the table, or nothing if one of them is computed.
@@ -98,7 +122,9 @@ void convert_distinct_to_grouping(BoundSelect& select) {
 }
 
 PlanPointer plan_outputs(BoundSelect& select) {
-  const BoundTable* source = select.from ? std::get_if<BoundTable>(&select.from->source) : nullptr;
+  const bool can_run_at_sites = select.from && select.correlated.subqueries.empty();
+  const BoundTable* source =
+      can_run_at_sites ? std::get_if<BoundTable>(&select.from->source) : nullptr;
   if (select.is_distinct && !select.is_aggregate) convert_distinct_to_grouping(select);
   if (select.is_aggregate) {
     return add_projection(plan_groups(select, source),
@@ -106,7 +132,7 @@ PlanPointer plan_outputs(BoundSelect& select) {
   }
   if (source != nullptr) return plan_outputs_at_sites(select, *source);
   if (!select.from && select.conditions.empty()) return plan_values({.rows = {select.outputs}});
-  const std::size_t input_column_count = select.from ? select.from->column_count : 0;
+  const std::size_t input_column_count = count_input_columns(select);
   return add_projection(plan_input_rows(select), input_column_count, select.outputs);
 }
 

@@ -12,7 +12,8 @@ namespace {
 // The planner needs the values of an IN list to choose keys, and each site receives all of them.
 constexpr std::size_t max_value_list_size = 100'000;
 
-bool returns_one_row(const Subquery& subquery) {
+// A call may write, and returns exactly one row.
+bool is_call(const Subquery& subquery) {
   const auto& body = subquery.query->body;
   return std::holds_alternative<BoundRoutineCall>(body) ||
          std::holds_alternative<BoundSessionCall>(body);
@@ -22,7 +23,7 @@ bool returns_one_row(const Subquery& subquery) {
 Continuation get_body_continuation(const BoundStatement& statement) {
   const auto* select = std::get_if<BoundSelect>(&statement.body);
   if (select == nullptr || select->from) return Continuation::more_rounds;
-  const bool is_infallible = std::ranges::all_of(statement.subqueries, returns_one_row) &&
+  const bool is_infallible = std::ranges::all_of(statement.subqueries, is_call) &&
                              !can_fail(select->outputs) && !can_fail(select->conditions) &&
                              !select->is_aggregate && !select->limit.count && !select->limit.offset;
   return is_infallible ? Continuation::cannot_fail : Continuation::may_fail;
@@ -68,12 +69,14 @@ class SubqueryNode final : public PlanNode {
  public:
   explicit SubqueryNode(BoundStatement statement)
       : body_continuation_(get_body_continuation(statement)),
+        order_(std::ranges::any_of(statement.subqueries, is_call) ? PlanOrder::sequential
+                                                                  : PlanOrder::concurrent),
         subqueries_(std::exchange(statement.subqueries, {})) {
     bool has_value_list = false;
     for (Subquery& subquery : subqueries_) {
       PlanPointer plan = plan_statement(*std::exchange(subquery.query, nullptr));
       const bool is_value_list = subquery.use == SubqueryUse::value_list;
-      plans_.append(is_value_list ? add_distinct(std::move(plan)) : std::move(plan));
+      plans_.push_back(is_value_list ? add_distinct(std::move(plan)) : std::move(plan));
       has_value_list |= is_value_list;
     }
     if (has_value_list) {
@@ -84,8 +87,9 @@ class SubqueryNode final : public PlanNode {
   }
 
   Task<StatementResult> run(Execution execution, Continuation continuation) const override {
+    std::vector<PlanRun> runs = make_runs(plans_, execution.parameters);
     std::vector<StatementResult> results = co_await run_in_merged_rounds(
-        execution, plans_.get_nodes(), std::min(continuation, body_continuation_));
+        execution, std::move(runs), order_, std::min(continuation, body_continuation_));
     const PlanPointer planned_body = apply_results(results, execution.parameters);
     const PlanNode& body = body_ != nullptr ? *body_ : *planned_body;
     co_return co_await body.run(execution, continuation);
@@ -100,27 +104,30 @@ class SubqueryNode final : public PlanNode {
       std::vector<Row>& rows = results[index].rows;
       if (subquery.use == SubqueryUse::value_list) {
         substitute_value_list(*statement, subquery.slot, rows);
-      } else if (subquery.use == SubqueryUse::exists) {
-        slots[subquery.slot] = Value(!rows.empty());
-      } else if (rows.size() <= 1) {
-        slots[subquery.slot] = rows.empty() ? Value() : std::move(rows.front().front());
       } else {
-        throw_error(error_code::cardinality_violation,
-                    "more than one row returned by a subquery used as an expression");
+        slots[subquery.slot] = take_subquery_value(subquery.use, rows);
       }
     }
     return statement ? plan_statement(std::move(*statement)) : nullptr;
   }
 
   Continuation body_continuation_;
+  PlanOrder order_;
   std::vector<Subquery> subqueries_;
-  PlanSequence plans_;
+  std::vector<PlanPointer> plans_;
   // Exactly one of these.
   PlanPointer body_;
   std::optional<BoundStatement> unplanned_body_;
 };
 
 }  // namespace
+
+Value take_subquery_value(SubqueryUse use, std::span<Row> rows) {
+  if (use == SubqueryUse::exists) return Value(!rows.empty());
+  if (rows.size() <= 1) return rows.empty() ? Value() : std::move(rows.front().front());
+  throw_error(error_code::cardinality_violation,
+              "more than one row returned by a subquery used as an expression");
+}
 
 PlanPointer plan_with_subqueries(BoundStatement statement) {
   return std::make_unique<SubqueryNode>(std::move(statement));

@@ -1,0 +1,87 @@
+-- Literals and column names.
+SELECT 1, 2147483647, 2147483648, -2147483648, -9223372036854775808, 9223372036854775808, 1.50, 1e3, .5;
+SELECT 'it''s', '', E'a\n', $$x$$, NULL, true, - 5, -(-5), 'é' AS "Name";
+SELECT 'abc'::varchar(2), 1.005::numeric(4,2), CAST('7' AS integer), 'a'::char(3), '1'::int + '2';
+SELECT date '2027-01-31' + interval '1 month', timestamp '2027-01-01 10:00', '1 day'::interval;
+SELECT coalesce(NULL, 2), nullif(1, 1), greatest(1, 2.5), CASE WHEN true THEN 1 END, abs(-1)::text, (SELECT 1 AS x);
+SELECT CASE 2 WHEN 1 THEN 'a' WHEN 2 THEN 'b' ELSE 'c' END, 'a' IS NULL, NULL IS NOT NULL;
+SELECT NULL IS TRUE, NULL IS NOT FALSE, true IS UNKNOWN, false IS FALSE, 1 IS DISTINCT FROM NULL, 1 IS NOT DISTINCT FROM 1;
+SELECT 'abc' LIKE 'a%', 'abc' NOT ILIKE 'A_C', 2 NOT BETWEEN 1 AND 3, 1 = ANY (ARRAY[1, 2]), 1 <> ALL (ARRAY[2, NULL]);
+SELECT current_date = now()::date, current_timestamp = now(), extract(year FROM date '2027-03-01');
+SELECT 'a' /* ; */ -- 'x'
+  , 2;
+SELECT;
+SELECT 1 WHERE false;
+SELECT count(*) WHERE false;
+VALUES (1, 'a'), (2.5, NULL);
+SELECT * FROM (VALUES (1, 'a'), (2, 'b')) AS v (n, s) WHERE n > 1;
+TABLE routes;
+-- Series.
+SELECT generate_series(1, 3), 'x';
+SELECT n, n.n FROM generate_series(10, 1, -4) n;
+SELECT * FROM generate_series(1, NULL);
+SELECT * FROM generate_series(3, 1);
+SELECT * FROM generate_series(1, 3, 0);
+SELECT * FROM generate_series(9223372036854775806, 9223372036854775807) AS g (x);
+SELECT * FROM generate_series(timestamp '2027-01-31', '2027-04-01', '1 month');
+-- Access paths.
+SELECT * FROM slots WHERE site = 2 AND id = 3;
+SELECT * FROM slots WHERE id = 3;
+SELECT * FROM slots WHERE site = 9 OR site = NULL;
+SELECT * FROM slots WHERE site <> 2 AND id BETWEEN 3 AND 5 FOR UPDATE;
+SELECT s.id, routes.route FROM slots AS s, routes WHERE s.id = 5000000000;
+SELECT * FROM slots WHERE route = 'R1' AND departs_at > '2027-01-02' FOR SHARE;
+SELECT * FROM customers WHERE name = 'c4';
+SELECT * FROM customers WHERE name IN ('c4', 'c5 ', 'a name that is too long');
+SELECT * FROM routes WHERE route >= 'R1' AND code = 'bb  ';
+SELECT id FROM slots WHERE (site, id) > (2, 8) ORDER BY site, id LIMIT 4;
+-- Ordering and limits.
+SELECT id, site FROM slots ORDER BY price DESC, site LIMIT 3 OFFSET 2;
+SELECT id AS site, site AS id FROM slots ORDER BY site, 2 DESC LIMIT 5;
+SELECT route FROM routes ORDER BY distance DESC;
+SELECT route FROM routes ORDER BY -distance NULLS FIRST FETCH FIRST 2 ROWS ONLY;
+SELECT route FROM routes ORDER BY 1 LIMIT ALL OFFSET 3;
+SELECT route FROM routes ORDER BY 1 LIMIT NULL OFFSET 9;
+SELECT route FROM routes LIMIT 0;
+SELECT route FROM routes ORDER BY route LIMIT (SELECT 2);
+SELECT route FROM routes LIMIT -1;
+SELECT route FROM routes OFFSET -1;
+SELECT route FROM routes LIMIT distance;
+SELECT route FROM routes ORDER BY 2;
+SELECT route FROM routes ORDER BY 'a';
+SELECT route AS x, distance AS x FROM routes ORDER BY x;
+-- Aggregation.
+SELECT count(*), count(amount), sum(amount), min(amount), max(id), avg(amount), sum(id) FROM bookings;
+SELECT count(*), sum(price), avg(price), min(route) FROM slots WHERE site = 7;
+SELECT route, count(*), sum(price) FROM slots GROUP BY route HAVING sum(available) > 15 ORDER BY 2, 1;
+SELECT id % 3 AS bucket, count(*) + 1 FROM slots GROUP BY id % 3 ORDER BY sum(price);
+SELECT date_trunc('day', departs_at) AS day, count(*) FROM slots GROUP BY day ORDER BY day LIMIT 3;
+SELECT amount, count(DISTINCT customer_id), sum(id) FILTER (WHERE site = 1), count(*) FILTER (WHERE id > 9) FROM bookings GROUP BY 1;
+SELECT name, sum(credit) FROM customers GROUP BY site, id;
+SELECT bool_and(is_active), bool_or(is_active) FROM customers;
+SELECT 1 FROM slots HAVING count(*) > 100;
+SELECT DISTINCT route FROM slots ORDER BY route DESC LIMIT 3;
+SELECT DISTINCT amount, site > 1 FROM bookings;
+SELECT DISTINCT count(*) FROM slots GROUP BY route;
+SELECT DISTINCT route FROM slots ORDER BY price;
+SELECT route, id FROM slots GROUP BY route;
+SELECT name FROM customers GROUP BY id;
+SELECT sum(count(*)) FROM slots;
+SELECT id FROM slots WHERE count(*) > 1;
+SELECT count(*) FROM slots GROUP BY 1;
+SELECT count(*) FROM slots FOR UPDATE;
+-- Errors.
+SELECT missing FROM slots;
+SELECT s.missing FROM slots s;
+SELECT other.id FROM slots;
+SELECT * FROM missing;
+SELECT *;
+SELECT missing(1);
+SELECT 1::missing;
+SELECT * FROM slots WHERE id;
+SELECT * FROM slots WHERE route = 1;
+SELECT * FROM slots WHERE id = 'x';
+SELECT 1 / (id - 3) FROM slots;
+SELECT 2147483647 + 1;
+SELECT 1 +;
+SELECT 'unterminated;

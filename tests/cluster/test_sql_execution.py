@@ -1,0 +1,191 @@
+"""Where statements run, what they lock, and schema changes beside other sessions."""
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+PLACEMENT = "WITH (site_column = 'site')"
+
+
+@pytest.fixture
+def table(cluster, table_name):
+    """Rows 1 to 100 at each site, with a secondary index on `code`."""
+    cluster.execute(f"""
+        CREATE TABLE {table_name} (site integer, id bigint, code integer, note text,
+            stock integer DEFAULT 10 CHECK (stock >= 0), PRIMARY KEY (site, id)) {PLACEMENT};
+        CREATE INDEX {table_name}_code ON {table_name} (code);
+        INSERT INTO {table_name} SELECT s, n, n * 10 FROM generate_series(1, 3) s,
+            generate_series(1, 100) n""")
+    yield table_name
+    cluster.execute(f"DROP TABLE {table_name}")
+
+
+def explain(cluster, table, statement):
+    rows = cluster.execute("EXPLAIN " + statement.format(t=table))
+    return [line.replace(table, "t") for line, in rows]
+
+
+@pytest.mark.parametrize("statement, step, wan_round_count", [
+    ("SELECT * FROM {t} WHERE site = 1 AND id = 5",
+     "Read t using t_pkey: site 1; 1 key; shared lock", 0),
+    ("SELECT * FROM {t} WHERE id IN (5, 6, 5) AND site > 1 FOR UPDATE",
+     "Read t using t_pkey: sites 2,3; 4 keys; exclusive lock", 1),
+    ("SELECT * FROM {t} WHERE (site, id) IN ((1, 2), (3, 4))",
+     "Read t using t_pkey with a filter: sites 1,3; 2 keys; shared lock", 1),
+    ("SELECT sum(stock) FROM {t} WHERE code BETWEEN 10 AND 50",
+     "Aggregate t using t_code: sites 1,2,3; 3 ranges; shared lock", 1),
+    ("UPDATE {t} SET stock = stock - 1 WHERE site = 2 AND id = 5 AND stock >= 1",
+     "Update t using t_pkey with a filter: site 2; 1 key; reservation lock", 1),
+    ("UPDATE {t} SET stock = stock - 1 WHERE site = 2 AND id = 5 RETURNING stock",
+     "Update t using t_pkey: site 2; 1 key; exclusive lock", 1),
+    ("DELETE FROM {t} WHERE site = 1", "Delete from t using t_pkey: site 1; 1 range; exclusive lock", 0),
+    ("INSERT INTO {t} VALUES (1, 200), (3, 200)", "Insert into t: sites 1,3; 2 keys; exclusive lock", 1),
+])
+def test_explain_shows_sites_keys_and_lock_mode(cluster, table, statement, step, wan_round_count):
+    assert explain(cluster, table, statement) == [
+        f"Round 1 ({'WAN' if wan_round_count else 'local'})", f"  {step}",
+        f"WAN rounds from site 1, commit included: {wan_round_count}"]
+    assert cluster.execute(f"SELECT count(*), sum(stock) FROM {table}") == [(300, 3000)]
+
+
+@pytest.mark.parametrize("statement", [
+    "SELECT b.note FROM {t} a JOIN {t} b ON b.id = a.code WHERE a.site = 1 AND a.id = 1",
+    "SELECT b.note FROM {t} b JOIN {t} a ON b.id = a.code WHERE a.site = 1 AND a.id = 1",
+    "SELECT (SELECT max(note) FROM {t} WHERE id = a.code) FROM {t} a WHERE site = 1 AND id = 1",
+])
+def test_keys_from_other_rows_take_a_second_round(cluster, table, statement):
+    lines = explain(cluster, table, statement)
+    assert lines[:3] == ["Round 1 (local)", "  Read t using t_pkey: site 1; 1 key; shared lock",
+                         "Round 2 (WAN)"]
+    assert lines[3].endswith("t_pkey: sites and keys from earlier results; shared lock")
+    assert lines[4:] == ["WAN rounds from site 1, commit included: at most 1"]
+
+
+def test_function_runs_in_one_round_and_follows_its_replacement(cluster, table):
+    def define_function(amount):
+        cluster.execute(f"""
+            CREATE OR REPLACE FUNCTION {table}_take(a integer, b integer) RETURNS bigint BEGIN ATOMIC
+                UPDATE {table} SET stock = stock - {amount} WHERE site = a AND id = 1;
+                UPDATE {table} SET note = 'taken' WHERE site = b AND id = 2 RETURNING id;
+            END""")
+
+    define_function(1)
+    assert explain(cluster, table, "SELECT {t}_take(2, 3)") == [
+        "Round 1 (WAN)",
+        "  Update t using t_pkey: site 2; 1 key; reservation lock",
+        "  Update t using t_pkey: site 3; 1 key; exclusive lock",
+        "WAN rounds from site 1, commit included: 1"]
+    with cluster.connect(site=2) as connection:
+        call = f"SELECT {table}_take(%s, %s)"
+        assert connection.execute(call, [2, 3], prepare=True).fetchall() == [(2,)]
+        define_function(5)
+        connection.execute(call, [2, 3], prepare=True)
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="function that writes"):
+            connection.execute(f"SELECT {table}_take(2, 3) FROM {table}")
+    assert cluster.execute(f"SELECT stock FROM {table} WHERE site = 2 AND id = 1") == [(4,)]
+    cluster.execute(f"DROP FUNCTION {table}_take")
+
+
+@pytest.mark.parametrize("holder, compatible, conflicting", [
+    ("SELECT * FROM {t} WHERE id = 500", "INSERT INTO {t} VALUES (2, 501)",
+     "INSERT INTO {t} VALUES (2, 500)"),
+    ("SELECT * FROM {t} WHERE site = 2 AND id > 90", "DELETE FROM {t} WHERE id = 90",
+     "INSERT INTO {t} VALUES (2, 500)"),
+    ("SELECT * FROM {t} WHERE code < 30", "INSERT INTO {t} VALUES (2, 500, 30)",
+     "UPDATE {t} SET code = 5 WHERE site = 3 AND id = 50"),
+    ("UPDATE {t} SET stock = stock - 1 WHERE id = 1", "UPDATE {t} SET stock = stock - 2 WHERE id = 1",
+     "SELECT stock FROM {t} WHERE site = 3 AND id = 1"),
+])
+def test_statement_locks_only_what_it_needs(cluster, table, holder, compatible, conflicting):
+    with cluster.connect(autocommit=False) as first, cluster.connect(site=2) as second:
+        first.execute(holder.format(t=table))
+        second.execute("SET lock_timeout = '100ms'")
+        second.execute(compatible.format(t=table))
+        with pytest.raises(psycopg.errors.DeadlockDetected):
+            second.execute(conflicting.format(t=table))
+
+
+def test_row_must_name_an_existing_site(cluster, table):
+    for source in ("VALUES (1, 200), (4, 200)", "SELECT 0, generate_series(200, 201)"):
+        with pytest.raises(psycopg.errors.CheckViolation, match="must be from 1 to 3"):
+            cluster.execute(f"INSERT INTO {table} {source}")
+    with pytest.raises(psycopg.errors.InvalidTableDefinition, match="first column"):
+        cluster.execute(f"CREATE TABLE {table}_2 (site int, id int PRIMARY KEY) {PLACEMENT}")
+
+
+def test_identity_values_are_unique_across_sites(cluster, table_name):
+    cluster.execute(f"CREATE TABLE {table_name} (site integer, id serial, PRIMARY KEY (site, id)) "
+                    + PLACEMENT)
+
+    def insert_rows(site):
+        with cluster.connect(site) as connection:
+            for _ in range(10):
+                connection.execute(f"INSERT INTO {table_name} SELECT 1 FROM generate_series(1, 70)")
+
+    with ThreadPoolExecutor(3) as executor:
+        list(executor.map(insert_rows, [1, 2, 3]))
+    assert cluster.execute(f"SELECT count(DISTINCT id) FROM {table_name}") == [(2100,)]
+
+
+def test_index_built_online_has_the_rows_written_meanwhile(cluster, table):
+    for site in (1, 2, 3):
+        cluster.execute(f"INSERT INTO {table} SELECT {site}, n, 0, 'n' || n "
+                        "FROM generate_series(101, 20000) n")
+    is_built = threading.Event()
+
+    def write_rows(site):
+        commit_count = 0
+        with cluster.connect(site) as connection:
+            while not is_built.is_set():
+                key = commit_count * 7919 % 20000
+                try:
+                    connection.execute(f"""
+                        UPDATE {table} SET note = 'u{commit_count}' WHERE site = {site} AND id = {key};
+                        DELETE FROM {table} WHERE site = {site} AND id = {key + 1};
+                        INSERT INTO {table} VALUES ({site}, {-commit_count}, 0, 'i')""")
+                    commit_count += 1
+                except (psycopg.errors.SerializationFailure, psycopg.errors.DeadlockDetected):
+                    pass
+        return commit_count
+
+    with ThreadPoolExecutor(3) as executor:
+        commit_counts = executor.map(write_rows, [1, 2, 3])
+        try:
+            cluster.execute(f"CREATE INDEX {table}_note ON {table} (note)")
+        finally:
+            is_built.set()
+        assert min(commit_counts) > 0
+    by_index = "SELECT site, id, note FROM {t} WHERE note >= ''"
+    assert "t_note" in explain(cluster, table, by_index)[1]
+    assert (sorted(cluster.execute(by_index.format(t=table)))
+            == cluster.execute(f"SELECT site, id, note FROM {table} WHERE note IS NOT NULL"))
+
+
+def test_pgbench_initializes_and_runs_its_default_script(create_cluster):
+    cluster = create_cluster(site_count=2, nodes_per_site=1)
+    cluster.run_client("pgbench", "--initialize")
+    cluster.run_client("pgbench", "--client=2", "--transactions=20", "--max-tries=100", site=2)
+    assert cluster.execute("""
+        SELECT count(*), sum(delta) = (SELECT sum(abalance) FROM pgbench_accounts)
+        FROM pgbench_history""") == [(40, True)]
+
+
+@pytest.mark.parametrize("statement, sqlstate", [
+    ("SELECT " + "1+" * 100000 + "1", "54001"),
+    ("SELECT " + "1+" * 450 + "1", "54001"),
+    ("SELECT " + "(" * 100000 + "1" + ")" * 100000, "54001"),
+    ("SELECT " + "(SELECT " * 5000 + "1" + ")" * 5000, "54001"),
+    ("SELECT " + "(" * 40 + "true" + " BETWEEN false AND true)" * 40, "54001"),
+    ("SELECT 1 ORDER BY " + "1+1," * 100000 + "1", "54011"),
+    ("SELECT 1 IN (" + "1," * 600000 + "1)", "54000"),
+    ("SELECT * FROM generate_series(1, 9000000000000000000)", "54000"),
+    ("SELECT count(*) FROM generate_series(1, 100000) a, generate_series(1, 100000) b", "54000"),
+], ids=["operators", "depth", "parentheses", "subqueries", "between", "sort_keys", "tokens",
+        "series", "join"])
+def test_statement_past_a_limit_is_refused(cluster, statement, sqlstate):
+    with cluster.connect() as connection:
+        with pytest.raises(psycopg.Error) as failure:
+            connection.execute(statement)
+        assert failure.value.sqlstate == sqlstate
+        assert connection.execute("SELECT " + "(SELECT " * 150 + "1" + ")" * 150).fetchone() == (1,)

@@ -1,0 +1,181 @@
+"""Runs the same statements on Interlock and on PostgreSQL, and compares what the client receives."""
+import random
+import re
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from servers import run_cluster
+
+SCRIPT_DIRECTORY = Path(__file__).with_name("statements")
+PLACEMENT = "WITH (site_column = 'site')"
+
+
+def read_statements(path):
+    """Returns the statements of a script. Each ends with a semicolon that is followed by a line
+    that is not indented."""
+    text = re.sub(r"^--.*\n", "", path.read_text(), flags=re.MULTILINE)
+    return [statement.strip() for statement in re.split(r";\n(?! )", text) if statement.strip()]
+
+
+def describe_result(result, is_ordered):
+    if result.status == psycopg.pq.ExecStatus.FATAL_ERROR:
+        fields = psycopg.pq.DiagnosticField
+        return result.error_field(fields.SQLSTATE), result.error_field(fields.CONSTRAINT_NAME)
+    columns = range(result.nfields)
+    rows = [[result.get_value(row, column) for column in columns] for row in range(result.ntuples)]
+    return (result.command_status,
+            [(result.fname(column), result.ftype(column)) for column in columns],
+            rows if is_ordered else sorted(rows, key=repr))
+
+
+class Comparison:
+    """A connection to each server, with the differences between their results so far."""
+
+    def __init__(self, actual, expected):
+        self.actual, self.expected = actual.pgconn, expected.pgconn
+        self.differences = []
+
+    def run(self, statement, is_simple=True):
+        """The simple protocol replaces literals by parameters; the extended one does not."""
+        results = []
+        for connection, placement in ((self.actual, PLACEMENT), (self.expected, "")):
+            text = statement.replace("/*PLACEMENT*/", placement).encode()
+            results.append(connection.exec_(text) if is_simple else connection.exec_params(text, []))
+        is_ordered = re.search(r"ORDER BY (?!.*\) (AS \w+|SELECT))|^INSERT", statement) is not None
+        actual, expected = (describe_result(result, is_ordered) for result in results)
+        if actual != expected:
+            self.differences.append(f"{statement}\n  actual:   {actual} {results[0].error_message}"
+                                    f"\n  expected: {expected} {results[1].error_message}")
+        return expected
+
+    def run_script(self, name, is_simple=True):
+        for statement in read_statements(SCRIPT_DIRECTORY / name):
+            self.run(statement, is_simple)
+
+    def assert_no_differences(self):
+        if self.differences:
+            pytest.fail("\n".join(self.differences[:40]), pytrace=False)
+
+
+@pytest.fixture(scope="module")
+def private_cluster():
+    with run_cluster(nodes_per_site=1, rtt_ms="1:2") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def comparison(private_cluster, postgresql, table_name):
+    """Both servers have the tables of schema.sql, and no others."""
+    postgresql.execute(f"CREATE SCHEMA {table_name}")
+    with (private_cluster.connect() as actual,
+          postgresql.connect(options=f"-c search_path={table_name}") as expected):
+        result = Comparison(actual, expected)
+        result.run_script("schema.sql")
+        yield result
+        actual.execute("ROLLBACK")
+        for name, in expected.execute(
+                "SELECT tablename FROM pg_tables WHERE schemaname = %s", [table_name]).fetchall():
+            actual.execute(f"DROP TABLE IF EXISTS {name}")
+    postgresql.execute(f"DROP SCHEMA {table_name} CASCADE")
+
+
+@pytest.mark.parametrize("is_simple", [True, False], ids=["simple", "extended"])
+@pytest.mark.parametrize("name", ["select", "join", "write", "ddl", "routine"])
+def test_script_has_the_results_of_postgresql(comparison, name, is_simple):
+    comparison.run_script(f"{name}.sql", is_simple)
+    comparison.assert_no_differences()
+
+
+@pytest.mark.parametrize("statement", [
+    "SELECT * FROM slots WHERE site = $1 AND id IN ($2, $3) AND route LIKE $4 LIMIT $5 OFFSET $6",
+    "SELECT $1, $2::numeric(5,2), $3 + 1, $4 || 'a', coalesce($5, 1.5), NOT $6",
+    "SELECT * FROM slots WHERE departs_at BETWEEN $1 AND $1 + interval '1 day' AND price > $2",
+    "SELECT * FROM slots WHERE (site, id) > ($1, $2) AND CASE WHEN $3 THEN route ELSE $4 END = $5",
+    "INSERT INTO slots VALUES ($1, $2, $3, $4, $5, $6) RETURNING id, price",
+    "INSERT INTO slots (site, id, route) SELECT $1, n, $2 FROM generate_series(1, $3) n",
+    "UPDATE slots SET available = available - $1, route = $2 WHERE site = $3 AND available >= $1",
+    "DELETE FROM slots WHERE id IN (SELECT slot_id FROM bookings WHERE customer_id = $1) OR $2",
+    "SELECT route, count(*) FROM slots GROUP BY 1 HAVING sum(available) > $1",
+])
+def test_parameter_types_are_inferred_as_in_postgresql(comparison, statement):
+    descriptions = []
+    for connection in (comparison.actual, comparison.expected):
+        assert connection.prepare(b"", statement.encode()).error_message == b""
+        result = connection.describe_prepared(b"")
+        descriptions.append(([result.param_type(index) for index in range(result.nparams)],
+                             [(result.fname(index), result.ftype(index), result.fmod(index))
+                              for index in range(result.nfields)]))
+    assert descriptions[0] == descriptions[1]
+
+
+def draw_condition(generator, prefixes, depth=0):
+    """Returns a condition on the columns of the table `keys`, biased to those that choose a path."""
+    def draw_column():
+        return generator.choice(prefixes) + generator.choice(["site", "a", "a", "b", "b", "c", "d"])
+
+    def draw_value():
+        return generator.choice(["NULL", "-1", "2.0", "2.5", *map(str, [0, 1, 2, 3, 4, 5] * 4)])
+
+    def draw_pair():
+        return f"({draw_value()}, {draw_value()})"
+
+    kind = generator.randrange(11 if depth < 2 else 7)
+    operator = generator.choice(["=", "=", "=", "<", "<=", ">", ">=", "<>"])
+    if kind >= 7:
+        operands = [draw_condition(generator, prefixes, depth + 1)
+                    for _ in range(generator.randint(2, 3))]
+        return "(" + (" OR " if kind == 7 else " AND ").join(operands) + ")"
+    return [
+        f"{draw_column()} {operator} {draw_value()}",
+        f"{draw_value()} {operator} {draw_column()}",
+        f"{draw_column()} {generator.choice(['IN', 'IN', 'NOT IN'])} {draw_pair()}",
+        f"{draw_column()} BETWEEN {draw_value()} AND {draw_value()}",
+        f"({draw_column()}, {draw_column()}) {operator} {draw_pair()}",
+        f"({draw_column()}, {draw_column()}) IN ({draw_pair()}, {draw_pair()})",
+        generator.choice([f"{draw_column()} IS NULL", f"{draw_column()} = {draw_column()}"]),
+    ][kind]
+
+
+def draw_statement(generator):
+    condition = draw_condition(generator, [""])
+    direction = generator.choice(["", " DESC", " DESC NULLS LAST", " NULLS FIRST"])
+    order = generator.choice([["site", "a", "b"], ["a", "b"], ["b"], ["c"], ["c", "d"], ["d"]])
+    join_keys = " AND ".join(f"x.{generator.choice('abcd')} = y.{column}"
+                             for column in generator.sample(["site", "a", "b", "c", "d"], 2))
+    return generator.choice([
+        f"SELECT * FROM keys WHERE {condition}",
+        f"SELECT {', '.join(order)} FROM keys WHERE {condition} "
+        f"ORDER BY {', '.join(column + direction for column in order)} LIMIT 4 OFFSET 1",
+        f"SELECT c, count(d), sum(b), max(a) FROM keys WHERE {condition} GROUP BY c",
+        f"SELECT x.a, x.c, y.site, y.b FROM keys x {generator.choice(['JOIN', 'LEFT JOIN'])} keys y "
+        f"ON {join_keys} AND {draw_condition(generator, ['x.', 'y.'], 2)} "
+        f"WHERE {draw_condition(generator, ['x.', 'y.'], 1)}",
+        f"SELECT * FROM keys WHERE a {generator.choice(['IN', 'NOT IN'])} "
+        f"(SELECT c FROM keys WHERE {condition})",
+        f"UPDATE keys SET c = (c + a) % 6, d = (d + 1) % 6 WHERE {condition} RETURNING *",
+    ])
+
+
+@pytest.mark.parametrize("placement", ["/*PLACEMENT*/", ""], ids=["partitioned", "one_site"])
+def test_random_statements_have_the_results_of_postgresql(comparison, placement):
+    comparison.run("CREATE TABLE keys (site integer, a smallint, b bigint, c integer, d integer, "
+                   f"PRIMARY KEY (site, a, b)) {placement}")
+    comparison.run("CREATE INDEX ON keys (c, d); CREATE INDEX ON keys (d, site); "
+                   "CREATE UNIQUE INDEX ON keys (b, site, a)")
+    comparison.run("INSERT INTO keys SELECT n % 3 + 1, n / 3 % 5, n / 15, nullif(n % 7, 6), "
+                   "nullif(n % 4, 0) FROM generate_series(0, 89) n WHERE n % 11 <> 0")
+    generator = random.Random(1)
+    results = [comparison.run(draw_statement(generator), is_simple=index % 2 == 0)
+               for index in range(1500)]
+    comparison.assert_no_differences()
+    assert sum(len(result) == 3 and bool(result[2]) for result in results) > 600
+
+
+def test_unsupported_constructs_are_refused_by_name(comparison):
+    for line in read_statements(SCRIPT_DIRECTORY / "unsupported.sql"):
+        statement, construct = line.split(" => ")
+        result = comparison.actual.exec_(statement.encode())
+        assert describe_result(result, False)[0] == b"0A000", (statement, result.error_message)
+        assert construct in result.error_message.decode(), statement

@@ -1,0 +1,1 @@
+interlock_add_test(sql_planner interlock_sql)

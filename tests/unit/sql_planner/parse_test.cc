@@ -1,0 +1,117 @@
+#include <gmock/gmock.h>
+
+#include <string>
+
+#include "base/error.h"
+#include "base/random.h"
+#include "sql/parse/lexer.h"
+#include "sql/parse/normalizer.h"
+#include "sql/parse/parser.h"
+
+namespace interlock::sql {
+namespace {
+
+using testing::ElementsAre;
+
+// Returns the text and then the literals of each statement, or "refused".
+std::vector<std::string> normalize(std::string_view query) {
+  std::vector<NormalizedStatement> statements;
+  if (!normalize_query(query, statements)) return {"refused"};
+  std::vector<std::string> parts;
+  for (const NormalizedStatement& statement : statements) {
+    parts.push_back(statement.text);
+    for (const Literal& literal : statement.literals) parts.push_back(literal.text);
+  }
+  return parts;
+}
+
+std::string repeat_text(std::string_view text, int count) {
+  std::string result;
+  for (int index = 0; index < count; ++index) result += text;
+  return result;
+}
+
+// Returns the SQLSTATE with which parsing fails, or "ok".
+std::string get_parse_outcome(const std::string& query) {
+  try {
+    parse_query(query);
+    return "ok";
+  } catch (const Error& error) {
+    return error.code;
+  }
+}
+
+TEST(Normalizer, ReplacesLiteralsAndRecordsTheirKinds) {
+  EXPECT_THAT(
+      normalize("BEGIN; UPDATE t1 SET a = a-5, b = 'it''s;' /* 7 */ WHERE c IN "
+                "(3000000000, 1.5e3);; commit -- 9"),
+      ElementsAre("BEGIN", "UPDATE t1 SET a = a-$1, b = $2 /* 7 */ WHERE c IN ($3, $4) --isln", "5",
+                  "it's;", "3000000000", "1.5e3", "commit"));
+}
+
+TEST(Normalizer, KeepsLiteralsThatAreSyntax) {
+  EXPECT_THAT(
+      normalize("SELECT 'a'::varchar(3), -2147483648 ORDER BY 1, 2 LIMIT 4"),
+      ElementsAre("SELECT $1::varchar(3), -2147483648 ORDER BY 1, 2 LIMIT $2 --si", "a", "4"));
+}
+
+TEST(Normalizer, RefusesWhatItCannotProveEquivalent) {
+  for (const char* query :
+       {"", ";", "SELECT $1", "SELECT E'\\''", "SELECT $$a$$", "SELECT B'01'", "SELECT U&'a'",
+        "SELECT 1e", "SELECT 'a", "SELECT 1 /*", "SELECT a % 2 FROM t GROUP BY a % 2",
+        "SELECT 1; CREATE TABLE t (a int DEFAULT 1)"}) {
+    EXPECT_THAT(normalize(query), ElementsAre("refused")) << query;
+  }
+}
+
+// The limits protect the stack only if no text can hide tokens from the lexer.
+TEST(Lexer, FindsTheSameStatementsAsTheParser) {
+  const std::vector<std::string> fragments = {"'",  "E'", "\\", "\"",  "$$", "$a$",     "a$",
+                                              "--", "/*", "*/", "\n",  " ",  "1",       "e",
+                                              "+",  "''", "x'", "U&'", "\r", ";SELECT "};
+  Random random(1);
+  int multiple_statement_count = 0;
+  for (int trial = 0; trial < 100'000; ++trial) {
+    std::string query = "SELECT ";
+    for (auto count = 2 + random.draw_below(8); count > 0; --count) {
+      query += fragments[random.draw_below(fragments.size())];
+    }
+    if (get_parse_outcome(query) != "ok") continue;
+    std::size_t statement_count = 1;
+    Lexer lexer(query);
+    for (Token token = lexer.read_token(); token.kind != TokenKind::end;
+         token = lexer.read_token()) {
+      statement_count += token.is_symbol(';') ? 1 : 0;
+    }
+    ASSERT_EQ(statement_count, parse_query(query).size()) << query;
+    multiple_statement_count += statement_count > 1 ? 1 : 0;
+  }
+  EXPECT_GT(multiple_statement_count, 100);
+}
+
+TEST(Parser, RefusesEveryFormOfDeepNesting) {
+  for (const char* link :
+       {"+1", "::int", " IS NULL", " BETWEEN 1 AND 2 IS NULL", ", 2 UNION SELECT 1",
+        " JOIN t ON a AND b", "+CASE WHEN t.end AND 1", "+(1, 1", "+ARRAY[1, 1",
+        "; CREATE FUNCTION f() RETURNS int BEGIN ATOMIC SELECT 1 end"}) {
+    EXPECT_EQ(get_parse_outcome("SELECT 1" + repeat_text(link, 1000)), "54001") << link;
+  }
+  const std::string chain = repeat_text("+1", 400);
+  EXPECT_EQ(get_parse_outcome("SELECT (1" + chain + ")"), "ok");
+  EXPECT_EQ(get_parse_outcome("SELECT (1" + chain + ")" + chain), "54001");
+}
+
+TEST(Parser, AcceptsLongFlatLists) {
+  for (const char* item : {" AND a = 1", " OR a BETWEEN 1 AND 2", ", (1 + 1)", "; SELECT 1",
+                           ", CASE WHEN a THEN 1 END"}) {
+    EXPECT_EQ(get_parse_outcome("SELECT a" + repeat_text(item, 2000)), "ok") << item;
+  }
+}
+
+TEST(Parser, ReportsThePositionOfASyntaxErrorInCharacters) {
+  EXPECT_THAT([] { parse_query("SELECT 'é' FROM FROM"); },
+              testing::Throws<Error>(testing::Field(&Error::position, 17)));
+}
+
+}  // namespace
+}  // namespace interlock::sql

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <coroutine>
+#include <string>
+#include <vector>
+
+#include "base/check.h"
+#include "sql/plan/identity_cache.h"
+#include "sql/plan/statement.h"
+
+namespace interlock::sql {
+
+// A session at site 1 of 3, in which every operation suspends and then returns no rows.
+class RecordingContext final : public StatementContext, public SystemObjects {
+ public:
+  struct Round {
+    bool operator==(const Round&) const = default;
+
+    std::vector<SiteId> sites;
+    Continuation continuation;
+  };
+
+  std::shared_ptr<const Statement> prepare(std::string_view text) const {
+    return prepare_statement(parse_query(text).front(), {catalog_, this}, {});
+  }
+
+  // Executes `text` and returns its rounds.
+  std::vector<Round> record_rounds(std::string_view text) {
+    const std::shared_ptr<const Statement> statement = prepare(text);
+    rounds_.clear();
+    Task<StatementResult> task = statement->execute(*this, {});
+    task.start();
+    while (!task.is_done()) std::exchange(suspended_, nullptr).resume();
+    task.take_result();
+    return rounds_;
+  }
+
+  Task<OperationResults> run_operations(SiteOperations operations,
+                                        Continuation continuation) override {
+    check_may_continue();
+    rounds_.push_back({{}, continuation});
+    for (const SiteOperation& operation : operations)
+      rounds_.back().sites.push_back(operation.site);
+    co_await suspension_;
+    co_return OperationResults(operations.size());
+  }
+  Task<OperationResults> run_side_transaction(SiteOperations operations, std::uint32_t) override {
+    check_may_continue();
+    co_await suspension_;
+    co_return OperationResults(operations.size());
+  }
+  Task<Value> call_session_function(const SessionFunction&, Row) override { co_return Value(); }
+  Task<std::vector<Row>> read_virtual_table(const VirtualTable&) override {
+    co_return std::vector<Row>();
+  }
+
+  SiteId get_home_site() const override { return 1; }
+  SiteId get_site_count() const override { return 3; }
+  Environment& get_environment() override { return environment_; }
+  void add_notice(std::string) override {}
+  void set_transaction_catalog(std::shared_ptr<const Catalog> catalog) override {
+    catalog_ = std::move(catalog);
+  }
+  bool is_whole_transaction() const override { return false; }
+  IdentityCache& get_identity_cache() override { return identity_cache_; }
+  const SessionFunction* find_function(std::string_view, std::size_t) const override {
+    return nullptr;
+  }
+  const VirtualTable* find_table(std::string_view, std::string_view) const override {
+    return nullptr;
+  }
+
+ private:
+  struct Suspension : std::suspend_always {
+    void await_suspend(std::coroutine_handle<> handle) const { suspended = handle; }
+    std::coroutine_handle<>& suspended;
+  };
+
+  void check_may_continue() const {
+    CHECK(rounds_.empty() || rounds_.back().continuation == Continuation::more_rounds);
+  }
+
+  std::shared_ptr<const Catalog> catalog_ = std::make_shared<Catalog>();
+  Environment environment_;
+  IdentityCache identity_cache_;
+  std::vector<Round> rounds_;
+  std::coroutine_handle<> suspended_;
+  Suspension suspension_{{}, suspended_};
+};
+
+}  // namespace interlock::sql
