@@ -1,11 +1,29 @@
 interlock_add_library(simulation interlock_support interlock_site interlock_pgwire interlock_sql)
 
-add_executable(simulate main.cc)
-target_compile_options(simulate PRIVATE ${INTERLOCK_WARNINGS})
-target_link_libraries(simulate PRIVATE interlock_simulation)
+add_library(simulation_main OBJECT main.cc)
+target_compile_options(simulation_main PRIVATE ${INTERLOCK_WARNINGS})
+target_link_libraries(simulation_main PUBLIC interlock_simulation)
+add_executable(simulate)
+target_link_libraries(simulate PRIVATE simulation_main)
 
 add_test(NAME simulation COMMAND simulate --seeds 1:2000)
 # Two processes have different address layouts, and therefore different hash table orders.
 add_test(NAME simulation_is_reproducible
          COMMAND bash -c "set -e; first=$($0 --seeds 1:20 --trace); test \"$first\" = \"$($0 --seeds 1:20 --trace)\""
                  $<TARGET_FILE:simulate>)
+
+# Each simulate_<defect> links a patched copy of one source file ahead of the production libraries.
+add_custom_target(planted_defects)
+add_dependencies(planted_defects simulate)
+file(GLOB patches CONFIGURE_DEPENDS defects/*.patch)
+foreach(patch IN LISTS patches)
+  cmake_path(GET patch STEM defect)
+  file(STRINGS ${patch} source REGEX "^--- a/")
+  string(REPLACE "--- a" ${PROJECT_SOURCE_DIR} source ${source})
+  add_custom_command(OUTPUT ${defect}.cc COMMAND patch --quiet --output=${defect}.cc ${source} ${patch}
+                     DEPENDS ${source} ${patch})
+  add_executable(simulate_${defect} EXCLUDE_FROM_ALL ${defect}.cc)
+  set_target_properties(simulate_${defect} PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+  target_link_libraries(simulate_${defect} PRIVATE simulation_main)
+  add_dependencies(planted_defects simulate_${defect})
+endforeach()
