@@ -31,6 +31,10 @@ class Transaction {
   virtual void run_round(proto::Round round,
                          std::function<void(Result<proto::RoundResult>)> on_result) = 0;
 
+  // Takes the start time of `earlier`, an attempt of the same service that this one repeats without
+  // the client's knowledge. Call it before the first round.
+  virtual void inherit_deadline(const Transaction& earlier) = 0;
+
   // Makes the running round fail with 57014, unless it has already committed.
   virtual void cancel() = 0;
 

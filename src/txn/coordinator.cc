@@ -64,11 +64,7 @@ void Coordinator::receive_gateway_request(proto::GatewayRequest request) {
   if (request.has_round()) return receive_round(gateway, std::move(*request.mutable_round()));
   if (request.has_status()) return receive_status_request(gateway, request.status());
   if (request.has_abandoned_id()) return abandon_transaction(TransactionId{request.abandoned_id()});
-  if (request.has_id_block()) send_id_block(gateway);
-}
-
-void Coordinator::send_id_block(const proto::GatewayAddress& gateway) {
-  if (is_admission_stopped_) return;
+  if (!request.has_id_block() || is_admission_stopped_) return;
   if (const std::optional<TransactionId> first_id = ids_.issue_block(context_.now)) {
     proto::GatewayReply reply;
     reply.set_first_id(to_integer(*first_id));
@@ -92,8 +88,6 @@ void Coordinator::receive_round(const proto::GatewayAddress& gateway, proto::Rou
     return start_round(*transaction);
   }
   if (!ids_.claim_id(id) || request.round_number() != 1) {
-    // The gateway's clock may be behind this one, and would then keep the whole block in use.
-    if (ids_.is_expired_id(id)) send_id_block(gateway);
     // Only this leader can commit the id, so its own log is enough to tell.
     if (context_.log.get_logged_status(id) == proto::TRANSACTION_ABORTED) {
       send_abort_reply(gateway, id, make_abandoned_error());

@@ -105,7 +105,6 @@ class Coordinator {
   using GatewayKey = std::tuple<NodeId, std::uint32_t, std::uint32_t>;
 
   Transaction* find_transaction(TransactionId id) const;
-  void send_id_block(const proto::GatewayAddress& gateway);
   void receive_round(const proto::GatewayAddress& gateway, proto::RoundRequest request);
   void receive_status_request(const proto::GatewayAddress& gateway,
                               const proto::StatusRequest& request);

@@ -120,6 +120,9 @@ class GatewayImpl final : public Gateway {
       on_result = std::move(callback);
       gateway.start_round(*this);
     }
+    void inherit_deadline(const kv::Transaction& earlier) override {
+      start_time = static_cast<const Attempt&>(earlier).start_time;
+    }
     void cancel() override {
       if (phase == Phase::idle) return;
       gateway.abort_attempt(
@@ -129,7 +132,7 @@ class GatewayImpl final : public Gateway {
 
     GatewayImpl& gateway;
     const Handle handle;
-    const TimePoint start_time;
+    TimePoint start_time;
     const std::uint32_t retry_count;
     std::optional<TransactionId> id;
     Phase phase = Phase::idle;
@@ -156,6 +159,9 @@ class GatewayImpl final : public Gateway {
   }
 
   void start_round(Attempt& attempt) {
+    if (environment_.get_time() >= attempt.start_time + kv::transaction_timeout) {
+      abort_attempt(attempt, make_deadline_error());
+    }
     if (attempt.error) return schedule_failure(attempt);
     if (attempt.id) return send_round(attempt);
     attempt.phase = Phase::unsent;

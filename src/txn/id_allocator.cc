@@ -7,6 +7,8 @@ namespace interlock::txn {
 namespace {
 
 constexpr std::uint64_t ids_per_term = std::uint64_t{1} << transaction_sequence_bits;
+// If the leader's clock jumps, blocks expire here while gateways still use them.
+constexpr std::size_t min_retained_block_count = 1024;
 
 }  // namespace
 
@@ -16,7 +18,7 @@ IdAllocator::IdAllocator(SiteId site, Term term)
 }
 
 std::optional<TransactionId> IdAllocator::issue_block(TimePoint now) {
-  while (!blocks_.empty() && blocks_.front().expiry <= now) {
+  while (blocks_.size() > min_retained_block_count && blocks_.front().expiry <= now) {
     blocks_.pop_front();
     first_id_ += id_block_size;
   }
@@ -27,7 +29,7 @@ std::optional<TransactionId> IdAllocator::issue_block(TimePoint now) {
 }
 
 bool IdAllocator::claim_id(TransactionId id) {
-  if (is_expired_id(id) || is_future_id(id)) return false;
+  if (to_integer(id) < first_id_ || is_future_id(id)) return false;
   const std::uint64_t offset = to_integer(id) - first_id_;
   auto is_claimed = blocks_[offset / id_block_size].is_claimed[offset % id_block_size];
   if (is_claimed) return false;

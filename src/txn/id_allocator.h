@@ -21,7 +21,6 @@ class IdAllocator {
   // Returns true the first time for an id of an unexpired block.
   bool claim_id(TransactionId id);
 
-  bool is_expired_id(TransactionId id) const { return to_integer(id) < first_id_; }
   // True for an id that this term or a later one may yet issue.
   bool is_future_id(TransactionId id) const { return to_integer(id) >= get_next_id(); }
   // True once the site should start a new term. A site of one node does so only by restarting.

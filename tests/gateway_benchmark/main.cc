@@ -90,6 +90,7 @@ class Cluster final : public kv::TransactionService, public ServerEnvironment {
     void run_round(proto::Round round, Callback on_result) override {
       cluster.rounds_.emplace_back(std::move(round), std::move(on_result));
     }
+    void inherit_deadline(const kv::Transaction&) override {}
     void cancel() override {}
     TransactionId get_id() const override { return {}; }
 

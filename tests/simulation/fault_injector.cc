@@ -16,6 +16,7 @@ bool is_stopping(const Node& node) { return node.process && node.process->is_sto
 FaultInjector::FaultInjector(Context& context, const Scenario& scenario, Cluster& cluster)
     : context_(context), scenario_(scenario), cluster_(cluster) {
   cluster.set_election_observer([this](Node& node) { isolate_new_leader(node); });
+  cluster.get_network().set_send_observer(std::bind_front(&FaultInjector::observe_message, this));
 }
 
 Task<> FaultInjector::inject_faults(TimePoint end_time) {
@@ -32,7 +33,16 @@ Task<> FaultInjector::inject_faults(TimePoint end_time) {
     const Duration interval = context_.draw_exponential(scenario_.mean_fault_interval);
     if (context_.get_time() + interval >= end_time) break;
     co_await context_.sleep_for(interval);
-    inject_fault(kinds[context_.random.draw_below(kinds.size())]);
+    const SiteId site_count = scenario_.get_site_count();
+    const SiteId site = 1 + context_.random.draw_below(site_count);
+    if (context_.random.draw_chance(0.5)) {
+      ++waiting_fault_count_;
+      continue;
+    }
+    do {
+      const SiteId other_site = 1 + (site + context_.random.draw_below(2)) % site_count;
+      inject_fault(draw_fault_kind(), draw_node(site), other_site);
+    } while (context_.random.draw_chance(0.2));
   }
   while (std::ranges::any_of(cluster_.get_nodes() | std::views::values, is_stopping) ||
          context_.get_time() <=
@@ -42,12 +52,29 @@ Task<> FaultInjector::inject_faults(TimePoint end_time) {
   context_.trace_event("all faults have ended");
 }
 
-void FaultInjector::inject_fault(FaultKind kind) {
+FaultKind FaultInjector::draw_fault_kind() {
+  return scenario_.fault_kinds[context_.random.draw_below(scenario_.fault_kinds.size())];
+}
+
+void FaultInjector::observe_message(Network::Link link, const proto::PeerMessage& message) {
+  if (waiting_fault_count_ == 0 || context_.get_time() >= end_time_) return;
+  const proto::SiteMessage& body = message.site();
+  const bool is_protocol_step = !body.executes().empty() || !body.execute_replies().empty() ||
+                                !body.decisions().empty() || message.gateway_reply().has_round();
+  if (!is_protocol_step || !context_.random.draw_chance(0.3)) return;
+  --waiting_fault_count_;
+  if (context_.random.draw_chance(0.3)) std::swap(link.first, link.second);
+  const Duration delay = context_.draw_duration(10us, 2ms);
+  last_fault_end_time_ = std::max(last_fault_end_time_, context_.get_time() + delay);
+  context_.loop.schedule_task(delay, [this, link] {
+    inject_fault(draw_fault_kind(), cluster_.get_nodes().at(link.first), link.second.site);
+  });
+}
+
+void FaultInjector::inject_fault(FaultKind kind, Node& node, SiteId other_site) {
   Random& random = context_.random;
-  const SiteId site = 1 + random.draw_below(scenario_.get_site_count());
-  const SiteId other_site = 1 + (site + random.draw_below(2)) % scenario_.get_site_count();
+  const SiteId site = node.machine.address.site;
   const std::vector<Node*> site_nodes = cluster_.get_site_nodes(site);
-  Node& node = draw_node(site);
   const Duration max_duration = scenario_.max_fault_duration;
   const Duration duration = context_.draw_duration(
       random.draw_chance(0.3) ? Duration(2ms) : max_duration / 5, max_duration);
@@ -100,7 +127,9 @@ void FaultInjector::inject_fault(FaultKind kind) {
       return degrade_links(site, other_site, duration);
     case FaultKind::slow_disk:
       record_node_fault("slow disk", node, duration + 3s);
-      node.machine.slow_disk_end_time = context_.get_time() + duration;
+      for (Node* member : random.draw_chance(0.5) ? site_nodes : std::vector{&node}) {
+        member->machine.slow_disk_end_time = context_.get_time() + duration;
+      }
       return;
     case FaultKind::jump_clock:
     case FaultKind::skew_clock:
@@ -108,6 +137,8 @@ void FaultInjector::inject_fault(FaultKind kind) {
     case FaultKind::isolate_new_leaders:
       remaining_isolation_counts_[site] = 2 + random.draw_below(6);
       return isolate_new_leader(node);
+    case FaultKind::hide_lock_loss:
+      return hide_lock_loss(site, other_site);
   }
 }
 
@@ -194,16 +225,29 @@ void FaultInjector::isolate_new_leader(Node& node) {
   std::uint64_t& remaining_count = remaining_isolation_counts_[node.machine.address.site];
   if (remaining_count == 0 || context_.get_time() >= end_time_) return;
   --remaining_count;
-  const Duration delay = context_.random.draw_chance(0.4)
+  const Duration delay = context_.random.draw_chance(0.5)
                              ? Duration(0)
-                             : context_.draw_duration(200us, 5ms + 2 * scenario_.max_disk_latency);
-  const Duration duration = context_.draw_duration(600ms, 1500ms);
+                             : context_.draw_duration(1ms, 5ms + 3 * scenario_.max_disk_latency);
+  const Duration duration = context_.draw_duration(600ms, 1100ms);
   record_node_fault("isolate new leader", node, delay + duration);
-  const auto isolate_node = [this, &node, duration] {
+  const auto drop_messages = [this, &node](double probability, Duration drop_duration) {
     add_link_faults({&node}, cluster_.get_site_nodes(node.machine.address.site),
-                    {.loss_probability = 1}, /*is_one_way=*/false, duration);
+                    {.loss_probability = probability}, /*is_one_way=*/false, drop_duration);
   };
-  context_.loop.schedule_task(delay, isolate_node);
+  drop_messages(0.2, delay);
+  context_.loop.schedule_task(delay, std::bind_front(drop_messages, 1.0, duration));
+}
+
+// `site` loses its unprepared locks, while `other_site` hears nothing from it but does not yet
+// consider it unreachable. Only leases protect the transactions of `other_site` then.
+void FaultInjector::hide_lock_loss(SiteId site, SiteId other_site) {
+  Node* leader = cluster_.find_leader(site);
+  if (leader == nullptr || site == other_site) return;
+  const Duration duration = 2500ms;
+  record_fault("hide a loss of locks", site, other_site, duration);
+  add_link_faults(cluster_.get_site_nodes(site), cluster_.get_site_nodes(other_site),
+                  {.hold_until = context_.get_time() + duration}, /*is_one_way=*/true, duration);
+  crash_node(*leader, 1ms);
 }
 
 void FaultInjector::add_link_faults(const std::vector<Node*>& sources,

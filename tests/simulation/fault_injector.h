@@ -19,7 +19,11 @@ class FaultInjector {
   Task<> inject_faults(TimePoint end_time);
 
  private:
-  void inject_fault(FaultKind kind);
+  // Strikes `node`, its site, or their links to `other_site`.
+  void inject_fault(FaultKind kind, Node& node, SiteId other_site);
+  FaultKind draw_fault_kind();
+  // Injects a waiting fault just after a step of the commit protocol, at either end of the message.
+  void observe_message(Network::Link link, const proto::PeerMessage& message);
   // Prefers the leader.
   Node& draw_node(SiteId site);
   // Records a fault of `site` alone, or of its links to `other_site`.
@@ -32,6 +36,7 @@ class FaultInjector {
   void pause_node(Node& node, Duration duration);
   void change_clock(Node& node, FaultKind kind, Duration duration);
   void isolate_new_leader(Node& node);
+  void hide_lock_loss(SiteId site, SiteId other_site);
 
   // Applies `fault` between two groups of nodes: in both directions, or only from `sources`.
   void add_link_faults(const std::vector<Node*>& sources, const std::vector<Node*>& destinations,
@@ -45,6 +50,7 @@ class FaultInjector {
   Cluster& cluster_;
   TimePoint end_time_;
   TimePoint last_fault_end_time_;
+  std::size_t waiting_fault_count_ = 0;
   std::map<NodeAddress, std::vector<Disk>> disk_copies_;
   std::map<SiteId, Node*> replaced_disk_nodes_;
   // The number of further leaders of each site to isolate just after their election.

@@ -30,6 +30,7 @@ Network::Network(Context& context, const Scenario& scenario, DeliverFunction del
 }
 
 void Network::send_message(Link link, site::Lane lane, const proto::PeerMessage& message) {
+  if (send_observer_) send_observer_(link, message);
   LinkState& state = links_.at(link);
   const TimePoint now = context_.get_time();
   Random& random = context_.random;
@@ -61,6 +62,10 @@ void Network::add_fault(Link link, const LinkFault& fault, Duration duration) {
 
 void Network::schedule_delivery(Link link, TimePoint time, const proto::PeerMessage& message) {
   context_.loop.schedule_task(time - context_.get_time(), [this, link, copy = message]() mutable {
+    const auto is_cut = [&](const auto& entry) {
+      return entry.first.loss_probability == 1 && entry.second > context_.get_time();
+    };
+    if (std::ranges::any_of(links_.at(link).faults, is_cut)) return;
     if (context_.trace_level == TraceLevel::messages) {
       context_.trace_event("{} -> {}: {}", link.first, link.second, format_message(copy));
     }

@@ -15,7 +15,7 @@ namespace interlock::simulation {
 
 // What a fault does to the messages of a link.
 struct LinkFault {
-  double loss_probability = 0;
+  double loss_probability = 0;  // At 1, messages in transit are lost too.
   double repeat_probability = 0;
   double delay_probability = 0;  // A delayed message is overtaken by later ones.
   Duration max_delay = 1ms;
@@ -33,6 +33,11 @@ class Network {
 
   void send_message(Link link, site::Lane lane, const proto::PeerMessage& message);
 
+  // Calls `observer` for each message, from within the sender's process.
+  void set_send_observer(std::function<void(Link, const proto::PeerMessage&)> observer) {
+    send_observer_ = std::move(observer);
+  }
+
   // Applies `fault` to `link` for `duration`, together with its other faults.
   void add_fault(Link link, const LinkFault& fault, Duration duration);
   // Returns the time by which every fault, and every message that one delayed, has ended.
@@ -49,6 +54,7 @@ class Network {
 
   Context& context_;
   DeliverFunction deliver_;
+  std::function<void(Link, const proto::PeerMessage&)> send_observer_;
   std::map<Link, LinkState> links_;
   TimePoint quiet_time_;
 };

@@ -44,15 +44,19 @@ Scenario draw_scenario(Random& random) {
   const auto transaction_count = draw_choice<std::int64_t>(random, {150, 300, 600});
   scenario.mean_think_time = scenario.load_duration * scenario.clients_per_site *
                              scenario.get_site_count() / transaction_count;
-  scenario.rows_per_site = draw_choice(random, {1, 2, 4, 8});
-  scenario.max_statement_count = draw_choice<std::size_t>(random, {2, 3, 6});
+  scenario.rows_per_site = draw_choice(random, {1, 1, 2, 2, 4, 8});
+  scenario.max_statement_count = draw_choice<std::size_t>(random, {2, 3, 4, 6});
   scenario.remote_probability = draw_choice(random, {0.2, 0.4, 0.8});
-  scenario.counter_probability = draw_choice(random, {0.0, 0.4, 0.4, 0.95});
+  scenario.counter_probability = draw_choice(random, {0.0, 0.0, 0.4, 0.4, 0.95});
   scenario.read_probability = draw_choice(random, {0.1, 0.4, 0.6});
   scenario.scan_probability = draw_choice(random, {0.0, 0.1, 0.4});
+  scenario.idle_probability = draw_choice(random, {0.05, 0.05, 0.4});
   scenario.has_schema_changes = random.draw_chance(0.3);
 
-  const double kind_probability = random.draw_chance(0.05) ? 0 : draw_choice(random, {0.15, 0.5});
+  const double kind_probability = draw_choice(random, {0.0, 0.1, 0.5});
+  if (random.draw_chance(0.95)) {
+    scenario.fault_kinds.push_back(static_cast<FaultKind>(random.draw_below(fault_kind_count)));
+  }
   for (std::size_t kind = 0; kind < fault_kind_count; ++kind) {
     if (random.draw_chance(kind_probability)) {
       scenario.fault_kinds.push_back(static_cast<FaultKind>(kind));

@@ -31,8 +31,9 @@ enum class FaultKind {
   jump_clock,
   skew_clock,
   isolate_new_leaders,
+  hide_lock_loss,
 };
-inline constexpr std::size_t fault_kind_count = 18;
+inline constexpr std::size_t fault_kind_count = 19;
 
 // The shape of one run. Each seed enables only some faults and statements, which finds more defects
 // than mixing all of them in every run.
@@ -53,6 +54,7 @@ struct Scenario {
   double counter_probability = 0;
   double read_probability = 0;
   double scan_probability = 0;
+  double idle_probability = 0;  // Between two batches of a transaction.
   bool has_schema_changes = false;
 
   std::vector<FaultKind> fault_kinds;  // May be empty.

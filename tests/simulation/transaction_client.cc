@@ -114,8 +114,10 @@ Task<> TransactionClient::run_transaction(TransactionNumber number, std::vector<
   Response response;
   bool has_commit = false;
   for (std::size_t end_index = 0; end_index < steps.size() && response.is_success();) {
-    if (end_index > 0 && random.draw_chance(0.05) && context_.get_time() < end_time_) {
-      co_await context_.sleep_for(context_.draw_duration(10ms, scenario_.load_duration * 3 / 4));
+    if (end_index > 0 && random.draw_chance(scenario_.idle_probability) &&
+        context_.get_time() < end_time_) {
+      const Duration max_idle_time = random.draw_chance(0.2) ? scenario_.load_duration : 1500ms;
+      co_await context_.sleep_for(context_.draw_duration(20ms, max_idle_time));
     }
     const std::size_t first_index = end_index;
     std::vector<Statement> statements;

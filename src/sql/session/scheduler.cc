@@ -177,6 +177,13 @@ void Scheduler::abort() {
   is_id_revealed_ = false;
 }
 
+void Scheduler::restart() {
+  discard_statements();
+  const std::unique_ptr<kv::Transaction> earlier = std::move(transaction_);
+  abort();
+  if (earlier) get_attempt().inherit_deadline(*earlier);
+}
+
 void Scheduler::record_ending(bool is_retryable_abort) {
   retry_count_ = is_retryable_abort ? retry_count_ + 1 : 0;
 }

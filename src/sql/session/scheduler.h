@@ -57,6 +57,8 @@ class Scheduler {
   void discard_statements();
   // Also ends the attempt and releases its locks. The next round begins a new attempt.
   void abort();
+  // As abort(), but the next attempt keeps the deadline.
+  void restart();
   // Sets the backoff of the next attempt, from how the transaction ended.
   void record_ending(bool is_retryable_abort);
 

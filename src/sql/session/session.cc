@@ -13,8 +13,6 @@ namespace interlock::sql {
 namespace {
 
 constexpr int max_repeat_count = 5;
-// A new attempt has a new deadline of 25 s, and the client must have an answer within 30 s.
-constexpr Duration max_restart_age = 4s;
 
 // True if an error that the gateway raised may be due to an old catalog.
 bool may_depend_on_catalog(const Error& error) {
@@ -43,7 +41,6 @@ Session::Session(Engine& engine, SessionClient& client, std::string user_name,
 
 void Session::begin_transaction() {
   if (std::exchange(is_in_transaction_, true)) return;
-  transaction_start_ = engine_.environment.get_time();
   environment_.transaction_timestamp = to_timestamp(engine_.environment.get_wall_time());
 }
 
@@ -135,9 +132,7 @@ Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat
     }
   }
   const bool should_repeat = co_await reload_after_failure(error);
-  const bool is_too_late = error.code == error_code::stale_catalog &&
-                           engine_.environment.get_time() - transaction_start_ > max_restart_age;
-  if (should_repeat && can_repeat && !is_too_late && ++repeat_count_ <= max_repeat_count) {
+  if (should_repeat && can_repeat && ++repeat_count_ <= max_repeat_count) {
     // The repeated statement must not count twice: it may have to be the whole transaction.
     if (status_ == TransactionStatus::idle && statement_count_ == 1 &&
         !scheduler_.has_sent_round()) {
@@ -162,17 +157,18 @@ Task<bool> Session::reload_after_failure(Error& error) {
                      may_depend_on_catalog(error) && status_ != TransactionStatus::failed;
   const std::shared_ptr<const Catalog> planned_catalog = std::exchange(batch_catalog_, nullptr);
   if (is_stale) {
-    scheduler_.abort();
+    scheduler_.restart();
     transaction_catalog_.reset();
   } else if (is_repeatable) {
     scheduler_.discard_statements();
+    scheduler_.start_deadline();
   } else {
     co_return false;
   }
   const CatalogLoad load = co_await reload_catalog(engine_);
   if (load.error && (is_stale || is_unknown_name(error))) error = *load.error;
-  co_return is_repeatable&& load.is_usable &&
-      ((is_stale && !load.error) || get_catalog() != planned_catalog);
+  const bool has_new_catalog = (is_stale && !load.error) || get_catalog() != planned_catalog;
+  co_return (is_repeatable && load.is_usable && has_new_catalog);
 }
 
 void Session::abort_transaction(const Error& error) {

@@ -134,7 +134,6 @@ class Session {
   TransactionStatus status_ = TransactionStatus::idle;
   bool is_in_transaction_ = false;
   bool is_whole_transaction_ = false;
-  TimePoint transaction_start_;
   std::uint64_t transaction_number_ = 0;
   std::uint64_t statement_count_ = 0;  // Of this transaction, including the running statement.
   std::vector<Savepoint> savepoints_;

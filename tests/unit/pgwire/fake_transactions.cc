@@ -68,6 +68,7 @@ class FakeTransactions::Attempt final : public kv::Transaction {
       if (!token.expired()) on_result(execute_round(round));
     });
   }
+  void inherit_deadline(const kv::Transaction&) override {}
   void cancel() override { is_canceled_ = true; }
   TransactionId get_id() const override { return make_transaction_id(1, 1, 1); }
 
