@@ -64,7 +64,7 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
   const CopyOptions options = parse_copy_options(*parsed.node->copy_stmt);
   co_await session_.flush_results();
   // The client sends the data only once, so the plan must be right the first time.
-  co_await session_.refresh_catalog();
+  co_await session_.refresh_catalog(sql::InDoubtChange::ignore);
   const std::shared_ptr<const sql::Statement> plan = sql::prepare_copy_from(
       *parsed.node->copy_stmt, parsed, sql::make_prepare_environment(session_.get_catalog()));
   const sql::StatementDescription& description = plan->get_description();

@@ -87,7 +87,8 @@ bool is_description_batch(std::span<const Message> batch) {
 
 Task<> CommandProcessor::run_messages() {
   // No site checks the table versions of such a batch.
-  if (is_description_batch(stream_.get_batch())) co_await session_.refresh_catalog();
+  if (is_description_batch(stream_.get_batch()))
+    co_await session_.refresh_catalog(sql::InDoubtChange::ignore);
 
   while (next_step_ < stream_.get_batch().size()) {
     const Message message = stream_.get_batch()[next_step_++];

@@ -148,7 +148,7 @@ void list_standard_columns(const Table& table, Session& session, Rows& rows) {
 
 template <void (*list_rows)(const Table&, Session&, Rows&)>
 Task<Rows> read_for_each_table(Session& session, const VirtualTable&) {
-  co_await session.refresh_catalog();
+  co_await session.refresh_catalog(InDoubtChange::fail);
   Rows rows;
   for (const auto& [name, table] : session.get_catalog()->get_tables()) {
     list_rows(*table, session, rows);
@@ -157,7 +157,7 @@ Task<Rows> read_for_each_table(Session& session, const VirtualTable&) {
 }
 
 Task<Rows> read_roles(Session& session, const VirtualTable&) {
-  co_await session.refresh_catalog();
+  co_await session.refresh_catalog(InDoubtChange::fail);
   Rows rows;
   add_row(rows, session.get_engine().administrator_name, true, true);
   for (const auto& [name, user] : session.get_catalog()->get_users()) {
@@ -167,7 +167,7 @@ Task<Rows> read_roles(Session& session, const VirtualTable&) {
 }
 
 Task<Rows> read_routines(Session& session, const VirtualTable&) {
-  co_await session.refresh_catalog();
+  co_await session.refresh_catalog(InDoubtChange::fail);
   Rows rows;
   for (const auto& [name, routine] : session.get_catalog()->get_routines()) {
     std::vector<std::string> parameters;

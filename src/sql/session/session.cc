@@ -95,7 +95,7 @@ Task<> Session::execute_plan(std::shared_ptr<const Statement> plan, Row paramete
 
 Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_batch) {
   co_await scheduler_.finish_statements();
-  co_await refresh_catalog();
+  co_await refresh_catalog(InDoubtChange::fail);
   std::shared_ptr<const Statement> plan;
   if (is_user_statement(*parsed.node)) {
     plan = prepare_user_statement(*parsed.node, *this);
@@ -204,11 +204,12 @@ const std::shared_ptr<const Catalog>& Session::get_catalog() const {
   return transaction_catalog_ ? transaction_catalog_ : engine_.catalog_cache.get_catalog();
 }
 
-Task<> Session::refresh_catalog() {
+Task<> Session::refresh_catalog(InDoubtChange in_doubt_change) {
   // After a schema change the transaction holds the catalog's lock, so its copy is current.
   if (transaction_catalog_) co_return;
   const CatalogLoad load = co_await reload_catalog(engine_);
-  if (load.error) throw Error(*load.error);
+  const bool is_sufficient = load.is_usable && in_doubt_change == InDoubtChange::ignore;
+  if (load.error && !is_sufficient) throw Error(*load.error);
   if (batch_catalog_ && !scheduler_.has_pending_statements()) batch_catalog_ = get_catalog();
 }
 
@@ -226,7 +227,7 @@ void Session::check_administrator(std::string_view action) const {
 }
 
 Task<> Session::require_administrator(std::string_view action) {
-  if (user_name_ != engine_.administrator_name) co_await refresh_catalog();
+  if (user_name_ != engine_.administrator_name) co_await refresh_catalog(InDoubtChange::ignore);
   check_administrator(action);
 }
 

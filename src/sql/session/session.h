@@ -33,6 +33,10 @@ class SessionClient {
 // The values are those of ReadyForQuery.
 enum class TransactionStatus : char { idle = 'I', in_block = 'T', failed = 'E' };
 
+// Whether a refresh of the catalog fails while a schema change is running or in doubt. It need not
+// for users, which are then still current, or for a plan, whose table versions the sites check.
+enum class InDoubtChange { fail, ignore };
+
 // One client's transaction state and settings. Performs no I/O.
 //
 // The client executes statements, whose results may be delivered later, and then calls
@@ -78,7 +82,7 @@ class Session {
 
   const std::shared_ptr<const Catalog>& get_catalog() const;
   // Makes get_catalog() include every schema change committed before this call. Throws Error.
-  Task<> refresh_catalog();
+  Task<> refresh_catalog(InDoubtChange in_doubt_change);
   void set_transaction_catalog(std::shared_ptr<const Catalog> catalog);
 
   // Throws Error (42501), naming `action`, unless the user is an administrator in get_catalog().
