@@ -26,9 +26,10 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 using Clock = std::chrono::steady_clock;
 
-// A thread handles events at most once per interval. This batches system calls under load, at the
-// price of up to this much error in the delay.
-constexpr Duration batch_interval = 250us;
+// A busy thread handles events once per interval, which merges the segments of a connection into
+// fewer system calls. A single segment may then be this much early or late; the mean is exact.
+constexpr Duration batch_interval = 1ms;
+constexpr std::size_t min_batch_event_count = 8;
 constexpr Duration partition_poll_interval = 10ms;
 constexpr std::size_t read_buffer_bytes = 64 << 10;
 // For each direction of a connection. At a delay of 60 ms this allows 280 MB/s.
@@ -36,6 +37,8 @@ constexpr std::size_t max_queued_bytes = 16 << 20;
 constexpr unsigned cores_per_thread = 8;
 
 constexpr auto use_tuple = asio::as_tuple(asio::use_awaitable);
+
+thread_local bool is_thread_batching = false;
 
 // One client connection and its connection to the target. Each direction has a coroutine that
 // reads and one that writes. All run on one thread and share ownership of this object.
@@ -124,7 +127,7 @@ class ProxyConnection : public std::enable_shared_from_this<ProxyConnection> {
 
   void enqueue_segment(Stream& stream, std::string data) const {
     // Subtracts the mean time that batching adds to the read and the write.
-    const Duration delay = route_.round_trip_time / 2 - batch_interval;
+    const Duration delay = route_.round_trip_time / 2 - (is_thread_batching ? batch_interval : 0us);
     stream.queued_bytes += data.size();
     stream.segments.push_back({Clock::now() + delay, std::move(data)});
     stream.segment_available.cancel();
@@ -222,8 +225,8 @@ void run_in_batches(asio::io_context& context) {
   const auto work_guard = asio::make_work_guard(context);
   while (context.run_one() > 0) {
     const auto next_batch_time = Clock::now() + batch_interval;
-    context.poll();
-    std::this_thread::sleep_until(next_batch_time);
+    is_thread_batching = context.poll() >= min_batch_event_count;
+    if (is_thread_batching) std::this_thread::sleep_until(next_batch_time);
   }
 }
 
