@@ -1,1 +1,1 @@
-interlock_add_library(tuner interlock_base interlock_proto)
+interlock_add_library(tuner interlock_kv)

@@ -1,17 +1,26 @@
 #pragma once
 
+#include <bitset>
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <span>
-#include <vector>
+#include <string_view>
 
 #include "base/error.h"
 #include "base/ids.h"
+#include "base/random.h"
 #include "base/time.h"
 #include "proto/operation.pb.h"
 #include "proto/tuner.pb.h"
+#include "tuner/load_meter.h"
+#include "tuner/load_profile.h"
+#include "tuner/local_search.h"
+#include "tuner/search_space.h"
 #include "tuner/timeout_table.h"
+#include "tuner/trial_schedule.h"
+#include "tuner/trial_score.h"
 #include "tuner/tuner_options.h"
 
 namespace interlock::tuner {
@@ -37,15 +46,18 @@ class Tuner {
   Tuner(const TunerOptions& options, SiteId site, SiteId site_count, const proto::TunerState& state,
         std::uint64_t seed, TimePoint now);
 
-  // Call when an attempt's first round reaches the coordinator, before it waits for admission.
+  // Call when an attempt's first round reaches the coordinator.
   // `retry_count` is the number of consecutive retryable aborts before it on its connection.
   void record_attempt_start(TimePoint now, std::uint32_t retry_count);
   // Call exactly once for each record_attempt_start().
-  void record_attempt_end(TimePoint now, AttemptOutcome outcome);
+  // `round_count` is the number of its rounds that involved another site.
+  void record_attempt_end(TimePoint now, AttemptOutcome outcome, std::uint32_t round_count = 1);
 
   void receive_message(TimePoint now, SiteId source, const proto::TunerMessage& message);
   // Every site starts as reachable. Repeating the current value is harmless.
   void set_site_reachable(SiteId site, bool is_reachable);
+  // Sets the typical round trip to another site, the unit of all the tuner's times.
+  void set_round_trip_time(Duration round_trip_time) { round_trip_time_ = round_trip_time; }
 
   // Does the work that is due. Call it at get_next_deadline(); an earlier call is cheap.
   [[nodiscard]] TunerOutput advance_time(TimePoint now);
@@ -56,9 +68,6 @@ class Tuner {
   // Returns the mean delay before the next attempt of a connection after a retryable abort. The
   // gateway draws the delay uniformly from zero to twice this value.
   Duration get_retry_backoff() const;
-  // Returns how many attempts may run at once. Further attempts wait in FIFO order, holding no
-  // locks. SIZE_MAX means no limit.
-  std::size_t get_admission_limit() const;
 
   // Operator commands. pin_timeouts() fixes the table at `timeouts_ms` (the last value repeats; if
   // empty, the current table) until resume_tuning(). reset_timeouts() restores the starting table.
@@ -71,10 +80,50 @@ class Tuner {
   proto::TextTable get_trial_rows() const;
 
  private:
+  struct TrialRecord {
+    proto::TrialPlan plan;
+    proto::TableChange change;
+    bool is_joint = false;
+    TrialScore score;
+    std::string_view verdict;
+  };
+
+  bool is_learning() const { return options_.mode != TunerMode::off && !is_pinned_; }
+  bool is_cooperating() const { return is_learning() && options_.mode == TunerMode::cooperative; }
+  bool uses_joint_trials() const { return is_cooperating() && options_.joint_trials; }
+  SearchSpace get_search_space() const { return SearchSpace(round_trip_time_); }
+  double get_typical_timeout_ms() const { return table_[timeout_table_size / 2]; }
+  bool has_long_table() const;
+  Duration get_message_timeout() const;
+
+  void propose_trial(TimePoint now);
+  void start_trial(TimePoint now, const proto::TrialPlan& plan);
+  void report_windows(proto::TrialReport report);
+  void finish_trial(TimePoint now);
+  void learn_from_trial();
+  void approach_peers();
+  // For operator commands: the running trial no longer says anything about the table.
+  void replace_table(const TimeoutsMs& table);
+  void update_active_table();
+
   TunerOptions options_;
   SiteId site_;
-  TimeoutTable table_;
+  Random random_;
+  std::bitset<max_site_count + 1> unreachable_sites_;
+  Duration round_trip_time_ = 100ms;
+
+  TimeoutsMs table_;
+  TimeoutsMs active_table_;  // table_ with the change of the current window.
   bool is_pinned_ = false;
+
+  LoadMeter meter_;
+  LoadProfile profile_;
+  LocalSearch search_;
+  TrialSchedule schedule_;
+  std::optional<TrialRecord> trial_;  // Set while this site's table takes part in a trial.
+  std::deque<TrialRecord> history_;
+
+  std::optional<proto::TunerMessage> pending_message_;
   bool is_state_dirty_ = false;
 };
 

@@ -143,8 +143,7 @@ void Coordinator::resolve_status(TransactionId id,
 }
 
 void Coordinator::admit_transactions() {
-  while (!admission_queue_.empty() && !is_admission_stopped_ &&
-         get_running_count() < tuner_.get_admission_limit()) {
+  while (!admission_queue_.empty() && !is_admission_stopped_) {
     Transaction* transaction = find_transaction(admission_queue_.front());
     admission_queue_.pop_front();
     if (transaction == nullptr) continue;

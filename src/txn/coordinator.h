@@ -51,7 +51,7 @@ class Coordinator {
   // is confirmed. An id that has not started never will.
   void resolve_status(TransactionId id, std::function<void(proto::TransactionStatus)> on_status);
 
-  // Starts the queued transactions that the admission limit allows.
+  // Starts the queued transactions unless admission is stopped.
   void admit_transactions();
   // Admits no more transactions, so that the running ones can finish before a handover.
   void stop_admission() { is_admission_stopped_ = true; }

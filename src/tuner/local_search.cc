@@ -1,0 +1,108 @@
+#include "tuner/local_search.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "tuner/timeout_table.h"
+
+// journal/learner.md has the measurements behind these constants.
+namespace interlock::tuner {
+namespace {
+
+using Change = proto::TableChange;
+
+constexpr std::array shape_cycle = {Change::SLOPE, Change::LEVEL, Change::SLOPE, Change::LEVEL,
+                                    Change::NEIGHBOURS};
+// Most waits are by transactions that hold at least this many locks.
+constexpr std::size_t min_center = 3;
+
+constexpr double initial_distance = 0.5;
+constexpr double min_distance = 0.12;
+constexpr double max_distance = 0.7;
+constexpr double distance_adaptation_rate = 0.15;
+constexpr double long_table_distance = 1;
+constexpr double balancing_distance = 0.3;
+
+// A gain's strength is its size in standard errors. Noise alone has a mean strength of 0.8.
+constexpr double target_strength = 1;
+constexpr double clear_strength = 2;
+constexpr double max_strength = 4;
+constexpr double step_per_strength = 0.35;
+constexpr double balancing_step_per_strength = 0.09;
+
+// The largest multiples of a change to apply.
+constexpr double max_first_step = 1;
+constexpr double max_repeated_step = 2;
+constexpr double max_reversing_step = 0.7;  // The optimum is between the last two tables.
+// Timeouts that are too long cost far more than ones that are too short, so only a step that lowers
+// the level may go further than this distance.
+constexpr double max_lengthening_distance = 0.45;
+
+Change make_level_change(double distance) {
+  Change change;
+  change.set_distance(distance);
+  return change;
+}
+
+double draw_sign(Random& random) { return random.draw_chance(0.5) ? 1 : -1; }
+
+}  // namespace
+
+LocalSearch::LocalSearch() { distances_.fill(initial_distance); }
+
+Change LocalSearch::draw_change(Random& random, bool is_table_long) const {
+  if (is_table_long) {
+    return make_level_change(draw_sign(random) * long_table_distance);
+  }
+  Change change = winning_change_;
+  if (!is_following_direction()) {
+    change.set_shape(shape_cycle[shape_index_]);
+    change.set_center(change.shape() == Change::SLOPE
+                          ? timeout_table_size / 2 - 1 + random.draw_below(3)
+                          : min_center + random.draw_below(timeout_table_size - min_center));
+  }
+  change.set_distance(draw_sign(random) * distances_[change.shape()]);
+  return change;
+}
+
+double LocalSearch::record_gain(const Change& change, Gain gain) {
+  const double strength = std::abs(gain.value) / gain.noise;
+  const double sign = std::copysign(1.0, gain.value);
+  const double winning_distance = sign * change.distance();
+  // Positive if the same direction won as in the previous trial, and negative if its opposite did.
+  const double agreement = winning_distance * winning_change_.distance();
+  const bool is_clear = strength > clear_strength;
+
+  if (!is_clear || agreement <= 0) {
+    const double error = target_strength - std::min(strength, max_strength);
+    double& distance = distances_[change.shape()];
+    distance = std::clamp(distance * std::exp(distance_adaptation_rate * error), min_distance,
+                          max_distance);
+  }
+  if (is_clear && agreement >= 0) {
+    winning_change_ = change;
+    winning_change_.set_distance(winning_distance);
+  } else {
+    winning_change_.Clear();
+    shape_index_ = (shape_index_ + 1) % shape_cycle.size();
+  }
+
+  const double distance = std::abs(change.distance());
+  double max_step = agreement > 0 || distance > max_distance ? max_repeated_step : max_first_step;
+  if (agreement < 0) max_step = max_reversing_step;
+  if (change.shape() != Change::LEVEL || winning_distance > 0) {
+    max_step = std::min(max_step, max_lengthening_distance / distance);
+  }
+  return sign * std::min(step_per_strength * strength, max_step);
+}
+
+Change draw_balancing_change(Random& random) {
+  return make_level_change(draw_sign(random) * balancing_distance);
+}
+
+double compute_balancing_step(Gain gain) {
+  return balancing_step_per_strength *
+         std::clamp(gain.value / gain.noise, -max_strength, max_strength);
+}
+
+}  // namespace interlock::tuner

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <string_view>
+
+#include "base/ids.h"
+#include "proto/tuner.pb.h"
+#include "tuner/local_search.h"
+
+namespace interlock::tuner {
+
+using TrialReports = std::map<SiteId, proto::TrialReport>;
+
+// A site's gain is the change in the logarithm of its commits per second of in-flight time. For
+// clients in a closed loop that is its throughput; at a fixed offered rate, its inverse latency.
+struct TrialScore {
+  Gain own;
+  // The sum of the other sites' gains, each times its weight relative to this site's.
+  double neighbour_gain = 0;
+  // The weighted mean of all gains, per unit of weight of the sites that made the same change. Its
+  // noise is 0 if those sites ran no transactions.
+  Gain total;
+  double timeouts_per_commit = 0;  // Of all sites.
+};
+
+// Scores a trial for `site`, whose report must be among `reports`. A site weighs in proportion to
+// its transactions in flight, and more if they are slower than the others' per round.
+TrialScore compute_score(const TrialReports& reports, SiteId site);
+
+// Returns "accepted", "accepted as helpful", "rejected" or "rejected as selfish". `decisive_gain`
+// is the gain on which the site acts.
+std::string_view get_verdict(const TrialScore& score, Gain decisive_gain);
+
+}  // namespace interlock::tuner

@@ -1,0 +1,1 @@
+interlock_add_test(tuner interlock_tuner)
