@@ -86,10 +86,12 @@ void CommandProcessor::advance_checkpoint(const Checkpoint& checkpoint) {
   stream_.get_output().append(deferred_output_, checkpoint_.deferred_size,
                               checkpoint.deferred_size - checkpoint_.deferred_size);
   checkpoint_ = checkpoint;
+  if (!deferred_notices_.empty()) stream_.get_output() += std::exchange(deferred_notices_, {});
 }
 
 void CommandProcessor::restore_checkpoint() {
   pending_results_.clear();
+  deferred_notices_.clear();
   next_step_ = checkpoint_.next_step;
   deferred_output_.resize(checkpoint_.deferred_size);
   statements_.roll_back(checkpoint_.statement_mark);
@@ -106,7 +108,7 @@ void CommandProcessor::write_ready_for_query() {
 }
 
 void CommandProcessor::send_notice(sql::NoticeLevel level, const Error& notice) {
-  write_report(stream_.get_output(),
+  write_report(deferred_notices_,
                level == sql::NoticeLevel::warning ? Severity::warning : Severity::notice, notice);
 }
 

@@ -128,7 +128,8 @@ class CommandProcessor final : private sql::SessionClient {
 
   std::size_t next_step_ = 0;
   Checkpoint checkpoint_;
-  std::string deferred_output_;  // Sent up to checkpoint_.deferred_size.
+  std::string deferred_output_;   // Sent up to checkpoint_.deferred_size.
+  std::string deferred_notices_;  // They precede the next result or error.
   std::deque<PendingResult> pending_results_;
   bool can_repeat_steps_ = true;  // False once COPY has consumed input.
   bool is_skipping_until_sync_ = false;

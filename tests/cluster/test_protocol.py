@@ -1,4 +1,5 @@
 """Sends the same messages to Interlock and to PostgreSQL, and compares every reply."""
+import random
 import struct
 
 import pytest
@@ -156,13 +157,39 @@ def remove_bind_time_differences(replies):
     return kept
 
 
-@pytest.mark.parametrize("name", SCRIPTS)
-def test_replies_match_postgresql(cluster, postgresql, name):
-    actual = run_script(cluster, "WITH (site_column = 'site')", SCRIPTS[name])
-    expected = run_script(postgresql, "", SCRIPTS[name])
+def assert_same_replies(cluster, postgresql, steps):
+    actual = run_script(cluster, "WITH (site_column = 'site')", steps)
+    expected = run_script(postgresql, "", steps)
     for index, (actual_step, expected_step) in enumerate(zip(actual, expected, strict=True)):
         assert (remove_bind_time_differences(actual_step)
                 == remove_bind_time_differences(expected_step)), f"step {index}"
+
+
+@pytest.mark.parametrize("name", SCRIPTS)
+def test_replies_match_postgresql(cluster, postgresql, name):
+    assert_same_replies(cluster, postgresql, SCRIPTS[name])
+
+
+def draw_messages(generator):
+    site, name = generator.randint(1, 3), generator.choice("ab")
+    give = f"UPDATE stock SET amount = amount + 1 WHERE site = {site} AND id = 1"
+    return generator.choice([
+        BEGIN, COMMIT, COMMIT, ROLLBACK, FLUSH, take_at(site), take_at(site), run_statement(give),
+        run_statement(give + " RETURNING amount"),
+        run_statement("SELECT 6 / amount FROM stock WHERE site = $1 AND id = 1", site),
+        run_statement("UPDATE stock SET note = (SELECT sum(amount)::text FROM stock) "
+                      "WHERE site = $1", site),
+        run_statement(f"SET application_name = '{name}'"), run_statement("SHOW application_name"),
+        close("S", name) + parse(give, name), bind(statement=name) + execute(), close("S", name),
+    ])
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_random_pipelines_match_postgresql(cluster, postgresql, seed):
+    generator = random.Random(seed)
+    steps = [b"".join(draw_messages(generator) for _ in range(generator.randint(1, 7))) + SYNC
+             for _ in range(150)]
+    assert_same_replies(cluster, postgresql, [*steps, "COMMIT"])
 
 
 @pytest.fixture

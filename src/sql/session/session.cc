@@ -181,8 +181,13 @@ void Session::abort_transaction(const Error& error) {
   if (status_ == TransactionStatus::idle ||
       error.code == error_code::statement_completion_unknown) {
     end_transaction(false);
+    return;
+  }
+  status_ = TransactionStatus::failed;
+  if (savepoints_.empty()) {
+    settings_.end_transaction(false);
   } else {
-    status_ = TransactionStatus::failed;
+    settings_.restore_snapshot(savepoints_.back().settings);
   }
 }
 

@@ -19,9 +19,9 @@ class TimerQueue {
   class Timer {
    public:
     Timer() = default;
-    Timer(TimerQueue& queue, Key key) : queue_(&queue), key_(key) {}
+    Timer(TimerQueue& queue, Key key) : queue_(&queue), key_(std::move(key)) {}
     Timer(Timer&& other) noexcept
-        : queue_(std::exchange(other.queue_, nullptr)), key_(other.key_) {}
+        : queue_(std::exchange(other.queue_, nullptr)), key_(std::move(other.key_)) {}
     Timer& operator=(Timer other) noexcept {
       std::swap(queue_, other.queue_);
       std::swap(key_, other.key_);
