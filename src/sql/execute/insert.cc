@@ -96,12 +96,15 @@ void insert_series(ProgramRun& run, Inserter& inserter) {
   const std::vector<Expression>& columns = run.definition.series_columns;
   Value number;
   const EvaluationContext context = run.make_context({&number, 1});
-  Row row(columns.size());
+  Row row;
+  row.reserve(columns.size());
+  for (const Expression& column : columns) row.push_back(column.value);
   const std::uint64_t number_count = run.arguments.series.count_numbers();
   for (std::uint64_t index = 0; index < number_count; ++index) {
     number.set_integer(run.arguments.series.get_number(index));
     if (!run.passes_filter(context)) continue;
     for (std::size_t column = 0; column < columns.size(); ++column) {
+      if (columns[column].kind == ExpressionKind::constant) continue;
       row[column] = evaluate_expression(columns[column], context);
     }
     inserter.insert_row(row);

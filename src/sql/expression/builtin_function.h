@@ -14,8 +14,6 @@
 // The table of built-in functions and operators.
 namespace interlock::sql {
 
-inline constexpr std::size_t max_builtin_argument_count = 3;
-
 // The evaluated arguments of a call.
 struct Call {
   const Value& get_value(std::size_t index) const { return *arguments[index]; }
@@ -41,7 +39,7 @@ struct BuiltinFunction {
   std::string get_signature() const;
 
   std::string_view name;
-  // `unknown` stands for the common type of the arguments, here and in `result_type`.
+  // At most 3. `unknown` stands for the common type of the arguments, here and in `result_type`.
   std::vector<TypeId> parameter_types;
   TypeId result_type;
   Value (*implementation)(const Call&);

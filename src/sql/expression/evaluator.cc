@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/check.h"
 #include "base/error.h"
 #include "sql/expression/builtin_function.h"
 #include "sql/types/cast.h"
@@ -10,46 +11,60 @@
 namespace interlock::sql {
 namespace {
 
-// Avoids copying a leaf. The result refers to `storage`, `expression` or `context`.
-const Value& evaluate_operand(const Expression& expression, const EvaluationContext& context,
-                              Value& storage) {
-  switch (expression.kind) {
-    case ExpressionKind::constant:
-      return expression.value;
-    case ExpressionKind::column:
-      return context.columns[expression.index];
-    case ExpressionKind::parameter:
-      return context.parameters[expression.index];
-    default:
-      storage = evaluate_expression(expression, context);
-      return storage;
-  }
+// Returns the value of a constant, column or parameter, and null for any other expression.
+const Value* find_leaf_value(const Expression& expression, const EvaluationContext& context) {
+  if (expression.kind == ExpressionKind::constant) return &expression.value;
+  if (expression.kind == ExpressionKind::column) return &context.columns[expression.index];
+  if (expression.kind == ExpressionKind::parameter) return &context.parameters[expression.index];
+  return nullptr;
+}
+
+// The value of an argument. It refers to a leaf and constructs any other result in place, because
+// copying or assigning a Value costs more than most operators do.
+class Operand {
+ public:
+  Operand(const Expression& expression, const EvaluationContext& context)
+      : leaf_(find_leaf_value(expression, context)),
+        result_(leaf_ != nullptr ? Value() : evaluate_expression(expression, context)) {}
+
+  const Value& operator*() const { return leaf_ != nullptr ? *leaf_ : result_; }
+  const Value* operator->() const { return &**this; }
+
+ private:
+  const Value* leaf_;
+  Value result_;
+};
+
+template <std::size_t... indexes>
+Value call_function(const Expression& call, const EvaluationContext& context) {
+  [[maybe_unused]] const std::array<Operand, sizeof...(indexes)> operands = {
+      Operand(call.arguments[indexes], context)...};
+  if ((operands[indexes]->is_null() || ...) && call.function->is_strict) return {};
+  const std::array<const Value*, sizeof...(indexes)> arguments = {&*operands[indexes]...};
+  return call.function->implementation({arguments, call.type.id, context.environment});
 }
 
 Value evaluate_call(const Expression& call, const EvaluationContext& context) {
-  std::array<Value, max_builtin_argument_count> storage;
-  std::array<const Value*, max_builtin_argument_count> arguments{};
-  bool has_null = false;
-  std::size_t count = 0;
-  for (const Expression& argument : call.arguments) {
-    arguments[count] = &evaluate_operand(argument, context, storage[count]);
-    has_null = has_null || arguments[count]->is_null();
-    ++count;
+  switch (call.arguments.size()) {
+    case 0:
+      return call_function<>(call, context);
+    case 1:
+      return call_function<0>(call, context);
+    case 2:
+      return call_function<0, 1>(call, context);
+    default:
+      CHECK(call.arguments.size() == 3);
+      return call_function<0, 1, 2>(call, context);
   }
-  if (has_null && call.function->is_strict) return {};
-  return call.function->implementation(
-      {{arguments.data(), count}, call.type.id, context.environment});
 }
 
 Value evaluate_comparison(const Expression& comparison, const EvaluationContext& context) {
-  Value left_storage;
-  Value right_storage;
-  const Value& left = evaluate_operand(comparison.arguments[0], context, left_storage);
-  const Value& right = evaluate_operand(comparison.arguments[1], context, right_storage);
-  if (comparison.kind != ExpressionKind::is_distinct && (left.is_null() || right.is_null())) {
+  const Operand left(comparison.arguments[0], context);
+  const Operand right(comparison.arguments[1], context);
+  if (comparison.kind != ExpressionKind::is_distinct && (left->is_null() || right->is_null())) {
     return {};
   }
-  const int order = compare_values(left, right);
+  const int order = compare_values(*left, *right);
   switch (comparison.kind) {
     case ExpressionKind::equal:
       return Value(order == 0);
@@ -99,27 +114,24 @@ Value evaluate_coalesce(const Expression& expression, const EvaluationContext& c
 }
 
 Value evaluate_in_list(const Expression& expression, const EvaluationContext& context) {
-  Value operand_storage;
-  const Value& operand = evaluate_operand(expression.arguments[0], context, operand_storage);
-  if (operand.is_null()) return {};
+  const Operand operand(expression.arguments[0], context);
+  if (operand->is_null()) return {};
   bool has_null = false;
-  Value storage;
   for (const Expression& argument : std::span(expression.arguments).subspan(1)) {
-    const Value& element = evaluate_operand(argument, context, storage);
-    if (compare_values(operand, element) == 0) return Value(true);
-    has_null = has_null || element.is_null();
+    const Operand element(argument, context);
+    if (compare_values(*operand, *element) == 0) return Value(true);
+    has_null = has_null || element->is_null();
   }
   return has_null ? Value() : Value(false);
 }
 
 Value evaluate_unary(const Expression& expression, const EvaluationContext& context) {
-  Value storage;
   const Expression& argument = expression.arguments[0];
-  const Value& operand = evaluate_operand(argument, context, storage);
-  if (expression.kind == ExpressionKind::is_null) return Value(operand.is_null());
-  if (operand.is_null()) return {};
-  if (expression.kind == ExpressionKind::logical_not) return Value(!operand.is_true());
-  return cast_value(operand, argument.type, expression.type,
+  const Operand operand(argument, context);
+  if (expression.kind == ExpressionKind::is_null) return Value(operand->is_null());
+  if (operand->is_null()) return {};
+  if (expression.kind == ExpressionKind::logical_not) return Value(!operand->is_true());
+  return cast_value(*operand, argument.type, expression.type,
                     static_cast<CastContext>(expression.index), context.environment);
 }
 

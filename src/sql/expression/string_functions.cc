@@ -41,7 +41,9 @@ std::string_view drop_characters(std::string_view string, std::int64_t character
 
 Value concatenate_strings(const Call& call) {
   check_string_size(call.get_string(0).size() + call.get_string(1).size());
-  return Value(absl::StrCat(to_absl(call.get_string(0)), to_absl(call.get_string(1))));
+  std::string result(call.get_string(0));
+  result += call.get_string(1);
+  return Value(std::move(result));
 }
 
 // After a mismatch it retries only from the last '%', so it takes at most quadratic time.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <endian.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <string>
@@ -9,7 +11,8 @@ namespace interlock::sql {
 
 // Appends the low `size` bytes of `value`.
 inline void append_big_endian(std::string& output, std::uint64_t value, std::size_t size) {
-  while (size-- > 0) output.push_back(static_cast<char>(value >> (8 * size)));
+  const std::uint64_t bytes = htobe64(value);
+  output.append(reinterpret_cast<const char*>(&bytes) + sizeof(bytes) - size, size);
 }
 
 // `bytes` has at most 8 bytes. They are shifted into `high_bits`.

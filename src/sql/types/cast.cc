@@ -106,6 +106,8 @@ Value convert_value(const Value& value, TypeId from, TypeId to, const Environmen
   }
 }
 
+bool needs_fitting(Type type) { return type.has_modifier() || type.id == TypeId::character; }
+
 std::string fit_string(std::string_view text, Type type, CastContext context) {
   if (type.has_modifier()) {
     const std::size_t size = get_prefix_size(text, type.get_max_length());
@@ -154,11 +156,12 @@ Value cast_value(const Value& value, Type from, Type to, CastContext context,
   if (from.id == TypeId::unknown && to.id == TypeId::interval) {
     return parse_text(value.get_string(), to, environment);
   }
+  if (!needs_fitting(to)) return convert_value(value, from.id, to.id, environment);
   return apply_modifier(convert_value(value, from.id, to.id, environment), to, context);
 }
 
 Value apply_modifier(Value value, Type type, CastContext context) {
-  if ((!type.has_modifier() && type.id != TypeId::character) || value.is_null()) return value;
+  if (!needs_fitting(type) || value.is_null()) return value;
   switch (value.get_kind()) {
     case ValueKind::string:
       return Value(fit_string(value.get_string(), type, context));
