@@ -39,8 +39,10 @@ def explain(cluster, table, statement):
      "Update t using t_pkey with a filter: site 2; 1 key; reservation lock", 1),
     ("UPDATE {t} SET stock = stock - 1 WHERE site = 2 AND id = 5 RETURNING stock",
      "Update t using t_pkey: site 2; 1 key; exclusive lock", 1),
-    ("DELETE FROM {t} WHERE site = 1", "Delete from t using t_pkey: site 1; 1 range; exclusive lock", 0),
-    ("INSERT INTO {t} VALUES (1, 200), (3, 200)", "Insert into t: sites 1,3; 2 keys; exclusive lock", 1),
+    ("DELETE FROM {t} WHERE site = 1",
+     "Delete from t using t_pkey: site 1; 1 range; exclusive lock", 0),
+    ("INSERT INTO {t} VALUES (1, 200), (3, 200)",
+     "Insert into t: sites 1,3; 2 keys; exclusive lock", 1),
 ])
 def test_explain_shows_sites_keys_and_lock_mode(cluster, table, statement, step, wan_round_count):
     assert explain(cluster, table, statement) == [
@@ -65,7 +67,8 @@ def test_keys_from_other_rows_take_a_second_round(cluster, table, statement):
 def test_function_runs_in_one_round_and_follows_its_replacement(cluster, table):
     def define_function(amount):
         cluster.execute(f"""
-            CREATE OR REPLACE FUNCTION {table}_take(a integer, b integer) RETURNS bigint BEGIN ATOMIC
+            CREATE OR REPLACE FUNCTION {table}_take(a integer, b integer) RETURNS bigint
+            BEGIN ATOMIC
                 UPDATE {table} SET stock = stock - {amount} WHERE site = a AND id = 1;
                 UPDATE {table} SET note = 'taken' WHERE site = b AND id = 2 RETURNING id;
             END""")
@@ -94,7 +97,8 @@ def test_function_runs_in_one_round_and_follows_its_replacement(cluster, table):
      "INSERT INTO {t} VALUES (2, 500)"),
     ("SELECT * FROM {t} WHERE code < 30", "INSERT INTO {t} VALUES (2, 500, 30)",
      "UPDATE {t} SET code = 5 WHERE site = 3 AND id = 50"),
-    ("UPDATE {t} SET stock = stock - 1 WHERE id = 1", "UPDATE {t} SET stock = stock - 2 WHERE id = 1",
+    ("UPDATE {t} SET stock = stock - 1 WHERE id = 1",
+     "UPDATE {t} SET stock = stock - 2 WHERE id = 1",
      "SELECT stock FROM {t} WHERE site = 3 AND id = 1"),
 ])
 def test_statement_locks_only_what_it_needs(cluster, table, holder, compatible, conflicting):
@@ -141,7 +145,8 @@ def test_index_built_online_has_the_rows_written_meanwhile(cluster, table):
                 key = commit_count * 7919 % 20000
                 try:
                     connection.execute(f"""
-                        UPDATE {table} SET note = 'u{commit_count}' WHERE site = {site} AND id = {key};
+                        UPDATE {table} SET note = 'u{commit_count}'
+                            WHERE site = {site} AND id = {key};
                         DELETE FROM {table} WHERE site = {site} AND id = {key + 1};
                         INSERT INTO {table} VALUES ({site}, {-commit_count}, 0, 'i')""")
                     commit_count += 1
@@ -181,8 +186,9 @@ def test_pgbench_initializes_and_runs_its_default_script(create_cluster):
     ("SELECT 1 IN (" + "1," * 600000 + "1)", "54000"),
     ("SELECT * FROM generate_series(1, 9000000000000000000)", "54000"),
     ("SELECT count(*) FROM generate_series(1, 100000) a, generate_series(1, 100000) b", "54000"),
+    ("SELECT repeat('x', 10000000) FROM generate_series(1, 100000)", "54000"),
 ], ids=["operators", "depth", "parentheses", "subqueries", "between", "sort_keys", "tokens",
-        "series", "join"])
+        "series", "join", "strings"])
 def test_statement_past_a_limit_is_refused(cluster, statement, sqlstate):
     with cluster.connect() as connection:
         with pytest.raises(psycopg.Error) as failure:

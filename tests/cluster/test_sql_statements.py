@@ -1,4 +1,4 @@
-"""Runs the same statements on Interlock and on PostgreSQL, and compares what the client receives."""
+"""Runs the same statements on Interlock and PostgreSQL, and compares what the client receives."""
 import random
 import re
 from pathlib import Path
@@ -42,7 +42,8 @@ class Comparison:
         results = []
         for connection, placement in ((self.actual, PLACEMENT), (self.expected, "")):
             text = statement.replace("/*PLACEMENT*/", placement).encode()
-            results.append(connection.exec_(text) if is_simple else connection.exec_params(text, []))
+            results.append(connection.exec_(text) if is_simple
+                           else connection.exec_params(text, []))
         is_ordered = re.search(r"ORDER BY (?!.*\) (AS \w+|SELECT))|^INSERT", statement) is not None
         actual, expected = (describe_result(result, is_ordered) for result in results)
         if actual != expected:
@@ -113,7 +114,7 @@ def test_parameter_types_are_inferred_as_in_postgresql(comparison, statement):
 def draw_condition(generator, prefixes, depth=0):
     """Returns a condition on the columns of the table `keys`, biased to those that choose a path."""
     def draw_column():
-        return generator.choice(prefixes) + generator.choice(["site", "a", "a", "b", "b", "c", "d"])
+        return generator.choice(prefixes) + generator.choice(["site", *"aabbcd"])
 
     def draw_value():
         return generator.choice(["NULL", "-1", "2.0", "2.5", *map(str, [0, 1, 2, 3, 4, 5] * 4)])
@@ -149,11 +150,13 @@ def draw_statement(generator):
         f"SELECT {', '.join(order)} FROM keys WHERE {condition} "
         f"ORDER BY {', '.join(column + direction for column in order)} LIMIT 4 OFFSET 1",
         f"SELECT c, count(d), sum(b), max(a) FROM keys WHERE {condition} GROUP BY c",
-        f"SELECT x.a, x.c, y.site, y.b FROM keys x {generator.choice(['JOIN', 'LEFT JOIN'])} keys y "
+        f"SELECT x.a, x.c, y.b FROM keys x {generator.choice(['JOIN', 'LEFT JOIN'])} keys y "
         f"ON {join_keys} AND {draw_condition(generator, ['x.', 'y.'], 2)} "
         f"WHERE {draw_condition(generator, ['x.', 'y.'], 1)}",
         f"SELECT * FROM keys WHERE a {generator.choice(['IN', 'NOT IN'])} "
         f"(SELECT c FROM keys WHERE {condition})",
+        f"SELECT * FROM keys x WHERE {condition} AND {generator.choice(['', 'NOT'])} EXISTS "
+        f"(SELECT FROM keys y WHERE {join_keys} AND {draw_condition(generator, ['x.', 'y.'], 2)})",
         f"UPDATE keys SET c = (c + a) % 6, d = (d + 1) % 6 WHERE {condition} RETURNING *",
     ])
 

@@ -7,9 +7,9 @@
 namespace interlock::sql {
 namespace {
 
-// Bounds the memory of the suspended runs, and of their copies of the parameters.
 constexpr std::size_t max_concurrent_run_count = 5000;
-constexpr std::size_t max_concurrent_parameter_count = 1'000'000;
+// The approximate size of a suspended run's coroutine frames and operation.
+constexpr std::size_t run_byte_count = 1024;
 
 class CorrelatedNode final : public PlanNode {
  public:
@@ -24,10 +24,8 @@ class CorrelatedNode final : public PlanNode {
     if (result.rows.empty() && execution.context.get_plan_trace() != nullptr) {
       co_await plan_->run(execution, add_local_step(continuation, true));
     }
-    const std::size_t chunk_size = std::min(
-        max_concurrent_run_count, max_concurrent_parameter_count / execution.parameters.size());
     for (std::span<Row> rows = result.rows; !rows.empty();) {
-      const std::span<Row> chunk = rows.first(std::min(rows.size(), chunk_size));
+      const std::span<Row> chunk = rows.first(std::min(rows.size(), max_concurrent_run_count));
       rows = rows.subspan(chunk.size());
       co_await extend_rows(
           execution, chunk,
@@ -46,6 +44,7 @@ class CorrelatedNode final : public PlanNode {
       for (const OuterReference& reference : subquery_.outer_references) {
         parameters[index][reference.slot] = rows[index][reference.column];
       }
+      execution.budget.add_bytes(run_byte_count + estimate_row_bytes(parameters[index]));
       runs.push_back({plan_.get(), parameters[index]});
     }
     std::vector<StatementResult> results = co_await run_in_merged_rounds(

@@ -39,7 +39,7 @@ class Explanation final : public PlanNode {
 
   Task<StatementResult> run(Execution execution, Continuation) const override {
     DryRunContext context(execution.context);
-    const Execution dry_run{context, execution.environment, execution.parameters};
+    const Execution dry_run{context, execution.environment, execution.budget, execution.parameters};
     try {
       co_await plan_->run(dry_run, Continuation::cannot_fail);
     } catch (const Error&) {

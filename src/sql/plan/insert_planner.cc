@@ -55,10 +55,15 @@ class RowInsert final : public PlanNode {
     if (source_ != nullptr) {
       StatementResult input = co_await source_->run(execution, Continuation::more_rounds);
       rows = std::move(input.rows);
-      for (Row& row : rows) row = execution.evaluate_row(templates_.front().columns, row);
+      for (Row& row : rows) {
+        row = execution.evaluate_row(templates_.front().columns, row);
+        execution.budget.add_row(row);
+      }
     } else {
       rows.reserve(templates_.size());
-      for (const RowTemplate& row : templates_) rows.push_back(execution.evaluate_row(row.columns));
+      for (const RowTemplate& row : templates_) {
+        execution.budget.add_row(rows.emplace_back(execution.evaluate_row(row.columns)));
+      }
     }
     for (const std::uint32_t column : identity_columns_) {
       co_await assign_identity(execution, column, rows);

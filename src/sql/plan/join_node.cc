@@ -37,16 +37,18 @@ class JoinNode final : public PlanNode {
     if (std::ranges::any_of(values, &Value::is_null)) return std::nullopt;
     std::string key;
     append_row_key(key, values);
+    execution.budget.add_bytes(key.size());
     return key;
   }
 
-  Row concatenate_rows(const Row& outer, const Row& inner) const {
+  Row concatenate_rows(const Execution& execution, const Row& outer, const Row& inner) const {
     const Row& left = plan_.is_outer_right ? inner : outer;
     const Row& right = plan_.is_outer_right ? outer : inner;
     Row row;
     row.reserve(left.size() + right.size());
     row.insert(row.end(), left.begin(), left.end());
     row.insert(row.end(), right.begin(), right.end());
+    execution.budget.add_row(row);
     return row;
   }
 
@@ -59,21 +61,19 @@ class JoinNode final : public PlanNode {
     }
     const Row null_row(plan_.inner_column_count);
     Rows rows;
-    std::size_t value_count = 0;
+
     for (const Row& outer : outer_rows) {
       const std::size_t previous_row_count = rows.size();
       const std::optional<std::string> key = compute_key(execution, plan_.outer_keys, outer);
       const auto matches = key ? inner_by_key.find(*key) : inner_by_key.end();
       if (matches != inner_by_key.end()) {
-        value_count += matches->second.size() * (outer.size() + null_row.size());
-        check_gateway_value_count(value_count, "the size of a join");
         for (const Row* inner : matches->second) {
-          Row row = concatenate_rows(outer, *inner);
+          Row row = concatenate_rows(execution, outer, *inner);
           if (execution.evaluate_all(plan_.conditions, row)) rows.push_back(std::move(row));
         }
       }
       if (plan_.is_left_join && rows.size() == previous_row_count) {
-        rows.push_back(concatenate_rows(outer, null_row));
+        rows.push_back(concatenate_rows(execution, outer, null_row));
       }
     }
     return rows;

@@ -1,6 +1,5 @@
 #include "sql/plan/plan_node.h"
 
-#include "sql/parse/nodes.h"
 #include "sql/plan/plan_trace.h"
 
 namespace interlock::sql {
@@ -31,12 +30,6 @@ bool can_fail(std::span<const Expression> expressions) {
         expression.kind == ExpressionKind::call || expression.kind == ExpressionKind::cast;
     return (is_computation && !is_widening) || can_fail(expression.arguments);
   });
-}
-
-void check_gateway_value_count(std::size_t value_count, std::string_view construct) {
-  if (value_count <= max_gateway_value_count) return;
-  throw_error(error_code::program_limit_exceeded, "{} exceeds max_gateway_value_count={}",
-              construct, max_gateway_value_count);
 }
 
 }  // namespace interlock::sql

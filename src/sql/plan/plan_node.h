@@ -7,6 +7,7 @@
 #include "base/task.h"
 #include "sql/execute/program.h"
 #include "sql/expression/evaluator.h"
+#include "sql/plan/gateway_budget.h"
 #include "sql/plan/statement.h"
 #include "sql/plan/statement_context.h"
 
@@ -31,6 +32,7 @@ struct Execution {
 
   StatementContext& context;
   Environment& environment;
+  GatewayBudget& budget;
   std::span<Value> parameters;  // Those of the client, then the slots of subqueries.
 };
 
@@ -53,11 +55,5 @@ inline Continuation add_local_step(Continuation continuation, bool can_fail) {
 
 // False only if evaluating `expressions` certainly raises no error.
 bool can_fail(std::span<const Expression> expressions);
-
-// The most values that a join, a series or a list of keys produces on the gateway. It bounds
-// memory, and the time for which one statement occupies the gateway's thread.
-inline constexpr std::size_t max_gateway_value_count = 10'000'000;
-// Throws Error if `value_count` exceeds max_gateway_value_count.
-void check_gateway_value_count(std::size_t value_count, std::string_view construct);
 
 }  // namespace interlock::sql

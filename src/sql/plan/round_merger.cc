@@ -13,7 +13,8 @@ namespace {
 // serves it. So only run_plans() resumes them, and the stack does not grow with their number.
 class RoundMerger final : public ForwardingContext {
  public:
-  explicit RoundMerger(StatementContext& parent) : ForwardingContext(parent) {}
+  explicit RoundMerger(const Execution& parent)
+      : ForwardingContext(parent.context), budget_(parent.budget) {}
 
   Task<std::vector<StatementResult>> run_plans(std::vector<PlanRun> runs, PlanOrder order,
                                                Continuation continuation) {
@@ -99,8 +100,8 @@ class RoundMerger final : public ForwardingContext {
 
   void start_plan(const PlanRun& run) {
     running_plan_ = tasks_.size();
-    tasks_.push_back(
-        run.plan->run({*this, get_environment(), run.parameters}, Continuation::cannot_fail));
+    tasks_.push_back(run.plan->run({*this, get_environment(), budget_, run.parameters},
+                                   Continuation::cannot_fail));
     tasks_.back().start();
     collect_result();
   }
@@ -117,6 +118,7 @@ class RoundMerger final : public ForwardingContext {
     if (task.is_done()) results_[running_plan_] = std::exchange(task, {}).take_result();
   }
 
+  GatewayBudget& budget_;
   std::vector<Task<StatementResult>> tasks_;
   std::vector<StatementResult> results_;
   std::size_t running_plan_ = 0;
@@ -137,7 +139,7 @@ class RoundMerger final : public ForwardingContext {
 Task<std::vector<StatementResult>> run_in_merged_rounds(Execution execution,
                                                         std::vector<PlanRun> runs, PlanOrder order,
                                                         Continuation continuation) {
-  RoundMerger merger(execution.context);
+  RoundMerger merger(execution);
   co_return co_await merger.run_plans(std::move(runs), order, continuation);
 }
 

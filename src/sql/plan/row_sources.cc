@@ -58,12 +58,12 @@ class SessionCall final : public PlanNode {
   throw_error(error_code::invalid_parameter_value, "step size cannot equal zero");
 }
 
-Rows generate_integers(Series series) {
+Rows generate_integers(Series series, GatewayBudget& budget) {
   const __int128 distance = static_cast<__int128>(series.last) - series.first;
   if (distance != 0 && (distance < 0) != (series.step < 0)) return {};
   const auto count = static_cast<std::size_t>(
-      std::min<__int128>(distance / series.step, max_gateway_value_count) + 1);
-  check_gateway_value_count(count, "generate_series()");
+      std::min<__int128>(distance / series.step, GatewayBudget::max_byte_count) + 1);
+  budget.add_bytes(count * (sizeof(Row) + sizeof(Value)));
   Rows rows(count);
   for (std::size_t index = 0; index < count; ++index) {
     rows[index].emplace_back(
@@ -82,8 +82,7 @@ Rows generate_timestamps(const BoundSeries& series, const Expression& successor,
   if (step == 0) throw_zero_step();
   Rows rows;
   while (step * compare_values(state[0], last) <= 0) {
-    check_gateway_value_count(rows.size() + 1, "generate_series()");
-    rows.push_back({state[0]});
+    execution.budget.add_row(rows.emplace_back(1, state[0]));
     state[0] = execution.evaluate(successor, state);
   }
   return rows;
@@ -95,7 +94,11 @@ PlanPointer plan_values(BoundValues values) {
   return std::make_unique<LocalSource>([values = std::move(values)](const Execution& execution) {
     Rows rows;
     rows.reserve(values.rows.size());
-    for (const auto& outputs : values.rows) rows.push_back(execution.evaluate_row(outputs));
+    for (const auto& outputs : values.rows) {
+      rows.push_back(execution.evaluate_row(outputs));
+      // The select list of SELECT f(...) must not fail after the round of f.
+      if (can_fail(outputs)) execution.budget.add_row(rows.back());
+    }
     return rows;
   });
 }
@@ -103,7 +106,7 @@ PlanPointer plan_values(BoundValues values) {
 PlanPointer plan_series(BoundSeries series) {
   if (series.first.type.is_integer()) {
     return std::make_unique<LocalSource>([series = std::move(series)](const Execution& execution) {
-      return generate_integers(evaluate_series(series, execution));
+      return generate_integers(evaluate_series(series, execution), execution.budget);
     });
   }
   Expression successor =

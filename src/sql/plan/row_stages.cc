@@ -54,12 +54,13 @@ PlanPointer add_stage(PlanPointer input, bool can_fail, Transform transform) {
   return std::make_unique<Stage>(std::move(input), can_fail, std::move(transform));
 }
 
-bool is_identity(std::span<const Expression> outputs, std::size_t input_column_count) {
-  for (std::size_t index = 0; index < outputs.size(); ++index) {
-    if (outputs[index].kind != ExpressionKind::column || outputs[index].index != index)
-      return false;
-  }
-  return outputs.size() == input_column_count;
+// True if `outputs` are distinct input columns in their order. They can neither fail nor grow a
+// row.
+bool is_column_subset(std::span<const Expression> outputs) {
+  return std::ranges::count(outputs, ExpressionKind::column, &Expression::kind) ==
+             std::ssize(outputs) &&
+         std::ranges::adjacent_find(outputs, std::greater_equal(), &Expression::index) ==
+             outputs.end();
 }
 
 std::optional<std::uint64_t> evaluate_count(const std::optional<Expression>& expression,
@@ -86,12 +87,16 @@ PlanPointer add_filter(PlanPointer input, std::vector<Expression> conditions) {
 
 PlanPointer add_projection(PlanPointer input, std::size_t input_column_count,
                            std::vector<Expression> outputs) {
-  if (is_identity(outputs, input_column_count)) return input;
-  const bool is_fallible = can_fail(outputs);
-  return add_stage(std::move(input), is_fallible,
-                   [outputs = std::move(outputs)](const Execution& execution, Rows& rows) {
-                     for (Row& row : rows) row = execution.evaluate_row(outputs, row);
-                   });
+  const bool is_subset = is_column_subset(outputs);
+  if (is_subset && outputs.size() == input_column_count) return input;
+  return add_stage(
+      std::move(input), !is_subset,
+      [outputs = std::move(outputs), is_subset](const Execution& execution, Rows& rows) {
+        for (Row& row : rows) {
+          row = execution.evaluate_row(outputs, row);
+          if (!is_subset) execution.budget.add_row(row);
+        }
+      });
 }
 
 PlanPointer add_aggregation(PlanPointer input, std::vector<Expression> group_keys,
@@ -103,7 +108,9 @@ PlanPointer add_aggregation(PlanPointer input, std::vector<Expression> group_key
       if (is_partial) {
         aggregator.merge_partial_row(row);
       } else {
+        const std::size_t byte_count = aggregator.get_byte_count();
         aggregator.add_row({row, execution.parameters, execution.environment});
+        execution.budget.add_bytes(aggregator.get_byte_count() - byte_count);
       }
     }
     rows = aggregator.get_final_rows();

@@ -83,7 +83,8 @@ class SpanCollector {
   }
 
   void add_span(SiteId site, std::optional<KeySpan> span) {
-    check_gateway_value_count(++span_count_, "the number of keys in a search");
+    execution_.budget.add_bytes(sizeof(KeySpan) +
+                                (span ? span->begin.size() + span->end.size() : 0));
     if (!span) return;
     auto entry = std::ranges::lower_bound(result_, site, {}, &SiteSpans::site);
     if (entry == result_.end() || entry->site != site) entry = result_.insert(entry, {site});
@@ -95,7 +96,7 @@ class SpanCollector {
   const Execution& execution_;
   std::span<const Value> outer_row_;
   absl::InlinedVector<Value, 4> prefix_;
-  std::size_t span_count_ = 0;
+
   SpansBySite result_;
 };
 

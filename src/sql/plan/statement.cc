@@ -28,7 +28,8 @@ class PlannedStatement final : public Statement {
 
   Task<StatementResult> execute(StatementContext& context, Row parameters) const override {
     if (parameters.size() < slot_count_) parameters.resize(slot_count_);
-    const Execution execution{context, context.get_environment(), parameters};
+    GatewayBudget budget;
+    const Execution execution{context, context.get_environment(), budget, parameters};
     StatementResult result = co_await plan_->run(execution, Continuation::cannot_fail);
     if (description_.returns_rows) result.row_count = result.rows.size();
     co_return result;

@@ -25,7 +25,6 @@ SELECT 'a' COLLATE "C" => COLLATE;
 SELECT 'a' SIMILAR TO 'b' => SIMILAR TO;
 SELECT B'01' => bit string;
 SELECT '{}'::jsonb => jsonb;
-SELECT interval '1' day => interval qualifier;
 UPDATE slots SET site = 2 => site column;
 UPDATE slots SET price = 1 FROM routes => FROM;
 DELETE FROM slots USING routes => USING;
