@@ -112,7 +112,7 @@ def test_parameter_types_are_inferred_as_in_postgresql(comparison, statement):
 
 
 def draw_condition(generator, prefixes, depth=0):
-    """Returns a condition on the columns of the table `keys`, biased to those that choose a path."""
+    """Returns a condition on the columns of the table `keys`, biased to those that choose keys."""
     def draw_column():
         return generator.choice(prefixes) + generator.choice(["site", *"aabbcd"])
 
