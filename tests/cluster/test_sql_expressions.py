@@ -42,7 +42,7 @@ LITERALS = {
                  "-1:30:15.5", "1-2", "3 4:05:06", "@ 2 hours ago", "1 day, 0:00:05",
                  "P1Y2M3DT4H5M6.5S", "P2W", "PT-1H",
                  "250 ms", "1 century", "-1 mon 1 day", "1 day 1 day", "3000000000 days", "1:60",
-                 "1 fortnight", "day", ""],
+                 "1 fortnight", "2027-01-31", "day", ""],
     "uuid": ["a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11", "{A0EEBC999C0B4EF8BB6D6BB9BD380A11}",
              "a0ee-bc99-9c0b-4ef8-bb6d-6bb9-bd38-0a11", "a0eebc99", "", "g" * 32],
 }

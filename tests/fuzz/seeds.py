@@ -65,6 +65,7 @@ def build_startup_seeds():
 
 
 SEEDS = {
+    "value": [b"2027-01-08 04:05:06.7+01", b"1 day 02:30", b"-12.50e3"],
     "log": [b"\1"],
     "peer": [b"ILCK\1\0\0\1\0\1\0\2\0\1", b"\0\0\0\4\x0a\2\x08\1\0\0\0\5\1\1k\1v"],
     "startup": build_startup_seeds(),

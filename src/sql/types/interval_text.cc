@@ -118,7 +118,9 @@ bool consume_field(std::string_view& text, TimeUnit default_unit, IntervalBuilde
   if (!quantity) return false;
   if (skip_prefix(text, "-")) {
     const std::optional<Quantity> months = consume_quantity(text, sign);
-    return months && sign * months->whole < 12 && builder.add_quantity(*quantity, TimeUnit::year) &&
+    if (!months || quantity->fraction != 0 || months->fraction != 0 || text.starts_with('-'))
+      return false;
+    return sign * months->whole < 12 && builder.add_quantity(*quantity, TimeUnit::year) &&
            builder.add_quantity(*months, TimeUnit::month);
   }
   skip_spaces(text);
