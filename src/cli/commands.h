@@ -10,7 +10,7 @@ namespace interlock::cli {
 
 struct LocalClusterOptions;
 
-void add_node_commands(CLI::App& application);  // init, bootstrap, restore, node
+void add_node_commands(CLI::App& application);  // init, certify, bootstrap, restore, node
 void add_local_commands(CLI::App& application);
 void add_proxy_command(CLI::App& application);
 void add_demo_command(CLI::App& application);

@@ -5,6 +5,7 @@
 #include "cli/backup/restore.h"
 #include "cli/cluster_directory.h"
 #include "cli/commands.h"
+#include "net/certificates.h"
 #include "node/node.h"
 
 namespace interlock::cli {
@@ -73,11 +74,21 @@ void add_init_command(CLI::App& application) {
   command->callback([arguments] { initialize_cluster(*arguments); });
 }
 
-void add_node_options(CLI::App& command, NodeArguments& arguments) {
+void add_address_options(CLI::App& command, NodeArguments& arguments) {
   command.add_option("--config", arguments.config_path, "The cluster file")->required();
   command.add_option("--site", arguments.address.site, "The site, from 1")->required();
   command.add_option("--node", arguments.address.node, "The node in its site, from 1")->required();
+}
+
+void add_node_options(CLI::App& command, NodeArguments& arguments) {
+  add_address_options(command, arguments);
   command.add_option("--data-dir", arguments.data_directory, "The node's data")->required();
+}
+
+void issue_certificate(const NodeArguments& arguments) {
+  const node::ClusterConfig config = node::load_config(arguments.config_path);
+  net::create_node_certificate(config.certificate_directory, config.cluster_id, arguments.address,
+                               config.get_node(arguments.address).host);
 }
 
 }  // namespace
@@ -85,6 +96,11 @@ void add_node_options(CLI::App& command, NodeArguments& arguments) {
 void add_node_commands(CLI::App& application) {
   add_init_command(application);
   const auto arguments = std::make_shared<NodeArguments>();
+
+  CLI::App* certify = application.add_subcommand(
+      "certify", "Issue a node's certificate and key again, after removing the old ones");
+  add_address_options(*certify, *arguments);
+  certify->callback([arguments] { issue_certificate(*arguments); });
 
   CLI::App* bootstrap = application.add_subcommand(
       "bootstrap", "Create the data directory of a new cluster's node; never for a replacement");

@@ -160,6 +160,12 @@ def test_init_bootstrap_node_and_status(tmp_path):
                              "--site", f"127.0.0.1:{port + 3}").returncode == 0
         assert "2 of 2 nodes are not serving" in run_interlock("status", "--config", config).stderr
 
+        certify = ["certify", f"--config={config}", "--site=1", "--node=1"]
+        assert run_interlock(*certify).returncode == 1
+        for path in config.parent.glob("certificates/site1-node1.*"):
+            path.unlink()
+        assert run_interlock(*certify).returncode == 0
+
         processes = []
         for site in (1, 2):
             options = [f"--config={config}", f"--site={site}", "--node=1",
