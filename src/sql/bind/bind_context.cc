@@ -23,9 +23,9 @@ void BindBudget::count_statement() {
               max_statement_count);
 }
 
-const Expression& BindBudget::count_copy(const Expression& expression) {
+void BindBudget::count_copy(const Expression& expression) {
   visit_nodes(expression, [&](const Expression&) { ++copied_node_count_; });
-  if (copied_node_count_ <= max_copied_node_count) return expression;
+  if (copied_node_count_ <= max_copied_node_count) return;
   throw_error(error_code::statement_too_complex, "statement repeats more than {} expression nodes",
               max_copied_node_count);
 }

@@ -25,7 +25,7 @@ class BindBudget {
   // Counts a subquery, a FROM item, a call, or a statement of a routine.
   void count_statement();
   // Counts an expression that is duplicated, such as the operand of BETWEEN.
-  const Expression& count_copy(const Expression& expression);
+  void count_copy(const Expression& expression);
 
  private:
   std::size_t statement_count_ = 0;

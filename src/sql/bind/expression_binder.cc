@@ -228,7 +228,10 @@ Expression ExpressionBinder::bind_case(const PgQuery__CaseExpr& expression) {
   std::vector<Expression> arguments;
   for (const Node* branch : NodeList(expression.args, expression.n_args)) {
     Expression test = bind_conditional(*branch->case_when->expr);
-    if (operand) test = make_call("=", context_.budget.count_copy(*operand), std::move(test));
+    if (operand) {
+      context_.budget.count_copy(*operand);
+      test = make_call("=", *operand, std::move(test));
+    }
     arguments.push_back(infer_parameters(make_condition(std::move(test), "CASE/WHEN")));
     arguments.push_back(bind_conditional(*branch->case_when->result));
   }

@@ -95,7 +95,9 @@ Expression ExpressionBinder::compare_rows(std::string_view name, NodeList left, 
     throw_error(error_code::syntax_error, "unequal number of entries in row expressions");
   }
   const auto compare_field = [&](std::string_view operator_name, std::size_t index) {
-    return context_.budget.count_copy(bind_comparison(operator_name, *left[index], *right[index]));
+    Expression comparison = bind_comparison(operator_name, *left[index], *right[index]);
+    context_.budget.count_copy(comparison);
+    return comparison;
   };
   std::vector<Expression> operands;
   if (name == "=" || name == "<>") {
@@ -109,6 +111,7 @@ Expression ExpressionBinder::compare_rows(std::string_view name, NodeList left, 
   // (a, b) > (x, y) is a > x OR (a = x AND b > y): each alternative is one range of a key.
   for (std::size_t index = 0; index < left.size(); ++index) {
     std::vector<Expression> conjuncts;
+    conjuncts.reserve(index + 1);
     for (std::size_t equal_index = 0; equal_index < index; ++equal_index) {
       conjuncts.push_back(compare_field("=", equal_index));
     }

@@ -177,8 +177,9 @@ class SelectBinder {
     const bool is_input_column = from_.scope.find_column("", get_bare_name(node)) != nullptr;
     const auto output = is_input_column ? std::nullopt : find_output(node, "GROUP BY");
     ExpressionBinder binder = make_binder("GROUP BY");
-    Expression key = output ? context_.budget.count_copy(select_.outputs[*output])
+    Expression key = output ? select_.outputs[*output]
                             : resolve_unknown(binder, binder.bind_expression(node), TypeId::text);
+    context_.budget.count_copy(key);
     if (contains_aggregate(key)) {
       throw_error(error_code::grouping_error, "aggregate functions are not allowed in GROUP BY");
     }

@@ -203,11 +203,12 @@ class PathChooser {
     for (const SortKey& key : request_.order) {
       if (is_constant(key.column)) continue;
       next = std::find_if_not(next, index.columns.end(), is_constant);
-      if (next == index.columns.end() || *next++ != key.column ||
+      if (next == index.columns.end() || *next != key.column ||
           key.is_descending != request_.order.back().is_descending ||
           key.is_nulls_first != key.is_descending) {
         return false;
       }
+      ++next;
     }
     return true;
   }

@@ -60,10 +60,7 @@ class RowInsert final : public PlanNode {
         execution.budget.add_row(row);
       }
     } else {
-      rows.reserve(templates_.size());
-      for (const RowTemplate& row : templates_) {
-        execution.budget.add_row(rows.emplace_back(execution.evaluate_row(row.columns)));
-      }
+      rows = evaluate_templates(execution);
     }
     for (const std::uint32_t column : identity_columns_) {
       co_await assign_identity(execution, column, rows);
@@ -80,7 +77,23 @@ class RowInsert final : public PlanNode {
     co_return result;
   }
 
+  SiteOperations build_single_round(const Execution& execution) const override {
+    if (source_ != nullptr || !identity_columns_.empty()) return {};
+    Rows rows = evaluate_templates(execution);
+    std::vector<SiteId> row_sites;
+    return build_operations(execution, rows, row_sites);
+  }
+
  private:
+  Rows evaluate_templates(const Execution& execution) const {
+    Rows rows;
+    rows.reserve(templates_.size());
+    for (const RowTemplate& row : templates_) {
+      execution.budget.add_row(rows.emplace_back(execution.evaluate_row(row.columns)));
+    }
+    return rows;
+  }
+
   Task<> assign_identity(Execution execution, std::uint32_t column, Rows& rows) const {
     std::vector<Value*> targets;
     for (std::size_t index = 0; index < rows.size(); ++index) {

@@ -44,6 +44,8 @@ class PlanNode {
   // `continuation` describes what the statement does after this node returns. Only writes set the
   // result's row_count. The task throws Error.
   virtual Task<StatementResult> run(Execution execution, Continuation continuation) const = 0;
+  // Returns the operations of run() if it is one round and only combines their results.
+  virtual SiteOperations build_single_round(const Execution& /*execution*/) const { return {}; }
 };
 
 using PlanPointer = std::unique_ptr<const PlanNode>;

@@ -35,6 +35,13 @@ class PlannedStatement final : public Statement {
     co_return result;
   }
 
+  SiteOperations build_counted_operations(StatementContext& context,
+                                          std::span<Value> parameters) const override {
+    if (description_.returns_rows || parameters.size() < slot_count_) return {};
+    GatewayBudget budget;
+    return plan_->build_single_round({context, context.get_environment(), budget, parameters});
+  }
+
  private:
   PlanPointer plan_;
   std::size_t slot_count_;

@@ -50,6 +50,13 @@ class Statement {
   // be prepared again. It may end without running any round.
   virtual Task<StatementResult> execute(StatementContext& context, Row parameters) const = 0;
 
+  // An alternative to execute() that keeps no state during the round. Returns no operations unless
+  // the statement is exactly one round whose result is the sum of their row counts. Throws Error.
+  virtual SiteOperations build_counted_operations(StatementContext& /*context*/,
+                                                  std::span<Value> /*parameters*/) const {
+    return {};
+  }
+
  protected:
   StatementDescription description_;
 };

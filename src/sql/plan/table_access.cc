@@ -23,6 +23,11 @@ Task<StatementResult> TableAccess::run(Execution execution, Continuation continu
   return run_lookup(execution, {&empty_row, 1}, continuation);
 }
 
+SiteOperations TableAccess::build_single_round(const Execution& execution) const {
+  const Row empty_row;
+  return build_operations(execution, {&empty_row, 1});
+}
+
 Task<StatementResult> TableAccess::run_lookup(Execution execution, std::span<const Row> outer_rows,
                                               Continuation continuation) const {
   SiteOperations operations = build_operations(execution, outer_rows);

@@ -17,6 +17,7 @@ class TableAccess final : public PlanNode {
   TableAccess(AccessPath path, ProgramDefinition definition, RowLimit limit = {});
 
   Task<StatementResult> run(Execution execution, Continuation continuation) const override;
+  SiteOperations build_single_round(const Execution& execution) const override;
   // Reads the rows that match any of `outer_rows`, which must outlive the task.
   Task<StatementResult> run_lookup(Execution execution, std::span<const Row> outer_rows,
                                    Continuation continuation) const;

@@ -15,10 +15,34 @@ PendingStatement::PendingStatement(Session& session, MergedRound& next_round,
     : session_(session),
       next_round_(next_round),
       statement_(std::move(statement)),
-      is_whole_transaction_(is_whole_transaction),
-      task_(statement_->execute(*this, std::move(parameters))) {
+      is_whole_transaction_(is_whole_transaction) {
+  try {
+    // Coroutine frames would leave the processor's cache during the round, and cost more to resume
+    // and free than the statement costs to plan (journal/pipelined-sessions.md).
+    if (SiteOperations operations = statement_->build_counted_operations(*this, parameters);
+        !operations.empty()) {
+      request_round(std::move(operations), Continuation::cannot_fail);
+      return;
+    }
+  } catch (const Error& error) {
+    fail_with(error);
+    return;
+  }
+  task_ = statement_->execute(*this, std::move(parameters));
   task_.start();
   collect_result();
+}
+
+void PendingStatement::fail_with(Error error) {
+  error_ = std::make_unique<Error>(std::move(error));
+  state_ = State::failed;
+}
+
+void PendingStatement::request_round(SiteOperations operations, Continuation continuation) {
+  CHECK(!operations.empty());
+  operation_range_ = next_round_.add_operations(std::move(operations));
+  continuation_ = continuation;
+  state_ = State::awaiting_round;
 }
 
 void PendingStatement::collect_result() {
@@ -27,16 +51,19 @@ void PendingStatement::collect_result() {
     result_ = task_.take_result();
     state_ = State::succeeded;
   } catch (const Error& error) {
-    error_ = std::make_unique<Error>(error);
-    state_ = State::failed;
+    fail_with(error);
   }
 }
 
 void PendingStatement::resume_after_round(Result<OperationResults> results) {
   has_run_round_ = true;
   if (!results.has_value()) {
-    error_ = std::make_unique<Error>(std::move(results.error()));
-    state_ = State::failed;
+    fail_with(std::move(results.error()));
+    return;
+  }
+  if (!task_) {
+    for (const proto::OperationResult& result : *results) result_.row_count += result.row_count();
+    state_ = State::succeeded;
     return;
   }
   const Continuation declared_continuation = continuation_;
@@ -60,10 +87,7 @@ Task<> PendingStatement::take_turn() {
 
 Task<OperationResults> PendingStatement::run_operations(SiteOperations operations,
                                                         Continuation continuation) {
-  CHECK(!operations.empty());
-  operation_range_ = next_round_.add_operations(std::move(operations));
-  continuation_ = continuation;
-  state_ = State::awaiting_round;
+  request_round(std::move(operations), continuation);
   Suspension suspension{{}, &suspended_};
   co_await suspension;
   co_return std::move(operation_results_);

@@ -80,7 +80,9 @@ class PendingStatement final : public StatementContext {
     value.emplace(co_await task);
   }
 
+  void request_round(SiteOperations operations, Continuation continuation);
   void collect_result();
+  void fail_with(Error error);
 
   Session& session_;
   MergedRound& next_round_;
@@ -95,8 +97,8 @@ class PendingStatement final : public StatementContext {
   StatementResult result_;
   std::unique_ptr<Error> error_;
   std::coroutine_handle<> suspended_;
-  Task<StatementResult> task_;
-  Task<> turn_task_;  // Refers to a frame of task_.
+  Task<StatementResult> task_;  // Empty if the statement is only counted operations.
+  Task<> turn_task_;            // Refers to a frame of task_.
 };
 
 }  // namespace interlock::sql
