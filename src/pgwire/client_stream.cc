@@ -40,6 +40,11 @@ void ClientStream::receive_bytes(std::string_view bytes) {
   }
 }
 
+void ClientStream::notify_output_drained() {
+  if (!producers_.empty()) send_output();
+  resume_waiter();
+}
+
 void ClientStream::interrupt(Error fatal_error) {
   interruption_ = std::move(fatal_error);
   resume_waiter();
@@ -100,7 +105,6 @@ Task<std::string_view> ClientStream::read_startup_packet() {
 
 Task<> ClientStream::read_batch(std::size_t message_size_limit) {
   check_interruption();
-  if (is_output_full()) co_await drain_output();
   std::size_t batch_size = 0;
   for (bool is_complete = false; !is_complete;) {
     if (const auto end_offset = find_frame_end(batch_size + 1, message_size_limit)) {
@@ -119,14 +123,28 @@ Task<> ClientStream::read_batch(std::size_t message_size_limit) {
   }
 }
 
+void ClientStream::append_producer(std::function<bool(std::string&)> producer) {
+  producers_.emplace_back([bytes = std::exchange(output_, {})](std::string& output) {
+    output += bytes;
+    return false;
+  });
+  producers_.push_back(std::move(producer));
+}
+
 void ClientStream::send_output() {
+  for (std::string slice; !producers_.empty(); slice.clear()) {
+    if (transport_.get_unsent_byte_count() > max_buffered_output_bytes) return;
+    if (!producers_.front()(slice)) producers_.pop_front();
+    if (!slice.empty()) transport_.send_bytes(slice);
+  }
   if (output_.empty()) return;
   transport_.send_bytes(output_);
   clear_buffer(output_);
 }
 
 bool ClientStream::is_output_full() const {
-  return output_.size() + transport_.get_unsent_byte_count() > max_buffered_output_bytes;
+  return !producers_.empty() ||
+         output_.size() + transport_.get_unsent_byte_count() > max_buffered_output_bytes;
 }
 
 Task<> ClientStream::drain_output() {

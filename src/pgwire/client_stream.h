@@ -2,6 +2,8 @@
 
 #include <coroutine>
 #include <cstddef>
+#include <deque>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -35,7 +37,7 @@ class ClientStream {
 
   // These may resume the coroutine.
   void receive_bytes(std::string_view bytes);
-  void notify_output_drained() { resume_waiter(); }
+  void notify_output_drained();
   void interrupt(Error fatal_error);
 
   // Returns the body of a message that has no type byte. It is valid until the next read.
@@ -47,7 +49,10 @@ class ClientStream {
   bool is_awaiting_input() const { return is_awaiting_input_; }
 
   std::string& get_output() { return output_; }
-  // Passes get_output() to the transport. Every read does so before it waits.
+  // Appends to the output what `producer` writes in repeated calls, until it returns false. The
+  // calls are made only as fast as the client reads.
+  void append_producer(std::function<bool(std::string&)> producer);
+  // Passes output to the transport. Every read does so before it waits.
   void send_output();
   bool is_output_full() const;
   // Sends the output, and waits while the client is far behind in reading it.
@@ -73,6 +78,7 @@ class ClientStream {
   std::size_t read_offset_ = 0;
   std::string batch_bytes_;  // A copy, because input_ grows while a batch runs.
   std::vector<Message> batch_;
+  std::deque<std::function<bool(std::string&)>> producers_;  // They precede output_.
   std::string output_;
   std::coroutine_handle<> waiter_;
   std::optional<Error> interruption_;

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "pgwire/result_writer.h"
 #include "sql/plan/statement.h"
 #include "sql/types/environment.h"
 
@@ -66,7 +67,7 @@ class CopyReader {
 
 // Writes the CopyData messages of COPY TO.
 void write_copy_rows(std::string& output, const CopyOptions& options,
-                     std::span<const sql::ResultColumn> columns, std::span<const sql::Row> rows,
+                     std::span<const sql::ResultColumn> columns, RowSlice slice,
                      const sql::TimeZone& time_zone);
 
 inline constexpr std::string_view binary_copy_signature("PGCOPY\n\377\r\n\0", 11);

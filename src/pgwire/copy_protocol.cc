@@ -109,10 +109,15 @@ Task<> CommandProcessor::copy_to_client(const sql::ParsedStatement& parsed) {
   expect_result([this, options = std::move(options)](const auto& description, auto& result) {
     std::string& output = stream_.get_output();
     write_copy_response(output, Backend::copy_out_response, options, description.columns.size());
-    write_copy_rows(output, options, description.columns, result.rows,
-                    session_.get_settings().get_time_zone());
+    const std::size_t row_count = result.rows.size();
+    stream_rows(stream_, std::move(result.rows),
+                [options, columns = description.columns,
+                 time_zone = session_.get_settings().get_time_zone()](std::string& slice_output,
+                                                                      RowSlice slice) {
+                  write_copy_rows(slice_output, options, columns, slice, time_zone);
+                });
     write_empty_message(output, Backend::copy_done);
-    write_copy_complete(output, result.rows.size());
+    write_copy_complete(output, row_count);
   });
   return session_.execute_plan(std::move(plan), {});
 }

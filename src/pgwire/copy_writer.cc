@@ -1,3 +1,5 @@
+#include <utility>
+
 #include "pgwire/copy_format.h"
 #include "pgwire/message_writer.h"
 #include "sql/types/binary_format.h"
@@ -52,17 +54,17 @@ void write_line(std::string& output, const CopyOptions& options, std::size_t fie
 
 // As in PostgreSQL, the header shares a message with what follows it; psycopg relies on that.
 void write_binary_rows(std::string& output, std::span<const sql::ResultColumn> columns,
-                       std::span<const sql::Row> rows) {
-  for (std::size_t row_index = 0; row_index <= rows.size(); ++row_index) {
+                       RowSlice slice) {
+  const auto write_header = [&](MessageWriter& writer) {
+    if (!std::exchange(slice.is_first, false)) return;
+    writer.write_bytes(binary_copy_signature).write_int32(0).write_int32(0);
+  };
+  for (const sql::Row& row : slice.rows) {
     MessageWriter writer(output, Backend::copy_data);
-    if (row_index == 0) writer.write_bytes(binary_copy_signature).write_int32(0).write_int32(0);
-    if (row_index == rows.size()) {
-      writer.write_int16(-1);
-      break;
-    }
+    write_header(writer);
     writer.write_int16(std::ssize(columns));
     for (std::size_t index = 0; index < columns.size(); ++index) {
-      const sql::Value& value = rows[row_index][index];
+      const sql::Value& value = row[index];
       if (value.is_null()) {
         writer.write_int32(-1);
       } else {
@@ -71,23 +73,27 @@ void write_binary_rows(std::string& output, std::span<const sql::ResultColumn> c
       }
     }
   }
+  if (!slice.is_last) return;
+  MessageWriter trailer(output, Backend::copy_data);
+  write_header(trailer);
+  trailer.write_int16(-1);
 }
 
 }  // namespace
 
 void write_copy_rows(std::string& output, const CopyOptions& options,
-                     std::span<const sql::ResultColumn> columns, std::span<const sql::Row> rows,
+                     std::span<const sql::ResultColumn> columns, RowSlice slice,
                      const sql::TimeZone& time_zone) {
   if (options.format == CopyFormat::binary) {
-    write_binary_rows(output, columns, rows);
+    write_binary_rows(output, columns, slice);
     return;
   }
-  if (options.has_header) {
+  if (options.has_header && slice.is_first) {
     write_line(output, options, columns.size(),
                [&](std::size_t index) { return &columns[index].name; });
   }
   std::string field;
-  for (const sql::Row& row : rows) {
+  for (const sql::Row& row : slice.rows) {
     write_line(output, options, columns.size(), [&](std::size_t index) -> const std::string* {
       if (row[index].is_null()) return nullptr;
       field.clear();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "pgwire/command_processor.h"
@@ -294,10 +295,11 @@ void CommandProcessor::write_portal_rows(Portal& portal,
     write_command_complete(output, description, portal.result.row_count);
     return;
   }
-  std::span<const sql::Row> rows = std::span(portal.result.rows).subspan(portal.sent_row_count);
+  std::span<sql::Row> rows = std::span(portal.result.rows).subspan(portal.sent_row_count);
   const bool is_suspended = portal.row_limit != 0 && rows.size() >= portal.row_limit;
   if (is_suspended) rows = rows.first(portal.row_limit);
-  write_data_rows(output, rows, description.columns, portal.result_formats,
+  write_data_rows(stream_, {std::move_iterator(rows.begin()), std::move_iterator(rows.end())},
+                  description.columns, portal.result_formats,
                   session_.get_settings().get_time_zone());
   if (is_suspended) {
     portal.sent_row_count += rows.size();

@@ -2,12 +2,42 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <utility>
+
 #include "pgwire/message_writer.h"
 #include "sql/parse/nodes.h"
 #include "sql/types/binary_format.h"
 #include "sql/types/text_format.h"
 
 namespace interlock::pgwire {
+namespace {
+
+constexpr std::size_t slice_row_count = 512;
+
+void format_data_rows(std::string& output, std::span<const sql::Row> rows,
+                      std::span<const sql::ResultColumn> columns, const Formats& formats,
+                      const sql::TimeZone& time_zone) {
+  for (const sql::Row& row : rows) {
+    MessageWriter writer(output, Backend::data_row);
+    writer.write_int16(std::ssize(columns));
+    for (std::size_t index = 0; index < columns.size(); ++index) {
+      if (row[index].is_null()) {
+        writer.write_int32(-1);
+        continue;
+      }
+      writer.write_sized_field([&](std::string& field) {
+        if (formats.is_binary(index)) {
+          sql::append_binary(field, row[index], columns[index].type);
+        } else {
+          sql::append_text(field, row[index], columns[index].type, time_zone);
+        }
+      });
+    }
+  }
+}
+
+}  // namespace
 
 Formats::Formats(MessageReader& reader) {
   for (int remaining = reader.read_uint16(); remaining > 0; --remaining) {
@@ -39,26 +69,28 @@ void write_row_description(std::string& output, const sql::StatementDescription&
   }
 }
 
-void write_data_rows(std::string& output, std::span<const sql::Row> rows,
-                     std::span<const sql::ResultColumn> columns, const Formats& formats,
+void write_data_rows(ClientStream& stream, std::vector<sql::Row> rows,
+                     const std::vector<sql::ResultColumn>& columns, const Formats& formats,
                      const sql::TimeZone& time_zone) {
-  for (const sql::Row& row : rows) {
-    MessageWriter writer(output, Backend::data_row);
-    writer.write_int16(std::ssize(columns));
-    for (std::size_t index = 0; index < columns.size(); ++index) {
-      if (row[index].is_null()) {
-        writer.write_int32(-1);
-        continue;
-      }
-      writer.write_sized_field([&](std::string& field) {
-        if (formats.is_binary(index)) {
-          sql::append_binary(field, row[index], columns[index].type);
-        } else {
-          sql::append_text(field, row[index], columns[index].type, time_zone);
-        }
-      });
-    }
+  if (rows.size() <= slice_row_count) {
+    format_data_rows(stream.get_output(), rows, columns, formats, time_zone);
+    return;
   }
+  stream_rows(stream, std::move(rows), [=](std::string& output, RowSlice slice) {
+    format_data_rows(output, slice.rows, columns, formats, time_zone);
+  });
+}
+
+void stream_rows(ClientStream& stream, std::vector<sql::Row> rows,
+                 std::function<void(std::string&, RowSlice)> write_slice) {
+  stream.append_producer([rows = std::move(rows), write_slice = std::move(write_slice),
+                          begin = std::size_t{0}](std::string& output) mutable {
+    const std::size_t end = std::min(begin + slice_row_count, rows.size());
+    write_slice(output,
+                {std::span(rows).subspan(begin, end - begin), begin == 0, end == rows.size()});
+    for (; begin < end; ++begin) rows[begin] = sql::Row();
+    return end < rows.size();
+  });
 }
 
 void write_command_complete(std::string& output, const sql::StatementDescription& description,

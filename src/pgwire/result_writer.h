@@ -4,9 +4,12 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
+#include <vector>
 
+#include "pgwire/client_stream.h"
 #include "pgwire/message_reader.h"
 #include "sql/plan/statement.h"
 #include "sql/types/environment.h"
@@ -35,10 +38,21 @@ class Formats {
 // Writes NoData if the statement returns no rows.
 void write_row_description(std::string& output, const sql::StatementDescription& description,
                            const Formats& formats);
-void write_data_rows(std::string& output, std::span<const sql::Row> rows,
-                     std::span<const sql::ResultColumn> columns, const Formats& formats,
+void write_data_rows(ClientStream& stream, std::vector<sql::Row> rows,
+                     const std::vector<sql::ResultColumn>& columns, const Formats& formats,
                      const sql::TimeZone& time_zone);
 void write_command_complete(std::string& output, const sql::StatementDescription& description,
                             std::uint64_t row_count);
+
+struct RowSlice {
+  std::span<const sql::Row> rows;
+  bool is_first;
+  bool is_last;
+};
+
+// Formats `rows` in slices as the client reads them, so that a large result neither occupies the
+// gateway thread for long nor is buffered twice. There is at least one slice.
+void stream_rows(ClientStream& stream, std::vector<sql::Row> rows,
+                 std::function<void(std::string&, RowSlice)> write_slice);
 
 }  // namespace interlock::pgwire

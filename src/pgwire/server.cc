@@ -120,6 +120,7 @@ class ClientConnection final : public Connection {
       while (!is_shutting_down_ || processor_->get_session().is_in_transaction()) {
         co_await stream_.read_batch();
         co_await processor_->process_batch();
+        if (stream_.is_output_full()) co_await stream_.drain_output();
       }
       fatal_error = make_shutdown_error();
     } catch (const ConnectionEnd& end) {

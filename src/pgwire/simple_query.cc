@@ -41,7 +41,7 @@ Task<> CommandProcessor::run_query() {
       std::string& output = stream_.get_output();
       if (description.returns_rows) {
         write_row_description(output, description, {});
-        write_data_rows(output, result.rows, description.columns, {},
+        write_data_rows(stream_, std::move(result.rows), description.columns, {},
                         session_.get_settings().get_time_zone());
       }
       write_command_complete(output, description, result.row_count);

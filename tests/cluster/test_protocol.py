@@ -14,6 +14,7 @@ CREATE_TABLE = """
     INSERT INTO stock VALUES (1, 1, 10, 'a'), (2, 1, 1, 'b'), (3, 1, 0, NULL), (3, 2, 7, 'd')"""
 READ_TABLE = query("SELECT * FROM stock ORDER BY site, id")
 TAKE = "UPDATE stock SET amount = amount - 1 WHERE site = $1 AND id = 1"
+SERIES = "SELECT n, repeat('x', 500) FROM generate_series(1, 2048) AS n"
 BEGIN, COMMIT, ROLLBACK = map(run_statement, ["BEGIN", "COMMIT", "ROLLBACK"])
 BINARY_COPY = (b"PGCOPY\n\xff\r\n\0" + bytes(8) + struct.pack("!h6i", 4, 4, 2, 4, 9, 4, 5)
                + struct.pack("!ih", -1, -1))
@@ -129,6 +130,11 @@ SCRIPTS = {
     + copy_in("CSV", b'1,5,3,"open') + copy_in("", b"1\t5\t3\t\n", end=COPY_FAIL),
     "copy_extended": [(run_statement("COPY stock (id, site) FROM STDIN") + SYNC, "G"),
                       copy_data(b"8\t2\n") + COPY_DONE + SYNC],
+    "large_results": [
+        f"{SERIES}; SELECT 1; {SERIES}", run_statement(SERIES) + take_at(3) + SYNC,
+        parse(SERIES) + bind() + execute(limit=700) + execute(limit=600) + execute() + SYNC,
+        f"COPY ({SERIES}) TO STDOUT CSV HEADER", f"COPY ({SERIES}) TO STDOUT (FORMAT binary)",
+        f"COPY ({SERIES} LIMIT 0) TO STDOUT (FORMAT binary)"],
     "copy_out": ["UPDATE stock SET note = E'a\\t\"b\",\\n' WHERE site = 1",
                  "UPDATE stock SET note = '' WHERE site = 2", "COPY stock (id) TO STDOUT WHERE",
                  *(f"COPY (SELECT * FROM stock ORDER BY 1, 2) TO STDOUT {options}"

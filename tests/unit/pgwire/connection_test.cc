@@ -108,6 +108,20 @@ TEST_F(ConnectionTest, ClientThatDoesNotReadIsPaused) {
   EXPECT_EQ(client.take_replies().size(), query_count * std::string("SELECT 1, I").size());
 }
 
+TEST_F(ConnectionTest, LargeResultIsFormattedAsItIsReadAndPrecedesShutdown) {
+  client.is_reading = false;
+  client.connection->receive_bytes(encode_query("SELECT * FROM generate_series(1, 200000)"));
+  client.connection->shut_down();
+  int drain_count = 0;
+  for (; !client.is_closed; ++drain_count) {
+    ASSERT_LT(drain_count, 100);
+    EXPECT_LT(std::exchange(client.unsent_byte_count, 0), 300'000);
+    client.connection->notify_output_drained();
+  }
+  EXPECT_GT(drain_count, 5);
+  EXPECT_EQ(client.take_replies(), "SELECT 200000, I57P01, ");
+}
+
 TEST_F(ConnectionTest, CorruptedInputNeverEndsInAnInternalError) {
   const std::string valid = encode_pipeline({"BEGIN", "SELECT * FROM t", "SHOW ALL", "COMMIT"}) +
                             encode_query("COPY t FROM STDIN CSV") +
