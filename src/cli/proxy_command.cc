@@ -18,7 +18,7 @@ ProxyListener parse_route(const std::string& text) {
     throw std::invalid_argument(
         fmt::format("invalid route \"{}\": expected {}", text, route_syntax));
   }
-  const ProxyRoute route{parse_endpoint(fields[1]), parse_round_trip_range(fields[2]).maximum};
+  ProxyRoute route{parse_endpoint(fields[1]), parse_round_trip_range(fields[2]).maximum};
   if (in_addr address{}; inet_pton(AF_INET, route.target.host.c_str(), &address) != 1) {
     throw std::invalid_argument(
         fmt::format("the target \"{}\" is not an IPv4 address", route.target.host));

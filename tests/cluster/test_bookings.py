@@ -131,7 +131,7 @@ def test_acknowledged_bookings_survive_killing_every_node(create_cluster):
     booking_ids, acknowledged_ids = itertools.count(), set()
 
     def book_until_disconnected(connection):
-        with connection, pytest.raises(psycopg.OperationalError):
+        with connection, pytest.raises(psycopg.DatabaseError) as failure:
             for booking_id in booking_ids:
                 commit_with_retries(connection, [
                     f"INSERT INTO legs VALUES (1, {booking_id}), (2, {booking_id}), "
@@ -139,6 +139,7 @@ def test_acknowledged_bookings_survive_killing_every_node(create_cluster):
                     "UPDATE slots SET available = available - 1 "
                     f"WHERE site = {booking_id % 3 + 1}"])
                 acknowledged_ids.add(booking_id)
+        assert failure.value.sqlstate in (None, "40003")  # None is a closed connection.
 
     for _ in range(2):
         connections = [cluster.connect(site, node) for site in cluster.sites for node in (1, 2, 3)]
