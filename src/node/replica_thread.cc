@@ -46,6 +46,7 @@ storage::PostFunction make_post_function(net::EventLoop& loop) {
 ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& settings,
                              const net::TlsContext& tls)
     : address_(options.address),
+      settings_(settings),
       pacer_(settings.batch_interval),
       directory_(options.data_directory, {options.config.cluster_id, options.address}),
       network_(loop_, tls, make_network_options(options, settings),
@@ -133,7 +134,10 @@ TimePoint ReplicaThread::finish_turn() {
   for (auto& channel : reply_channels_) channel.flush_messages();
   const TimePoint now = get_time();
   const TimePoint network_deadline = network_.run_timers(now);
-  loop_.set_turn_interval(pacer_.update_interval(now));
+  const Duration turn_interval = pacer_.update_interval(now);
+  loop_.set_turn_interval(turn_interval);
+  replica_->set_log_batch_interval(turn_interval > 0us ? settings_.loaded_log_batch_interval
+                                                       : settings_.raft.batch_interval);
   {
     const std::lock_guard lock(report_mutex_);
     report_ = {replica_->get_status(), network_.get_counters()};

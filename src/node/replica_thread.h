@@ -55,6 +55,7 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   TimePoint finish_turn();
 
   const NodeAddress address_;
+  const Settings settings_;
   net::EventLoop loop_;
   TurnPacer pacer_;
   const storage::DataDirectory directory_;

@@ -93,6 +93,10 @@ constexpr auto definitions = std::to_array<Definition>({
      [](Settings& settings, Value value) {
        settings.raft.batch_interval = Duration(value.parse_integer(0, 20'000));
      }},
+    {"raft.loaded_batch_interval_us",
+     [](Settings& settings, Value value) {
+       settings.loaded_log_batch_interval = Duration(value.parse_integer(0, 20'000));
+     }},
     {"raft.checkpoint_entries",
      [](Settings& settings, Value value) {
        settings.raft.checkpoint_entry_count = value.parse_integer(100, 100'000'000);

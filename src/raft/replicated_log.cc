@@ -75,6 +75,8 @@ class Driver final : public ReplicatedLog {
     return node_.log.get_cache_bytes() > get_max_log_memory_bytes();
   }
 
+  void set_batch_interval(Duration interval) override { node_.options.batch_interval = interval; }
+
   bool transfer_leadership() override {
     Leader* leader = consensus_.get_leader();
     return leader != nullptr && leader->start_transfer();

@@ -54,6 +54,9 @@ class ReplicatedLog {
   // on_leadership_lost(); an attempt is abandoned after Options::quorum_timeout.
   virtual bool transfer_leadership() = 0;
 
+  // Replaces Options::batch_interval, from the next batch.
+  virtual void set_batch_interval(Duration interval) = 0;
+
   virtual Status get_status() const = 0;
 };
 

@@ -80,6 +80,10 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                     leader_ ? leader_->get_next_deadline() : TimePoint::max());
   }
 
+  void set_log_batch_interval(Duration interval) override {
+    raft_log_->set_batch_interval(interval);
+  }
+
   void stop_gracefully(std::function<void()> on_stopped) override {
     on_stopped_ = std::move(on_stopped);
     stop_time_ = environment_.get_time();

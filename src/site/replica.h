@@ -65,6 +65,9 @@ class Replica {
   virtual void process_pending_work() = 0;
   virtual TimePoint get_next_deadline() const = 0;
 
+  // Replaces raft::Options::batch_interval.
+  virtual void set_log_batch_interval(Duration interval) = 0;
+
   // Finishes running transactions and hands over leadership, then calls `on_stopped`. Takes a few
   // seconds at most.
   virtual void stop_gracefully(std::function<void()> on_stopped) = 0;
