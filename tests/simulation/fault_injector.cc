@@ -8,6 +8,7 @@ namespace interlock::simulation {
 namespace {
 
 constexpr Duration expected_graceful_stop_duration = 3s;
+constexpr Duration max_leader_isolation = 1400ms;
 
 bool is_stopping(const Node& node) { return node.process && node.process->is_stopping(); }
 
@@ -138,6 +139,8 @@ void FaultInjector::inject_fault(FaultKind kind, Node& node, SiteId other_site) 
       remaining_isolation_counts_[site] = 2 + random.draw_below(6);
       return isolate_new_leader(node);
     case FaultKind::hide_lock_loss:
+      // The auditor, at the last site, is the client most likely to hold a lock at site 1.
+      if (random.draw_chance(0.7)) return hide_lock_loss(1, scenario_.get_site_count());
       return hide_lock_loss(site, other_site);
   }
 }
@@ -228,14 +231,23 @@ void FaultInjector::isolate_new_leader(Node& node) {
   const Duration delay = context_.random.draw_chance(0.5)
                              ? Duration(0)
                              : context_.draw_duration(1ms, 5ms + 3 * scenario_.max_disk_latency);
-  const Duration duration = context_.draw_duration(600ms, 1100ms);
-  record_node_fault("isolate new leader", node, delay + duration);
-  const auto drop_messages = [this, &node](double probability, Duration drop_duration) {
-    add_link_faults({&node}, cluster_.get_site_nodes(node.machine.address.site),
-                    {.loss_probability = probability}, /*is_one_way=*/false, drop_duration);
-  };
-  drop_messages(0.2, delay);
-  context_.loop.schedule_task(delay, std::bind_front(drop_messages, 1.0, duration));
+  record_node_fault("isolate new leader", node, delay + max_leader_isolation);
+  add_link_faults({&node}, cluster_.get_site_nodes(node.machine.address.site),
+                  {.loss_probability = 0.3}, /*is_one_way=*/true, delay);
+  context_.loop.schedule_task(delay, [this, &node] {
+    isolate_until_replaced(node, context_.get_time() + max_leader_isolation);
+  });
+}
+
+void FaultInjector::isolate_until_replaced(Node& node, TimePoint end_time) {
+  const SiteId site = node.machine.address.site;
+  const Node* leader = cluster_.find_leader(site);
+  const Duration step = 20ms;
+  if ((leader != nullptr && leader != &node) || context_.get_time() + step > end_time) return;
+  add_link_faults({&node}, cluster_.get_site_nodes(site), {.loss_probability = 1},
+                  /*is_one_way=*/false, step + 1us);
+  context_.loop.schedule_task(step,
+                              [this, &node, end_time] { isolate_until_replaced(node, end_time); });
 }
 
 // `site` loses its unprepared locks, while `other_site` hears nothing from it but does not yet

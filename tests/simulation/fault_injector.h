@@ -36,6 +36,7 @@ class FaultInjector {
   void pause_node(Node& node, Duration duration);
   void change_clock(Node& node, FaultKind kind, Duration duration);
   void isolate_new_leader(Node& node);
+  void isolate_until_replaced(Node& node, TimePoint end_time);
   void hide_lock_loss(SiteId site, SiteId other_site);
 
   // Applies `fault` between two groups of nodes: in both directions, or only from `sources`.

@@ -10,7 +10,7 @@ namespace interlock::simulation {
 namespace {
 
 std::string format_item(Item item) {
-  constexpr std::array<std::string_view, 3> names = {"list", "counter", "bucket"};
+  constexpr std::array<std::string_view, 4> names = {"list", "counter", "bucket", "pool"};
   return fmt::format("{} ({}, {})", names.at(static_cast<std::size_t>(item.kind)), item.site,
                      item.id);
 }

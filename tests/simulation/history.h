@@ -21,6 +21,7 @@ enum class ItemKind {
   list,     // A row. Each write appends its transaction's number.
   counter,  // A row. Each write changes the stock, and sets a bit that identifies it.
   bucket,   // A key range. Each write inserts a row that holds its transaction's number.
+  pool,     // A key range. Each write deletes a row that identifies it.
 };
 
 struct Item {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "simulation/context.h"
 
 namespace interlock::simulation {
@@ -40,17 +42,21 @@ Scenario draw_scenario(Random& random) {
   // A few runs outlast the transaction deadline and the lifetime of id blocks.
   const bool is_long = random.draw_chance(0.04);
   scenario.load_duration = is_long ? 45s : draw_choice<Duration>(random, {4s, 8s, 12s});
-  scenario.clients_per_site = 2 + random.draw_below(5);
+  // With many clients, transactions keep arriving while a fault blocks the earlier ones.
+  scenario.clients_per_site = draw_choice<std::size_t>(random, {3, 8, 30});
   const auto transaction_count = draw_choice<std::int64_t>(random, {150, 300, 600});
   scenario.mean_think_time = scenario.load_duration * scenario.clients_per_site *
                              scenario.get_site_count() / transaction_count;
   scenario.rows_per_site = draw_choice(random, {1, 1, 2, 2, 4, 8});
   scenario.max_statement_count = draw_choice<std::size_t>(random, {2, 3, 4, 6});
-  scenario.remote_probability = draw_choice(random, {0.2, 0.4, 0.8});
+  scenario.remote_probability = draw_choice(random, {0.05, 0.4, 0.4, 0.8});
   scenario.counter_probability = draw_choice(random, {0.0, 0.0, 0.4, 0.4, 0.95});
-  scenario.read_probability = draw_choice(random, {0.1, 0.4, 0.6});
+  scenario.read_probability = draw_choice(random, {0.1, 0.3, 0.5});
   scenario.scan_probability = draw_choice(random, {0.0, 0.1, 0.4});
-  scenario.idle_probability = draw_choice(random, {0.05, 0.05, 0.4});
+  scenario.sweep_probability = draw_choice(random, {0.0, 0.2, 0.9});
+  scenario.idle_probability = draw_choice(random, {0.01, 0.05, 0.3});
+  scenario.audited_site_count =
+      std::min<SiteId>(draw_choice(random, {0, 1, 2, 2}), scenario.get_site_count());
   scenario.has_schema_changes = random.draw_chance(0.3);
 
   const double kind_probability = draw_choice(random, {0.0, 0.1, 0.5});

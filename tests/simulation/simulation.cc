@@ -22,6 +22,10 @@ class Simulation {
         fault_injector_(context, scenario_, cluster_),
         workload_(context, scenario_),
         administrator_(context, cluster_, 1, "administrator"),
+        audit_writer_(context, scenario_, cluster_, workload_, 1, "client writer"),
+        auditor_(context, scenario_, cluster_, workload_,
+                 scenario_.audited_site_count > 1 ? scenario_.get_site_count() : 1,
+                 "client auditor"),
         schema_client_(context, scenario_, cluster_) {
     context.trace_event("{}", format_scenario(scenario_));
     for (SiteId site = 1; site <= scenario_.get_site_count(); ++site) {
@@ -41,6 +45,8 @@ class Simulation {
     const TimePoint end_time = context_.get_time() + scenario_.load_duration;
     start_task(fault_injector_.inject_faults(end_time));
     start_task(schema_client_.change_schema(end_time));
+    start_task(audit_writer_.run_audit(end_time, /*is_writer=*/true));
+    start_task(auditor_.run_audit(end_time, /*is_writer=*/false));
     for (TransactionClient& client : clients_) start_task(client.run_transactions(end_time));
     for (SqlClient& client : probe_clients_) {
       start_task(probe_availability(context_, scenario_, cluster_, client, end_time));
@@ -124,6 +130,8 @@ class Simulation {
   FaultInjector fault_injector_;
   Workload workload_;
   SqlClient administrator_;
+  TransactionClient audit_writer_;
+  TransactionClient auditor_;
   SchemaClient schema_client_;
   std::deque<SqlClient> probe_clients_;
   std::deque<TransactionClient> clients_;

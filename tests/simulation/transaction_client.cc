@@ -54,6 +54,16 @@ Task<> TransactionClient::run_transactions(TimePoint end_time) {
   }
 }
 
+Task<> TransactionClient::run_audit(TimePoint end_time, bool is_writer) {
+  while (scenario_.audited_site_count > 0 && context_.get_time() < end_time) {
+    co_await client_.connect();
+    const TransactionNumber number = workload_.add_transaction();
+    std::vector<Step> steps = workload_.make_audit_steps(number, is_writer);
+    co_await run_transaction(number, std::move(steps), 0, Ending::commit);
+    co_await context_.sleep_for(context_.draw_exponential(scenario_.load_duration / 60));
+  }
+}
+
 Task<> TransactionClient::settle_outcomes() {
   while (!unsettled_.empty()) {
     const bool is_settled = co_await query_status(unsettled_.back());
@@ -116,9 +126,10 @@ Task<> TransactionClient::run_transaction(TransactionNumber number, std::vector<
   for (std::size_t end_index = 0; end_index < steps.size() && response.is_success();) {
     if (end_index > 0 && random.draw_chance(scenario_.idle_probability) &&
         context_.get_time() < end_time_) {
-      const Duration max_idle_time = random.draw_chance(0.2) ? scenario_.load_duration : 1500ms;
-      co_await context_.sleep_for(context_.draw_duration(20ms, max_idle_time));
+      const Duration max_idle_time = random.draw_chance(0.1) ? scenario_.load_duration : 1500ms;
+      co_await context_.sleep_for(Duration(random.draw_below(max_idle_time.count())));
     }
+    if (steps[end_index].idle_time > 0s) co_await context_.sleep_for(steps[end_index].idle_time);
     const std::size_t first_index = end_index;
     std::vector<Statement> statements;
     do {

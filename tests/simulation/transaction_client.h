@@ -28,6 +28,8 @@ class TransactionClient {
 
   // Starts random transactions until `end_time`.
   Task<> run_transactions(TimePoint end_time);
+  // Writes or reads the audited row until `end_time`.
+  Task<> run_audit(TimePoint end_time, bool is_writer);
   // Asks pg_xact_status() about the transactions that are left, until each answer is definite.
   Task<> settle_outcomes();
   // Reads everything in one transaction, repeating it until it commits.

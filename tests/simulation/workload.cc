@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <memory>
 #include <set>
 
@@ -14,20 +15,28 @@ using std::to_string;
 
 constexpr std::size_t bits_per_mask = 62;
 constexpr std::size_t mask_count = 2;
+constexpr std::size_t rows_per_pool = 12;
+// By ItemKind.
+constexpr std::array<std::string_view, 4> table_names = {"lists", "counters", "buckets", "pools"};
+constexpr std::array<std::string_view, 4> column_lists = {"site, id, writers",
+                                                          "site, id, stock, low_mask, high_mask",
+                                                          "site, id, writer", "site, id, token"};
 constexpr std::string_view placement = "WITH (site_column = 'site')";
 
-void check_one_row_changed(const StatementResult& result) {
-  if (!result.command_tag.ends_with(" 1")) {
-    throw Violation("wrong row count: a write of one row returned \"{}\"", result.command_tag);
+void check_row_count(int expected, const StatementResult& result) {
+  if (!result.command_tag.ends_with(fmt::format(" {}", expected))) {
+    throw Violation("wrong rows: a write of {} rows returned \"{}\"", expected, result.command_tag);
   }
 }
+
+void check_one_row_changed(const StatementResult& result) { check_row_count(1, result); }
 
 }  // namespace
 
 Workload::Workload(Context& context, const Scenario& scenario)
     : context_(context), scenario_(scenario) {
   for (SiteId site = 1; site <= scenario.get_site_count(); ++site) {
-    for (int id = 0; id < scenario.rows_per_site; ++id) {
+    for (int id = 0; id <= scenario.rows_per_site; ++id) {  // The last is the audited row.
       history_.initial_stocks[{ItemKind::counter, site, id}] =
           draw_choice(context.random, {1, 4, 10, 30, 1000});
     }
@@ -37,9 +46,14 @@ Workload::Workload(Context& context, const Scenario& scenario)
 std::vector<std::string> Workload::get_setup_statements() const {
   std::vector<std::string> lists;
   std::vector<std::string> counters;
+  std::vector<std::string> pools;
   for (const auto& [item, stock] : history_.initial_stocks) {
     lists.push_back(fmt::format("({}, {}, '')", item.site, item.id));
     counters.push_back(fmt::format("({}, {}, {}, 0, 0)", item.site, item.id, stock));
+    if (item.id > 0) continue;
+    for (std::size_t token = 0; token < rows_per_pool; ++token) {
+      pools.push_back(fmt::format("({}, 0, {})", item.site, token));
+    }
   }
   return {
       fmt::format("CREATE TABLE lists (site integer, id integer, writers text NOT NULL, "
@@ -52,9 +66,13 @@ std::vector<std::string> Workload::get_setup_statements() const {
       fmt::format("CREATE TABLE buckets (site integer, id integer, writer integer, "
                   "id_copy integer NOT NULL, PRIMARY KEY (site, id, writer)) {}",
                   placement),
+      fmt::format("CREATE TABLE pools (site integer, id integer, token integer, "
+                  "PRIMARY KEY (site, id, token)) {}",
+                  placement),
       fmt::format("CREATE TABLE probes (site integer, id integer, PRIMARY KEY (site, id)) {}",
                   placement),
       fmt::format("INSERT INTO lists VALUES {}", fmt::join(lists, ", ")),
+      fmt::format("INSERT INTO pools VALUES {}", fmt::join(pools, ", ")),
       fmt::format("INSERT INTO counters VALUES {}", fmt::join(counters, ", ")),
   };
 }
@@ -66,27 +84,56 @@ TransactionNumber Workload::add_transaction() {
 
 std::vector<Step> Workload::draw_steps(TransactionNumber number, SiteId home_site) {
   Random& random = context_.random;
-  const bool is_read_only = random.draw_chance(scenario_.read_probability / 2);
+  const bool is_sweep = random.draw_chance(scenario_.sweep_probability);
+  const bool is_read_only = random.draw_chance(is_sweep ? 0.5 : scenario_.read_probability / 2);
+  const double read_probability = is_read_only ? 1 : is_sweep ? 0 : scenario_.read_probability;
   std::vector<Step> steps;
   std::set<Item> written_items;
-  for (auto count = 1 + random.draw_below(scenario_.max_statement_count); count > 0; --count) {
-    const Item item = draw_item(home_site);
-    const bool is_mask_full =
-        item.kind == ItemKind::counter && mask_owners_[item].size() == mask_count * bits_per_mask;
-    if (is_read_only || is_mask_full || random.draw_chance(scenario_.read_probability / 2) ||
+  for (const Item item : draw_items(home_site, is_sweep)) {
+    const std::size_t token_count =
+        item.kind == ItemKind::pool ? rows_per_pool : mask_count * bits_per_mask;
+    if (token_owners_[item].size() == token_count || random.draw_chance(read_probability) ||
         !written_items.insert(item).second) {
-      Selection selection{item.kind, item.site, item.id, random.draw_chance(0.2),
+      Selection selection{item.kind,
+                          item.site,
+                          item.id,
+                          random.draw_chance(0.2),
+                          random.draw_chance(0.2),
                           random.draw_chance(0.5)};
       if (random.draw_chance(scenario_.scan_probability)) {
         selection.id.reset();
         if (random.draw_chance(0.5)) selection.site.reset();
       }
       steps.push_back(make_read(number, selection));
-    } else if (item.kind == ItemKind::list) {
+    } else if (item.kind == ItemKind::counter) {
+      steps.push_back(make_counter_write(number, item));
+    } else if (item.kind == ItemKind::bucket) {
+      steps.push_back(make_bucket_write(number, item));
+    } else if (item.kind == ItemKind::pool) {
+      steps.push_back(make_pool_write(number, item));
+    } else if (written_items.size() == 1 && random.draw_chance(scenario_.scan_probability)) {
+      for (int id = 0; id < scenario_.rows_per_site; ++id) {
+        written_items.insert({item.kind, item.site, id});
+      }
+      steps.push_back(make_range_write(number, item.site));
+    } else {
+      add_list_write(number, item, steps);
+    }
+  }
+  return steps;
+}
+
+std::vector<Step> Workload::make_audit_steps(TransactionNumber number, bool is_writer) {
+  std::vector<Step> steps;
+  for (SiteId site = 1; site <= scenario_.audited_site_count; ++site) {
+    const Item item{ItemKind::list, site, scenario_.rows_per_site};
+    if (is_writer) {
       add_list_write(number, item, steps);
     } else {
-      steps.push_back(item.kind == ItemKind::counter ? make_counter_write(number, item)
-                                                     : make_bucket_write(number, item));
+      steps.push_back(make_read(number, {item.kind, item.site, item.id}));
+      if (site == 1) continue;
+      steps.back().needs_earlier_results = true;
+      steps.back().idle_time = context_.draw_duration(700ms, 1800ms);
     }
   }
   return steps;
@@ -94,7 +141,8 @@ std::vector<Step> Workload::draw_steps(TransactionNumber number, SiteId home_sit
 
 std::vector<Step> Workload::make_final_steps(TransactionNumber number) {
   std::vector<Step> steps;
-  for (const ItemKind kind : {ItemKind::list, ItemKind::counter, ItemKind::bucket}) {
+  for (const ItemKind kind :
+       {ItemKind::list, ItemKind::counter, ItemKind::bucket, ItemKind::pool}) {
     steps.push_back(make_read(number, {.kind = kind, .is_for_update = true}));
   }
   for (int id = 0; id < scenario_.rows_per_site; ++id) {
@@ -109,7 +157,8 @@ Item Workload::draw_item(SiteId home_site) {
   Item item{ItemKind::counter, home_site,
             static_cast<int>(random.draw_below(scenario_.rows_per_site))};
   if (!random.draw_chance(scenario_.counter_probability)) {
-    item.kind = random.draw_chance(0.7) ? ItemKind::list : ItemKind::bucket;
+    item.kind = random.draw_chance(0.6) ? ItemKind::list : ItemKind::bucket;
+    if (random.draw_chance(0.1)) item = {ItemKind::pool, home_site, 0};
   }
   if (random.draw_chance(scenario_.remote_probability)) {
     item.site = 1 + random.draw_below(scenario_.get_site_count());
@@ -117,11 +166,23 @@ Item Workload::draw_item(SiteId home_site) {
   return item;
 }
 
+std::vector<Item> Workload::draw_items(SiteId home_site, bool is_sweep) {
+  Random& random = context_.random;
+  std::vector<Item> items = {draw_item(home_site)};
+  const std::size_t count =
+      is_sweep ? 2 + random.draw_below(2) : 1 + random.draw_below(scenario_.max_statement_count);
+  while (items.size() < count) {
+    Item item = is_sweep ? items.back() : draw_item(home_site);
+    if (is_sweep) item.site = 1 + (item.site + random.draw_below(2)) % scenario_.get_site_count();
+    items.push_back(item);
+  }
+  return items;
+}
+
 Step Workload::make_read(TransactionNumber number, const Selection& selection) {
-  constexpr std::array<std::string_view, 3> sources = {
-      "writers FROM lists", "stock, low_mask, high_mask FROM counters", "writer FROM buckets"};
+  const auto kind = static_cast<std::size_t>(selection.kind);
   Statement statement{
-      fmt::format("SELECT site, id, {}", sources.at(static_cast<std::size_t>(selection.kind)))};
+      fmt::format("SELECT {} FROM {}", column_lists.at(kind), table_names.at(kind))};
   const auto add_condition = [&](std::string_view column, std::int64_t value) {
     statement.parameters.push_back(to_string(value));
     statement.text +=
@@ -131,6 +192,7 @@ Step Workload::make_read(TransactionNumber number, const Selection& selection) {
   const bool uses_copy = selection.kind == ItemKind::bucket && selection.uses_secondary_column;
   if (selection.site) add_condition("site", *selection.site);
   if (selection.id) add_condition(uses_copy ? "id_copy" : "id", *selection.id);
+  if (selection.is_descending) statement.text += " ORDER BY 1 DESC, 2 DESC, 3 DESC";
   if (selection.is_for_update) statement.text += " FOR UPDATE";
 
   const auto position = std::make_shared<ReadPosition>();
@@ -172,28 +234,48 @@ void Workload::add_list_write(TransactionNumber number, Item item, std::vector<S
                      .needs_earlier_results = true});
     return;
   }
-  const bool returns_row = context_.random.draw_chance(0.5);
+  Step update{.start = std::bind_front(
+                  make_update,
+                  "UPDATE lists SET writers = writers || $3 WHERE site = $1 AND id = $2", suffix),
+              .on_result = check_one_row_changed};
+  steps.push_back(context_.random.draw_chance(0.5) ? add_returning_clause(number, item, update)
+                                                   : update);
+}
+
+Step Workload::make_range_write(TransactionNumber number, SiteId site) {
+  const int row_count = scenario_.rows_per_site;
+  return {.start =
+              [=, this] {
+                for (int id = 0; id < row_count; ++id)
+                  record_write(number, {{ItemKind::list, site, id}});
+                return Statement{
+                    "UPDATE lists SET writers = writers || $3 WHERE site = $1 AND id < $2",
+                    {to_string(site), to_string(row_count), fmt::format(" {}", number)}};
+              },
+          .on_result = std::bind_front(check_row_count, row_count)};
+}
+
+Step Workload::add_returning_clause(TransactionNumber number, Item item, Step update) {
   const auto position = std::make_shared<ReadPosition>();
-  steps.push_back({.start =
-                       [=, this] {
-                         Statement statement = make_update(
-                             "UPDATE lists SET writers = writers || $3 WHERE site = $1 AND id = $2",
-                             suffix);
-                         if (returns_row) statement.text += " RETURNING site, id, writers";
-                         *position = get_read_position(number);
-                         return statement;
-                       },
-                   .on_result =
-                       [=, this](const StatementResult& result) {
-                         check_one_row_changed(result);
-                         if (returns_row) record_rows(number, selection, *position, result.rows);
-                       }});
+  update.start = [=, this, start = update.start] {
+    Statement statement = start();
+    statement.text +=
+        fmt::format(" RETURNING {}", column_lists.at(static_cast<std::size_t>(item.kind)));
+    *position = get_read_position(number);
+    return statement;
+  };
+  update.on_result = [=, this, on_result = update.on_result](const StatementResult& result) {
+    on_result(result);
+    if (find_write(number, item)->state == Write::State::refused) return;
+    record_rows(number, {item.kind, item.site, item.id}, *position, result.rows);
+  };
+  return update;
 }
 
 Step Workload::make_counter_write(TransactionNumber number, Item item) {
   Random& random = context_.random;
-  const std::size_t bit = mask_owners_[item].size();
-  mask_owners_[item].push_back(number);
+  const std::size_t bit = token_owners_[item].size();
+  token_owners_[item].push_back(number);
   const auto amount = static_cast<std::int64_t>(1 + random.draw_below(3));
   const bool is_return = random.draw_chance(item.id % 2 == 0 ? 0.3 : 0.0);
   const bool has_guard = !is_return && random.draw_chance(0.5);
@@ -227,7 +309,8 @@ Step Workload::make_counter_write(TransactionNumber number, Item item) {
   if (!is_return && !has_guard) {
     step.on_check_violation = [=] { record_answer(Write::State::refused); };
   }
-  return step;
+  // Returning the row turns the reservation into an exclusive lock.
+  return random.draw_chance(0.1) ? add_returning_clause(number, item, step) : step;
 }
 
 Step Workload::make_bucket_write(TransactionNumber number, Item item) {
@@ -237,6 +320,18 @@ Step Workload::make_bucket_write(TransactionNumber number, Item item) {
                 return Statement{
                     "INSERT INTO buckets (site, id, writer, id_copy) VALUES ($1, $2, $3, $2)",
                     {to_string(item.site), to_string(item.id), to_string(number)}};
+              },
+          .on_result = check_one_row_changed};
+}
+
+Step Workload::make_pool_write(TransactionNumber number, Item item) {
+  const std::size_t token = token_owners_[item].size();
+  token_owners_[item].push_back(number);
+  return {.start =
+              [=, this] {
+                record_write(number, {item});
+                return Statement{"DELETE FROM pools WHERE site = $1 AND id = $2 AND token = $3",
+                                 {to_string(item.site), to_string(item.id), to_string(token)}};
               },
           .on_result = check_one_row_changed};
 }
@@ -258,47 +353,59 @@ Workload::ReadPosition Workload::get_read_position(TransactionNumber number) con
 
 void Workload::record_rows(TransactionNumber number, const Selection& selection,
                            ReadPosition position, const std::vector<Row>& rows) {
+  std::map<Item, std::vector<const Row*>> item_rows;
+  for (const Row& row : rows) {
+    const auto site = static_cast<SiteId>(std::stoul(row.at(0)));
+    item_rows[{selection.kind, site, std::stoi(row.at(1))}].push_back(&row);
+  }
   Transaction& transaction = history_.transactions[number];
-  std::map<Item, Read> reads;
   for (const auto& [counter, stock] : history_.initial_stocks) {
     const Item item{selection.kind, counter.site, counter.id};
     if (selection.site.value_or(item.site) != item.site ||
-        selection.id.value_or(item.id) != item.id) {
+        selection.id.value_or(item.id) != item.id || (item.kind == ItemKind::pool && item.id > 0)) {
       continue;
     }
     const Write* write = find_write(number, item);
-    reads[item] = {.item = item,
-                   .send_time = position.send_time,
-                   .follows_own_write = write != nullptr &&
-                                        write < transaction.writes.data() + position.write_count &&
-                                        write->state == Write::State::applied};
+    Read read{.item = item,
+              .send_time = position.send_time,
+              .follows_own_write = write != nullptr && write->state == Write::State::applied &&
+                                   write < transaction.writes.data() + position.write_count};
+    const bool is_one_row = item.kind == ItemKind::list || item.kind == ItemKind::counter;
+    if (is_one_row && item_rows[item].size() != 1) {
+      throw Violation("wrong rows: T{} received {} rows for one key", number,
+                      item_rows[item].size());
+    }
+    decode_rows(item_rows[item], read);
+    item_rows.erase(item);
+    transaction.reads.push_back(std::move(read));
   }
-  if (selection.kind != ItemKind::bucket && rows.size() != reads.size()) {
-    throw Violation("wrong rows: T{} received {} rows, expected {}", number, rows.size(),
-                    reads.size());
-  }
-  for (const Row& row : rows) {
-    const auto read = reads.find(
-        {selection.kind, static_cast<SiteId>(std::stoul(row.at(0))), std::stoi(row.at(1))});
-    if (read == reads.end()) throw Violation("wrong rows: T{} received an unselected row", number);
-    decode_row(row, read->second);
-  }
-  for (auto& [item, read] : reads) transaction.reads.push_back(std::move(read));
+  if (!item_rows.empty()) throw Violation("wrong rows: T{} received an unselected row", number);
 }
 
-void Workload::decode_row(const Row& row, Read& read) {
-  if (read.item.kind != ItemKind::counter) {
-    for (const auto word : absl::StrSplit(row.at(2), ' ', absl::SkipEmpty())) {
-      read.writers.push_back(std::stoul(std::string(word)));
+void Workload::decode_rows(const std::vector<const Row*>& rows, Read& read) {
+  const auto add_token = [&, &owners = token_owners_[read.item]](std::size_t token) {
+    read.writers.push_back(token < owners.size() ? owners[token] : SIZE_MAX);
+  };
+  if (read.item.kind == ItemKind::counter) {
+    const Row& row = *rows.front();
+    read.stock = std::stoll(row.at(2));
+    for (std::size_t mask = 0; mask < mask_count; ++mask) {
+      for (std::uint64_t bits = std::stoull(row.at(3 + mask)); bits != 0; bits &= bits - 1) {
+        add_token(mask * bits_per_mask + std::countr_zero(bits));
+      }
     }
-    return;
-  }
-  read.stock = std::stoll(row.at(2));
-  const std::vector<TransactionNumber>& owners = mask_owners_[read.item];
-  const std::array<std::int64_t, mask_count> masks = {std::stoll(row.at(3)), std::stoll(row.at(4))};
-  for (std::size_t bit = 0; bit < mask_count * bits_per_mask; ++bit) {
-    if ((masks.at(bit / bits_per_mask) >> bit % bits_per_mask & 1) == 0) continue;
-    read.writers.push_back(bit < owners.size() ? owners[bit] : SIZE_MAX);
+  } else if (read.item.kind == ItemKind::pool) {
+    std::array<bool, rows_per_pool> is_present{};
+    for (const Row* row : rows) is_present.at(std::stoul(row->at(2))) = true;
+    for (std::size_t token = 0; token < rows_per_pool; ++token) {
+      if (!is_present.at(token)) add_token(token);
+    }
+  } else {
+    for (const Row* row : rows) {
+      for (const auto word : absl::StrSplit(row->at(2), ' ', absl::SkipEmpty())) {
+        read.writers.push_back(std::stoul(std::string(word)));
+      }
+    }
   }
 }
 

@@ -18,6 +18,7 @@ struct Step {
   std::function<void(const StatementResult&)> on_result;
   std::function<void()> on_check_violation;
   bool needs_earlier_results = false;
+  Duration idle_time{};  // Before it is sent, if it starts a batch.
 };
 
 // The schema and the statements of the clients, which record what they see in a History.
@@ -32,6 +33,8 @@ class Workload {
   TransactionNumber add_transaction();
   // Returns random reads and writes for transaction `number`.
   std::vector<Step> draw_steps(TransactionNumber number, SiteId home_site);
+  // Returns a write or a read of the audited row at each of its sites.
+  std::vector<Step> make_audit_steps(TransactionNumber number, bool is_writer);
   // Returns reads that lock everything, and cover each item through every access path.
   std::vector<Step> make_final_steps(TransactionNumber number);
 
@@ -42,6 +45,7 @@ class Workload {
     std::optional<SiteId> site;
     std::optional<int> id;
     bool is_for_update = false;
+    bool is_descending = false;
     bool uses_secondary_column = false;  // For buckets; it may have an index.
   };
 
@@ -52,23 +56,29 @@ class Workload {
   };
 
   Item draw_item(SiteId home_site);
+  std::vector<Item> draw_items(SiteId home_site, bool is_sweep);
   Step make_read(TransactionNumber number, const Selection& selection);
   void add_list_write(TransactionNumber number, Item item, std::vector<Step>& steps);
   Step make_counter_write(TransactionNumber number, Item item);
   Step make_bucket_write(TransactionNumber number, Item item);
+  Step make_pool_write(TransactionNumber number, Item item);
+  // Appends to every list of `site` but the audited one.
+  Step make_range_write(TransactionNumber number, SiteId site);
+  // Makes `update`, a step that changes `item`, also return and record the item's row.
+  Step add_returning_clause(TransactionNumber number, Item item, Step update);
 
   void record_write(TransactionNumber number, Write write);
   Write* find_write(TransactionNumber number, Item item);
   ReadPosition get_read_position(TransactionNumber number) const;
   void record_rows(TransactionNumber number, const Selection& selection, ReadPosition position,
                    const std::vector<Row>& rows);
-  void decode_row(const Row& row, Read& read);
+  void decode_rows(const std::vector<const Row*>& rows, Read& read);
 
   Context& context_;
   const Scenario& scenario_;
   History history_;
-  // For each counter, the transaction that each bit of its mask columns identifies.
-  std::map<Item, std::vector<TransactionNumber>> mask_owners_;
+  // The transaction that each bit of a counter's masks, or each row of a pool, identifies.
+  std::map<Item, std::vector<TransactionNumber>> token_owners_;
 };
 
 }  // namespace interlock::simulation
