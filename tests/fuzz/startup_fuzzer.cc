@@ -17,7 +17,6 @@ struct Transaction final : kv::Transaction {
   void run_round(proto::Round, std::function<void(Result<proto::RoundResult>)>) override {}
   void inherit_deadline(const kv::Transaction&) override {}
   void cancel() override {}
-  void inherit_deadline(const kv::Transaction&) override {}
   TransactionId get_id() const override { return {}; }
 };
 
