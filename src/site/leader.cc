@@ -38,6 +38,7 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
               },
           .random = Random(seed),
           .outbox = txn::Outbox(resources.directory.get_site_count()),
+          .round_trip_times = txn::RoundTripTimes(resources.directory.get_site_count(), term),
           .now = resources.environment.get_time(),
       },
       tuner_(resources.options.tuner, context_.site, resources.directory.get_site_count(),
@@ -77,6 +78,10 @@ void Leader::receive_site_message(SiteId source, proto::SiteMessage message, boo
   context_.clock.move_past(message.clock(), context_.now);
   renew_clock_bound();
   backup_.mark_log(message.backup_id());
+  if (message.has_heartbeat()) {
+    context_.round_trip_times.record_heartbeat(source, context_.now, message);
+    if (const auto mean = context_.round_trip_times.get_mean()) tuner_.set_round_trip_time(*mean);
+  }
   if (is_new_leader) {
     send_heartbeat(source);
     delivery_.expedite_site(source);
@@ -214,6 +219,7 @@ void Leader::run_pending_work() {
   };
   do {
     coordinator_.admit_transactions();
+    coordinator_.start_due_home_parts();
     participant_.run_pending_work();
   } while (context_.outbox.take_messages(txn::get_site_bit(context_.site), dispatch));
   advance_tuner();
@@ -256,6 +262,7 @@ void Leader::advance_tuner() {
 void Leader::send_heartbeat(SiteId site) {
   proto::SiteMessage message;
   message.mutable_heartbeat()->set_heard_sites(context_.directory.get_heard_sites(context_.now));
+  context_.round_trip_times.stamp_heartbeat(site, context_.now, *message.mutable_heartbeat());
   *context_.outbox.get_message(site).mutable_heartbeat() = message.heartbeat();
   for (NodeId node = 1; node <= resources_.options.node_counts[site - 1]; ++node) {
     if (node != context_.directory.get_leader(site)) {
@@ -289,9 +296,10 @@ void Leader::stamp_message(proto::SiteMessage& message) const {
 
 TimePoint Leader::get_next_deadline() const {
   if (log_.has_unproposed_records() || context_.outbox.has_due_messages()) return context_.now;
-  return std::max(context_.now,
-                  std::min({next_sweep_time_, next_heartbeat_time_,
-                            participant_.get_next_deadline(), tuner_.get_next_deadline()}));
+  return std::max(
+      context_.now,
+      std::min({next_sweep_time_, next_heartbeat_time_, coordinator_.get_next_deadline(),
+                participant_.get_next_deadline(), tuner_.get_next_deadline()}));
 }
 
 }  // namespace interlock::site

@@ -51,7 +51,7 @@ class Tuner {
   void record_attempt_start(TimePoint now, std::uint32_t retry_count);
   // Call exactly once for each record_attempt_start().
   // `round_count` is the number of its rounds that involved another site.
-  void record_attempt_end(TimePoint now, AttemptOutcome outcome, std::uint32_t round_count = 1);
+  void record_attempt_end(TimePoint now, AttemptOutcome outcome, std::uint32_t round_count);
 
   void receive_message(TimePoint now, SiteId source, const proto::TunerMessage& message);
   // Every site starts as reachable. Repeating the current value is harmless.

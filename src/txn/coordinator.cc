@@ -14,6 +14,8 @@ using tuner::AttemptOutcome;
 
 // A lease with less than this left is renewed in the background, so that no round waits for it.
 constexpr Duration lease_renewal_margin = 1s;
+// Deferred home parts start together at multiples of this, to save wake-ups of the thread.
+constexpr Duration home_part_granularity = 2ms;
 constexpr std::size_t latency_sample_count = 2048;
 
 auto get_gateway_key(const proto::GatewayAddress& gateway) {
@@ -163,16 +165,49 @@ void Coordinator::start_round(Transaction& transaction) {
     return abort_transaction(transaction, kv::encode_error(*error));
   }
   const proto::Round& round = transaction.request.round();
-  std::uint32_t total_lock_count = 0;
+  transaction.lock_count = 0;
   for (SiteState& site : transaction.sites) {
     if (site.part_index >= 0) site.lock_count += count_declared_locks(round.parts(site.part_index));
-    total_lock_count += site.lock_count;
+    transaction.lock_count += site.lock_count;
   }
+  std::optional<Duration> longest_round_trip;
   for (SiteState& site : transaction.sites) {
-    const bool must_prepare = round.commit() && site.has_writes && site.site != context_.site;
-    if (site.part_index >= 0 || must_prepare) send_execute(transaction, site, total_lock_count);
+    const bool must_prepare = round.commit() && site.has_writes;
+    if (site.site == context_.site || (site.part_index < 0 && !must_prepare)) continue;
+    send_execute(transaction, site);
+    longest_round_trip =
+        std::max(longest_round_trip, {context_.round_trip_times.get_estimate(site.site)});
   }
+  if (longest_round_trip) ++transaction.remote_round_count;
+  schedule_home_part(transaction, longest_round_trip.value_or(Duration{}));
   try_finish_round(transaction);
+}
+
+// Starts the home part when the remote parts arrive at their sites. Its locks are then held half as
+// long, it still has time to wait before the votes return, and all sites see transactions in nearly
+// the same order, which prevents most deadlocks. See journal/lock_scheduling.md.
+void Coordinator::schedule_home_part(Transaction& transaction, Duration longest_round_trip) {
+  SiteState* home = transaction.find_site(context_.site);
+  if (home == nullptr || home->part_index < 0) return;
+  TimePoint start_time = context_.now + longest_round_trip / 2;
+  start_time -= start_time.time_since_epoch() % home_part_granularity;
+  if (start_time <= context_.now) return send_execute(transaction, *home);
+  home->is_reply_pending = true;
+  deferred_home_parts_.emplace(start_time, transaction.id);
+}
+
+void Coordinator::start_due_home_parts() {
+  while (get_next_deadline() <= context_.now) {
+    const TransactionId id = deferred_home_parts_.begin()->second;
+    deferred_home_parts_.erase(deferred_home_parts_.begin());
+    if (Transaction* transaction = find_transaction(id)) {
+      send_execute(*transaction, *transaction->find_site(context_.site));
+    }
+  }
+}
+
+TimePoint Coordinator::get_next_deadline() const {
+  return deferred_home_parts_.empty() ? TimePoint::max() : deferred_home_parts_.begin()->first;
 }
 
 // Assigns the round's parts to sites. Fails, before any lock is taken, if one is unreachable.
@@ -198,8 +233,7 @@ std::optional<Error> Coordinator::enlist_sites(Transaction& transaction) {
   return std::nullopt;
 }
 
-void Coordinator::send_execute(Transaction& transaction, SiteState& site,
-                               std::uint32_t total_lock_count) {
+void Coordinator::send_execute(Transaction& transaction, SiteState& site) {
   proto::Round& round = *transaction.request.mutable_round();
   const std::size_t byte_count =
       site.part_index >= 0 ? estimate_size(round.parts(site.part_index)) : 0;
@@ -216,7 +250,10 @@ void Coordinator::send_execute(Transaction& transaction, SiteState& site,
   execute.set_remaining_us(std::max(transaction.deadline - context_.now, Duration{}).count());
   if (site.part_index < 0) return;
   *execute.mutable_part() = std::move(*round.mutable_parts(site.part_index));
-  execute.set_other_lock_count(total_lock_count - site.lock_count);
+  execute.set_other_lock_count(transaction.lock_count - site.lock_count);
+  SiteMask participant_sites = 0;
+  for (const SiteState& other : transaction.sites) participant_sites |= get_site_bit(other.site);
+  execute.set_participant_sites(participant_sites);
   const auto add_timeout = [&](Duration timeout) {
     execute.add_timeouts_us(std::min(timeout, 2 * kv::transaction_timeout).count());
   };
@@ -383,7 +420,7 @@ void Coordinator::end_transaction(Transaction& transaction, AttemptOutcome outco
   } else {
     ++statistics_.other_abort_count;
   }
-  tuner_.record_attempt_end(context_.now, outcome);
+  tuner_.record_attempt_end(context_.now, outcome, transaction.remote_round_count);
   running_serials_.erase(transaction.serial);
   transactions_.erase(TransactionId{transaction.id});
 }

@@ -11,6 +11,7 @@
 #include <memory>
 #include <optional>
 #include <tuple>
+#include <utility>
 
 #include "base/error.h"
 #include "proto/gateway.pb.h"
@@ -53,6 +54,9 @@ class Coordinator {
 
   // Starts the queued transactions unless admission is stopped.
   void admit_transactions();
+  // Starts the home parts that were deferred until now. Call it at get_next_deadline().
+  void start_due_home_parts();
+  TimePoint get_next_deadline() const;
   // Admits no more transactions, so that the running ones can finish before a handover.
   void stop_admission() { is_admission_stopped_ = true; }
   // Enforces deadlines and renews leases. Call it every sweep_interval, and when a site's leader
@@ -97,6 +101,8 @@ class Coordinator {
     proto::RoundRequest request;
     proto::RoundResult result;
     LogicalTime timestamp = 0;
+    std::uint32_t lock_count = 0;  // Held at, or requested in the current round from, any site.
+    std::uint32_t remote_round_count = 0;
     absl::InlinedVector<SiteState, 4> sites;
 
     SiteState* find_site(SiteId site);
@@ -112,7 +118,8 @@ class Coordinator {
 
   void start_round(Transaction& transaction);
   std::optional<Error> enlist_sites(Transaction& transaction);
-  void send_execute(Transaction& transaction, SiteState& site, std::uint32_t total_lock_count);
+  void schedule_home_part(Transaction& transaction, Duration longest_round_trip);
+  void send_execute(Transaction& transaction, SiteState& site);
   void send_lease_request(const Transaction& transaction, SiteState& site);
   void try_finish_round(Transaction& transaction);
   bool check_leases(Transaction& transaction);
@@ -135,6 +142,7 @@ class Coordinator {
   absl::btree_map<TransactionId, std::unique_ptr<Transaction>> transactions_;
   std::deque<TransactionId> admission_queue_;
   bool is_admission_stopped_ = false;
+  absl::btree_set<std::pair<TimePoint, TransactionId>> deferred_home_parts_;  // By start time.
   std::uint64_t next_serial_ = 1;
   absl::btree_set<std::uint64_t> running_serials_;
   absl::btree_map<GatewayKey, TimePoint> gateway_heard_times_;

@@ -7,6 +7,7 @@
 #include "base/time.h"
 #include "txn/logical_clock.h"
 #include "txn/outbox.h"
+#include "txn/round_trip_times.h"
 #include "txn/site_directory.h"
 #include "txn/site_log.h"
 
@@ -22,6 +23,7 @@ struct LeaderContext {
   std::function<void(std::function<void()> work, std::function<void()> on_done)> run_in_background;
   Random random;
   Outbox outbox;
+  RoundTripTimes round_trip_times;
   TimePoint now;  // The start of the current event.
   LogicalClock clock;
 

@@ -104,7 +104,23 @@ void Participant::on_round_finished(Branch& branch) {
 
 void Participant::on_round_aborted(Branch& branch, const Error& error) {
   send_abort_reply(branch.id, branch.round_number, error);
+  if (error.code == error_code::deadlock_detected) send_abort_to_participants(branch);
   end_branch(branch, false);
+}
+
+// The transaction cannot commit without the reply to this round, so its abort is certain. Telling
+// the other participants directly frees their locks half a round trip before the coordinator would.
+void Participant::send_abort_to_participants(const Branch& branch) {
+  const SiteId home_site = get_home_site(branch.id);
+  if (home_site == context_.site) return;
+  const SiteMask sites = branch.round->request->participant_sites() &
+                         ~(get_site_bit(home_site) | get_site_bit(context_.site));
+  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+    if ((sites & get_site_bit(site)) == 0) continue;
+    proto::Decision& decision = *context_.outbox.get_message(site).add_decisions();
+    decision.set_transaction_id(to_integer(branch.id));
+    decision.set_serial(branch.serial);
+  }
 }
 
 void Participant::prepare_branch(Branch& branch) {

@@ -61,6 +61,7 @@ class Participant final : private RoundExecutor::Listener {
   void prepare_branch(Branch& branch);
   void send_round_reply(TransactionId id);
   void send_abort_reply(TransactionId id, std::uint32_t round_number, const Error& error);
+  void send_abort_to_participants(const Branch& branch);
   void send_lease_reply(const proto::LeaseRequest& request);
   LogicalTime extend_lease(Branch& branch);
 

@@ -170,7 +170,7 @@ class Simulation {
     tuner::Tuner& tuner = tuners_.get_tuner(client.site);
     tuner.record_attempt_start(get_time(), client.retry_count);
     if (needs_unreachable_site(client)) {
-      tuner.record_attempt_end(get_time(), AttemptOutcome::other_abort);
+      tuner.record_attempt_end(get_time(), AttemptOutcome::other_abort, 0);
       return schedule_booking(client, 100ms);
     }
     const bool is_first = client.retry_count == 0;
