@@ -3,7 +3,6 @@ import asyncio
 import datetime
 import decimal
 import io
-import subprocess
 import uuid
 from pathlib import Path
 
@@ -158,17 +157,6 @@ def test_jdbc(cluster, table):
     assert_ten_bookings(cluster, table)
 
 
-@pytest.fixture
-def node_module_directory(tmp_path):
-    """Unpacks Debian's node-pg, which apt cannot install beside a Node.js from another source."""
-    subprocess.run(["apt-get", "download", "node-pg", "node-split2", "node-xtend"], cwd=tmp_path,
-                   check=True)
-    for package in tmp_path.glob("*.deb"):
-        subprocess.run(["dpkg", "--extract", package, tmp_path], check=True)
-    return tmp_path / "usr/share/nodejs"
-
-
-def test_node_postgres(cluster, table, node_module_directory):
-    cluster.run_client("env", f"NODE_PATH={node_module_directory}", "node",
-                       PROGRAM_DIRECTORY / "node_check.js", table)
+def test_node_postgres(cluster, table, node_command):
+    cluster.run_client(*node_command, PROGRAM_DIRECTORY / "node_check.js", table)
     assert_ten_bookings(cluster, table)

@@ -1,0 +1,112 @@
+#!/usr/bin/python3
+"""Searches for, books and cancels rail cargo slots. Connects by libpq's PG* variables."""
+import argparse
+import sys
+import time
+import uuid
+
+import psycopg
+
+RECONNECT_DELAY_SECONDS = 0.2
+RETRY_TIMEOUT_SECONDS = 60
+REFUSALS = {"slot_available": "the slot is sold out", "credit_available": "not enough credit"}
+
+
+def search_slots(connection, options):
+    slots = connection.execute(
+        "SELECT site, id, departs_at, price FROM slots WHERE route = %s AND departs_at > now() "
+        "ORDER BY departs_at LIMIT 20", [options.route])
+    return "\n".join("{}:{}  {:%Y-%m-%d %H:%M %Z}  {}".format(*slot) for slot in slots)
+
+
+def read_price(connection, options):
+    """Also checks that the rows exist, because an UPDATE of no row would not stop a booking."""
+    row = connection.execute(
+        "SELECT price FROM slots, customers WHERE slots.site = %s AND slots.id = %s "
+        "AND customers.site = %s AND customers.id = %s",
+        [*options.slot, *options.customer]).fetchone()
+    return row[0] if row else sys.exit("no such customer or slot")
+
+
+def book_slot(connection, options):
+    site, customer_id = options.customer
+    price = read_price(connection, options)
+    try:
+        with connection.pipeline():  # One WAN round trip.
+            connection.execute("BEGIN")
+            # The first error wins, so a repeated request is recognized even if it took the last
+            # unit.
+            connection.execute("INSERT INTO bookings VALUES (%s, %s, %s, %s, %s, %s)",
+                               [site, options.request_id, customer_id, *options.slot, price])
+            connection.execute(
+                "UPDATE customers SET credit = credit - %s WHERE site = %s AND id = %s",
+                [price, *options.customer])
+            connection.execute(
+                "UPDATE slot_capacity SET available = available - 1 WHERE site = %s AND id = %s",
+                options.slot)
+            connection.execute("COMMIT")
+    except psycopg.errors.UniqueViolation:
+        connection.rollback()
+        return f"already booked {options.request_id}"
+    except psycopg.errors.CheckViolation as error:
+        sys.exit(REFUSALS[error.diag.constraint_name])
+    return f"booked {options.request_id}"
+
+
+def cancel_booking(connection, options):
+    site, customer_id = options.customer
+    with connection.transaction():
+        booking = connection.execute(
+            "UPDATE bookings SET is_canceled = true WHERE site = %s AND request_id = %s "
+            "AND customer_id = %s AND NOT is_canceled RETURNING price, slot_site, slot_id",
+            [site, options.request_id, customer_id]).fetchone()
+        if not booking:
+            return "no open booking has this request id"
+        price, *slot = booking
+        connection.execute("UPDATE customers SET credit = credit + %s WHERE site = %s AND id = %s",
+                           [price, *options.customer])
+        connection.execute(
+            "UPDATE slot_capacity SET available = available + 1 WHERE site = %s AND id = %s", slot)
+    return f"canceled {options.request_id}"
+
+
+def run_with_retries(command, options):
+    """Every command is idempotent, so an unknown outcome is retried like an abort."""
+    deadline = time.monotonic() + RETRY_TIMEOUT_SECONDS
+    connection = psycopg.connect(autocommit=True)
+    while True:
+        try:
+            if connection.closed:
+                time.sleep(RECONNECT_DELAY_SECONDS)
+                connection = psycopg.connect(autocommit=True)
+            connection.rollback()
+            return command(connection, options)
+        except psycopg.OperationalError as error:
+            is_retryable = error.sqlstate in ("40001", "40P01", "40003") or connection.closed
+            if not is_retryable or time.monotonic() > deadline:
+                raise
+
+
+def parse_key(text):
+    site, row_id = text.split(":")
+    return int(site), int(row_id)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    search, book, cancel = map(commands.add_parser, ["search", "book", "cancel"])
+    search.add_argument("route")
+    book.add_argument("--slot", type=parse_key, required=True, metavar="SITE:ID")
+    for command in (book, cancel):
+        command.add_argument("--customer", type=parse_key, required=True, metavar="SITE:ID")
+        command.add_argument("--request-id", type=uuid.UUID, required=True)
+    search.set_defaults(command=search_slots)
+    book.set_defaults(command=book_slot)
+    cancel.set_defaults(command=cancel_booking)
+    options = parser.parse_args()
+    print(run_with_retries(options.command, options))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,21 @@
+// Books in one round trip, through the procedure in schema.sql.
+const { randomUUID } = require('crypto');
+const { Client } = require('pg');
+
+async function bookSlot() {
+  const client = new Client();
+  await client.connect();
+  const requestId = randomUUID();
+  for (;;) {
+    try {
+      await client.query('CALL book($1, $2, $3, $4, $5, $6)', [requestId, 1, 1, 2, 1, 450]);
+      break;
+    } catch (error) {
+      if (!['40001', '40P01'].includes(error.code)) throw error;
+    }
+  }
+  console.log('booked', requestId);
+  await client.end();
+}
+
+bookSlot();

@@ -1,0 +1,23 @@
+"""Books in one round trip: in autocommit mode, one string is one transaction."""
+import uuid
+
+import psycopg2
+
+BOOKING = """
+    INSERT INTO bookings
+      VALUES (%(site)s, %(request)s, %(customer)s, %(slot_site)s, %(slot)s, %(price)s);
+    UPDATE customers SET credit = credit - %(price)s WHERE site = %(site)s AND id = %(customer)s;
+    UPDATE slot_capacity SET available = available - 1 WHERE site = %(slot_site)s AND id = %(slot)s
+"""
+
+connection = psycopg2.connect("")
+connection.autocommit = True
+values = {"request": str(uuid.uuid4()), "site": 1, "customer": 1, "slot_site": 2, "slot": 1,
+          "price": 450}
+while True:
+    try:
+        connection.cursor().execute(BOOKING, values)
+        break
+    except (psycopg2.errors.SerializationFailure, psycopg2.errors.DeadlockDetected):
+        continue
+print("booked", values["request"])
