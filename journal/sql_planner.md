@@ -61,6 +61,33 @@ falls back to the original text after any error. The comparison tests run every 
 Known weakness: a statement that is too large to cache pays that parsing cost every time, on the
 gateway's thread. Bulk loads should use COPY.
 
+## Larger queries beside PostgreSQL
+
+600,000 rows on 3 sites of one node, RTT 1 to 2 ms, against one PostgreSQL 15 without fsync; best of 3
+(the two slow rows: one run), on a loaded machine, so only the ratios mean much.
+
+| Query | ms | PostgreSQL |
+|---|---|---|
+| GROUP BY with 1,000 groups | 44 | 60 |
+| Return 300,000 rows | 209 | 96 |
+| Join by key, 10,000 outer rows | 49 | 58 |
+| Hash join, 150,000 by 300,000 rows | 564 | 141 |
+| Correlated EXISTS, 10,000 outer rows | 72 | 57 |
+| CREATE INDEX, online | 1,470 | 330 |
+| INSERT with 20,000 rows of literals | 371 | 141 |
+| Unindexed column IN a subquery of 2,000 values | 4,710, then 64 | 38 |
+| Correlated subquery in the select list, LIMIT 10 | 2,233, then 10 | 1 to 2 |
+
+The last two were the worst gaps. An IN list was searched linearly for each row; constant lists are now
+sorted once. A correlated subquery ran for every row before LIMIT; now LIMIT goes first, unless a
+condition or a sort key needs the subquery.
+
+## Bounding the gateway's work
+
+The first limit counted values in joins and series. It missed `SELECT repeat('x', 1e7) FROM
+generate_series(...)` and wide select lists. One byte budget for each execution now covers all steps.
+A statement that uses all of it still occupies its gateway thread for up to a few seconds.
+
 ## Bounding the parser's recursion
 
 Counting operators in the whole query would refuse ordinary multi-row INSERTs. Counting between commas

@@ -113,11 +113,22 @@ Value evaluate_coalesce(const Expression& expression, const EvaluationContext& c
   return {};
 }
 
+// The `index` of an in_list whose items are constants in ascending order.
+constexpr std::uint32_t sorted_list_marker = 1;
+
+bool is_less(const Value& left, const Value& right) { return compare_values(left, right) < 0; }
+
 Value evaluate_in_list(const Expression& expression, const EvaluationContext& context) {
   const Operand operand(expression.arguments[0], context);
   if (operand->is_null()) return {};
+  const auto items = std::span(expression.arguments).subspan(1);
+  if (expression.index == sorted_list_marker) {
+    if (std::ranges::binary_search(items, *operand, is_less, &Expression::value))
+      return Value(true);
+    return items.back().value.is_null() ? Value() : Value(false);
+  }
   bool has_null = false;
-  for (const Expression& argument : std::span(expression.arguments).subspan(1)) {
+  for (const Expression& argument : items) {
     const Operand element(argument, context);
     if (compare_values(*operand, *element) == 0) return Value(true);
     has_null = has_null || element->is_null();
@@ -175,6 +186,14 @@ void fold_constants(Expression& expression, const EvaluationContext& context) {
     const auto is_constant = [](const Expression& argument) {
       return argument.kind == ExpressionKind::constant;
     };
+    if (node.kind == ExpressionKind::in_list && node.arguments.size() > 1 &&
+        node.index != sorted_list_marker) {
+      const auto items = std::span(node.arguments).subspan(1);
+      if (std::ranges::all_of(items, is_constant)) {
+        std::ranges::sort(items, is_less, &Expression::value);
+        node.index = sorted_list_marker;
+      }
+    }
     if (is_constant(node) || node.kind == ExpressionKind::column ||
         !std::ranges::all_of(node.arguments, is_constant) || is_volatile(node)) {
       return;

@@ -20,6 +20,7 @@ bool evaluate_condition(const Expression& condition, const EvaluationContext& co
 
 // Replaces the subtrees that need no column and are not volatile with their values, for use on many
 // rows. A subtree that fails is kept, so that only a row that reaches it reports the error.
+// An IN list of constants is sorted for binary search.
 void fold_constants(Expression& expression, const EvaluationContext& context);
 
 }  // namespace interlock::sql

@@ -36,9 +36,7 @@ std::size_t count_input_columns(const BoundSelect& select) {
   return (select.from ? select.from->column_count : 0) + select.correlated.subqueries.size();
 }
 
-// Plans the rows that FROM and WHERE produce.
-PlanPointer plan_input_rows(BoundSelect& select) {
-  if (!select.from) return add_filter(plan_values({.rows = {{}}}), std::move(select.conditions));
+std::vector<bool> find_used_columns(const BoundSelect& select) {
   std::vector<bool> is_used(count_input_columns(select));
   mark_join_columns(*select.from, is_used);
   mark_columns(select.conditions, is_used);
@@ -47,11 +45,16 @@ PlanPointer plan_input_rows(BoundSelect& select) {
     mark_columns({&aggregate.argument, 1}, is_used);
   }
   for (const CorrelatedSubquery& subquery : select.correlated.subqueries) {
-    for (const OuterReference& reference : subquery.outer_references)
-      is_used[reference.column] = true;
+    for (const OuterReference& outer : subquery.outer_references) is_used[outer.column] = true;
     if (subquery.test) mark_columns({&*subquery.test, 1}, is_used);
   }
+  return is_used;
+}
 
+// Plans the rows that FROM and WHERE produce.
+PlanPointer plan_input_rows(BoundSelect& select) {
+  if (!select.from) return add_filter(plan_values({.rows = {{}}}), std::move(select.conditions));
+  const std::vector<bool> is_used = find_used_columns(select);
   std::vector<Expression> from_conditions;
   std::vector<Expression> correlated_conditions;
   for (Expression& condition : select.conditions) {
@@ -136,9 +139,45 @@ PlanPointer plan_outputs(BoundSelect& select) {
   return add_projection(plan_input_rows(select), input_column_count, select.outputs);
 }
 
+// True if there are correlated subqueries, and only the rows that LIMIT keeps need them.
+bool can_limit_before_subqueries(const BoundSelect& select) {
+  if (select.correlated.subqueries.empty() || !select.limit.count || select.is_aggregate ||
+      select.is_distinct) {
+    return false;
+  }
+  const auto must_precede_limit = [&](const Expression& expression) {
+    return uses_column_from(expression, select.from->column_count) || is_volatile(expression);
+  };
+  return std::ranges::none_of(select.conditions, must_precede_limit) &&
+         std::ranges::none_of(select.sort_keys, [&](const SortKey& key) {
+           return must_precede_limit(select.outputs[key.column]);
+         });
+}
+
+PlanPointer plan_limit_before_subqueries(BoundSelect select, std::size_t column_count) {
+  const std::size_t from_column_count = select.from->column_count;
+  const std::vector<bool> is_used = find_used_columns(select);
+  std::vector<CorrelatedSubquery> subqueries = std::exchange(select.correlated.subqueries, {});
+  std::vector<Expression> outputs = std::exchange(select.outputs, {});
+  // These values are only passed on, so their types do not matter.
+  for (std::uint32_t column = 0; column < from_column_count; ++column) {
+    select.outputs.push_back(is_used[column] ? make_column(column, {}) : make_constant({}, {}));
+  }
+  for (SortKey& key : select.sort_keys) {
+    select.outputs.push_back(outputs[key.column]);
+    key.column = select.outputs.size() - 1;
+  }
+  outputs.resize(column_count);
+  PlanPointer plan = add_correlated_subqueries(plan_select(std::move(select), from_column_count),
+                                               std::move(subqueries));
+  return add_projection(std::move(plan), is_used.size(), std::move(outputs));
+}
+
 }  // namespace
 
 PlanPointer plan_select(BoundSelect select, std::size_t column_count) {
+  if (can_limit_before_subqueries(select))
+    return plan_limit_before_subqueries(std::move(select), column_count);
   PlanPointer plan = plan_outputs(select);
   if (select.is_distinct) plan = add_distinct(std::move(plan));
   plan = add_limit(add_sort(std::move(plan), std::move(select.sort_keys)), std::move(select.limit));

@@ -30,7 +30,7 @@ Continuation get_body_continuation(const BoundStatement& statement) {
 }
 
 // Replaces the item of `test`, the parameter for a subquery or a cast of it, with `rows`.
-void expand_value_list(Expression& test, const std::vector<Row>& rows) {
+void expand_value_list(Expression& test, const std::vector<Row>& rows, Environment& environment) {
   if (rows.empty()) {
     test = make_constant(Value(false), TypeId::boolean);
     return;
@@ -42,6 +42,10 @@ void expand_value_list(Expression& test, const std::vector<Row>& rows) {
       if (node.kind == ExpressionKind::parameter) node = make_constant(row.front(), node.type);
     });
   }
+  // The operand is left out: the slots of its own subqueries may not be set yet.
+  Expression operand = std::exchange(test.arguments.front(), make_column(0, item.type));
+  fold_constants(test, {.environment = environment});
+  test.arguments.front() = std::move(operand);
 }
 
 bool is_value_list_test(const Expression& node, std::uint32_t slot) {
@@ -52,7 +56,7 @@ bool is_value_list_test(const Expression& node, std::uint32_t slot) {
 }
 
 void substitute_value_list(BoundStatement& statement, std::uint32_t slot,
-                           const std::vector<Row>& rows) {
+                           const std::vector<Row>& rows, Environment& environment) {
   if (rows.size() > max_value_list_size) {
     throw_error(error_code::program_limit_exceeded,
                 "subquery of IN returned {} distinct values, which exceeds max_value_list_size={}",
@@ -60,7 +64,7 @@ void substitute_value_list(BoundStatement& statement, std::uint32_t slot,
   }
   visit_expressions(statement, [&](Expression& expression) {
     rewrite_nodes(expression, [&](Expression& node) {
-      if (is_value_list_test(node, slot)) expand_value_list(node, rows);
+      if (is_value_list_test(node, slot)) expand_value_list(node, rows, environment);
     });
   });
 }
@@ -90,22 +94,22 @@ class SubqueryNode final : public PlanNode {
     std::vector<PlanRun> runs = make_runs(plans_, execution.parameters);
     std::vector<StatementResult> results = co_await run_in_merged_rounds(
         execution, std::move(runs), order_, std::min(continuation, body_continuation_));
-    const PlanPointer planned_body = apply_results(results, execution.parameters);
+    const PlanPointer planned_body = apply_results(results, execution);
     const PlanNode& body = body_ != nullptr ? *body_ : *planned_body;
     co_return co_await body.run(execution, continuation);
   }
 
  private:
   // Stores the results in their slots. Returns the body's plan if it depends on a value list.
-  PlanPointer apply_results(std::span<StatementResult> results, std::span<Value> slots) const {
+  PlanPointer apply_results(std::span<StatementResult> results, const Execution& execution) const {
     std::optional<BoundStatement> statement = unplanned_body_;
     for (std::size_t index = 0; index < subqueries_.size(); ++index) {
       const Subquery& subquery = subqueries_[index];
       std::vector<Row>& rows = results[index].rows;
       if (subquery.use == SubqueryUse::value_list) {
-        substitute_value_list(*statement, subquery.slot, rows);
+        substitute_value_list(*statement, subquery.slot, rows, execution.environment);
       } else {
-        slots[subquery.slot] = take_subquery_value(subquery.use, rows);
+        execution.parameters[subquery.slot] = take_subquery_value(subquery.use, rows);
       }
     }
     return statement ? plan_statement(std::move(*statement)) : nullptr;

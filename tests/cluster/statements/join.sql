@@ -36,6 +36,9 @@ SELECT max(total) FROM (SELECT sum(amount) AS total FROM bookings GROUP BY site)
 SELECT route FROM routes r WHERE EXISTS (SELECT FROM slots WHERE route = r.route AND available > 4);
 SELECT id FROM customers c WHERE site < 3 AND NOT EXISTS (SELECT 1 FROM bookings b WHERE (b.site, b.customer_id) = (c.site, c.id));
 SELECT name, (SELECT sum(amount) FROM bookings WHERE customer_id = c.id) AS total FROM customers c ORDER BY total, name LIMIT 5;
+SELECT (SELECT distance FROM routes WHERE route = s.route), price FROM slots s WHERE id > 2 ORDER BY site DESC, id + 1 LIMIT 3 OFFSET 1;
+SELECT b.id, b.amount IN (SELECT available FROM slots WHERE id = c.id) FROM bookings b JOIN customers c USING (id) ORDER BY 1 LIMIT 5;
+SELECT id, amount + (SELECT 1) IN (SELECT nullif(available, 3) * 1.0 FROM slots), (SELECT 2) IN (SELECT id FROM slots) FROM bookings;
 SELECT id, amount IN (SELECT nullif(available, 2) FROM slots WHERE id <= slot_id) FROM bookings;
 SELECT id FROM bookings WHERE amount NOT IN (SELECT available FROM slots WHERE id < slot_id AND site = slot_site);
 SELECT site, sum((SELECT distance FROM routes WHERE route = s.route)) FROM slots s GROUP BY site;
