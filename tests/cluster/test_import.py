@@ -127,6 +127,24 @@ def test_resumes_after_being_killed(keyless_importer):
     assert importer.read_ids() == [-1, *ids]
 
 
+def test_continues_without_duplicates_when_its_node_is_killed(create_cluster, tmp_path):
+    cluster = create_cluster(site_count=1)
+    importer, ids = create_importer(cluster, "routes", tmp_path, ")"), list(range(20_000))
+    importer.path.write_text(HEADER + format_records(ids))
+    node = cluster.wait_for_leader(1)["node"]
+    with subprocess.Popen([*importer.command, "--chunk-rows=5", "--jobs=4"],
+                          env=cluster.get_environment(1, node)) as process:
+        try:
+            wait_until(importer.read_rows)
+            cluster.run_command("kill", site=1, node=node)
+            assert process.poll() is None
+            cluster.run_command("restart", site=1, node=node)
+            assert process.wait(300) == 0
+        finally:
+            process.kill()
+    assert importer.read_ids() == ids
+
+
 def test_resumes_after_an_invalid_record_is_removed(keyless_importer):
     before, after = format_records(range(55)), format_records(range(55, 200))
     options = ("--chunk-rows=10", "--jobs=8")
