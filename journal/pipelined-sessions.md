@@ -34,6 +34,14 @@ replies, and PostgreSQL reverts SET at the error, not at the ROLLBACK.
 A repeated attempt at first got a new deadline, and then a limit of 4 s on when it could start.
 The simulation showed that 4 s and 28.5 s exceed 30 s, so it now inherits the deadline.
 
+## Flush before Sync
+
+Timing each driver's example at 500 ms showed that node-postgres 8.8 took two round trips for one
+CALL. It sends Flush and then Sync, in separate writes, and the Flush ran a round without the commit.
+A Flush after Execute now waits up to 1 ms for a Sync. Only looking at the bytes already received
+would make the second round trip depend on a race. The cost is 1 ms for clients that really wait
+after Flush.
+
 ## CPU
 
 `build/gateway_benchmark`, one booking of 8 rows, on a machine with a load of 30 to 50 on 32 cores:
@@ -43,6 +51,7 @@ The simulation showed that 4 s and 28.5 s exceed 30 s, so it now inherits the de
 | 2 connections | 13 µs | 15 µs | 16 µs |
 | 300 connections, three runs | 43 to 49 µs | 44 to 56 µs | 46 to 53 µs |
 | The same, with counted operations | 33 to 47 µs | 43 to 53 µs | 35 to 42 µs |
+| The same, later, with sliced results; one run | 29 µs | 32 µs | 33 µs |
 
 The target was 20 µs, and only the first row meets it. The instructions are cheap; the cost is
 cache misses on the state of 300 bookings in flight, spread over the whole profile with no function

@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t length_size = 4;
 constexpr std::size_t max_buffered_output_bytes = std::size_t{256} << 10;
 constexpr std::size_t max_retained_buffer_bytes = std::size_t{64} << 10;
+constexpr Duration sync_wait_timeout = 1ms;
 
 // No client waits for an answer to these without sending Sync or Flush.
 bool is_deferrable(char type) {
@@ -103,17 +104,34 @@ Task<std::string_view> ClientStream::read_startup_packet() {
   co_return take_input(*end_offset).substr(length_size);
 }
 
+// node-postgres 8.8 sends Flush and then Sync, in separate writes. Answering that Flush would put
+// the commit in a second WAN round. `offset` counts from read_offset_.
+Task<bool> ClientStream::is_sync_next(std::size_t offset) {
+  if (read_offset_ + offset == input_.size()) {
+    const auto timer = engine_.start_timer(sync_wait_timeout, [this] { resume_waiter(); });
+    co_await wait_for_input();
+  }
+  const bool is_sync =
+      std::string_view(input_).substr(read_offset_ + offset).starts_with(frontend::sync);
+  co_return is_sync;
+}
+
 Task<> ClientStream::read_batch(std::size_t message_size_limit) {
   check_interruption();
   std::size_t batch_size = 0;
+  bool has_execute = false;
   for (bool is_complete = false; !is_complete;) {
-    if (const auto end_offset = find_frame_end(batch_size + 1, message_size_limit)) {
-      is_complete = !is_deferrable(input_[read_offset_ + batch_size]) ||
-                    *end_offset >= std::min(max_batch_bytes, message_size_limit);
-      batch_size = *end_offset;
-    } else {
+    const auto end_offset = find_frame_end(batch_size + 1, message_size_limit);
+    if (!end_offset) {
       co_await wait_for_input();
+      continue;
     }
+    const char type = input_[read_offset_ + batch_size];
+    batch_size = *end_offset;
+    has_execute |= type == frontend::execute;
+    bool can_continue = is_deferrable(type);
+    if (type == frontend::flush && has_execute) can_continue = co_await is_sync_next(batch_size);
+    is_complete = !can_continue || batch_size >= std::min(max_batch_bytes, message_size_limit);
   }
   batch_.clear();
   MessageReader reader(take_input(batch_size));

@@ -14,6 +14,7 @@
 #include "base/task.h"
 #include "pgwire/connection.h"
 #include "pgwire/message_reader.h"
+#include "sql/session/engine.h"
 
 namespace interlock::pgwire {
 
@@ -33,7 +34,8 @@ struct ConnectionEnd {
 // The tasks throw ConnectionEnd for a malformed frame, and after interrupt().
 class ClientStream {
  public:
-  explicit ClientStream(Transport& transport) : transport_(transport) {}
+  ClientStream(Transport& transport, sql::Engine& engine)
+      : transport_(transport), engine_(engine) {}
 
   // These may resume the coroutine.
   void receive_bytes(std::string_view bytes);
@@ -68,12 +70,14 @@ class ClientStream {
   };
 
   Suspension wait_for_input();
+  Task<bool> is_sync_next(std::size_t offset);
   void resume_waiter();
   void check_interruption() const;
   std::optional<std::size_t> find_frame_end(std::size_t length_offset, std::size_t limit) const;
   std::string_view take_input(std::size_t end_offset);
 
   Transport& transport_;
+  sql::Engine& engine_;
   std::string input_;
   std::size_t read_offset_ = 0;
   std::string batch_bytes_;  // A copy, because input_ grows while a batch runs.

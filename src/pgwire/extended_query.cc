@@ -267,7 +267,9 @@ Task<> CommandProcessor::start_portal(Portal& portal, std::size_t row_limit) {
     portal.result = std::move(result);
     write_portal_rows(portal, description);
   });
-  const bool ends_batch = !unread.empty() && unread.front().type == frontend::sync;
+  const bool ends_batch =
+      !unread.empty() && unread.back().type == frontend::sync &&
+      (unread.size() == 1 || (unread.size() == 2 && unread.front().type == frontend::flush));
   return session_.execute_statement(statement, portal.parameters, ends_batch);
 }
 

@@ -82,7 +82,7 @@ class ClientConnection final : public Connection {
       : server_(server),
         options_(options),
         key_(server.register_connection(*this)),
-        stream_(transport),
+        stream_(transport, server.get_engine()),
         task_(run_connection()) {
     task_.start();
   }

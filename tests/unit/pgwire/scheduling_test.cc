@@ -29,6 +29,19 @@ TEST_F(SchedulingTest, PipelineSplitAtEveryByteIsStillOneRound) {
   EXPECT_EQ(transactions.rounds.size(), 1);
 }
 
+TEST_F(SchedulingTest, FlushRunsARoundUnlessSyncFollowsAtOnce) {
+  std::string flushed = encode_pipeline({decrement_at(2)});
+  flushed.replace(flushed.size() - 5, 5, encode_message('H'));
+  EXPECT_EQ(exchange(flushed), "");
+  EXPECT_EQ(exchange(encode_message('S')), "UPDATE 1, I");
+  EXPECT_EQ(transactions.rounds.size(), 1);
+
+  exchange(flushed);
+  advance_time(1ms);
+  EXPECT_EQ(exchange(""), "UPDATE 1, ");
+  EXPECT_FALSE(transactions.rounds.back().commit());
+}
+
 TEST_F(SchedulingTest, SimpleQueryCommitsInOneRound) {
   EXPECT_EQ(exchange(encode_query(decrement_at(1) + ";" + decrement_at(2) + " RETURNING n")),
             "UPDATE 1, UPDATE 1, I");
