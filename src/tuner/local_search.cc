@@ -21,14 +21,14 @@ constexpr double min_distance = 0.12;
 constexpr double max_distance = 0.7;
 constexpr double distance_adaptation_rate = 0.15;
 constexpr double long_table_distance = 1;
-constexpr double balancing_distance = 0.3;
+constexpr double balancing_distance = 0.25;
 
 // A gain's strength is its size in standard errors. Noise alone has a mean strength of 0.8.
 constexpr double target_strength = 1;
 constexpr double clear_strength = 2;
 constexpr double max_strength = 4;
 constexpr double step_per_strength = 0.35;
-constexpr double balancing_step_per_strength = 0.09;
+constexpr double balancing_step_per_strength = 0.11;
 
 // The largest multiples of a change to apply.
 constexpr double max_first_step = 1;

@@ -22,7 +22,8 @@ class SearchSpace {
   // Returns `table` moved by `multiple` times `change`.
   TimeoutsMs apply_change(const TimeoutsMs& table, const proto::TableChange& change,
                           double multiple) const;
-  // Returns `table` moved by the share `weight` of its distance to the median of `targets`.
+  // Returns `table` moved by the share `weight` of its distance to the median of `targets`, which
+  // must not be empty.
   TimeoutsMs approach_median(const TimeoutsMs& table, std::span<const TimeoutsMs> targets,
                              double weight) const;
   // Returns `timeout_ms` with its coordinate raised by log(factor).

@@ -8,8 +8,11 @@ namespace {
 
 // Added to each count, so that a window without commits has a finite logarithm.
 constexpr double prior_commit_count = 2;
-// A site that is 12% slower than the mean weighs twice as much.
-constexpr double fairness_exponent = 6;
+// A site's weight is its slowdown to this power. Solo trials balance the sites, so there a site
+// that is 12% slower weighs twice as much. In joint trials such uneven weights would only add
+// noise.
+constexpr double solo_fairness_exponent = 6;
+constexpr double joint_fairness_exponent = 2;
 constexpr double max_slowdown = 1.5;
 
 double get_in_flight_seconds(const proto::TrialReport& report) {
@@ -53,6 +56,8 @@ TrialScore compute_score(const TrialReports& reports, SiteId site) {
   score.timeouts_per_commit = timeout_count / (commit_count + 1);
   if (in_flight_seconds <= 0) return score;
 
+  const double fairness_exponent =
+      own_report.is_joint() ? joint_fairness_exponent : solo_fairness_exponent;
   double own_weight = 0;
   double changed_weight = 0;
   double weighted_gain = 0;

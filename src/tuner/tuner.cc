@@ -59,7 +59,8 @@ Tuner::Tuner(const TunerOptions& options, SiteId site, SiteId site_count,
       random_(seed),
       table_(make_initial_table(options)),
       is_pinned_(state.is_pinned()),
-      schedule_(site, site_count, state.trial_number(), now) {
+      last_applied_trial_(state.last_applied_trial()),
+      schedule_(site, site_count, last_applied_trial_, now) {
   // With the tuner off, the setting takes precedence over what was learned before.
   if (!state.timeouts_ms().empty() && (is_pinned_ || is_learning())) {
     table_ = make_table(state.timeouts_ms());
@@ -108,7 +109,7 @@ TunerOutput Tuner::advance_time(TimePoint now) {
     proto::TunerState& state = output.state.emplace();
     state.mutable_timeouts_ms()->Add(table_.begin(), table_.end());
     state.set_is_pinned(is_pinned_);
-    state.set_trial_number(schedule_.get_plan().number());
+    state.set_last_applied_trial(last_applied_trial_);
   }
   return output;
 }
@@ -216,19 +217,23 @@ void Tuner::report_windows(proto::TrialReport report) {
   report.set_can_propose(is_learning());
   report.set_is_joint(trial_ && trial_->is_joint);
   report.set_rounds_per_commit(profile_.get_rounds_per_commit());
+  report.set_last_applied_trial(last_applied_trial_);
   if (is_cooperating()) report.mutable_timeouts_ms()->Add(table_.begin(), table_.end());
   schedule_.add_report(site_, report);
   *pending_message_.emplace().mutable_report() = std::move(report);
 }
 
 void Tuner::finish_trial(TimePoint now) {
+  if (trial_ && is_cooperating()) catch_up_with_peers();
   if (trial_ && has_transactions(schedule_.get_reports())) {
     learn_from_trial();
     history_.push_back(*trial_);
     if (history_.size() > max_history_size) history_.pop_front();
   }
   trial_.reset();
-  profile_.record_trial(schedule_.get_plan(), schedule_.get_reports(), site_);
+  if (schedule_.is_trial_valid()) {
+    profile_.record_trial(schedule_.get_plan(), schedule_.get_reports(), site_);
+  }
   schedule_.finish_trial(now, get_message_timeout());
 }
 
@@ -251,8 +256,13 @@ void Tuner::learn_from_trial() {
   const double multiple = uses_joint_trials() && !trial.is_joint
                               ? compute_balancing_step(gain)
                               : search_.record_gain(trial.change, gain);
-  // The reports hold the peers' tables from before this step, so approach them first.
-  if (is_cooperating()) approach_peers();
+  // A site keeps a difference from its peers only while trials keep supporting it. Their tables are
+  // from before this trial's step, so this comes first.
+  if (is_cooperating()) {
+    table_ = get_search_space().approach_median(table_, get_peer_tables(last_applied_trial_),
+                                                peer_table_weight);
+  }
+  last_applied_trial_ = trial.plan.number();
   table_ = get_search_space().apply_change(table_, trial.change, multiple);
   if (trial.score.timeouts_per_commit < light_timeouts_per_commit) {
     table_ = get_search_space().approach_median(table_, {&default_table, 1}, default_table_weight);
@@ -260,15 +270,24 @@ void Tuner::learn_from_trial() {
   is_state_dirty_ = true;
 }
 
-// A site keeps a difference from similar sites only while trials keep supporting it.
-void Tuner::approach_peers() {
+// Returns the tables of the cooperating sites with similar transactions, this one included.
+std::vector<TimeoutsMs> Tuner::get_peer_tables(std::uint64_t min_applied_trial) const {
   std::vector<TimeoutsMs> tables;
   for (const auto& [source, report] : schedule_.get_reports()) {
-    if (report.timeouts_ms().empty() || !profile_.is_similar(report.rounds_per_commit())) continue;
-    tables.push_back(make_table(report.timeouts_ms()));
+    if (!report.timeouts_ms().empty() && report.last_applied_trial() >= min_applied_trial &&
+        profile_.is_similar(report.rounds_per_commit())) {
+      tables.push_back(make_table(report.timeouts_ms()));
+    }
   }
+  return tables;
+}
+
+// A site that missed trials has a stale table, which can cost every site as much as a selfish one.
+void Tuner::catch_up_with_peers() {
+  const std::vector<TimeoutsMs> tables = get_peer_tables(last_applied_trial_ + 1);
   if (tables.empty()) return;
-  table_ = get_search_space().approach_median(table_, tables, peer_table_weight);
+  table_ = get_search_space().approach_median(table_, tables, 1);
+  is_state_dirty_ = true;
 }
 
 void Tuner::replace_table(const TimeoutsMs& table) {

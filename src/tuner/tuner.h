@@ -7,6 +7,7 @@
 #include <optional>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "base/error.h"
 #include "base/ids.h"
@@ -101,7 +102,8 @@ class Tuner {
   void report_windows(proto::TrialReport report);
   void finish_trial(TimePoint now);
   void learn_from_trial();
-  void approach_peers();
+  std::vector<TimeoutsMs> get_peer_tables(std::uint64_t min_applied_trial) const;
+  void catch_up_with_peers();
   // For operator commands: the running trial no longer says anything about the table.
   void replace_table(const TimeoutsMs& table);
   void update_active_table();
@@ -115,6 +117,7 @@ class Tuner {
   TimeoutsMs table_;
   TimeoutsMs active_table_;  // table_ with the change of the current window.
   bool is_pinned_ = false;
+  std::uint64_t last_applied_trial_;
 
   LoadMeter meter_;
   LoadProfile profile_;

@@ -48,10 +48,11 @@ struct Scenario {
   double customer_pool = 300;
   double slot_pool = 850;
   double wagon_pool = 850;
-  double skew = 1;       // A row's rank is pool * uniform^skew.
-  double hub_share = 0;  // The share of remote rows that live at site 1.
-  double rtt_scale = 1;  // Of round trips from 80 to 120 ms.
-  double message_loss = 0;
+  double skew = 1;             // A row's rank is pool * uniform^skew.
+  double hub_share = 0;        // The share of remote rows that live at site 1.
+  double rtt_scale = 1;        // Of round trips from 80 to 120 ms.
+  double delay_jitter_ms = 1;  // The most that a request arrives late.
+  double message_loss = 0;     // The share of the tuners' messages that is lost.
 
   // The defaults are what the product does. The rest is for journal/lock-scheduling.md.
   Resolution resolution = Resolution::timeout;

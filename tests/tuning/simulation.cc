@@ -254,7 +254,8 @@ class Simulation {
       const Duration delay = get_delay(attempt.home_site, part.site);
       const double share = delay == 0us ? scenario_.home_delay : scenario_.remote_delay;
       const double slack_ms = 2 * to_milliseconds(longest_delay - delay);
-      const double jitter_ms = delay == 0us ? 0 : random_.draw_uniform();
+      const double jitter_ms =
+          delay == 0us ? 0 : random_.draw_uniform(0, scenario_.delay_jitter_ms);
       schedule_part<&Simulation::acquire_locks>(
           delay + from_milliseconds(share * slack_ms + jitter_ms), attempt, part.site);
     }

@@ -156,7 +156,7 @@ TEST_F(TunerTest, IsolatedSiteKeepsItsTableAndRejoins) {
   EXPECT_THAT(get_verdicts(0), ElementsAre("discarded"));
   EXPECT_NEAR(get_learned_timeout_ms(1), 100, 30);
   isolated_site = -1;
-  run_for(240s);
+  run_for(20s);
   for (int site = 0; site < site_count; ++site) EXPECT_NEAR(get_learned_timeout_ms(site), 100, 35);
 }
 
