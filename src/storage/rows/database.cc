@@ -66,7 +66,7 @@ rocksdb::Options make_options(const std::filesystem::path& path, std::size_t blo
   options.level_compaction_dynamic_level_bytes = true;
   options.max_bytes_for_level_base = std::uint64_t{512} << 20;
   options.max_bytes_for_level_multiplier = 8;
-  options.level0_file_num_compaction_trigger = 6;
+  options.level0_file_num_compaction_trigger = 12;
   // RowStore::is_overloaded() is the only flow control.
   options.level0_slowdown_writes_trigger = INT_MAX / 4;
   options.level0_stop_writes_trigger = INT_MAX / 4;

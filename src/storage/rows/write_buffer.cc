@@ -2,11 +2,10 @@
 
 #include <absl/container/inlined_vector.h>
 #include <absl/hash/hash.h>
-#include <sys/mman.h>
 
 #include <algorithm>
 #include <cstring>
-#include <new>
+#include <utility>
 
 #include "base/check.h"
 
@@ -16,25 +15,16 @@ namespace {
 // Runs are merged only up to this size, which bounds the work that falls on one scan.
 constexpr std::size_t max_merged_write_count = 8192;
 
-char* map_arena(std::size_t size) {
-  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (address == MAP_FAILED) throw std::bad_alloc();
-  madvise(address, size, MADV_HUGEPAGE);  // Only a hint: lookups touch the arena at random.
-  return static_cast<char*>(address);
-}
-
 }  // namespace
 
 HashedKey::HashedKey(std::string_view bytes)
     : key(bytes), hash(static_cast<std::uint32_t>(absl::Hash<std::string_view>()(bytes))) {}
 
 WriteBuffer::WriteBuffer(std::size_t capacity)
-    : capacity_(capacity), arena_(map_arena(capacity)), cache_offset_(capacity) {
+    : arena_(std::make_unique_for_overwrite<char[]>(capacity)), cache_offset_(capacity) {
   CHECK(capacity < absent_row_size);
-  shards_.fill(Shard(0, SlotHash(), SlotEqual{arena_}));
+  shards_.fill(Shard(0, SlotHash(), SlotEqual{arena_.get()}));
 }
-
-WriteBuffer::~WriteBuffer() { munmap(arena_, capacity_); }
 
 void WriteBuffer::append_batch(std::string_view batch, std::span<const kv::Write> writes) {
   CHECK(batch.size() <= get_free_bytes());
@@ -44,7 +34,7 @@ void WriteBuffer::append_batch(std::string_view batch, std::span<const kv::Write
     get_shard(key).prefetch(key);
   }
   const std::size_t batch_offset = written_bytes_;
-  std::memcpy(arena_ + batch_offset, batch.data(), batch.size());
+  std::memcpy(arena_.get() + batch_offset, batch.data(), batch.size());
   const auto get_offset = [&](std::string_view field) {
     return static_cast<std::uint32_t>(batch_offset + (field.data() - batch.data()));
   };
@@ -73,7 +63,7 @@ void WriteBuffer::cache_row(const HashedKey& key, std::optional<std::string_view
 std::uint32_t WriteBuffer::copy_to_cache(std::string_view bytes) {
   CHECK(bytes.size() <= get_free_bytes());
   cache_offset_ -= bytes.size();
-  std::ranges::copy(bytes, arena_ + cache_offset_);
+  std::ranges::copy(bytes, arena_.get() + cache_offset_);
   return cache_offset_;
 }
 
@@ -82,7 +72,7 @@ LookupResult WriteBuffer::find_row(const HashedKey& key, std::string& row) {
   const auto slot = shard.find(key);
   if (slot == shard.end()) return LookupResult::unknown;
   if (slot->row_size == absent_row_size) return LookupResult::absent;
-  row.assign(arena_ + slot->row_offset, slot->row_size);
+  row.assign(arena_.get() + slot->row_offset, slot->row_size);
   return LookupResult::present;
 }
 
@@ -114,7 +104,7 @@ std::size_t WriteBuffer::get_unflushed_bytes() const {
 void WriteBuffer::sort_new_writes() {
   const std::size_t written_bytes = written_bytes_;
   if (written_bytes == sorted_bytes_) return;
-  runs_.push_back(sort_batch({arena_ + sorted_bytes_, written_bytes - sorted_bytes_}));
+  runs_.push_back(sort_batch({arena_.get() + sorted_bytes_, written_bytes - sorted_bytes_}));
   sorted_bytes_ = written_bytes;
 
   // Frequent scans produce small runs. Merging those of similar size keeps their count logarithmic.

@@ -5,6 +5,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <span>
@@ -24,7 +25,6 @@ namespace interlock::storage {
 class WriteBuffer final : public Layer {
  public:
   explicit WriteBuffer(std::size_t capacity);
-  ~WriteBuffer() override;
 
   std::size_t get_free_bytes() const { return cache_offset_ - written_bytes_; }
 
@@ -76,8 +76,7 @@ class WriteBuffer final : public Layer {
   std::uint32_t copy_to_cache(std::string_view bytes);
   void sort_new_writes();
 
-  const std::size_t capacity_;
-  char* const arena_;
+  const std::unique_ptr<char[]> arena_;  // Its pages take memory only once they are written.
   std::atomic<std::size_t> written_bytes_ = 0;
   std::atomic<std::size_t> flushed_bytes_ = 0;
   std::size_t cache_offset_;

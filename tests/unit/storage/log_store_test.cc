@@ -32,12 +32,12 @@ class LogStoreTest : public StorageFixture {
   void append_entry(LogIndex index, std::string payload) {
     const raft::LogWrite write{.first_index = index,
                                .entries = {{1, std::make_shared<std::string>(std::move(payload))}}};
-    wait_for_callback([&](auto on_done) { store->append(write, on_done); });
+    wait_for_callback([&](const auto& on_done) { store->append(write, on_done); });
   }
 
   std::vector<raft::LogEntry> read_entries(LogIndex first, LogIndex last, std::size_t max_bytes) {
     std::vector<raft::LogEntry> result;
-    wait_for_callback([&](auto on_done) {
+    wait_for_callback([&](const auto& on_done) {
       store->read_entries(first, last, max_bytes, [&, on_done](auto entries) {
         result = std::move(entries);
         on_done();
@@ -90,7 +90,8 @@ TEST_F(LogStoreTest, MatchesModelAcrossRestarts) {
       store->append(write, [] {});
       continue;
     }
-    wait_for_callback([&](auto on_done) { store->append({.hard_state = hard_state}, on_done); });
+    wait_for_callback(
+        [&](const auto& on_done) { store->append({.hard_state = hard_state}, on_done); });
     if (action < 86) {
       first_index += random.draw_below(next_index - first_index + 1);
       store->truncate_prefix(first_index);

@@ -53,12 +53,13 @@ class RowStoreTest : public StorageFixture {
   }
 
   void save_checkpoint(kv::RowStore& store, LogIndex index) {
-    wait_for_callback([&](auto on_done) { store.save_checkpoint({index, 7, "state"}, on_done); });
+    wait_for_callback(
+        [&](const auto& on_done) { store.save_checkpoint({index, 7, "state"}, on_done); });
   }
 
   void copy_chunks(kv::SnapshotReader& reader, kv::SnapshotWriter& writer) {
     for (bool has_ended = false; !has_ended;) {
-      wait_for_callback([&](auto on_done) {
+      wait_for_callback([&](const auto& on_done) {
         reader.read_chunk([&, on_done](std::optional<std::string> chunk) {
           has_ended = !chunk;
           has_ended ? on_done() : writer.write_chunk(std::move(*chunk), on_done);
@@ -191,7 +192,7 @@ TEST_F(RowStoreTest, SnapshotHasExactlyTheEarlierWrites) {
     });
     const auto writer = target->receive_snapshot();
     copy_chunks(*reader, *writer);
-    wait_for_callback([&](auto on_done) { writer->install(on_done); });
+    wait_for_callback([&](const auto& on_done) { writer->install(on_done); });
   }
   for (int opening = 0; opening < 2; ++opening) {
     EXPECT_EQ(target->get_checkpoint().index, 42);
