@@ -1,0 +1,1 @@
+interlock_add_test(history interlock_simulation)
