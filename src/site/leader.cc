@@ -51,9 +51,8 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
           resources.options.address.node, context_, coordinator_, participant_, tuner_, backup_} {
   context_.clock.start_at(resources.state.get_clock_bound() + 1, context_.now);
   renew_clock_bound();
-  for (const auto& [id, record] : resources.state.get_prepared()) {
-    participant_.restore_prepared(record);
-  }
+  for (const TransactionId id : resources.state.list_prepared_ids())
+    participant_.restore_prepared(id);
   for (const auto& [id, prepared_sites] : resources.state.get_unacknowledged_commits()) {
     delivery_.deliver_commit(id, prepared_sites);
   }

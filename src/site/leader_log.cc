@@ -10,7 +10,7 @@ constexpr std::size_t max_batch_bytes = std::size_t{256} << 10;
 
 std::size_t estimate_size(const proto::Record& record) {
   return record.prepare().writes().size() + record.decision().counter_writes().size() +
-         record.commit().writes().size() + txn::estimate_size(record.commit().result());
+         record.commit().writes().size() + record.commit().result().size();
 }
 
 }  // namespace
@@ -26,11 +26,6 @@ void LeaderLog::append_record(proto::Record record, std::function<void()> on_app
 void LeaderLog::confirm_leadership(std::function<void()> on_confirmed) {
   confirmation_callbacks_.emplace_back(raft_log_.request_leadership_confirmation(),
                                        std::move(on_confirmed));
-}
-
-const proto::PrepareRecord* LeaderLog::find_prepare_record(TransactionId id) const {
-  const auto found = state_.get_prepared().find(id);
-  return found == state_.get_prepared().end() ? nullptr : &found->second;
 }
 
 void LeaderLog::propose_records() {

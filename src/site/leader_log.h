@@ -31,7 +31,9 @@ class LeaderLog final : public txn::SiteLog {
     return raft_log_.is_overloaded() || row_store_.is_overloaded();
   }
   txn::LogicalTime get_clock_bound() const override { return state_.get_clock_bound(); }
-  const proto::PrepareRecord* find_prepare_record(TransactionId id) const override;
+  const txn::SealedWrites* find_prepared_writes(TransactionId id) const override {
+    return state_.find_prepared_writes(id);
+  }
   proto::TransactionStatus get_logged_status(TransactionId id) const override {
     return state_.get_logged_status(id);
   }

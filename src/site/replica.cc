@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/check.h"
 #include "base/random.h"
 #include "site/leader.h"
 #include "site/replicated_state.h"
@@ -17,6 +18,7 @@ namespace {
 
 // A graceful stop waits this long for running transactions, and as long again for the handover.
 constexpr Duration drain_timeout = 1500ms;
+constexpr std::size_t arena_block_bytes = std::size_t{64} << 10;
 
 Lane choose_lane(std::size_t byte_count) {
   return byte_count > txn::max_control_bytes ? Lane::bulk : Lane::control;
@@ -99,10 +101,11 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
 
  private:
   void apply_entry(LogIndex index, std::string_view payload) override {
-    proto::RecordBatch batch = ReplicatedState::parse_batch(payload);
+    google::protobuf::Arena arena(arena_block_.data(), arena_block_.size());
+    proto::RecordBatch& batch = *ReplicatedState::parse_batch(payload, arena);
     state_.apply_batch(batch);
-    for (proto::Record& record : *batch.mutable_records()) {
-      if (record.has_commit()) send_commit_reply(*record.mutable_commit());
+    for (const proto::Record& record : batch.records()) {
+      if (record.has_commit()) send_commit_reply(record.commit());
     }
     if (leader_) leader_->on_entry_applied(index, batch.records_size());
   }
@@ -139,12 +142,12 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   }
 
   // The gateway's own node replies too, so the client gets its result even if the leader fails.
-  void send_commit_reply(proto::CommitRecord& commit) {
+  void send_commit_reply(const proto::CommitRecord& commit) {
     if (!leader_ && commit.gateway().node() != options_.address.node) return;
     proto::GatewayReply reply;
     reply.mutable_round()->set_transaction_id(commit.transaction_id());
     reply.mutable_round()->set_round_number(commit.round_number());
-    *reply.mutable_round()->mutable_result() = std::move(*commit.mutable_result());
+    CHECK(reply.mutable_round()->mutable_result()->ParseFromString(commit.result()));
     send_to_gateway(commit.gateway(), std::move(reply));
   }
 
@@ -198,6 +201,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   kv::OperationExecutor& executor_;
   Random random_;
   ReplicatedState state_;
+  std::vector<char> arena_block_ = std::vector<char>(arena_block_bytes);  // Reused for each entry.
   txn::SiteDirectory directory_;
   const std::unique_ptr<raft::ReplicatedLog> raft_log_;
   std::unique_ptr<Leader> leader_;

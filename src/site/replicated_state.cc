@@ -12,8 +12,7 @@ namespace interlock::site {
 namespace {
 
 template <typename Message>
-Message parse_versioned(std::string_view bytes, std::string_view description) {
-  Message message;
+void parse_versioned(std::string_view bytes, std::string_view description, Message& message) {
   if (!message.ParseFromArray(bytes.data(), bytes.size())) {
     throw Error(error_code::data_corrupted, fmt::format("a {} is malformed", description));
   }
@@ -22,7 +21,6 @@ Message parse_versioned(std::string_view bytes, std::string_view description) {
                 fmt::format("a {} has format_version={}, but this build reads only {}", description,
                             message.format_version(), record_format_version));
   }
-  return message;
 }
 
 void append_batch(std::string& writes, std::string& batch) {
@@ -35,8 +33,29 @@ void append_batch(std::string& writes, std::string& batch) {
 
 }  // namespace
 
-proto::RecordBatch ReplicatedState::parse_batch(std::string_view payload) {
-  return parse_versioned<proto::RecordBatch>(payload, "log entry");
+proto::RecordBatch* ReplicatedState::parse_batch(std::string_view payload,
+                                                 google::protobuf::Arena& arena) {
+  auto* batch = google::protobuf::Arena::CreateMessage<proto::RecordBatch>(&arena);
+  parse_versioned(payload, "log entry", *batch);
+  return batch;
+}
+
+std::vector<TransactionId> ReplicatedState::list_prepared_ids() const {
+  std::vector<TransactionId> ids;
+  ids.reserve(prepared_.size());
+  for (const auto& [id, writes] : prepared_) ids.push_back(id);
+  std::ranges::sort(ids);
+  return ids;
+}
+
+const txn::SealedWrites* ReplicatedState::find_prepared_writes(TransactionId id) const {
+  const auto found = prepared_.find(id);
+  return found == prepared_.end() ? nullptr : &found->second;
+}
+
+void ReplicatedState::add_prepared(proto::PrepareRecord& record) {
+  prepared_[TransactionId{record.transaction_id()}] = {std::move(*record.mutable_writes()),
+                                                       std::move(*record.mutable_locks())};
 }
 
 void ReplicatedState::apply_batch(proto::RecordBatch& batch) {
@@ -50,18 +69,16 @@ void ReplicatedState::apply_batch(proto::RecordBatch& batch) {
 
 void ReplicatedState::apply_record(proto::Record& record, std::string& writes) {
   switch (record.body_case()) {
-    case proto::Record::kPrepare: {
-      const TransactionId id{record.prepare().transaction_id()};
-      prepared_[id] = std::move(*record.mutable_prepare());
+    case proto::Record::kPrepare:
+      add_prepared(*record.mutable_prepare());
       break;
-    }
     case proto::Record::kDecision: {
       proto::DecisionRecord& decision = *record.mutable_decision();
       const auto prepare = prepared_.find(TransactionId{decision.transaction_id()});
       CHECK(prepare != prepared_.end());
       if (decision.is_committed()) {
         append_batch(writes, *decision.mutable_counter_writes());
-        append_batch(writes, *prepare->second.mutable_writes());
+        append_batch(writes, prepare->second.writes);
       }
       prepared_.erase(prepare);
       break;
@@ -96,7 +113,12 @@ proto::TransactionStatus ReplicatedState::get_logged_status(TransactionId id) co
 std::string ReplicatedState::serialize_state() const {
   proto::SiteState state;
   state.set_format_version(record_format_version);
-  for (const auto& [id, record] : prepared_) *state.add_prepared() = record;
+  for (const TransactionId id : list_prepared_ids()) {
+    proto::PrepareRecord& record = *state.add_prepared();
+    record.set_transaction_id(to_integer(id));
+    record.set_writes(prepared_.at(id).writes);
+    record.set_locks(prepared_.at(id).locks);
+  }
   for (const auto& [id, prepared_sites] : unacknowledged_commits_) {
     proto::UnacknowledgedCommit& commit = *state.add_unacknowledged_commits();
     commit.set_transaction_id(to_integer(id));
@@ -110,11 +132,10 @@ std::string ReplicatedState::serialize_state() const {
 }
 
 void ReplicatedState::restore_state(std::string_view serialized) {
-  const auto state = parse_versioned<proto::SiteState>(serialized, "checkpoint");
+  proto::SiteState state;
+  parse_versioned(serialized, "checkpoint", state);
   prepared_.clear();
-  for (const proto::PrepareRecord& record : state.prepared()) {
-    prepared_[TransactionId{record.transaction_id()}] = record;
-  }
+  for (proto::PrepareRecord& record : *state.mutable_prepared()) add_prepared(record);
   unacknowledged_commits_.clear();
   for (const proto::UnacknowledgedCommit& commit : state.unacknowledged_commits()) {
     unacknowledged_commits_[TransactionId{commit.transaction_id()}] = commit.prepared_sites();

@@ -1,16 +1,19 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/ids.h"
 #include "kv/row_store.h"
 #include "proto/records.pb.h"
 #include "site/outcome_history.h"
 #include "txn/protocol.h"
+#include "txn/sealed_writes.h"
 
 namespace interlock::site {
 
@@ -24,16 +27,16 @@ class ReplicatedState {
   explicit ReplicatedState(kv::RowStore& row_store) : row_store_(row_store) {}
 
   // Throws Error if `payload` is malformed or of another format version.
-  static proto::RecordBatch parse_batch(std::string_view payload);
+  static proto::RecordBatch* parse_batch(std::string_view payload, google::protobuf::Arena& arena);
   // Moves from the prepare records and the writes of `batch`.
   void apply_batch(proto::RecordBatch& batch);
 
   std::string serialize_state() const;
   void restore_state(std::string_view serialized);
 
-  const absl::btree_map<TransactionId, proto::PrepareRecord>& get_prepared() const {
-    return prepared_;
-  }
+  // Returns the ids of the prepared transactions, in ascending order.
+  std::vector<TransactionId> list_prepared_ids() const;
+  const txn::SealedWrites* find_prepared_writes(TransactionId id) const;
   const absl::btree_map<TransactionId, txn::SiteMask>& get_unacknowledged_commits() const {
     return unacknowledged_commits_;
   }
@@ -43,10 +46,11 @@ class ReplicatedState {
   const proto::TunerState& get_tuner_state() const { return tuner_state_; }
 
  private:
+  void add_prepared(proto::PrepareRecord& record);
   void apply_record(proto::Record& record, std::string& writes);
 
   kv::RowStore& row_store_;
-  absl::btree_map<TransactionId, proto::PrepareRecord> prepared_;
+  absl::flat_hash_map<TransactionId, txn::SealedWrites> prepared_;
   absl::btree_map<TransactionId, txn::SiteMask> unacknowledged_commits_;
   OutcomeHistory outcomes_;
   txn::LogicalTime clock_bound_ = 0;

@@ -16,6 +16,7 @@
 #include "proto/site.pb.h"
 #include "txn/operation_run.h"
 #include "txn/protocol.h"
+#include "txn/sealed_writes.h"
 
 namespace interlock::txn {
 
@@ -59,7 +60,8 @@ struct Branch {
   State state = State::executing;
   std::uint32_t round_number = 0;
   std::optional<RoundProgress> round;
-  std::shared_ptr<Workspace> workspace;
+  std::shared_ptr<Workspace> workspace;  // Null once the writes are sealed.
+  SealedWrites home_writes;  // At the home site, after the last round. Other sites log theirs.
   absl::InlinedVector<std::string, 4> version_keys;
 
   LogicalTime lease = 0;  // The largest that was promised.

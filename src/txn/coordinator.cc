@@ -363,7 +363,7 @@ void Coordinator::propose_commit(Transaction& transaction) {
   commit.set_prepared_sites(prepared_sites);
   *commit.mutable_gateway() = transaction.gateway;
   commit.set_round_number(transaction.request.round_number());
-  *commit.mutable_result() = std::move(transaction.result);
+  commit.set_result(std::exchange(transaction.result, {}).SerializeAsString());
   context_.log.append_record(std::move(record), [this, &transaction, prepared_sites] {
     delivery_.deliver_commit(transaction.id, prepared_sites);
     end_transaction(transaction, AttemptOutcome::committed);

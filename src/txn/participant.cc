@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <memory>
-#include <ranges>
 
 #include "base/check.h"
 #include "kv/error_conversion.h"
@@ -29,6 +28,11 @@ bool allows_early_release(std::string_view writes) {
   return !erases_range;
 }
 
+const proto::LoggedLocks& parse_locks(const SealedWrites& sealed, proto::LoggedLocks& locks) {
+  CHECK(locks.ParseFromString(sealed.locks));
+  return locks;
+}
+
 }  // namespace
 
 Participant::Participant(LeaderContext& context, const kv::RowReader& store,
@@ -44,21 +48,22 @@ Participant::Participant(LeaderContext& context, const kv::RowReader& store,
       duplicate_filters_(context.directory.get_site_count() + 1),
       recent_decisions_(context.directory.get_site_count() + 1) {}
 
-void Participant::restore_prepared(const proto::PrepareRecord& record) {
-  const TransactionId id{record.transaction_id()};
+void Participant::restore_prepared(TransactionId id) {
+  const SealedWrites& sealed = *context_.log.find_prepared_writes(id);
+  const proto::LoggedLocks& locks = parse_locks(sealed, scratch_locks_);
   Branch& branch = *(branches_[id] = std::make_unique<Branch>());
   branch.id = id;
   branch.state = State::prepared;
   branch.has_lost_locks = true;
   branch.prepare_time = context_.now;
-  for (const std::string& key : record.version_keys()) {
+  for (const std::string& key : locks.version_keys()) {
     lock_table_.restore_lock(id, {key, {}, lock::LockMode::shared, true});
   }
-  kv::visit_writes(record.writes(), [&](const kv::Write& write) {
+  kv::visit_writes(sealed.writes, [&](const kv::Write& write) {
     if (write.kind == kv::WriteKind::erase_range) return;
     lock_table_.restore_lock(id, {write.key, {}, lock::LockMode::exclusive});
   });
-  for (const proto::Reservation& reservation : record.reservations()) {
+  for (const proto::Reservation& reservation : locks.reservations()) {
     lock_table_.restore_reservation(id, reservation);
   }
 }
@@ -93,12 +98,15 @@ void Participant::receive_execute(proto::Execute request) {
 }
 
 void Participant::on_round_finished(Branch& branch) {
-  // The coordinator confirms this leadership itself, or logs a commit, which implies it.
-  if (get_home_site(branch.id) == context_.site) return send_round_reply(branch.id);
   const RoundProgress& round = *branch.round;
-  if (round.request->prepare() && !round.result.has_error() && !branch.workspace->writes.empty()) {
-    return prepare_branch(branch);
+  const bool has_final_writes =
+      round.request->prepare() && !round.result.has_error() && !branch.workspace->writes.empty();
+  if (get_home_site(branch.id) == context_.site) {
+    if (has_final_writes) branch.home_writes = seal_writes(branch);
+    // The coordinator confirms this leadership itself, or logs a commit, which implies it.
+    return send_round_reply(branch.id);
   }
+  if (has_final_writes) return prepare_branch(branch);
   context_.log.confirm_leadership([this, id = branch.id] { send_round_reply(id); });
 }
 
@@ -123,18 +131,24 @@ void Participant::send_abort_to_participants(const Branch& branch) {
   }
 }
 
+SealedWrites Participant::seal_writes(Branch& branch) {
+  const std::shared_ptr<Workspace> workspace = std::move(branch.workspace);
+  scratch_locks_.Clear();
+  for (const auto& [key, reservation] : workspace->writes.get_reservations()) {
+    *scratch_locks_.add_reservations() = reservation;
+  }
+  for (const std::string& key : branch.version_keys) scratch_locks_.add_version_keys(key);
+  return {workspace->writes.encode_writes(), scratch_locks_.SerializeAsString()};
+}
+
 void Participant::prepare_branch(Branch& branch) {
   branch.state = State::prepared;
   branch.prepare_time = context_.now;
-  const WriteBuffer& writes = branch.workspace->writes;
+  SealedWrites sealed = seal_writes(branch);
   proto::Record record;
-  proto::PrepareRecord& prepare = *record.mutable_prepare();
-  prepare.set_transaction_id(to_integer(branch.id));
-  prepare.set_writes(writes.encode_writes());
-  for (const auto& [key, reservation] : writes.get_reservations()) {
-    *prepare.add_reservations() = reservation;
-  }
-  for (const std::string& key : branch.version_keys) prepare.add_version_keys(key);
+  record.mutable_prepare()->set_transaction_id(to_integer(branch.id));
+  record.mutable_prepare()->set_writes(std::move(sealed.writes));
+  record.mutable_prepare()->set_locks(std::move(sealed.locks));
   context_.log.append_record(std::move(record), [this, id = branch.id] { send_round_reply(id); });
 }
 
@@ -154,7 +168,7 @@ void Participant::send_round_reply(TransactionId id) {
   reply.set_clock(context_.read_clock());
   reply.set_lease(extend_lease(*branch));
   reply.set_lock_count(rounds_.get_row_lock_count(*branch));
-  reply.set_has_writes(!branch->workspace->writes.empty());
+  reply.set_has_writes(!branch->workspace || !branch->workspace->writes.empty());
   branch->round.reset();
   branch->reply_arrival_time = context_.now + get_transfer_allowance(byte_count);
   if (branch->state == State::executing) branch->state = State::idle;
@@ -223,11 +237,11 @@ void Participant::decide_prepared(Branch& branch, bool is_committed) {
   record.mutable_decision()->set_is_committed(is_committed);
   bool releases_early = true;
   if (is_committed) {
-    const proto::PrepareRecord* prepare = context_.log.find_prepare_record(id);
-    CHECK(prepare != nullptr);
-    record.mutable_decision()->set_counter_writes(commit_reservations(prepare->reservations()));
-    releases_early = allows_early_release(prepare->writes());
-    if (releases_early) rows_.add_writes(prepare->writes(), context_.log.get_next_record_number());
+    const SealedWrites* sealed = context_.log.find_prepared_writes(id);
+    CHECK(sealed != nullptr);
+    record.mutable_decision()->set_counter_writes(commit_reservations(*sealed));
+    releases_early = allows_early_release(sealed->writes);
+    if (releases_early) rows_.add_writes(sealed->writes, context_.log.get_next_record_number());
   }
   context_.log.append_record(std::move(record), [this, id, is_committed] {
     end_branch(*find_branch(branches_, id), is_committed);
@@ -243,11 +257,10 @@ void Participant::acknowledge_commit(TransactionId id) {
 }
 
 // Returns the reserved rows after their deltas, as a write batch for the next record.
-template <typename Reservations>
-std::string Participant::commit_reservations(const Reservations& reservations) {
+std::string Participant::commit_reservations(const SealedWrites& sealed) {
   std::string batch;
   std::string row;
-  for (const proto::Reservation& reservation : reservations) {
+  for (const proto::Reservation& reservation : parse_locks(sealed, scratch_locks_).reservations()) {
     CHECK(rows_.read_row(reservation.key(), row));
     apply_reservation(reservation, executor_, row);
     const std::size_t offset = batch.size();
@@ -261,10 +274,8 @@ std::string Participant::begin_home_commit(TransactionId id) {
   Branch* branch = find_branch(branches_, id);
   CHECK(branch != nullptr && branch->state == State::idle);
   branch->state = State::committing;
-  const WriteBuffer& writes = branch->workspace->writes;
-  if (writes.get_reservations().empty()) return writes.encode_writes();
-  return commit_reservations(std::views::values(writes.get_reservations())) +
-         writes.encode_writes();
+  SealedWrites sealed = branch->workspace ? seal_writes(*branch) : std::move(branch->home_writes);
+  return commit_reservations(sealed) + std::move(sealed.writes);
 }
 
 void Participant::end_branch(Branch& branch, bool is_committed) {
@@ -328,9 +339,9 @@ std::size_t Participant::get_prepared_count() const {
 proto::TextTable Participant::get_in_doubt_rows() const {
   proto::TextTable table;
   for (const auto& [id, branch] : branches_) {
-    const proto::PrepareRecord* prepare = context_.log.find_prepare_record(id);
+    const SealedWrites* sealed = context_.log.find_prepared_writes(id);
     const Duration age = context_.now - branch->prepare_time;
-    if (branch->state != State::prepared || prepare == nullptr || age < probe_delay) continue;
+    if (branch->state != State::prepared || sealed == nullptr || age < probe_delay) continue;
     std::size_t row_count = 0;
     std::string rows;
     const auto add_row = [&](std::string_view key) {
@@ -338,8 +349,10 @@ proto::TextTable Participant::get_in_doubt_rows() const {
       const kv::KeyDescription description = rounds_.describe_key(key);
       rows += (rows.empty() ? "" : ", ") + description.table_name + description.key_text;
     };
-    kv::visit_writes(prepare->writes(), [&](const kv::Write& write) { add_row(write.key); });
-    for (const auto& reservation : prepare->reservations()) add_row(reservation.key());
+    kv::visit_writes(sealed->writes, [&](const kv::Write& write) { add_row(write.key); });
+    proto::LoggedLocks locks;
+    for (const auto& reservation : parse_locks(*sealed, locks).reservations())
+      add_row(reservation.key());
     kv::add_text_row(table, context_.site, to_integer(id), get_home_site(id), to_milliseconds(age),
                      row_count, rows);
   }

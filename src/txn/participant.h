@@ -27,7 +27,7 @@ class Participant final : private RoundExecutor::Listener {
   Participant(LeaderContext& context, const kv::RowReader& store, kv::OperationExecutor& executor);
 
   // Reinstates the locks of a transaction that an earlier leader prepared.
-  void restore_prepared(const proto::PrepareRecord& record);
+  void restore_prepared(TransactionId id);
 
   // Call for each message, before its bodies.
   void receive_watermark(SiteId source, Term term, std::uint64_t watermark);
@@ -58,6 +58,7 @@ class Participant final : private RoundExecutor::Listener {
   void on_round_finished(Branch& branch) override;
   void on_round_aborted(Branch& branch, const Error& error) override;
 
+  SealedWrites seal_writes(Branch& branch);
   void prepare_branch(Branch& branch);
   void send_round_reply(TransactionId id);
   void send_abort_reply(TransactionId id, std::uint32_t round_number, const Error& error);
@@ -67,8 +68,7 @@ class Participant final : private RoundExecutor::Listener {
 
   void decide_prepared(Branch& branch, bool is_committed);
   void acknowledge_commit(TransactionId id);
-  template <typename Reservations>
-  std::string commit_reservations(const Reservations& reservations);
+  std::string commit_reservations(const SealedWrites& sealed);
   void end_branch(Branch& branch, bool is_committed);
 
   void expire_lease(Branch& branch);
@@ -80,6 +80,7 @@ class Participant final : private RoundExecutor::Listener {
   lock::LockTable lock_table_;
   BranchMap branches_;
   RoundExecutor rounds_;
+  proto::LoggedLocks scratch_locks_;                // Reused, with its allocations.
   std::vector<DuplicateFilter> duplicate_filters_;  // By home site.
   // By home site: the latest decisions on prepared transactions, and whether each committed.
   std::vector<std::deque<std::pair<TransactionId, bool>>> recent_decisions_;

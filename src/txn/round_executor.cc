@@ -59,7 +59,7 @@ void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
 void RoundExecutor::stop_round(Branch& branch) {
   if (!branch.round) return;
   end_wait(branch);
-  branch.workspace->is_aborted = true;
+  if (branch.workspace) branch.workspace->is_aborted = true;
   branch.round.reset();
 }
 

@@ -6,6 +6,7 @@
 #include "base/ids.h"
 #include "proto/records.pb.h"
 #include "txn/protocol.h"
+#include "txn/sealed_writes.h"
 
 namespace interlock::txn {
 
@@ -27,7 +28,7 @@ class SiteLog {
 
   virtual LogicalTime get_clock_bound() const = 0;
   // Returns null unless the prepare of `id` is applied and its decision is not.
-  virtual const proto::PrepareRecord* find_prepare_record(TransactionId id) const = 0;
+  virtual const SealedWrites* find_prepared_writes(TransactionId id) const = 0;
   // For an id of this site. Returns committed, unknown past the retention horizon, and otherwise
   // aborted: the absence of a record, which is final only if nothing can still propose one.
   virtual proto::TransactionStatus get_logged_status(TransactionId id) const = 0;
