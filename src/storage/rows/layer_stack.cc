@@ -76,15 +76,18 @@ bool LayerStack::read_row(std::string_view key, std::string& row) {
 
 void LayerStack::apply_writes(std::string batch) {
   absl::InlinedVector<kv::Write, 32> writes;
-  bool needs_own_layer = batch.size() > max_hashed_batch_bytes;
-  if (!needs_own_layer) {
+  const bool is_large = batch.size() > max_hashed_batch_bytes;
+  bool erases_range = false;
+  if (!is_large) {
     kv::visit_writes(batch, [&](const kv::Write& write) {
       writes.push_back(write);
-      needs_own_layer = needs_own_layer || write.kind == kv::WriteKind::erase_range;
+      erases_range = erases_range || write.kind == kv::WriteKind::erase_range;
     });
   }
   const std::lock_guard lock(mutex_);
-  if (needs_own_layer) {
+  if (is_large || erases_range) {
+    // A dropped table's disk space is freed by the flush, so that must not wait for more writes.
+    if (erases_range) unscheduled_bytes_ += max_unscheduled_bytes;
     push_layers(std::make_shared<BatchLayer>(std::move(batch)));
     return;
   }

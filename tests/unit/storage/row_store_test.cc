@@ -213,6 +213,30 @@ TEST_F(RowStoreTest, AbandonedSnapshotLeavesNothing) {
   EXPECT_EQ(scan_rows(*store, all_keys).size(), 10);
 }
 
+TEST_F(RowStoreTest, ErasedRangeFreesDiskSpaceWithoutCheckpoint) {
+  const auto get_table_bytes = [&] {
+    std::uintmax_t total = 0;
+    for (const auto& entry : std::filesystem::directory_iterator(directory / "rows/database-1")) {
+      std::error_code removed;
+      const std::uintmax_t size = entry.file_size(removed);
+      if (!removed && entry.path().extension() == ".sst") total += size;
+    }
+    return total;
+  };
+  const auto store = open_store();
+  store->apply_writes(make_puts(0, 20000, std::string(100, 'x')));
+  save_checkpoint(*store, 1);
+  const std::uintmax_t limit = get_table_bytes() / 4;
+  std::string batch;
+  kv::append_write(batch, {kv::WriteKind::erase_range, make_key(1000), make_key(20000)});
+  store->apply_writes(batch);
+  for (int attempt = 0; attempt < 6000 && get_table_bytes() > limit; ++attempt) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  EXPECT_LE(get_table_bytes(), limit);
+  EXPECT_EQ(scan_rows(*store, all_keys).size(), 1000);
+}
+
 // RocksDB's thread pools do not survive fork(), so these tests run their child from the start.
 class RowStoreProcessTest : public RowStoreTest {
  protected:
