@@ -22,7 +22,8 @@ class OutboundLink::Connection final : public StreamHandler {
   Connection(OutboundLink& link, TimePoint now)
       : link_(link),
         stream_(link.loop_, link.options_.endpoint, link.options_.stream, *this),
-        deadline_(now + connect_timeout) {
+        deadline_(now + connect_timeout),
+        waiting_frames_(std::exchange(link.waiting_frames_, {})) {
     const EncodedPreamble preamble = encode_preamble(link.options_.preamble);
     stream_.get_output_buffer().append(preamble.begin(), preamble.end());
     stream_.start_tls(link.tls_, TlsRole::peer_dialer);
@@ -34,7 +35,11 @@ class OutboundLink::Connection final : public StreamHandler {
     return stream_.get_output_buffer();
   }
 
-  std::size_t get_unsent_byte_count() const { return stream_.get_unsent_byte_count(); }
+  std::size_t get_queued_byte_count() const {
+    return waiting_frames_.size() + stream_.get_unsent_byte_count();
+  }
+
+  std::string take_waiting_frames() { return std::exchange(waiting_frames_, {}); }
 
   bool check_timeout(TimePoint now) {
     const bool has_progressed = std::exchange(has_new_acknowledgement_, false);
@@ -71,6 +76,7 @@ class OutboundLink::Connection final : public StreamHandler {
   Stream stream_;
   FrameReader reader_;
   TimePoint deadline_;
+  std::string waiting_frames_;
   std::uint64_t sent_byte_count_ = 0;
   std::uint64_t acknowledged_byte_count_ = 0;
   bool has_new_acknowledgement_ = false;
@@ -84,9 +90,7 @@ OutboundLink::~OutboundLink() = default;
 std::size_t OutboundLink::send_message(const google::protobuf::MessageLite& message) {
   const std::size_t payload_size = message.ByteSizeLong();
   const std::size_t frame_size = frame_header_size + payload_size;
-  const std::size_t queued_size =
-      is_established_ ? connections_.front().get_unsent_byte_count() : waiting_frames_.size();
-  if (payload_size > max_payload_size || queued_size >= max_queued_bytes) return 0;
+  if (payload_size > max_payload_size || get_queued_byte_count() >= max_queued_bytes) return 0;
 
   std::string& buffer =
       is_established_ ? connections_.front().prepare_output(frame_size) : waiting_frames_;
@@ -107,16 +111,26 @@ void OutboundLink::run_timers(TimePoint now) {
   if (!is_established_ && is_in_use && now >= next_attempt_time_) start_attempt(now);
 }
 
+std::size_t OutboundLink::get_queued_byte_count() const {
+  std::size_t byte_count = waiting_frames_.size();
+  for (const Connection& connection : connections_)
+    byte_count += connection.get_queued_byte_count();
+  return byte_count;
+}
+
 void OutboundLink::start_attempt(TimePoint now) {
   connections_.emplace_back(*this, now);
   next_attempt_time_ = now + attempt_interval;
 }
 
 void OutboundLink::adopt_connection(Connection& connection) {
+  const auto send_frames = [&](const std::string& frames) {
+    connection.prepare_output(frames.size()).append(frames);
+  };
+  for (Connection& attempt : connections_) send_frames(attempt.take_waiting_frames());
+  send_frames(std::exchange(waiting_frames_, {}));
   connections_.remove_if([&](const Connection& other) { return &other != &connection; });
   is_established_ = true;
-  const std::string frames = std::exchange(waiting_frames_, {});
-  connection.prepare_output(frames.size()).append(frames);
 }
 
 void OutboundLink::remove_connection(Connection& connection, std::string_view reason) {
@@ -126,7 +140,6 @@ void OutboundLink::remove_connection(Connection& connection, std::string_view re
   }
   connections_.remove_if([&](const Connection& other) { return &other == &connection; });
   is_established_ = false;
-  std::string().swap(waiting_frames_);
   if (connections_.empty()) next_attempt_time_ = read_clock() + retry_interval;
 }
 

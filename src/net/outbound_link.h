@@ -40,6 +40,7 @@ class OutboundLink {
  private:
   class Connection;
 
+  std::size_t get_queued_byte_count() const;
   void start_attempt(TimePoint now);
   void adopt_connection(Connection& connection);
   void remove_connection(Connection& connection, std::string_view reason);
@@ -51,7 +52,9 @@ class OutboundLink {
   std::list<Connection> connections_;
   bool is_established_ = false;
   bool is_failure_logged_ = false;
-  std::string waiting_frames_;  // For the next established connection.
+  // Queued since the last attempt started. Each attempt holds the frames from before its start, so
+  // a frame is dropped only when an attempt that is younger than the frame fails.
+  std::string waiting_frames_;
   TimePoint next_attempt_time_;
   TimePoint last_waiting_frame_time_;
 };

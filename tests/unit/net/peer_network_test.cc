@@ -139,6 +139,17 @@ TEST_F(PeerNetworkTest, ReplacesAConnectionThatFellSilent) {
   EXPECT_THAT(received, testing::Not(testing::Contains("lost")));
 }
 
+TEST_F(PeerNetworkTest, KeepsAMessageWhenAnOlderAttemptFails) {
+  is_partitioned = true;
+  send_text("old");
+  ASSERT_TRUE(run_until([&] { return proxied.size() >= 2; }));
+  send_text("new");
+  proxied.pop_front();
+  is_partitioned = false;
+  ASSERT_TRUE(run_until([&] { return !received.empty(); }));
+  EXPECT_THAT(received, ElementsAre("new"));
+}
+
 TEST_F(PeerNetworkTest, ReconnectsToARestartedPeer) {
   ASSERT_TRUE(send_until_received("before"));
   start_receiver();

@@ -116,8 +116,10 @@ function renderAbortCauses(status) {
     counts.set(pair, (counts.get(pair) ?? 0) + row.aborts);
   }
   const container = getElement("abort-causes");
-  const columns = status.sites.map(({site: victim}) =>
-    ({title: victim, render: ({site: holder}) => counts.get(`${holder}:${victim}`) ?? 0}));
+  const columns = status.sites.map(({site: victim}) => ({
+    title: victim,
+    render: ({site: holder}) => (counts.get(`${holder}:${victim}`) ?? 0).toLocaleString("en-US", {notation: "compact"}),
+  }));
   renderTable(container, [makeSiteColumn("", "site"), ...columns], counts.size > 0 ? status.sites : [], "No lock timeouts");
   const maximum = Math.max(1, ...counts.values());
   for (const cell of container.querySelectorAll("td:not(:first-child)")) {
