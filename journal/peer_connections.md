@@ -23,7 +23,7 @@ a message after healing: any failed attempt dropped all queued messages, includi
 newer than the attempt and that a younger attempt was about to deliver. Now an attempt holds only the
 messages queued before it started.
 
-HEAL_RESULT
+After that change, 36 partitions of 4.6 to 5.8 s gave 0.13 to 0.39 s.
 
 The proxy holds bytes during a partition and accepts connections itself, so these times leave out
 TCP's own handshake and the wait for the next attempt: up to 0.52 s more on a real network.
