@@ -10,7 +10,7 @@ constexpr std::size_t max_batch_bytes = std::size_t{256} << 10;
 
 std::size_t estimate_size(const proto::Record& record) {
   return record.prepare().writes().size() + record.decision().counter_writes().size() +
-         record.commit().writes().size() + record.commit().result().size();
+         record.commit().writes().size() + txn::estimate_size(record.commit().results());
 }
 
 }  // namespace

@@ -6,7 +6,6 @@
 #include <optional>
 #include <utility>
 
-#include "base/check.h"
 #include "base/random.h"
 #include "site/leader.h"
 #include "site/replicated_state.h"
@@ -61,7 +60,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     gateway_incarnations_[request.gateway().index()] = request.gateway().incarnation();
     if (leader_) return leader_->receive_gateway_request(std::move(request));
     if (leader_node_ == 0 || leader_node_ == options_.address.node) return;
-    const Lane lane = choose_lane(txn::estimate_size(request.round().round()));
+    const Lane lane = choose_lane(txn::estimate_size(request.round()));
     proto::PeerMessage envelope;
     *envelope.mutable_gateway_request() = std::move(request);
     send_within_site(leader_node_, lane, envelope);
@@ -147,7 +146,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     proto::GatewayReply reply;
     reply.mutable_round()->set_transaction_id(commit.transaction_id());
     reply.mutable_round()->set_round_number(commit.round_number());
-    CHECK(reply.mutable_round()->mutable_result()->ParseFromString(commit.result()));
+    *reply.mutable_round()->mutable_results() = commit.results();
     send_to_gateway(commit.gateway(), std::move(reply));
   }
 
@@ -166,7 +165,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     reply.set_incarnation(gateway.incarnation());
     if (gateway.node() == options_.address.node) return send_to_local_gateway(std::move(reply));
     const Lane lane = choose_lane(reply.has_call() ? reply.ByteSizeLong()
-                                                   : txn::estimate_size(reply.round().result()));
+                                                   : txn::estimate_size(reply.round().results()));
     proto::PeerMessage envelope;
     *envelope.mutable_gateway_reply() = std::move(reply);
     send_within_site(gateway.node(), lane, envelope);

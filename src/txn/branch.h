@@ -34,9 +34,11 @@ struct LockWait {
 
 // The state of a round that is being executed.
 struct RoundProgress {
-  std::shared_ptr<const proto::Execute> request;  // Shared with a worker thread.
+  proto::Execute request;             // Without its part.
+  std::shared_ptr<proto::Part> part;  // Shared with a worker thread. Null once it has run.
+  bool is_part_reusable = false;
   TimePoint deadline;
-  std::vector<proto::Lock> owned_locks;  // Those of `steps` that `request` does not declare.
+  std::vector<proto::Lock> owned_locks;  // Those of `steps` that `part` does not declare.
   absl::InlinedVector<LockStep, 8> steps;
   std::size_t next_step = 0;
   std::optional<LockWait> wait;

@@ -22,18 +22,6 @@ auto get_gateway_key(const proto::GatewayAddress& gateway) {
   return std::tuple(gateway.node(), gateway.index(), gateway.incarnation());
 }
 
-std::uint32_t count_declared_locks(const proto::Part& part) {
-  std::uint32_t lock_count = 0;
-  for (const proto::Operation& operation : part.operations()) {
-    lock_count += operation.locks_size() + (operation.has_reservation() ? 1 : 0);
-  }
-  return lock_count;
-}
-
-bool has_operation_error(const proto::RoundResult& result) {
-  return std::ranges::any_of(result.parts(), &proto::PartResult::has_error);
-}
-
 proto::Error make_abandoned_error() {
   return kv::encode_error(Error(error_code::serialization_failure, "the transaction was aborted"));
 }
@@ -164,10 +152,10 @@ void Coordinator::start_round(Transaction& transaction) {
   if (const std::optional<Error> error = enlist_sites(transaction)) {
     return abort_transaction(transaction, kv::encode_error(*error));
   }
-  const proto::Round& round = transaction.request.round();
+  const proto::RoundRequest& round = transaction.request;
   transaction.lock_count = 0;
   for (SiteState& site : transaction.sites) {
-    if (site.part_index >= 0) site.lock_count += count_declared_locks(round.parts(site.part_index));
+    if (site.part_index >= 0) site.lock_count += round.parts(site.part_index).lock_count();
     transaction.lock_count += site.lock_count;
   }
   std::optional<Duration> longest_round_trip;
@@ -213,7 +201,7 @@ TimePoint Coordinator::get_next_deadline() const {
 // Assigns the round's parts to sites. Fails, before any lock is taken, if one is unreachable.
 std::optional<Error> Coordinator::enlist_sites(Transaction& transaction) {
   for (SiteState& site : transaction.sites) site.part_index = -1;
-  const auto& parts = transaction.request.round().parts();
+  const auto& parts = transaction.request.parts();
   for (int index = 0; index < parts.size(); ++index) {
     const SiteId site_id = parts[index].site();
     SiteState* site = transaction.find_site(site_id);
@@ -228,15 +216,15 @@ std::optional<Error> Coordinator::enlist_sites(Transaction& transaction) {
           SiteState{site_id, is_home ? context_.term : context_.directory.get_term(site_id)});
     }
     site->part_index = index;
-    transaction.result.add_parts();
+    transaction.results.Add();
   }
   return std::nullopt;
 }
 
 void Coordinator::send_execute(Transaction& transaction, SiteState& site) {
-  proto::Round& round = *transaction.request.mutable_round();
+  proto::RoundRequest& round = transaction.request;
   const std::size_t byte_count =
-      site.part_index >= 0 ? estimate_size(round.parts(site.part_index)) : 0;
+      site.part_index >= 0 ? round.parts(site.part_index).part().size() : 0;
   site.is_reply_pending = true;
   site.next_probe_time = context_.now + probe_delay;
   site.progress_deadline = context_.now + progress_timeout + get_transfer_allowance(byte_count);
@@ -249,7 +237,7 @@ void Coordinator::send_execute(Transaction& transaction, SiteState& site) {
   execute.set_prepare(round.commit());
   execute.set_remaining_us(std::max(transaction.deadline - context_.now, Duration{}).count());
   if (site.part_index < 0) return;
-  *execute.mutable_part() = std::move(*round.mutable_parts(site.part_index));
+  *execute.mutable_part() = std::move(*round.mutable_parts(site.part_index)->mutable_part());
   execute.set_other_lock_count(transaction.lock_count - site.lock_count);
   SiteMask participant_sites = 0;
   for (const SiteState& other : transaction.sites) participant_sites |= get_site_bit(other.site);
@@ -275,8 +263,9 @@ void Coordinator::receive_execute_reply(SiteId source, proto::ExecuteReply& repl
   site->lock_count = reply.lock_count();
   site->has_writes = reply.has_writes();
   transaction->timestamp = std::max(transaction->timestamp, reply.clock());
+  transaction->has_failed = transaction->has_failed || reply.has_failed();
   if (site->part_index >= 0) {
-    *transaction->result.mutable_parts(site->part_index) = std::move(*reply.mutable_result());
+    transaction->results[site->part_index] = std::move(*reply.mutable_result());
   }
   try_finish_round(*transaction);
 }
@@ -312,11 +301,11 @@ void Coordinator::try_finish_round(Transaction& transaction) {
       !check_leases(transaction)) {
     return;
   }
-  if (estimate_size(transaction.result) > kv::max_transaction_bytes) {
+  if (estimate_size(transaction.results) > kv::max_transaction_bytes) {
     return abort_transaction(transaction, kv::encode_error(make_result_size_error()));
   }
-  const proto::Round& round = transaction.request.round();
-  if (round.commit() && !has_operation_error(transaction.result) &&
+  const proto::RoundRequest& round = transaction.request;
+  if (round.commit() && !transaction.has_failed &&
       (round.record_outcome() || std::ranges::any_of(transaction.sites, &SiteState::has_writes))) {
     return propose_commit(transaction);
   }
@@ -363,7 +352,7 @@ void Coordinator::propose_commit(Transaction& transaction) {
   commit.set_prepared_sites(prepared_sites);
   *commit.mutable_gateway() = transaction.gateway;
   commit.set_round_number(transaction.request.round_number());
-  commit.set_result(std::exchange(transaction.result, {}).SerializeAsString());
+  commit.mutable_results()->Swap(&transaction.results);
   context_.log.append_record(std::move(record), [this, &transaction, prepared_sites] {
     delivery_.deliver_commit(transaction.id, prepared_sites);
     end_transaction(transaction, AttemptOutcome::committed);
@@ -372,15 +361,14 @@ void Coordinator::propose_commit(Transaction& transaction) {
 
 // Answers a round that logs no commit record.
 void Coordinator::send_result(Transaction& transaction) {
-  const bool has_failed = has_operation_error(transaction.result);
   proto::GatewayReply reply;
   reply.mutable_round()->set_transaction_id(to_integer(transaction.id));
   reply.mutable_round()->set_round_number(transaction.request.round_number());
-  *reply.mutable_round()->mutable_result() = std::exchange(transaction.result, {});
+  reply.mutable_round()->mutable_results()->Swap(&transaction.results);
   send_to_gateway_(transaction.gateway, std::move(reply));
   transaction.phase = Phase::idle;
-  if (has_failed) return end_transaction(transaction, AttemptOutcome::other_abort);
-  if (transaction.request.round().commit()) end_transaction(transaction, AttemptOutcome::committed);
+  if (transaction.has_failed) return end_transaction(transaction, AttemptOutcome::other_abort);
+  if (transaction.request.commit()) end_transaction(transaction, AttemptOutcome::committed);
 }
 
 void Coordinator::abort_transaction(Transaction& transaction, const proto::Error& error) {

@@ -99,7 +99,8 @@ class Coordinator {
     TimePoint start_time;
     TimePoint deadline;
     proto::RoundRequest request;
-    proto::RoundResult result;
+    EncodedResults results;
+    bool has_failed = false;  // An operation of the round has an error.
     LogicalTime timestamp = 0;
     std::uint32_t lock_count = 0;  // Held at, or requested in the current round from, any site.
     std::uint32_t remote_round_count = 0;

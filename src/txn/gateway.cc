@@ -14,6 +14,7 @@
 #include "kv/error_conversion.h"
 #include "txn/errors.h"
 #include "txn/protocol.h"
+#include "txn/round_encoding.h"
 
 namespace interlock::txn {
 namespace {
@@ -116,7 +117,7 @@ class GatewayImpl final : public Gateway {
     void run_round(proto::Round next_round,
                    std::function<void(Result<proto::RoundResult>)> callback) override {
       CHECK(phase == Phase::idle);
-      round = std::move(next_round);
+      encode_round(next_round, round);
       on_result = std::move(callback);
       gateway.start_round(*this);
     }
@@ -138,7 +139,7 @@ class GatewayImpl final : public Gateway {
     Phase phase = Phase::idle;
     std::uint32_t round_number = 0;
     bool is_commit_sent = false;
-    proto::Round round;
+    proto::RoundRequest round;  // Until it is sent.
     std::function<void(Result<proto::RoundResult>)> on_result;
     std::optional<Error> error;
     TimePoint next_probe_time;
@@ -193,10 +194,9 @@ class GatewayImpl final : public Gateway {
         now + progress_timeout + get_transfer_allowance(estimate_size(attempt.round));
 
     proto::GatewayRequest request = make_request();
-    proto::RoundRequest& body = *request.mutable_round();
+    proto::RoundRequest& body = *request.mutable_round() = std::exchange(attempt.round, {});
     body.set_transaction_id(to_integer(*attempt.id));
     body.set_round_number(++attempt.round_number);
-    *body.mutable_round() = std::move(attempt.round);
     body.set_remaining_us(
         std::max(attempt.start_time + kv::transaction_timeout - now, Duration{}).count());
     body.set_retry_count(attempt.retry_count);
@@ -277,11 +277,10 @@ class GatewayImpl final : public Gateway {
       if (!attempt->error) attempt->error = kv::decode_error(reply.error());
       if (is_waiting) complete_round(*attempt, Phase::ended, *attempt->error);
     } else if (is_waiting && reply.round_number() == attempt->round_number) {
-      const bool has_ended =
-          attempt->is_commit_sent ||
-          std::ranges::any_of(reply.result().parts(), &proto::PartResult::has_error);
-      complete_round(*attempt, has_ended ? Phase::ended : Phase::idle,
-                     std::move(*reply.mutable_result()));
+      proto::RoundResult result = decode_results(reply.results());
+      const bool has_ended = attempt->is_commit_sent ||
+                             std::ranges::any_of(result.parts(), &proto::PartResult::has_error);
+      complete_round(*attempt, has_ended ? Phase::ended : Phase::idle, std::move(result));
     }
   }
 

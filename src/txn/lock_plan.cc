@@ -49,7 +49,7 @@ void order_steps(RoundProgress& round) {
 
 void plan_declared_locks(Branch& branch) {
   RoundProgress& round = *branch.round;
-  const auto& operations = round.request->part().operations();
+  const auto& operations = round.part->operations();
   std::size_t lock_count = branch.workspace->locks.size();
   for (const proto::Operation& operation : operations) lock_count += operation.locks_size();
 

@@ -100,7 +100,7 @@ void Participant::receive_execute(proto::Execute request) {
 void Participant::on_round_finished(Branch& branch) {
   const RoundProgress& round = *branch.round;
   const bool has_final_writes =
-      round.request->prepare() && !round.result.has_error() && !branch.workspace->writes.empty();
+      round.request.prepare() && !round.result.has_error() && !branch.workspace->writes.empty();
   if (get_home_site(branch.id) == context_.site) {
     if (has_final_writes) branch.home_writes = seal_writes(branch);
     // The coordinator confirms this leadership itself, or logs a commit, which implies it.
@@ -121,7 +121,7 @@ void Participant::on_round_aborted(Branch& branch, const Error& error) {
 void Participant::send_abort_to_participants(const Branch& branch) {
   const SiteId home_site = get_home_site(branch.id);
   if (home_site == context_.site) return;
-  const SiteMask sites = branch.round->request->participant_sites() &
+  const SiteMask sites = branch.round->request.participant_sites() &
                          ~(get_site_bit(home_site) | get_site_bit(context_.site));
   for (SiteId site = 1; context_.is_valid_site(site); ++site) {
     if ((sites & get_site_bit(site)) == 0) continue;
@@ -164,7 +164,8 @@ void Participant::send_round_reply(TransactionId id) {
       *context_.outbox.get_message(get_home_site(id), byte_count).add_execute_replies();
   reply.set_transaction_id(to_integer(id));
   reply.set_round_number(branch->round_number);
-  *reply.mutable_result() = std::move(branch->round->result);
+  branch->round->result.SerializeToString(reply.mutable_result());
+  reply.set_has_failed(branch->round->result.has_error());
   reply.set_clock(context_.read_clock());
   reply.set_lease(extend_lease(*branch));
   reply.set_lock_count(rounds_.get_row_lock_count(*branch));

@@ -2,16 +2,20 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string>
 
 #include "base/ids.h"
 #include "base/time.h"
-#include "proto/operation.pb.h"
+#include "proto/gateway.pb.h"
 
 // Constants that both ends of the commit protocol share. Safety depends on none of the durations.
 namespace interlock::txn {
 
 // Microseconds on a site's logical clock.
 using LogicalTime = std::uint64_t;
+
+// A serialized proto::PartResult for each part of a round.
+using EncodedResults = google::protobuf::RepeatedPtrField<std::string>;
 
 // A set of sites: bit N stands for site N.
 using SiteMask = std::uint64_t;
@@ -51,20 +55,14 @@ inline constexpr std::size_t max_reservation_count = 1024;  // For one transacti
 inline constexpr std::size_t max_control_bytes = std::size_t{64} << 10;
 
 // Return the size of the fields that can be large, without the cost of ByteSizeLong().
-inline std::size_t estimate_size(const proto::Part& part) {
+inline std::size_t estimate_size(const proto::RoundRequest& request) {
   std::size_t byte_count = 0;
-  for (const auto& operation : part.operations()) byte_count += operation.arguments().size();
+  for (const proto::EncodedPart& part : request.parts()) byte_count += part.part().size();
   return byte_count;
 }
-inline std::size_t estimate_size(const proto::PartResult& part) {
+inline std::size_t estimate_size(const EncodedResults& results) {
   std::size_t byte_count = 0;
-  for (const auto& result : part.results()) byte_count += result.data().size();
-  return byte_count;
-}
-template <typename RoundOrResult>
-std::size_t estimate_size(const RoundOrResult& round) {
-  std::size_t byte_count = 0;
-  for (const auto& part : round.parts()) byte_count += estimate_size(part);
+  for (const std::string& result : results) byte_count += result.size();
   return byte_count;
 }
 

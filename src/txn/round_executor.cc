@@ -20,9 +20,10 @@ using lock::LockStatus;
 
 // Spreads timeouts, so that both sides of a cycle rarely abort.
 constexpr double timeout_jitter = 0.25;
+constexpr std::size_t max_reused_part_bytes = 4096;
 
 const proto::Operation& get_next_operation(const RoundProgress& round) {
-  return round.request->part().operations(round.result.results_size());
+  return round.part->operations(round.result.results_size());
 }
 
 const lock::LockRequest& get_next_request(const RoundProgress& round) {
@@ -50,8 +51,15 @@ RoundExecutor::RoundExecutor(LeaderContext& context, const BranchMap& branches,
 void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
   RoundProgress& round = branch.round.emplace();
   round.deadline = context_.now + Duration(request.remaining_us());
-  round.is_reserved.resize(request.part().operations_size());
-  round.request = std::make_shared<proto::Execute>(std::move(request));
+  round.part = spare_part_ ? std::move(spare_part_) : std::make_shared<proto::Part>();
+  const std::string encoded_part = std::move(*request.mutable_part());
+  round.request = std::move(request);
+  if (!round.part->ParseFromString(encoded_part)) {
+    return listener_.on_round_aborted(
+        branch, Error(error_code::protocol_violation, "a round's part is malformed"));
+  }
+  round.is_part_reusable = encoded_part.size() <= max_reused_part_bytes;
+  round.is_reserved.resize(round.part->operations_size());
   plan_declared_locks(branch);
   continue_round(branch);
 }
@@ -64,11 +72,13 @@ void RoundExecutor::stop_round(Branch& branch) {
 }
 
 void RoundExecutor::continue_round(Branch& branch) {
-  const RoundProgress& round = *branch.round;
-  while (!round.result.has_error() &&
-         round.result.results_size() < round.request->part().operations_size()) {
+  RoundProgress& round = *branch.round;
+  while (!round.result.has_error() && round.result.results_size() < round.part->operations_size()) {
     if (!acquire_locks(branch) || !run_next_operation(branch)) return;
   }
+  // A worker's copy of the pointer may outlive its run, but is not used after it.
+  if (round.is_part_reusable) spare_part_ = std::move(round.part);
+  round.part.reset();
   listener_.on_round_finished(branch);
 }
 
@@ -79,7 +89,7 @@ bool RoundExecutor::acquire_locks(Branch& branch) {
     const LockStatus status =
         step.request.mode == LockMode::reservation
             ? lock_table_.acquire_reservation(
-                  branch.id, round.request->part().operations(step.operation_index).reservation())
+                  branch.id, round.part->operations(step.operation_index).reservation())
             : lock_table_.acquire_lock(branch.id, step.request);
     if (status == LockStatus::waiting) {
       begin_wait(branch);
@@ -166,7 +176,7 @@ void RoundExecutor::run_on_worker(Branch& branch) {
   }
   auto run = std::make_shared<OperationRun>();
   context_.run_in_background(
-      [run, &operation, request = branch.round->request, workspace = branch.workspace,
+      [run, &operation, part = branch.round->part, workspace = branch.workspace,
        &store = rows_.get_store(), &executor = executor_] {
         *run = run_operation_on_store(operation, *workspace, store, executor);
       },
@@ -193,8 +203,8 @@ void RoundExecutor::accept_run(Branch& branch, OperationRun run) {
 
 void RoundExecutor::begin_wait(Branch& branch) {
   RoundProgress& round = *branch.round;
-  const auto& timeouts = round.request->timeouts_us();
-  const std::size_t held_count = round.request->other_lock_count() + get_row_lock_count(branch);
+  const auto& timeouts = round.request.timeouts_us();
+  const std::size_t held_count = round.request.other_lock_count() + get_row_lock_count(branch);
   const double timeout_us =
       timeouts.empty() ? 0 : timeouts[std::min<std::size_t>(held_count, timeouts.size() - 1)];
   const Duration timeout(static_cast<Duration::rep>(

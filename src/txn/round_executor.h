@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <deque>
+#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -78,6 +79,8 @@ class RoundExecutor {
   kv::OperationExecutor& executor_;
   Listener& listener_;
 
+  // The last finished part. Parsing into it reuses allocations that are still in the CPU caches.
+  std::shared_ptr<proto::Part> spare_part_;
   std::deque<lock::Wakeup> wakeups_;
   absl::btree_set<std::pair<TimePoint, TransactionId>> wait_deadlines_;
   std::vector<TransactionId> delayed_bulk_ids_;

@@ -17,10 +17,10 @@ proto::Lock make_lock(const std::string& key, bool is_exclusive) {
   return lock;
 }
 
-Branch make_branch(const proto::Execute& request) {
+Branch make_branch(const proto::Part& part) {
   Branch branch;
   branch.workspace = std::make_shared<Workspace>();
-  branch.round.emplace().request = std::make_shared<proto::Execute>(request);
+  branch.round.emplace().part = std::make_shared<proto::Part>(part);
   return branch;
 }
 
@@ -34,9 +34,9 @@ std::vector<std::string> describe_steps(const Branch& branch) {
 }
 
 TEST(LockPlan, OrdersKeysAndAvoidsUpgrades) {
-  proto::Execute request;
+  proto::Part part;
   const auto add_operation = [&] {
-    proto::Operation* operation = request.mutable_part()->add_operations();
+    proto::Operation* operation = part.add_operations();
     operation->add_version_checks()->set_key("v");
     return operation;
   };
@@ -47,7 +47,7 @@ TEST(LockPlan, OrdersKeysAndAvoidsUpgrades) {
   *add_operation()->add_locks() = make_lock("b", false);
   *add_operation()->add_locks() = make_lock("a", false);
   *add_operation()->add_locks() = make_lock("b", true);
-  Branch branch = make_branch(request);
+  Branch branch = make_branch(part);
   plan_declared_locks(branch);
   EXPECT_THAT(describe_steps(branch), ElementsAre("vS", "aS", "bX", "cX", "dR", "dR"));
 }
