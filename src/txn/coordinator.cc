@@ -226,8 +226,9 @@ void Coordinator::send_execute(Transaction& transaction, SiteState& site) {
   const std::size_t byte_count =
       site.part_index >= 0 ? round.parts(site.part_index).part().size() : 0;
   site.is_reply_pending = true;
+  site.request_arrival_time = context_.now + get_transfer_allowance(byte_count);
   site.next_probe_time = context_.now + probe_delay;
-  site.progress_deadline = context_.now + progress_timeout + get_transfer_allowance(byte_count);
+  site.progress_deadline = site.request_arrival_time + progress_timeout;
 
   proto::Execute& execute = *context_.outbox.get_message(site.site, byte_count).add_executes();
   execute.set_transaction_id(to_integer(transaction.id));
@@ -283,6 +284,11 @@ void Coordinator::receive_lease_reply(SiteId source, const proto::LeaseReply& re
   Transaction* transaction = find_transaction(TransactionId{reply.transaction_id()});
   SiteState* site = transaction == nullptr ? nullptr : transaction->find_site(source);
   if (site == nullptr || transaction->phase == Phase::committing) return;
+  if (site->is_reply_pending && reply.round_number() == site->round_number &&
+      !reply.is_executing() && context_.now >= site->request_arrival_time) {
+    return abort_transaction(
+        *transaction, kv::encode_error(make_site_error(source, "lost a request or its reply")));
+  }
   if (reply.lease() == 0) {
     // In the first round, the probe may have overtaken the request.
     if (reply.round_number() == 1 && (site->is_reply_pending || site->round_number > 1)) return;

@@ -79,6 +79,7 @@ class Coordinator {
     LogicalTime lease = 0;
     std::uint32_t lock_count = 0;
     bool has_writes = false;
+    TimePoint request_arrival_time;  // Until then, a probe may overtake the request.
     TimePoint next_probe_time;
     TimePoint progress_deadline;
   };

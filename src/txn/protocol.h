@@ -41,11 +41,6 @@ inline constexpr Duration probe_delay = 1s;
 inline constexpr Duration probe_interval = 500ms;
 inline constexpr Duration progress_timeout = 4s;
 
-// The time for which a message of `byte_count` may be in transit while later ones overtake it.
-constexpr Duration get_transfer_allowance(std::size_t byte_count) {
-  return Duration(byte_count);  // 1 MB/s.
-}
-
 // A commit logs each reserved row whole, so these bound the size of its record. An UPDATE past
 // either limit takes an exclusive lock instead.
 inline constexpr std::size_t max_reserved_row_bytes = std::size_t{16} << 10;
@@ -53,6 +48,12 @@ inline constexpr std::size_t max_reservation_count = 1024;  // For one transacti
 
 // Larger messages use the bulk stream.
 inline constexpr std::size_t max_control_bytes = std::size_t{64} << 10;
+
+// The time for which a message of `byte_count` may be in transit while later ones overtake it: for
+// a bulk message, the time to connect and to send at 1 MB/s.
+constexpr Duration get_transfer_allowance(std::size_t byte_count) {
+  return byte_count > max_control_bytes ? 2s + Duration(byte_count) : 0s;
+}
 
 // Return the size of the fields that can be large, without the cost of ByteSizeLong().
 inline std::size_t estimate_size(const proto::RoundRequest& request) {
