@@ -1,0 +1,116 @@
+"""Faults on a local cluster. Each lasts for a `with` block, and is repaired at its end."""
+import contextlib
+import os
+import shutil
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager
+from pathlib import Path
+from typing import Any
+
+from faults.history import Fault, get_time
+from local_cluster import LocalCluster
+
+Node = dict[str, Any]  # An entry of `interlock local status`.
+
+
+def get_endpoint(node: Node) -> str:
+    return f"{node['host']}:{node['sql_port']}"
+
+
+def list_endpoints(cluster: LocalCluster) -> list[list[str]]:
+    return [[get_endpoint(node) for node in cluster.get_nodes(site)] for site in cluster.sites]
+
+
+def export_credentials(cluster: LocalCluster) -> None:
+    os.environ.update({name: value for name, value in cluster.get_environment().items()
+                       if name in ("PGUSER", "PGPASSWORD", "PGDATABASE")})
+
+
+class Injector:
+    def __init__(self, cluster: LocalCluster) -> None:
+        self.cluster = cluster
+        self.faults: list[Fault] = []
+
+    def get_follower(self, site: int) -> Node:
+        self.cluster.wait_for_leader(site)
+        return self.cluster.get_nodes(site)[-1]
+
+    def run_command(self, command: str, *nodes: Node) -> None:
+        """Runs `interlock local COMMAND` for all `nodes` at once."""
+        with ThreadPoolExecutor(len(nodes)) as executor:
+            list(executor.map(lambda node: self.cluster.run_command(
+                command, site=node["site"], node=node["node"]), nodes))
+
+    @contextlib.contextmanager
+    def record_fault(self, name: str, *nodes: Node) -> Iterator[None]:
+        """Excuses the clients of `nodes` from the block's start until every node serves."""
+        start_time = get_time()
+        yield
+        self.cluster.wait_until_serving()
+        self.faults.append(Fault(name, start_time, get_time(), list(map(get_endpoint, nodes))))
+
+    @contextlib.contextmanager
+    def _apply_commands(self, command: str, repair: str, nodes: tuple[Node, ...]) -> Iterator[None]:
+        with self.record_fault(command, *nodes):
+            self.run_command(command, *nodes)
+            try:
+                yield
+            finally:
+                self.run_command(repair, *nodes)
+
+    def kill_nodes(self, *nodes: Node) -> AbstractContextManager[None]:
+        return self._apply_commands("kill", "restart", nodes)
+
+    def pause_nodes(self, *nodes: Node) -> AbstractContextManager[None]:
+        return self._apply_commands("pause", "resume", nodes)
+
+    @contextlib.contextmanager
+    def partition_site(self, site: int) -> Iterator[None]:
+        with self.record_fault("partition"):
+            self.cluster.run_command("partition", site=site)
+            try:
+                yield
+            finally:
+                self.cluster.run_command("heal")
+
+    @contextlib.contextmanager
+    def restart_node(self, node: Node) -> Iterator[None]:
+        """Stops `node` gracefully and starts it, before the block."""
+        with self.record_fault("graceful restart", node):
+            self.run_command("restart", node)
+            yield
+
+    @contextlib.contextmanager
+    def erase_disk(self, node: Node) -> Iterator[None]:
+        with self.kill_nodes(node):
+            shutil.rmtree(node["data_dir"])
+            yield
+
+    @contextlib.contextmanager
+    def roll_back_disk(self, node: Node) -> Iterator[None]:
+        """`node` runs during the block, and then restarts with the disk from before it."""
+        directory, copy = Path(node["data_dir"]), Path(node["data_dir"] + ".old")
+        with self.kill_nodes(node):
+            shutil.copytree(directory, copy)
+        yield
+        with self.erase_disk(node):
+            copy.rename(directory)
+
+
+FAULTS: dict[str, Callable[[Injector, int], AbstractContextManager[None]]] = {
+    "kill_leader": lambda injector, site: injector.kill_nodes(
+        injector.cluster.wait_for_leader(site)),
+    "partition_site": Injector.partition_site,
+    "pause_leader": lambda injector, site: injector.pause_nodes(
+        injector.cluster.wait_for_leader(site)),
+    "kill_site": lambda injector, site: injector.kill_nodes(*injector.cluster.get_nodes(site)),
+    "restart_leader": lambda injector, site: injector.restart_node(
+        injector.cluster.wait_for_leader(site)),
+    "pause_site": lambda injector, site: injector.pause_nodes(*injector.cluster.get_nodes(site)),
+    "empty_disk": lambda injector, site: injector.erase_disk(
+        injector.cluster.wait_for_leader(site)),
+    "old_disk": lambda injector, site: injector.roll_back_disk(injector.get_follower(site)),
+    "kill_cluster": lambda injector, _: injector.kill_nodes(
+        *injector.cluster.get_status()["nodes"]),
+}

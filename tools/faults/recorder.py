@@ -1,0 +1,120 @@
+"""Runs many clients in several processes, and then records the cluster's final state."""
+import collections
+import contextlib
+import multiprocessing
+import time
+import uuid
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.synchronize import Event
+from pathlib import Path
+
+from faults.client import GROUP_COUNT, Client, Target, parse_elements
+from faults.connection import Connection
+from faults.history import (FinalState, StatusAnswer, Transaction, append_records, get_capacity,
+                            get_time, read_records, select_records)
+
+# No transaction lives longer, so a lock that is still held afterwards has leaked.
+LEFTOVER_TIMEOUT_SECONDS = 30
+
+
+def create_target(endpoints: list[list[str]]) -> Target:
+    """Creates the tables for one run."""
+    target = Target(endpoints, f"history_{uuid.uuid4().hex[:8]}", get_time())
+    lists, stocks = f"{target.table_prefix}_lists", f"{target.table_prefix}_stocks"
+    stock_rows = ", ".join(f"({site}, {group}, {get_capacity(site, group)})"
+                           for site in target.sites for group in range(GROUP_COUNT))
+    with contextlib.closing(target.connect(1)) as connection:
+        for statement in (
+                f"CREATE TABLE {lists} (site integer, group_id integer, id integer, "
+                "indexed_group_id integer, elements text, PRIMARY KEY (site, group_id, id)) "
+                "WITH (site_column = 'site')",
+                f"CREATE INDEX IF NOT EXISTS {lists}_index ON {lists} (indexed_group_id)",
+                f"CREATE TABLE {stocks} (site integer, group_id integer, "
+                "available integer CHECK (available >= 0), PRIMARY KEY (site, group_id)) "
+                "WITH (site_column = 'site')",
+                f"INSERT INTO {stocks} VALUES {stock_rows}"):
+            connection.fetch_rows(statement)
+    return target
+
+
+def run_client_process(target: Target, indexes: range, stop_event: Event, path: Path) -> None:
+    recent_ids: collections.deque[int] = collections.deque(maxlen=len(indexes))
+    with ThreadPoolExecutor(len(indexes)) as executor:
+        for records in executor.map(
+                lambda index: Client(target, index, recent_ids).run_until(stop_event.is_set),
+                indexes):
+            append_records(path, records)
+
+
+@contextlib.contextmanager
+def run_clients(target: Target, clients_per_node: int, process_count: int,
+                directory: Path) -> Iterator[None]:
+    """Runs the clients during the block. Enter it before starting any thread: it forks."""
+    client_count = clients_per_node * sum(map(len, target.endpoints))
+    context = multiprocessing.get_context("fork")
+    stop_event = context.Event()
+    # Consecutive indexes have different home sites, so ids are looked up across sites.
+    process_size = -(-client_count // process_count)
+    processes = [
+        context.Process(target=run_client_process, daemon=True, args=(
+            target, range(client_count)[first:first + process_size], stop_event,
+            directory / f"clients-{first}.jsonl"))
+        for first in range(0, client_count, process_size)]
+    for process in processes:
+        process.start()
+    try:
+        yield
+    finally:
+        stop_event.set()
+        for process in processes:
+            process.join()
+    if any(process.exitcode != 0 for process in processes):
+        raise RuntimeError("a client process failed, so the history is incomplete")
+
+
+def find_leftovers(connection: Connection, sites: range) -> list[str]:
+    counts = {int(str(site)): values for site, *values in connection.fetch_rows(
+        "SELECT site, locks, prepared_transactions, active_transactions FROM interlock_sites")}
+    return [f"site {site} has [locks, prepared, active transactions] = {counts.get(site)}"
+            for site in sites if counts.get(site) != ["0", "0", "0"]]
+
+
+def wait_for_quiescence(connection: Connection, sites: range) -> list[str]:
+    """Returns the leftovers that remain after LEFTOVER_TIMEOUT_SECONDS."""
+    deadline = get_time() + LEFTOVER_TIMEOUT_SECONDS
+    while (leftovers := find_leftovers(connection, sites)) and get_time() < deadline:
+        time.sleep(0.2)
+    return leftovers
+
+
+def read_final_state(target: Target) -> FinalState:
+    """Requires that all clients have stopped and that every site serves."""
+    with contextlib.closing(target.connect(1)) as connection:
+        leftovers = wait_for_quiescence(connection, target.sites)
+        lists = connection.fetch_rows(
+            f"SELECT site, group_id, id, elements FROM {target.table_prefix}_lists")
+        stocks = connection.fetch_rows(f"SELECT * FROM {target.table_prefix}_stocks")
+    return FinalState(
+        get_time(),
+        [(int(str(site)), int(str(group)), int(str(row)), parse_elements(text))
+         for site, group, row, text in lists],
+        [(int(str(site)), int(str(group)), int(str(stock))) for site, group, stock in stocks],
+        leftovers)
+
+
+def ask_final_statuses(target: Target, directory: Path) -> list[StatusAnswer]:
+    """Asks for the status of every recorded id, from the site of the client that read it."""
+    transactions = select_records(read_records(directory), Transaction)
+
+    def ask_node(endpoint: str) -> list[StatusAnswer]:
+        server_ids = [transaction.server_id for transaction in transactions
+                      if transaction.endpoint == endpoint and transaction.server_id is not None]
+        with contextlib.closing(Connection([endpoint])) as connection:
+            return [StatusAnswer(server_id, get_time(),
+                                 connection.fetch_rows(f"SELECT pg_xact_status({server_id})")[0][0])
+                    for server_id in server_ids]
+
+    endpoints = [endpoint for site in target.endpoints for endpoint in site]
+    with ThreadPoolExecutor(len(endpoints)) as executor:
+        return [answer for answers in executor.map(ask_node, endpoints) for answer in answers]

@@ -1,0 +1,52 @@
+"""One recorded run: history clients and booking load around a block that injects faults."""
+import contextlib
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import workload
+from faults import recorder
+from faults.booking_load import BookingLoad, build_workload_options
+from faults.history import append_records
+from faults.injector import Injector, export_credentials, list_endpoints
+from local_cluster import LocalCluster
+
+
+@dataclass(frozen=True)
+class RunOptions:
+    clients_per_node: int = 4
+    process_count: int = 4
+    booking_clients: int = 300  # For each site. With 0, others may supply the booking load.
+    rows_per_site: int = 400_000
+
+
+@contextlib.contextmanager
+def record_history(endpoints: list[list[str]], options: RunOptions,
+                   directory: Path) -> Iterator[None]:
+    """Requires the booking tables. Every site must serve again when the block ends."""
+    target = recorder.create_target(endpoints)
+    workload_options = build_workload_options(endpoints, options.rows_per_site)
+    initial_totals = workload.read_totals(workload_options)
+    load = BookingLoad(endpoints, options.rows_per_site,
+                       dict.fromkeys(target.sites, options.booking_clients))
+    with (recorder.run_clients(target, options.clients_per_node, options.process_count, directory),
+          load.run_clients() if options.booking_clients else contextlib.nullcontext()):
+        yield
+    final_state = recorder.read_final_state(target)
+    final_state.booking_totals = [
+        final - initial
+        for final, initial in zip(workload.read_totals(workload_options), initial_totals)]
+    append_records(directory / "final.jsonl",
+                   [final_state, *load.runs, *recorder.ask_final_statuses(target, directory)])
+
+
+@contextlib.contextmanager
+def record_local_history(cluster: LocalCluster, options: RunOptions,
+                         directory: Path) -> Iterator[Injector]:
+    """Loads the booking tables into a new `cluster`, and records the faults too."""
+    export_credentials(cluster)
+    endpoints, injector = list_endpoints(cluster), Injector(cluster)
+    workload.load_data(build_workload_options(endpoints, options.rows_per_site))
+    with record_history(endpoints, options, directory):
+        yield injector
+    append_records(directory / "faults.jsonl", injector.faults)
