@@ -5,7 +5,8 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { jobs = int($$2 / 15728
 TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 PYTHON := /usr/bin/python3
 CXX_FILES = $(shell find src tests -name '*.cc' -o -name '*.h')
-PYTHON_TOOLS = $(shell find tools -name '*.py') tools/benchmark
+PYTHON_COMMANDS := tools/benchmark tools/check_history tools/measure_faults
+PYTHON_TOOLS = $(shell find tools -name '*.py') $(PYTHON_COMMANDS)
 
 .PHONY: build demo test lint package configure
 .NOTPARALLEL:
@@ -23,7 +24,7 @@ test: packages-test configure
 
 lint: packages-lint configure
 	clang-format-19 --dry-run --Werror $(CXX_FILES)
-	$(PYTHON) -m flake8 . tools/benchmark
+	$(PYTHON) -m flake8 . $(PYTHON_COMMANDS)
 	$(PYTHON) -m mypy $(PYTHON_TOOLS)
 	cmake --build build --parallel $(JOBS) --target interlock_proto
 	run-clang-tidy-19 -p build -quiet -j $(JOBS) '^$(CURDIR)/(src|tests)/'

@@ -86,4 +86,12 @@ std::vector<Incarnation> Campaign::get_voters() const {
   return voters;
 }
 
+std::vector<NodeId> Campaign::list_missing_logs() const {
+  std::vector<NodeId> members;
+  for (NodeId member = 1; member <= votes_.size(); ++member) {
+    if (!votes_[member - 1].is_initialized) members.push_back(member);
+  }
+  return members;
+}
+
 }  // namespace interlock::raft

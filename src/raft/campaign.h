@@ -13,9 +13,8 @@ enum class Quorum {
   // A majority of admitted members that are not recovering.
   majority,
   // Every member, recovering or not, with too few empty disks to have held a commit alone. Each
-  // voter must
-  // be the incarnation that granted the pre-vote: a member that restarts during the election may
-  // have forgotten a vote for a later candidate, which had already voted in this election.
+  // voter must be the incarnation that granted the pre-vote: a member that restarts during the
+  // election may have forgotten a vote for a later candidate, which had already voted in this one.
   unanimous,
   // Any majority, by an operator's order.
   forced,
@@ -43,6 +42,8 @@ class Campaign {
   bool can_force_recovery() const;
   // Returns the incarnation of each member that has granted its vote, and 0 for the others.
   std::vector<Incarnation> get_voters() const;
+  // Returns the members that have not responded, or whose disks are empty.
+  std::vector<NodeId> list_missing_logs() const;
 
  private:
   struct Vote {

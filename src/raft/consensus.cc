@@ -14,6 +14,7 @@ namespace {
 // contain the term.
 constexpr Term forced_recovery_term_gap = 1024;
 constexpr int max_election_backoff_factor = 8;
+constexpr Duration blocked_recovery_report_interval = 30s;
 
 }  // namespace
 
@@ -196,9 +197,23 @@ void Consensus::handle_election_timeout() {
     reset_election_deadline(get_pre_vote_interval());
   } else {
     // Every member that is present has answered by now. A new pre-vote discards outdated answers.
+    report_blocked_recovery();
     start_campaign(campaign_->can_force_recovery() ? Campaign::Phase::forced_election
                                                    : Campaign::Phase::pre_vote);
   }
+}
+
+// Tells the operator what a forced recovery would lose, before they order one.
+void Consensus::report_blocked_recovery() {
+  const std::vector<NodeId> missing_logs = campaign_->list_missing_logs();
+  if (!node_.is_recovering || missing_logs.empty() || node_.now < next_report_time_) return;
+  next_report_time_ = node_.now + blocked_recovery_report_interval;
+  const LogPosition last = node_.log.get_last_position();
+  node_.callbacks.log_event(fmt::format(
+      "recovery is blocked: nodes {} do not answer or have empty disks. Start them with their data "
+      "to lose nothing. With --force-recovery, the writes that only they held are lost, even if "
+      "they were acknowledged. This node's log ends at index={} of term={}",
+      missing_logs, last.index, last.term));
 }
 
 void Consensus::advance_campaign() {

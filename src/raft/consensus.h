@@ -49,6 +49,7 @@ class Consensus {
   void start_campaign(Campaign::Phase phase);
   void advance_campaign();
   void handle_election_timeout();
+  void report_blocked_recovery();
 
   void receive_leader_message(NodeId source, proto::RaftMessage& message);
   void receive_vote_request(NodeId source, const proto::RaftMessage& message);
@@ -66,6 +67,7 @@ class Consensus {
   TimePoint election_deadline_;
   std::uint64_t campaign_count_ = 0;
   int failed_election_count_ = 0;
+  TimePoint next_report_time_;
   bool has_voted_ = true;  // In the current term. The previous incarnation may have.
   // This node voted in a forced election of the current term, with the candidate's history.
   bool has_joined_forced_recovery_ = false;

@@ -125,8 +125,15 @@ void Coordinator::abandon_transaction(TransactionId id) {
 void Coordinator::resolve_status(TransactionId id,
                                  std::function<void(proto::TransactionStatus)> on_status) {
   context_.log.confirm_leadership([this, id, on_status = std::move(on_status)] {
-    if (transactions_.contains(id)) return on_status(proto::TRANSACTION_PENDING);
-    if (ids_.is_future_id(id)) return on_status(proto::TRANSACTION_PENDING);
+    const Transaction* transaction = find_transaction(id);
+    if (transaction != nullptr && transaction->phase == Phase::committing) {
+      // A follower may have applied the record, and acknowledged the commit, before this node.
+      return context_.log.append_record({},
+                                        std::bind_front(on_status, proto::TRANSACTION_COMMITTED));
+    }
+    if (transaction != nullptr || ids_.is_future_id(id)) {
+      return on_status(proto::TRANSACTION_PENDING);
+    }
     ids_.claim_id(id);
     on_status(context_.log.get_logged_status(id));
   });

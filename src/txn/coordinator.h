@@ -49,7 +49,7 @@ class Coordinator {
   void receive_lease_reply(SiteId source, const proto::LeaseReply& reply);
 
   // Reports the final or pending status of `id`, a transaction of this site, once this leadership
-  // is confirmed. An id that has not started never will.
+  // is confirmed and any commit record of `id` is applied. An id that has not started never will.
   void resolve_status(TransactionId id, std::function<void(proto::TransactionStatus)> on_status);
 
   // Starts the queued transactions unless admission is stopped.
