@@ -1,0 +1,124 @@
+"""Nodes fail, restart and lose disks while the history checker's clients run."""
+import itertools
+import shutil
+import time
+
+import pytest
+
+from fault_support import (check_history, connect_to_node, execute_with_retries, get_node, read_log,
+                           wait_for_commits)
+from faults.injector import FAULTS, Injector
+from local_cluster import wait_until
+
+# Longer than the timeouts after which a site is unreachable and its leases expire.
+FAULT_SECONDS = 4
+SHORT_LOG = ["raft.checkpoint_entries=100", "raft.retained_log_mib=1"]
+
+
+def test_history_has_no_anomaly_under_every_fault(create_cluster):
+    cluster = create_cluster(rtt_ms="20:40")
+    with check_history(cluster) as injector:
+        for inject_fault, site in zip(FAULTS.values(), itertools.cycle(cluster.sites)):
+            with inject_fault(injector, site):
+                time.sleep(FAULT_SECONDS)
+            wait_for_commits(cluster, cluster.sites)
+
+
+@pytest.mark.parametrize("fault_name", ["kill_leader", "pause_leader"])
+def test_site_commits_without_its_leader(create_cluster, fault_name):
+    cluster = create_cluster(site_count=2)
+    with check_history(cluster) as injector:
+        for _ in range(2):
+            with FAULTS[fault_name](injector, 1):
+                wait_for_commits(cluster, cluster.sites)
+
+
+def test_rolling_restart_leaves_no_outcome_unknown(create_cluster):
+    cluster = create_cluster(site_count=2)
+    with check_history(cluster) as injector:
+        for site in cluster.sites:
+            for _ in range(2):
+                with injector.restart_node(cluster.wait_for_leader(site)):
+                    wait_for_commits(cluster, [site])
+            with injector.restart_node(injector.get_follower(site)):
+                wait_for_commits(cluster, [site])
+    for path in (cluster.directory / "history").glob("clients*"):
+        assert '"outcome":"unknown"' not in path.read_text()
+
+
+@pytest.mark.parametrize("fault_name", ["erase_disk", "roll_back_disk"])
+def test_node_catches_up_by_snapshot_under_load(create_cluster, fault_name):
+    cluster = create_cluster(site_count=2, settings=SHORT_LOG)
+    execute_with_retries(cluster, "CREATE TABLE filler (id integer PRIMARY KEY, value text)")
+    with check_history(cluster) as injector:
+        follower = injector.get_follower(1)
+        with getattr(injector, fault_name)(follower):
+            for first_id in range(0, 200, 10):
+                execute_with_retries(cluster, "INSERT INTO filler SELECT id, repeat('x', 200000) "
+                                     f"FROM generate_series({first_id}, {first_id + 9}) AS id")
+                wait_for_commits(cluster, [1])
+        assert "installed a snapshot" in read_log(cluster, follower)
+
+        # It counts again, and holds every row: the site continues from its disk alone.
+        others = [node for node in cluster.get_nodes(1) if node["node"] != follower["node"]]
+        for node in others:
+            with injector.erase_disk(node):
+                wait_for_commits(cluster, [1])
+    assert execute_with_retries(cluster, "SELECT count(*) FROM filler") == [["200"]]
+
+
+def create_site_with_lagging_node(create_cluster):
+    """Returns a cluster and its killed nodes. Only the first two hold the row with id 2."""
+    cluster = create_cluster(site_count=1)
+    injector = Injector(cluster)
+    execute_with_retries(cluster, "CREATE TABLE items (id integer PRIMARY KEY)")
+    execute_with_retries(cluster, "INSERT INTO items VALUES (1)")
+    with injector.restart_node(injector.get_follower(1)):
+        nodes = cluster.get_nodes(1)
+    for node in nodes[1:]:  # Each has caught up after its restart, so all hold the first row.
+        with injector.restart_node(node):
+            pass
+    injector.run_command("kill", nodes[2])
+    execute_with_retries(cluster, "INSERT INTO items VALUES (2)")
+    injector.run_command("kill", *nodes[:2])
+    return cluster, injector, nodes
+
+
+def assert_recovery_is_blocked(cluster, node, missing_nodes):
+    numbers = sorted(missing["node"] for missing in missing_nodes)
+    wait_until(lambda: f"recovery is blocked: nodes {numbers}" in read_log(cluster, node))
+    assert "--force-recovery" in read_log(cluster, node)
+    assert not get_node(cluster, node)["is_serving"]
+
+
+def test_empty_and_old_disks_wait_for_the_node_that_has_the_write(create_cluster):
+    cluster, injector, (intact, erased, lagging) = create_site_with_lagging_node(create_cluster)
+    shutil.rmtree(erased["data_dir"])
+    injector.run_command("restart", erased, lagging)
+    assert_recovery_is_blocked(cluster, lagging, [intact, erased])
+    with connect_to_node(cluster, lagging) as connection:
+        start_time = time.monotonic()
+        answer = connection.execute_batch(["SELECT id FROM items"])
+        assert (answer.results, answer.error_code) == ([], "40001")
+        assert time.monotonic() - start_time < 30
+    injector.run_command("restart", intact)
+    assert execute_with_retries(cluster, "SELECT id FROM items ORDER BY id") == [["1"], ["2"]]
+
+
+def test_forced_recovery_reports_what_it_loses(create_cluster):
+    cluster, injector, (absent, erased, lagging) = create_site_with_lagging_node(create_cluster)
+    shutil.rmtree(erased["data_dir"])
+    injector.run_command("restart", erased, lagging)
+    assert_recovery_is_blocked(cluster, lagging, [absent, erased])
+    cluster.run_command("restart", "--force-recovery", site=1, node=erased["node"])
+    assert cluster.wait_for_leader(1)["node"] == lagging["node"]
+    assert "is lost, even if it was acknowledged" in read_log(cluster, lagging)
+    execute_with_retries(cluster, "INSERT INTO items VALUES (3)")
+
+    # The absent node returns with the lost row, and must not bring it back, even from its own disk.
+    with injector.restart_node(absent):
+        pass
+    for node in (erased, lagging):
+        with injector.erase_disk(node):
+            pass
+    assert execute_with_retries(cluster, "SELECT id FROM items ORDER BY id") == [["1"], ["3"]]
