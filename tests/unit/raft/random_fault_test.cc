@@ -41,6 +41,7 @@ class FaultRun {
   void check_liveness() {
     repair_faults();
     site_.loss_probability = site_.delay_probability = 0;
+    site_.has_group_commit = true;
     site_.run_for(3s);  // Delayed messages arrive.
     site_.wait_for_convergence();
     site_.commit_entries(1);

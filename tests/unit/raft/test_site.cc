@@ -148,10 +148,10 @@ void TestSite::deliver_message(const Envelope& envelope) {
 void TestSite::run_process(TestProcess& process) {
   bool has_input = false;
   TestDisk& disk = process.disk;
-  // One step syncs any prefix of the queued operations, as group commit does.
   while (!process.is_log_stalled && disk.get_log_operation_count() > 0 &&
          random_.draw_chance(disk_step_probability)) {
-    const std::uint64_t operation_count = 1 + random_.draw_below(disk.get_log_operation_count());
+    const std::uint64_t operation_count =
+        has_group_commit ? 1 + random_.draw_below(disk.get_log_operation_count()) : 1;
     for (std::uint64_t count = 0; count < operation_count; ++count) disk.complete_log_operation();
     has_input = true;
   }

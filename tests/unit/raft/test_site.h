@@ -101,6 +101,9 @@ class TestSite {
   double duplicate_probability = 0;
   double delay_probability = 0;        // Of a delay of up to 3 s.
   double disk_step_probability = 0.9;  // That a store completes one more operation in a step.
+  // Syncs any prefix of the queued log operations at once. Without it, more writes are unsynced at
+  // a crash, which exposes more defects, but the backlog has no bound.
+  bool has_group_commit = false;
   std::vector<std::string> events;
 
  private:
