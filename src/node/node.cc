@@ -10,13 +10,14 @@
 #include "node/monitor/monitor.h"
 #include "node/replica_thread.h"
 #include "node/sql_server.h"
+#include "pgwire/connection.h"
 #include "storage/data_directory.h"
 
 namespace interlock::node {
 namespace {
 
-// How long open transactions may run after a stop signal.
-constexpr Duration client_drain_timeout = 5s;
+// Includes the time to report the outcome of a transaction that is canceled at its timeout.
+constexpr Duration client_drain_timeout = pgwire::transaction_shutdown_timeout + 1s;
 constexpr Duration client_drain_poll_interval = 10ms;
 
 void configure_process() {

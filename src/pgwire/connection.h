@@ -65,6 +65,10 @@ struct ConnectionOptions {
   bool is_over_connection_limit = false;
 };
 
+// How long Connection::shut_down() waits for a connection outside and inside a transaction.
+inline constexpr Duration idle_shutdown_timeout = 300ms;
+inline constexpr Duration transaction_shutdown_timeout = 5s;
+
 // The server side of the PostgreSQL protocol, version 3.0. Destroy it when its stream ends, which
 // aborts its open transaction.
 class Connection {
@@ -75,8 +79,9 @@ class Connection {
   virtual void receive_bytes(std::string_view bytes) = 0;
   // Call it whenever Transport::get_unsent_byte_count() has fallen to 0.
   virtual void notify_output_drained() = 0;
-  // Closes the connection with 57P01 as soon as it is outside a transaction, or after the
-  // transaction's deadline. A commit in progress is answered first.
+  // Answers the next batch outside a transaction with 57P01, and closes the connection. Does so
+  // without a batch after one of the timeouts above, which also cancels a running statement. A
+  // commit in progress is answered first.
   virtual void shut_down() = 0;
 };
 

@@ -95,13 +95,8 @@ class ClientConnection final : public Connection {
 
   void shut_down() override {
     if (std::exchange(is_shutting_down_, true)) return;
-    const bool is_idle = processor_ == nullptr || !processor_->get_session().is_in_transaction();
-    if (is_idle && stream_.is_awaiting_input()) {
-      stream_.interrupt(make_shutdown_error());
-    } else {
-      shutdown_timer_ = server_.get_engine().start_timer(
-          kv::transaction_timeout, [this] { stream_.interrupt(make_shutdown_error()); });
-    }
+    const bool is_idle = !is_in_transaction() && stream_.is_awaiting_input();
+    start_shutdown_timer(is_idle ? idle_shutdown_timeout : transaction_shutdown_timeout);
   }
 
   void cancel_statement(std::uint32_t secret) {
@@ -113,14 +108,29 @@ class ClientConnection final : public Connection {
     return {error_code::admin_shutdown, "terminating connection due to administrator command"};
   }
 
+  bool is_in_transaction() const {
+    return processor_ != nullptr && processor_->get_session().is_in_transaction();
+  }
+
+  void start_shutdown_timer(Duration timeout) {
+    shutdown_timer_ = server_.get_engine().start_timer(timeout, [this] {
+      if (processor_) processor_->get_session().cancel_statement();
+      stream_.interrupt(make_shutdown_error());
+    });
+  }
+
+  // A client ignores an error that arrives with its previous answer, and would take the closed
+  // connection for an unknown outcome of its next batch. So 57P01 is sent as that batch's answer.
   Task<> run_connection() {
     std::optional<Error> fatal_error;
     try {
       co_await start_session();
-      while (!is_shutting_down_ || processor_->get_session().is_in_transaction()) {
-        co_await stream_.read_batch();
+      co_await stream_.read_batch();
+      while (!is_shutting_down_ || is_in_transaction()) {
         co_await processor_->process_batch();
         if (stream_.is_output_full()) co_await stream_.drain_output();
+        if (is_shutting_down_ && !is_in_transaction()) start_shutdown_timer(idle_shutdown_timeout);
+        co_await stream_.read_batch();
       }
       fatal_error = make_shutdown_error();
     } catch (const ConnectionEnd& end) {

@@ -47,7 +47,7 @@ class Leader {
   void send_messages();
   TimePoint get_next_deadline() const;
 
-  void stop_admission() { coordinator_.stop_admission(); }
+  void stop_admission(TimePoint deadline) { coordinator_.stop_admission(deadline); }
   // True if no transaction of this site is running, and every commit has been acknowledged.
   bool is_drained() const { return coordinator_.get_running_count() == 0 && delivery_.empty(); }
 

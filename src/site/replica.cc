@@ -15,8 +15,10 @@
 namespace interlock::site {
 namespace {
 
-// A graceful stop waits this long for running transactions, and as long again for the handover.
-constexpr Duration drain_timeout = 1500ms;
+// The steps of a graceful stop, from its start. The site admits no transaction meanwhile.
+constexpr Duration drain_timeout = 500ms;     // Running transactions are aborted.
+constexpr Duration delivery_timeout = 700ms;  // The next leader delivers the remaining commits.
+constexpr Duration handover_timeout = 3s;
 constexpr std::size_t arena_block_bytes = std::size_t{64} << 10;
 
 Lane choose_lane(std::size_t byte_count) {
@@ -185,9 +187,9 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
 
   void continue_stop() {
     const Duration elapsed = environment_.get_time() - stop_time_;
-    if (leader_ && elapsed < 2 * drain_timeout) {
-      leader_->stop_admission();
-      if (is_handing_over_ || (!leader_->is_drained() && elapsed < drain_timeout)) return;
+    if (leader_ && elapsed < handover_timeout) {
+      leader_->stop_admission(stop_time_ + drain_timeout);
+      if (is_handing_over_ || (!leader_->is_drained() && elapsed < delivery_timeout)) return;
       is_handing_over_ = raft_log_->transfer_leadership();
       if (is_handing_over_) return;
     }

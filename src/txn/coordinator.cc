@@ -54,7 +54,7 @@ void Coordinator::receive_gateway_request(proto::GatewayRequest request) {
   if (request.has_round()) return receive_round(gateway, std::move(*request.mutable_round()));
   if (request.has_status()) return receive_status_request(gateway, request.status());
   if (request.has_abandoned_id()) return abandon_transaction(TransactionId{request.abandoned_id()});
-  if (!request.has_id_block() || is_admission_stopped_) return;
+  if (!request.has_id_block() || stop_deadline_) return;
   if (const std::optional<TransactionId> first_id = ids_.issue_block(context_.now)) {
     proto::GatewayReply reply;
     reply.set_first_id(to_integer(*first_id));
@@ -140,7 +140,7 @@ void Coordinator::resolve_status(TransactionId id,
 }
 
 void Coordinator::admit_transactions() {
-  while (!admission_queue_.empty() && !is_admission_stopped_) {
+  while (!admission_queue_.empty() && !stop_deadline_) {
     Transaction* transaction = find_transaction(admission_queue_.front());
     admission_queue_.pop_front();
     if (transaction == nullptr) continue;
@@ -428,6 +428,9 @@ void Coordinator::end_transaction(Transaction& transaction, AttemptOutcome outco
 
 std::optional<Error> Coordinator::find_abort_cause(const Transaction& transaction) const {
   if (context_.now >= transaction.deadline) return make_deadline_error();
+  if (stop_deadline_ && context_.now >= *stop_deadline_) {
+    return make_leader_change_error(context_.site);
+  }
   if (!gateway_heard_times_.contains(get_gateway_key(transaction.gateway))) {
     return make_site_error(context_.site, "lost contact with the transaction's node");
   }

@@ -57,8 +57,8 @@ class Coordinator {
   // Starts the home parts that were deferred until now. Call it at get_next_deadline().
   void start_due_home_parts();
   TimePoint get_next_deadline() const;
-  // Admits no more transactions, so that the running ones can finish before a handover.
-  void stop_admission() { is_admission_stopped_ = true; }
+  // Prepares a handover: admits no more transactions, and aborts those that outlast `deadline`.
+  void stop_admission(TimePoint deadline) { stop_deadline_ = deadline; }
   // Enforces deadlines and renews leases. Call it every sweep_interval, and when a site's leader
   // has changed.
   void sweep();
@@ -143,7 +143,7 @@ class Coordinator {
   IdAllocator ids_;
   absl::btree_map<TransactionId, std::unique_ptr<Transaction>> transactions_;
   std::deque<TransactionId> admission_queue_;
-  bool is_admission_stopped_ = false;
+  std::optional<TimePoint> stop_deadline_;
   absl::btree_set<std::pair<TimePoint, TransactionId>> deferred_home_parts_;  // By start time.
   std::uint64_t next_serial_ = 1;
   absl::btree_set<std::uint64_t> running_serials_;

@@ -11,12 +11,12 @@ from faults.injector import Injector
 from local_cluster import EXECUTABLE, wait_until
 
 STORAGE_FAILURE_STATUS = 74
-ROWS_PER_INSERT = 2000
+ROWS_PER_INSERT = 500
 CHECK_QUERY = "SELECT count(*) FROM items WHERE value = repeat((id * 2654435761)::text, 20)"
 
 
 def create_items(create_cluster, **options):
-    cluster = create_cluster(site_count=1, settings=["raft.checkpoint_entries=20"], **options)
+    cluster = create_cluster(site_count=1, settings=["raft.checkpoint_entries=100"], **options)
     execute_with_retries(cluster, "CREATE TABLE items (id bigint PRIMARY KEY, value text)")
     return cluster
 
@@ -50,7 +50,7 @@ def test_full_disk_stops_the_node_and_loses_nothing(create_cluster, tmp_path):
              node["data_dir"], *build_node_command(cluster, node, tmp_path / "node")],
             stderr=log) as process):
         while process.poll() is None:
-            assert batch_count < 1000, "the disk did not fill"
+            assert batch_count < 4000, "the disk did not fill"
             insert_items(cluster, batch_count)
             batch_count += 1
     assert process.returncode == STORAGE_FAILURE_STATUS

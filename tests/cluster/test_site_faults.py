@@ -144,15 +144,18 @@ def test_site_without_a_majority_reports_an_unknown_outcome_in_time(three_sites)
     assert_outcome(cluster, server_id, execute_with_retries(cluster, sql)[0][0])
 
 
-def test_graceful_stop_leaves_nothing_in_doubt(three_sites):
+@pytest.mark.parametrize("client_node_index", [0, 1], ids=["leader", "follower"])
+def test_graceful_stop_leaves_nothing_in_doubt(three_sites, client_node_index):
     cluster = three_sites
     injector = Injector(cluster)
-    leader, *followers = cluster.get_nodes(3)
-    with hold_prepared_transaction(cluster, leader) as (server_id, answer, blocker):
+    nodes = cluster.get_nodes(3)
+    with hold_prepared_transaction(cluster, nodes[client_node_index]) as (
+            server_id, answer, blocker):
         # The blocked transaction outlasts the drain, so the stopping leader must end it.
-        injector.run_command("restart", leader)
-        with injector.kill_nodes(leader, *followers):
+        injector.run_command("restart", nodes[0])
+        answer.result()
+        with injector.kill_nodes(*nodes):
             wait_until(lambda: count_prepared(cluster, 1) == 0)
         blocker.execute_batch(["ROLLBACK"])
-        assert answer.result().error_code in ("40001", "closed")
+        assert answer.result().error_code == ("57014" if client_node_index == 0 else "40001")
     assert_outcome(cluster, server_id, "aborted")

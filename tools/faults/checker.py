@@ -10,7 +10,7 @@ from faults.history import (BookingRun, Fault, FinalState, Record, StatusAnswer,
 from faults.isolation import Anomaly, IsolationChecker
 
 MAX_ANSWER_SECONDS = 30
-NODE_FAILURE_CODES = (*UNKNOWN_OUTCOME_CODES, "57P01")
+NODE_FAILURE_CODES = (*UNKNOWN_OUTCOME_CODES, "57P01", "57014")
 
 
 class Checker:

@@ -16,6 +16,7 @@ from faults.history import (FinalState, StatusAnswer, Transaction, append_record
 
 # No transaction lives longer, so a lock that is still held afterwards has leaked.
 LEFTOVER_TIMEOUT_SECONDS = 30
+STATUS_BATCH_SIZE = 100
 
 
 def create_target(endpoints: list[list[str]]) -> Target:
@@ -111,9 +112,13 @@ def ask_final_statuses(target: Target, directory: Path) -> list[StatusAnswer]:
         server_ids = [transaction.server_id for transaction in transactions
                       if transaction.endpoint == endpoint and transaction.server_id is not None]
         with contextlib.closing(Connection([endpoint])) as connection:
-            return [StatusAnswer(server_id, get_time(),
-                                 connection.fetch_rows(f"SELECT pg_xact_status({server_id})")[0][0])
-                    for server_id in server_ids]
+            start_time, rows = get_time(), []
+            for first in range(0, len(server_ids), STATUS_BATCH_SIZE):
+                rows += connection.fetch_rows(*(
+                    f"SELECT pg_xact_status({server_id})"
+                    for server_id in server_ids[first:first + STATUS_BATCH_SIZE]))
+        return [StatusAnswer(server_id, start_time, status)
+                for server_id, (status,) in zip(server_ids, rows, strict=True)]
 
     endpoints = [endpoint for site in target.endpoints for endpoint in site]
     with ThreadPoolExecutor(len(endpoints)) as executor:

@@ -61,6 +61,7 @@ TEST_F(ConnectionTest, ShutdownWaitsForTheTransaction) {
   TestClient idle;
   start_session(idle, *server);
   idle.connection->shut_down();
+  advance_time(idle_shutdown_timeout);
   EXPECT_EQ(idle.take_replies(), "57P01, ");
 
   exchange(encode_query("BEGIN") + update);
@@ -69,10 +70,17 @@ TEST_F(ConnectionTest, ShutdownWaitsForTheTransaction) {
   EXPECT_EQ(exchange(encode_query("COMMIT") + update), "COMMIT, I57P01, ");
 }
 
-TEST_F(ConnectionTest, ShutdownEndsAnIdleTransactionAtItsDeadline) {
+TEST_F(ConnectionTest, ShutdownErrorIsTheAnswerToTheNextBatch) {
   exchange(encode_query("BEGIN") + update);
   client.connection->shut_down();
-  advance_time(kv::transaction_timeout);
+  EXPECT_EQ(exchange(encode_query("COMMIT")), "COMMIT, I");
+  EXPECT_EQ(exchange(update), "57P01, ");
+}
+
+TEST_F(ConnectionTest, ShutdownEndsAnIdleTransactionAtItsTimeout) {
+  exchange(encode_query("BEGIN") + update);
+  client.connection->shut_down();
+  advance_time(transaction_shutdown_timeout);
   EXPECT_TRUE(client.is_closed);
   EXPECT_EQ(transactions.open_transaction_count, 0);
 }
@@ -110,7 +118,8 @@ TEST_F(ConnectionTest, ClientThatDoesNotReadIsPaused) {
 
 TEST_F(ConnectionTest, LargeResultIsFormattedAsItIsReadAndPrecedesShutdown) {
   client.is_reading = false;
-  client.connection->receive_bytes(encode_query("SELECT * FROM generate_series(1, 200000)"));
+  client.connection->receive_bytes(encode_query("SELECT * FROM generate_series(1, 200000)") +
+                                   update);
   client.connection->shut_down();
   int drain_count = 0;
   for (; !client.is_closed; ++drain_count) {
