@@ -57,9 +57,8 @@ deleted the directory of a running node, and one run lost its majority.
   the leader, the longest gap between commits was 480 to 739 ms. Half of the nodes returned with an
   empty disk. No acknowledged row was lost, and 55 MB entries caused no election.
 
-## Known gap
+## A replaced process in a unanimous election
 
-Suppose a replaced process that was never stopped takes its successor's place on the network, and
-then votes in a unanimous election. It counts at once, without catching up, because a recovering
-candidate has no list of admitted incarnations to check it against. Stop a process before replacing
-it.
+A replaced process that was never stopped could vote in a unanimous election and count at once,
+because a recovering candidate has no list of admitted incarnations to check it against. This was
+first recorded as a known gap. It loses data; specification_review.md has the case and the fix.

@@ -30,6 +30,9 @@ bool Follower::receive_leader_state(NodeId leader, const proto::RaftLeaderState&
   node_.admitted_incarnations.assign(state.incarnations().begin(), state.incarnations().end());
   const bool is_named = node_.admitted_incarnations[node_.membership.node - 1] == node_.incarnation;
   session_.admission_index = is_named ? state.admission_index() : 0;
+  if (is_named && state.requires_recovery() && session_.matched_index < session_.admission_index) {
+    node_.is_recovering = true;
+  }
   if (node_.is_recovering || (is_named && !has_divergent_history())) return true;
   session_.admission_index = 0;
   return false;

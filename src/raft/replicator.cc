@@ -189,6 +189,7 @@ void Replicator::send_message(proto::RaftMessage message, bool is_bulk) {
   state.mutable_incarnations()->Add(node_.admitted_incarnations.begin(),
                                     node_.admitted_incarnations.end());
   state.set_admission_index(get_confirmed_admission_index());
+  state.set_requires_recovery(is_recovering_ && !admission_.requires_commit);
   state.set_commit_index(node_.commit_index);
   state.set_forced_recovery_term(node_.log.get_hard_state().forced_recovery_term);
   if (!is_bulk) {

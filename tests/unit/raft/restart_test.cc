@@ -117,6 +117,26 @@ TEST(Restart, ReplacedIncarnationIsFenced) {
   EXPECT_EQ(site.get_process(2).get_applied_count(), 5);
 }
 
+// The restarted leader has no list of incarnations, so it cannot recognize the replaced process.
+TEST(Restart, ReplacedIncarnationCatchesUpAfterUnanimousElection) {
+  TestSite site(3);
+  site.wait_for_convergence();
+  site.swap_with_spare(2);
+  site.start_node(2);
+  commit_without_third_node(site);
+  site.start_node(1);
+  site.swap_with_spare(2);
+  site.filter = [](const Envelope& envelope) { return !envelope.message.has_append_request(); };
+  ASSERT_TRUE(site.run_until([&] { return site.get_status(1).role == Role::leader; }));
+  site.run_for(200ms);
+  site.crash_node(1);
+  site.heal_network();
+  EXPECT_FALSE(elects_leader(site));
+  site.start_node(1);
+  site.wait_for_convergence();
+  EXPECT_EQ(site.get_process(2).get_applied_count(), 5);
+}
+
 TEST(Restart, ReplacedIncarnationRecoversAgain) {
   TestSite site(3);
   site.wait_for_convergence();
