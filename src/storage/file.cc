@@ -92,6 +92,10 @@ void sync_directory(const std::filesystem::path& path) {
 
 void create_durable_directory(const std::filesystem::path& path) {
   std::error_code code;
+  const std::filesystem::path parent = path.parent_path();
+  if (parent.has_relative_path() && !std::filesystem::exists(parent, code)) {
+    create_durable_directory(parent);
+  }
   std::filesystem::create_directories(path, code);
   if (code) {
     throw make_io_error(fmt::format("mkdir of \"{}\" failed: {}", path.native(), code.message()));

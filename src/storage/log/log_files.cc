@@ -45,20 +45,29 @@ LogFiles::LogFiles(std::filesystem::path directory, const LogStoreOptions& optio
     if (const auto name = SegmentName::parse_path(path)) segment_names_.push_back(*name);
   }
   std::ranges::sort(segment_names_);
-  for (const SegmentName& name : segment_names_) recover_segment(name, recovered);
+  std::uint64_t last_frame_offset = 0;
+  for (const SegmentName& name : segment_names_)
+    last_frame_offset = recover_segment(name, recovered);
   set_hard_state(recovered.hard_state, frame_);
   frame_.set_first_index(recovered.first_index + recovered.terms.size());
 
-  // A process that was killed may have left its last frame, or segment, only in the page cache.
-  if (last_segment_) last_segment_->get_file().sync_data();
+  // The previous process may have left its last frame, or segment, only in the page cache. After
+  // a failed sync Linux marks the pages clean, so they reach the disk only if written again.
+  if (last_segment_) {
+    const File& file = last_segment_->get_file();
+    file.write_at(last_frame_offset,
+                  file.read_at(last_frame_offset, write_offset_ - last_frame_offset));
+    file.sync_data();
+  }
   sync_directory(directory_);
 }
 
-void LogFiles::recover_segment(SegmentName name, raft::RecoveredLog& recovered) {
+std::uint64_t LogFiles::recover_segment(SegmentName name, raft::RecoveredLog& recovered) {
   // A frame is written only after the previous one is durable. So damage is a torn tail if no
   // intact frame follows it, and corruption otherwise.
   const bool follows_empty_segment = last_segment_ && write_offset_ == 0;
   const Segment& segment = last_segment_.emplace(directory_, name, O_RDWR);
+  std::uint64_t last_frame_offset = 0;
   write_offset_ = segment.visit_frames([&](std::uint64_t offset, const proto::LogFrame& frame) {
     const bool is_first_frame = frame_.frame_number() == 0;
     if (is_first_frame ? offset != 0 || follows_empty_segment
@@ -70,7 +79,9 @@ void LogFiles::recover_segment(SegmentName name, raft::RecoveredLog& recovered) 
     frame_.set_frame_number(frame.frame_number());
     replay_frame(frame, recovered);
     index_frame(frame, name, offset);
+    last_frame_offset = offset;
   });
+  return last_frame_offset;
 }
 
 void LogFiles::add_write(const raft::LogWrite& write) {

@@ -47,7 +47,8 @@ class LogFiles {
     std::uint64_t offset;
   };
 
-  void recover_segment(SegmentName name, raft::RecoveredLog& recovered);
+  // Returns the offset of the segment's last frame, or 0 if it has none.
+  std::uint64_t recover_segment(SegmentName name, raft::RecoveredLog& recovered);
   void index_frame(const proto::LogFrame& frame, SegmentName segment, std::uint64_t offset);
   std::optional<FrameLocation> find_frame(LogIndex index);
   void start_segment();

@@ -73,7 +73,7 @@ rocksdb::Options make_options(const std::filesystem::path& path, std::size_t blo
   options.soft_pending_compaction_bytes_limit = 0;
   options.hard_pending_compaction_bytes_limit = 0;
   options.max_background_jobs = 3;
-  options.write_buffer_size = std::size_t{1} << 20;  // The memtable holds only range tombstones.
+  options.write_buffer_size = std::size_t{1} << 20;  // The memtable stays empty.
   options.compaction_readahead_size = std::size_t{2} << 20;
   options.bytes_per_sync = std::uint64_t{1} << 20;  // Keeps the log's fdatasync queue short.
   options.allow_fallocate = false;
@@ -87,7 +87,60 @@ rocksdb::Options make_options(const std::filesystem::path& path, std::size_t blo
   return options;
 }
 
+// Writes sorted files, and adds them to a database atomically and durably.
+class Ingestion {
+ public:
+  Ingestion(rocksdb::DB& database, std::filesystem::path path, bool is_bulk)
+      : database_(database),
+        path_(std::move(path)),
+        is_bulk_(is_bulk),
+        writer_(rocksdb::EnvOptions(), database.GetOptions(), /*column_family=*/nullptr,
+                /*invalidate_page_cache=*/false) {}
+
+  // Keys must ascend.
+  void add_write(const kv::Write& write) {
+    if (file_paths_.empty() || !write.key.starts_with(key_prefix_) ||
+        writer_.FileSize() >= 2 * target_file_bytes) {
+      start_file(write.key);
+    }
+    check_status(write.kind == kv::WriteKind::put ? writer_.Put(write.key, write.value)
+                                                  : writer_.Delete(write.key),
+                 path_);
+  }
+
+  void ingest_files() {
+    if (file_paths_.empty()) return;
+    check_status(writer_.Finish(), path_);
+    rocksdb::IngestExternalFileOptions options;
+    options.move_files = true;
+    options.write_global_seqno = false;  // Files stay immutable, so snapshots can share them.
+    options.snapshot_consistency = false;
+    check_status(database_.IngestExternalFile(file_paths_, options), path_);
+  }
+
+ private:
+  void start_file(std::string_view first_key) {
+    if (!file_paths_.empty()) check_status(writer_.Finish(), path_);
+    file_paths_.push_back(path_ / "ingest" / fmt::format("{}.sst", file_paths_.size()));
+    check_status(writer_.Open(file_paths_.back()), path_);
+    const bool has_one_key_space = is_bulk_ && file_paths_.size() <= max_key_space_file_count;
+    key_prefix_ = first_key.substr(0, has_one_key_space ? kv::key_space_size : 0);
+  }
+
+  rocksdb::DB& database_;
+  const std::filesystem::path path_;
+  const bool is_bulk_;
+  rocksdb::SstFileWriter writer_;
+  std::vector<std::string> file_paths_;
+  std::string key_prefix_;  // Of every key in the open file.
+};
+
 }  // namespace
+
+void verify_table_file(const std::filesystem::path& path) {
+  check_status(rocksdb::VerifySstFileChecksum(make_options(path, 0), rocksdb::EnvOptions(), path),
+               path.parent_path());
+}
 
 Database::Database(std::filesystem::path path, OpenMode mode, std::size_t block_cache_bytes)
     : path_(std::move(path)) {
@@ -124,6 +177,9 @@ void Database::scan_rows(const RunList& runs, const kv::KeyRange& range, kv::Sca
   rocksdb::ReadOptions options;
   options.iterate_lower_bound = &lower_bound;
   options.iterate_upper_bound = &upper_bound;
+  // Without this, RocksDB 7.8 silently skips the rest of a level if it cannot read the first block
+  // of a file (facebook/rocksdb#11782). So the database must never hold a range tombstone.
+  options.ignore_range_deletions = true;
   const std::unique_ptr<rocksdb::Iterator> iterator(rocksdb_->NewIterator(options));
   const bool is_ascending = order == kv::ScanOrder::ascending;
 
@@ -173,58 +229,32 @@ std::vector<kv::KeyRange> Database::split_range(const kv::KeyRange& range,
 }
 
 void Database::write_runs(const RunList& runs, bool is_bulk) {
-  erase_ranges(runs);
-
-  rocksdb::SstFileWriter writer(rocksdb::EnvOptions(), rocksdb_->GetOptions(),
-                                /*column_family=*/nullptr, /*invalidate_page_cache=*/false);
-  std::vector<std::string> file_paths;
-  RunMerger merger(runs);
-  for (const kv::Write* write = merger.take_write(); write != nullptr;) {
-    file_paths.push_back(path_ / "ingest" / fmt::format("{}.sst", file_paths.size()));
-    check_status(writer.Open(file_paths.back()), path_);
-    const bool has_one_key_space = is_bulk && file_paths.size() <= max_key_space_file_count;
-    const std::string_view key_prefix =
-        write->key.substr(0, has_one_key_space ? kv::key_space_size : 0);
-    do {
-      check_status(write->kind == kv::WriteKind::put ? writer.Put(write->key, write->value)
-                                                     : writer.Delete(write->key),
-                   path_);
-      write = merger.take_write();
-    } while (write != nullptr && write->key.starts_with(key_prefix) &&
-             writer.FileSize() < 2 * target_file_bytes);
-    check_status(writer.Finish(), path_);
+  for (const auto& run : runs) {
+    for (const kv::KeyRange& range : run->erased_ranges) erase_range(range);
   }
-  if (file_paths.empty()) return;
-
-  rocksdb::IngestExternalFileOptions options;
-  options.move_files = true;
-  options.write_global_seqno = false;  // Files stay immutable, so snapshots can share them.
-  options.snapshot_consistency = false;
-  check_status(rocksdb_->IngestExternalFile(file_paths, options), path_);
+  Ingestion ingestion(*rocksdb_, path_, is_bulk);
+  RunMerger merger(runs);
+  while (const kv::Write* write = merger.take_write()) ingestion.add_write(*write);
+  ingestion.ingest_files();
 }
 
-void Database::erase_ranges(const RunList& runs) {
-  rocksdb::WriteBatch tombstones;
-  for (const auto& run : runs) {
-    for (const kv::KeyRange& range : run->erased_ranges) {
-      check_status(tombstones.DeleteRange(range.begin, range.end), path_);
-    }
-  }
-  if (tombstones.Count() == 0) return;
-  rocksdb::WriteOptions options;
-  options.disableWAL = true;
-  check_status(rocksdb_->Write(options, &tombstones), path_);
-  check_status(rocksdb_->Flush(rocksdb::FlushOptions()), path_);
-
+// Removing files can expose older rows of `range`. The run hides them until the flush ends, and
+// after a crash the log erases the range again.
+void Database::erase_range(const kv::KeyRange& range) {
+  const rocksdb::Slice begin(range.begin);
+  const rocksdb::Slice end(range.end);
+  rocksdb::ColumnFamilyHandle* family = rocksdb_->DefaultColumnFamily();
+  check_status(
+      rocksdb::DeleteFilesInRange(rocksdb_.get(), family, &begin, &end, /*include_end=*/false),
+      path_);
+  Ingestion ingestion(*rocksdb_, path_, /*is_bulk=*/false);
+  scan_rows({}, range, kv::ScanOrder::ascending, [&](std::string_view key, std::string_view) {
+    ingestion.add_write({kv::WriteKind::erase, key});
+    return true;
+  });
+  ingestion.ingest_files();
   // Frees the space now: size-based compaction might never reach the range.
-  for (const auto& run : runs) {
-    for (const kv::KeyRange& range : run->erased_ranges) {
-      const rocksdb::Slice begin(range.begin);
-      const rocksdb::Slice end(range.end);
-      check_status(rocksdb_->SuggestCompactRange(rocksdb_->DefaultColumnFamily(), &begin, &end),
-                   path_);
-    }
-  }
+  check_status(rocksdb_->SuggestCompactRange(family, &begin, &end), path_);
 }
 
 void Database::create_copy(const std::filesystem::path& target) const {

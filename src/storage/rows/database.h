@@ -17,6 +17,9 @@ class DB;
 
 namespace interlock::storage {
 
+// Reads every block of the SST file at `path`. Throws Error on a checksum mismatch.
+void verify_table_file(const std::filesystem::path& path);
+
 // One RocksDB directory. Rows enter it only as sorted files, so it needs neither a write-ahead log
 // nor a memtable for them. Reads are thread-safe and stop the process on failure; the other methods
 // run on one thread and throw Error.
@@ -46,7 +49,7 @@ class Database {
   void mark_obsolete() { is_obsolete_ = true; }
 
  private:
-  void erase_ranges(const RunList& runs);
+  void erase_range(const kv::KeyRange& range);
 
   const std::filesystem::path path_;
   std::unique_ptr<rocksdb::DB> rocksdb_;

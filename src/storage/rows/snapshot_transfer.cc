@@ -10,6 +10,7 @@
 #include "storage/checksummed_message.h"
 #include "storage/failure.h"
 #include "storage/file.h"
+#include "storage/rows/database.h"
 
 namespace interlock::storage {
 namespace {
@@ -26,6 +27,8 @@ class ChunkEncoder {
     }
     if (!file_.is_open()) {
       if (remaining_paths_.empty()) return std::nullopt;
+      // Otherwise damage on this disk would spread to a follower or a backup.
+      if (remaining_paths_.back().extension() == ".sst") verify_table_file(remaining_paths_.back());
       file_ = File(remaining_paths_.back(), O_RDONLY);
       remaining_paths_.pop_back();
       offset_ = 0;

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <csignal>
 #include <map>
+#include <set>
 #include <thread>
 #include <vector>
 
@@ -121,6 +122,23 @@ TEST_F(RowStoreTest, MatchesModel) {
       ASSERT_TRUE(scan_rows(*store, all_keys) == Rows(expected.begin(), expected.end()));
     }
   }
+}
+
+TEST_F(RowStoreTest, ErasedRangeCoversWholeAndPartialFiles) {
+  auto store = open_store();
+  store->apply_writes(make_puts(0, 4000, "old"));
+  save_checkpoint(*store, 1);
+  for (LogIndex index = 0; index < 4; ++index) {
+    store->apply_writes(make_puts(index * 1000, 1000, "new"));
+    save_checkpoint(*store, index + 2);
+  }
+  std::string batch;
+  kv::append_write(batch, {kv::WriteKind::erase_range, make_key(1), make_key(3999)});
+  store->apply_writes(batch);
+  save_checkpoint(*store, 6);
+  store.reset();
+  EXPECT_EQ(scan_rows(*open_store(), all_keys),
+            (Rows{{make_key(0), "new"}, {make_key(3999), "new"}}));
 }
 
 TEST_F(RowStoreTest, PartitionsCoverRangeOnceAndInOrder) {
@@ -249,6 +267,21 @@ class RowStoreProcessTest : public RowStoreTest {
   }
   ~RowStoreProcessTest() override { unsetenv(variable_name); }
 
+  // Writes three files into one level, and damages the first block of the second.
+  std::unique_ptr<kv::RowStore> open_store_with_corrupt_file() {
+    auto store = open_store();
+    for (LogIndex index = 0; index < 3; ++index) {
+      store->apply_writes(make_puts(index * 1000, 1000, "row"));
+      save_checkpoint(*store, index + 1);
+    }
+    std::set<std::filesystem::path> paths;
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
+      if (entry.path().extension() == ".sst") paths.insert(entry);
+    }
+    File(*std::next(paths.begin()), O_WRONLY).write_at(20, "????");
+    return store;
+  }
+
  private:
   static constexpr const char* variable_name = "INTERLOCK_TEST_DIRECTORY";
 };
@@ -281,6 +314,21 @@ TEST_F(RowStoreProcessTest, CorruptBlockStopsProcess) {
   };
   EXPECT_EXIT(read_corrupt_block(), testing::ExitedWithCode(storage_failure_exit_status),
               "checksum mismatch.*data directory is corrupt");
+}
+
+TEST_F(RowStoreProcessTest, CorruptBlockAtFileBoundaryStopsScan) {
+  EXPECT_EXIT(scan_rows(*open_store_with_corrupt_file(), all_keys),
+              testing::ExitedWithCode(storage_failure_exit_status), "checksum mismatch");
+}
+
+TEST_F(RowStoreProcessTest, CorruptBlockIsNotCopiedIntoSnapshot) {
+  const auto copy_snapshot = [&] {
+    const auto source = open_store_with_corrupt_file();
+    const auto target = open_store("target");
+    copy_chunks(*source->create_snapshot({3, 7, "state"}), *target->receive_snapshot());
+  };
+  EXPECT_EXIT(copy_snapshot(), testing::ExitedWithCode(storage_failure_exit_status),
+              "checksum mismatch");
 }
 
 TEST_F(RowStoreTest, RefusesCorruptOrMissingCheckpoint) {
