@@ -35,5 +35,9 @@ package: packages-test build
 configure: packages-build
 	test -f build/build.ninja || cmake -S . -B build -G Ninja
 
+packages-test:
+	tools/install_packages test
+	test -d build/node_modules || tools/extract_node_postgres build/node_modules
+
 packages-%:
 	tools/install_packages $*

@@ -1,15 +1,12 @@
 """Fixtures for the tests of client programs."""
-import subprocess
-
 import pytest
+
+from local_cluster import REPOSITORY
 
 
 @pytest.fixture(scope="session")
-def node_command(tmp_path_factory):
-    """Runs Node.js with Debian's node-pg, which apt cannot install beside another Node.js build."""
-    directory = tmp_path_factory.mktemp("node")
-    subprocess.run(["apt-get", "download", "node-pg", "node-split2", "node-xtend"], cwd=directory,
-                   check=True)
-    for package in directory.glob("*.deb"):
-        subprocess.run(["dpkg", "--extract", package, directory], check=True)
-    return ["env", f"NODE_PATH={directory}/usr/share/nodejs", "node"]
+def node_command():
+    """Returns the command that runs Node.js with node-postgres."""
+    directory = REPOSITORY / "build" / "node_modules"
+    assert directory.is_dir(), f"{directory} is missing: run make packages-test"
+    return ["env", f"NODE_PATH={directory}", "node"]
