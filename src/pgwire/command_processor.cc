@@ -12,16 +12,18 @@ namespace interlock::pgwire {
 CommandProcessor::CommandProcessor(ClientStream& stream, sql::Engine& engine, Login login,
                                    std::uint32_t process_id)
     : stream_(stream),
-      session_(engine, *this, std::move(login.user_name), process_id, std::move(login.settings)) {}
+      session_(engine, *this, std::move(login.user_name), login.user_id, process_id,
+               std::move(login.settings)) {}
 
 Task<> CommandProcessor::process_batch() {
+  const bool was_skipping = is_skipping_until_sync_;
   if (!is_skipping_until_sync_ && stream_.get_batch().front().type != frontend::query) {
     const bool has_succeeded = co_await run_steps(&CommandProcessor::run_messages);
     is_skipping_until_sync_ = !has_succeeded;
   }
   const Message last = stream_.get_batch().back();
   if (last.type == frontend::terminate) throw ConnectionEnd();
-  if (last.type == frontend::sync) {
+  if (last.type == frontend::sync || (last.type == frontend::function_call && !was_skipping)) {
     is_skipping_until_sync_ = false;
     write_ready_for_query();
   } else if (last.type == frontend::query && !is_skipping_until_sync_) {

@@ -43,7 +43,7 @@ CopyReader::CopyReader(CopyOptions options, std::span<const sql::ResultColumn> c
     : options_(std::move(options)), columns_(columns) {}
 
 void CopyReader::append_input(std::string_view bytes) {
-  if (has_end_marker_) return;
+  if (has_end_marker_ && options_.format != CopyFormat::binary) return;
   input_.erase(0, row_offset_);
   scan_offset_ -= std::exchange(row_offset_, 0);
   if (input_.size() > max_message_bytes) {
@@ -167,7 +167,8 @@ bool CopyReader::read_csv_field(std::string_view& line) {
 
 bool CopyReader::read_binary_row(sql::Row& values) {
   std::string_view unread = std::string_view(input_).substr(row_offset_);
-  if (has_end_marker_ || (unread.empty() && has_binary_header_)) return false;
+  if (unread.empty() && has_binary_header_) return false;
+  if (has_end_marker_) throw_bad_format("received copy data after EOF marker");
   bool is_partial = false;
   const auto take_bytes = [&](std::size_t size) {
     if (size > unread.size()) {
@@ -198,7 +199,10 @@ bool CopyReader::read_binary_row(sql::Row& values) {
   if (is_partial) return false;
   const std::size_t field_count = count_field.read_uint16();
   has_end_marker_ = field_count == 0xffff;
-  if (has_end_marker_) return false;
+  if (has_end_marker_) {
+    mark_consumed();
+    return read_binary_row(values);
+  }
   std::vector<std::optional<std::string_view>> fields;
   while (fields.size() < field_count) {
     MessageReader size_field(take_bytes(4));

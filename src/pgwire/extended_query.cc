@@ -114,6 +114,8 @@ Task<> CommandProcessor::run_messages() {
       case frontend::sync:
         co_await session_.finish_batch();
         co_return;
+      case frontend::function_call:
+        throw Error(error_code::feature_not_supported, "the FunctionCall message is not supported");
       case frontend::flush:
       case frontend::query:
       case frontend::terminate:

@@ -60,7 +60,7 @@ bool are_keys_equal(std::string_view left, std::string_view right) {
   return left.size() == right.size() && CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
 }
 
-// As in PostgreSQL's clients, a password that SASLprep rejects is used unchanged.
+// As in PostgreSQL's clients, a password that SASLprep rejects or empties is used unchanged.
 std::string normalize_password(std::string_view password) {
   std::string original(password);
   if (original.find('\0') != std::string::npos) return original;
@@ -68,7 +68,7 @@ std::string normalize_password(std::string_view password) {
   const int status =
       stringprep_profile(original.c_str(), &prepared, "SASLprep", STRINGPREP_NO_UNASSIGNED);
   const std::unique_ptr<char, decltype(&std::free)> owner(prepared, &std::free);
-  return status == STRINGPREP_OK ? std::string(prepared) : original;
+  return status == STRINGPREP_OK && *prepared != '\0' ? std::string(prepared) : original;
 }
 
 Verifier derive_verifier(std::string_view password, std::string_view salt, int iteration_count) {

@@ -26,6 +26,9 @@ sql::Type get_literal_type(sql::LiteralKind kind) {
 }  // namespace
 
 Task<> CommandProcessor::run_query() {
+  statements_.assign("", nullptr);
+  portals_.assign("", nullptr);
+  advance_checkpoint(take_checkpoint());
   if (query_.text.empty()) split_query();  // Otherwise the steps are being repeated.
   const std::size_t statement_count = std::max(query_.cached.size(), query_.original.size());
   if (statement_count == 0) write_empty_message(deferred_output_, Backend::empty_query_response);

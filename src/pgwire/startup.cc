@@ -192,9 +192,8 @@ Task<bool> run_scram_exchange(ClientStream& stream, std::string verifier,
   co_return true;
 }
 
-// Returns true for an administrator.
-Task<bool> authenticate_user(ClientStream& stream, const std::string& name,
-                             const StartupContext& context) {
+Task<sql::User> authenticate_user(ClientStream& stream, const std::string& name,
+                                  const StartupContext& context) {
   const sql::User user = co_await look_up_user(name, context);
   std::string verifier = user.password_verifier;
   if (!is_scram_verifier(verifier)) {
@@ -209,7 +208,7 @@ Task<bool> authenticate_user(ClientStream& stream, const std::string& name,
     sql::throw_error(error_code::invalid_authorization_specification,
                      "role \"{}\" is not permitted to log in", name);
   }
-  co_return user.is_administrator;
+  co_return user;
 }
 
 }  // namespace
@@ -221,9 +220,9 @@ Task<Login> run_startup(ClientStream& stream, StartupContext context) {
     throw Error(error_code::too_many_connections, "sorry, too many clients already");
   }
   const ServerOptions& options = context.server_options;
-  bool is_administrator = true;
+  sql::User user{.is_administrator = true};
   if (options.is_authentication_enabled) {
-    is_administrator = co_await authenticate_user(stream, message.user_name, context);
+    user = co_await authenticate_user(stream, message.user_name, context);
   } else {
     message.user_name = options.administrator_name;
   }
@@ -235,7 +234,7 @@ Task<Login> run_startup(ClientStream& stream, StartupContext context) {
     error.hint = fmt::format("This cluster's database is \"{}\".", options.database_name);
     throw error;
   }
-  Login login{message.user_name, sql::Settings(message.user_name, is_administrator)};
+  Login login{message.user_name, user.id, sql::Settings(message.user_name, user.is_administrator)};
   for (const auto& [name, value] : message.settings) login.settings.set_startup_value(name, value);
   co_return login;
 }

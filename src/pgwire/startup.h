@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 #include "base/task.h"
@@ -12,6 +13,7 @@ namespace interlock::pgwire {
 
 struct Login {
   std::string user_name;
+  std::uint64_t user_id = 0;
   sql::Settings settings;
 };
 

@@ -61,6 +61,9 @@ SCRIPTS = {
     "error_before_sync": [(take_at(3) + FLUSH, "E"), take_at(1) + query("SELECT 1") + SYNC],
     "lone_sync_and_empty_queries": [SYNC, "", ";", "-- comment", run_statement("") + SYNC],
     "query_ends_extended_batch": [take_at(1) + query("SELECT amount FROM stock WHERE site = 1")],
+    "query_destroys_unnamed_statement_and_portal": [
+        "BEGIN", parse(TAKE) + bind(1) + SYNC, "SELECT 1", execute() + SYNC, "ROLLBACK",
+        bind(1) + execute() + SYNC],
     "describe_statement": [parse("SELECT note, amount FROM stock WHERE site = $1 AND note = $2")
                            + describe("S") + SYNC, parse(TAKE, types=[20]) + describe("S") + SYNC],
     "binary_formats": [parse("SELECT amount, note FROM stock WHERE site = $1 ORDER BY id")
@@ -103,10 +106,13 @@ SCRIPTS = {
                   "SELECT '2027-07-01 12:00'::timestamptz", "SET TimeZone = 'Nowhere/City'",
                   "SET TIME ZONE DEFAULT", "SELECT '2027-07-01 12:00+02'::timestamptz"],
     "savepoints": [
-        "SAVEPOINT a", "BEGIN; SAVEPOINT a; DELETE FROM stock; ROLLBACK TO a",
+        "SAVEPOINT a", "BEGIN; SAVEPOINT a; DELETE FROM stock; ROLLBACK TO a", "COMMIT",
+        "BEGIN; SAVEPOINT a; INSERT INTO stock VALUES (2, 9); ROLLBACK TO a",
         take_at(3) + SYNC, "ROLLBACK TO a", take_at(1) + SYNC,
         "SAVEPOINT b; SELECT count(*) FROM stock; ROLLBACK TO b; RELEASE b; RELEASE a", "COMMIT",
         "BEGIN; RELEASE a", "ROLLBACK"],
+    "read_write_after_first_query": [
+        "BEGIN READ ONLY; SELECT 1", "SET TRANSACTION READ WRITE", "DELETE FROM stock", "COMMIT"],
     "pool_reset": [parse("SELECT 1", "s") + SYNC, "DEALLOCATE s", "DEALLOCATE s",
                    parse("SELECT 1", "s") + SYNC, "CLOSE ALL; UNLISTEN *; RESET ALL", "CLOSE c",
                    "SET lock_timeout = 5", "DISCARD ALL", "SHOW lock_timeout",
@@ -124,6 +130,12 @@ SCRIPTS = {
                         b'\n2,5,,""\r\n3,5,1,\r\n'),
     "copy_csv_escape": copy_in("CSV ESCAPE '\\'", b'1,5,3,"a\\', b'"b\\\\"\n'),
     "copy_binary": copy_in("(FORMAT binary)", *(bytes([byte]) for byte in BINARY_COPY)),
+    "copy_binary_with_trailing_data": copy_in("(FORMAT binary)", BINARY_COPY * 2)
+    + copy_in("(FORMAT binary)", BINARY_COPY, BINARY_COPY),
+    "copy_zero_byte": copy_in("", b"1\t5\t3\ta\\000b\n"),
+    "copy_between_statements": [
+        (query("SELECT 1; COPY stock FROM STDIN; SELECT count(*) FROM stock"), "G"),
+        copy_data(b"1\t5\t3\t" + b"x" * 100 + b"\n") + COPY_DONE],
     "copy_nothing": copy_in(""),
     "copy_errors": copy_in("", b"1\t5\t3\tx\n1\t6\n", b"ignored") + copy_in("", b"1\t5\t3\tx\ty\n")
     + copy_in("", b"1\tx\t3\t\n") + copy_in("", b"1\t5\t3\t\n1\t1\t3\t\n")
@@ -242,6 +254,33 @@ def test_partial_rollback_is_refused(client):
     assert client.exchange(query("ROLLBACK TO a")) == [("E", "0A000"), ("Z", b"E")]
     assert client.exchange(query("ROLLBACK TO a")) == [("E", "0A000"), ("Z", b"E")]
     assert client.exchange(query("COMMIT"))[0] == ("C", b"ROLLBACK\0")
+
+
+def test_read_locks_survive_rollback_to_savepoint(cluster, client):
+    client.exchange(query("BEGIN; SAVEPOINT a; SELECT * FROM stock WHERE site = 1; ROLLBACK TO a"))
+    with WireClient(cluster) as other:
+        replies = other.exchange(run_statement("SET lock_timeout = 50"), take_at(1), SYNC)
+    assert replies[-2:] == [("E", "40P01"), ("Z", b"I")]
+    assert client.exchange(take_at(1), COMMIT, SYNC)[-2:] == [("C", b"COMMIT\0"), ("Z", b"I")]
+
+
+@pytest.mark.parametrize("sql", [
+    "SELECT amount FROM stock WHERE site = 1; INSERT INTO stock VALUES (2, 9)",
+    "SELECT amount FROM stock WHERE site = 1; SELECT 1 / 0",
+    "SELECT pg_current_xact_id(); INSERT INTO stock VALUES (2, 9)",
+    "DELETE FROM stock WHERE site = 1 AND amount = 10"])
+def test_commit_is_refused_after_rollback_released_read_locks(cluster, client, sql):
+    client.exchange(query(f"BEGIN; SAVEPOINT a; {sql}"))
+    assert client.exchange(query("ROLLBACK TO a")) == [("C", b"ROLLBACK\0"), ("Z", b"T")]
+    assert client.exchange(take_at(1), COMMIT, SYNC)[-2:] == [("E", "0A000"), ("Z", b"I")]
+    assert cluster.execute("SELECT amount FROM stock WHERE site = 1") == [(10,)]
+    assert client.exchange(BEGIN, take_at(1), COMMIT, SYNC)[-2] == ("C", b"COMMIT\0")
+
+
+def test_function_call_is_an_error(client):
+    message = encode_message(b"F", struct.pack("!ihhh", 89, 0, 0, 0))
+    assert client.exchange(message) == [("E", "0A000"), ("Z", b"I")]
+    assert client.exchange(SYNC) == [("Z", b"I")]
 
 
 @pytest.mark.parametrize("message, code", [

@@ -70,6 +70,19 @@ def test_user_changes_apply_at_every_site(cluster, user):
         cluster.connect(2, user=user, password=password)
 
 
+def test_session_of_dropped_user_gains_nothing_from_new_user_with_its_name(cluster, user):
+    with cluster.connect(2, user=user, password="secret") as connection:
+        cluster.execute(f"DROP USER {user}; CREATE USER {user} SUPERUSER PASSWORD 'new'")
+        for sql in [f"ALTER USER {user} PASSWORD 'old'", "SELECT interlock_reset_timeouts()"]:
+            with pytest.raises(errors.InsufficientPrivilege):
+                connection.execute(sql)
+
+
+def test_password_that_normalizes_to_nothing_is_used_unchanged(cluster, user):
+    cluster.execute(f"ALTER USER {user} PASSWORD '\u00ad'")
+    cluster.connect(user=user, password="\u00ad").close()
+
+
 def test_only_administrators_change_schema_users_and_tuning(cluster, user, table):
     with cluster.connect(2, user=user, password="secret") as connection:
         assert connection.execute(f"UPDATE {table} SET amount = 1").rowcount == 2

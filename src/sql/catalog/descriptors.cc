@@ -151,13 +151,14 @@ std::string encode_user(const User& user) {
   encoded.set_password_verifier(user.password_verifier);
   encoded.set_is_administrator(user.is_administrator);
   encoded.set_can_login(user.can_login);
+  encoded.set_id(user.id);
   return serialize_descriptor(encoded);
 }
 
 User decode_user(std::string_view row) {
   const auto encoded = parse_descriptor<proto::User>(row);
   return {encoded.name(), encoded.password_verifier(), encoded.is_administrator(),
-          encoded.can_login()};
+          encoded.can_login(), encoded.id()};
 }
 
 }  // namespace interlock::sql

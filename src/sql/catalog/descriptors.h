@@ -91,6 +91,7 @@ struct User {
   std::string password_verifier;  // In PostgreSQL's SCRAM-SHA-256 format; empty for none.
   bool is_administrator = false;
   bool can_login = true;
+  std::uint64_t id = 0;  // Random. It distinguishes the user from a dropped one of the same name.
 };
 
 std::string encode_table(const Table& table);

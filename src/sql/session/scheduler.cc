@@ -15,6 +15,11 @@ using State = PendingStatement::State;
 constexpr std::size_t max_pending_statement_count = 1000;
 constexpr std::size_t max_pending_row_count = 1000;
 
+bool is_observation(const StatementDescription& description) {
+  return description.returns_rows || description.command == "UPDATE" ||
+         description.command == "DELETE";
+}
+
 }  // namespace
 
 void Scheduler::start_statement(std::shared_ptr<const Statement> statement, Row parameters,
@@ -143,7 +148,10 @@ void Scheduler::deliver_results(bool withholds_last_result) {
     if (first.get_state() == State::failed) report_failure(first.get_error());
     if (first.get_state() != State::succeeded) return;
     if (withholds_last_result && statements_.size() == 1) return;
-    if (first.has_run_round()) can_restart_ = false;
+    if (first.has_run_round()) {
+      can_restart_ = false;
+      if (is_observation(first.get_description())) session_.record_observation();
+    }
     session_.get_client().deliver_result(first.get_description(), std::move(first.get_result()));
     statements_.pop_front();
   }
@@ -201,6 +209,7 @@ Task<TransactionId> Scheduler::reveal_transaction_id() {
     if (!result.has_value()) throw result.error();
   }
   is_id_revealed_ = true;
+  session_.record_observation();
   can_restart_ = false;
   co_return transaction_->get_id();
 }

@@ -28,10 +28,11 @@ bool is_unknown_name(const Error& error) {
 }  // namespace
 
 Session::Session(Engine& engine, SessionClient& client, std::string user_name,
-                 std::uint32_t process_id, Settings settings)
+                 std::uint64_t user_id, std::uint32_t process_id, Settings settings)
     : engine_(engine),
       client_(client),
       user_name_(std::move(user_name)),
+      user_id_(user_id),
       process_id_(process_id),
       settings_(std::move(settings)),
       scheduler_(*this) {
@@ -88,6 +89,7 @@ Task<> Session::execute_statement(CachedStatement& statement, Row parameters, bo
 
 Task<> Session::execute_plan(std::shared_ptr<const Statement> plan, Row parameters) {
   begin_statement();
+  settings_.record_query();
   check_writable(plan->get_description());
   scheduler_.start_statement(std::move(plan), std::move(parameters), false);
   if (!scheduler_.can_start_statement()) co_await scheduler_.run_dependencies();
@@ -198,6 +200,7 @@ void Session::end_transaction(bool is_committed) {
   statement_count_ = 0;
   ++transaction_number_;
   savepoints_.clear();
+  has_observation_ = has_unprotected_observation_ = false;
   transaction_catalog_.reset();
 }
 
@@ -222,9 +225,14 @@ void Session::set_transaction_catalog(std::shared_ptr<const Catalog> catalog) {
   transaction_catalog_ = std::move(catalog);
 }
 
+std::shared_ptr<const User> Session::find_own_user() const {
+  const std::shared_ptr<const User> user = get_catalog()->find_user(user_name_);
+  return user && user->id == user_id_ ? user : nullptr;
+}
+
 void Session::check_administrator(std::string_view action) const {
   if (user_name_ == engine_.administrator_name) return;
-  const std::shared_ptr<const User> user = get_catalog()->find_user(user_name_);
+  const std::shared_ptr<const User> user = find_own_user();
   if (user && user->is_administrator) return;
   Error error(error_code::insufficient_privilege, fmt::format("permission denied for {}", action));
   error.detail = fmt::format("User \"{}\" is not an administrator (SUPERUSER).", user_name_);

@@ -44,8 +44,8 @@ enum class InDoubtChange { fail, ignore };
 // resolve_failure(). Only one task may run at a time, and it must be destroyed before the session.
 class Session {
  public:
-  Session(Engine& engine, SessionClient& client, std::string user_name, std::uint32_t process_id,
-          Settings settings);
+  Session(Engine& engine, SessionClient& client, std::string user_name, std::uint64_t user_id,
+          std::uint32_t process_id, Settings settings);
 
   // Begins an implicit transaction, unless one is open. Executing a statement does so too.
   void begin_transaction();
@@ -85,6 +85,8 @@ class Session {
   Task<> refresh_catalog(InDoubtChange in_doubt_change);
   void set_transaction_catalog(std::shared_ptr<const Catalog> catalog);
 
+  // Returns null for the bootstrap administrator, and if the user has been dropped.
+  std::shared_ptr<const User> find_own_user() const;
   // Throws Error (42501), naming `action`, unless the user is an administrator in get_catalog().
   void check_administrator(std::string_view action) const;
   // As check_administrator(), but with a current catalog.
@@ -94,6 +96,8 @@ class Session {
   // Throws Error (25006) if the transaction is read-only and `description` writes.
   void check_writable(const StatementDescription& description) const;
   void send_notice(NoticeLevel level, const Error& notice);
+  // Records that the client has received rows, a count of matching rows or the transaction's id.
+  void record_observation() { has_observation_ = true; }
 
   Engine& get_engine() { return engine_; }
   SessionClient& get_client() { return client_; }
@@ -131,6 +135,7 @@ class Session {
   Engine& engine_;
   SessionClient& client_;
   std::string user_name_;
+  std::uint64_t user_id_;
   std::uint32_t process_id_;
   Settings settings_;
   Environment environment_;
@@ -141,6 +146,9 @@ class Session {
   std::uint64_t transaction_number_ = 0;
   std::uint64_t statement_count_ = 0;  // Of this transaction, including the running statement.
   std::vector<Savepoint> savepoints_;
+  bool has_observation_ = false;
+  // ROLLBACK TO has ended the attempt whose locks or id an observation depends on.
+  bool has_unprotected_observation_ = false;
   std::shared_ptr<const Catalog> transaction_catalog_;  // Set by an uncommitted schema change.
   // The oldest catalog with which this batch has planned a statement.
   std::shared_ptr<const Catalog> batch_catalog_;

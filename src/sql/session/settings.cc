@@ -91,6 +91,11 @@ void Settings::set_value(std::string_view name, std::optional<std::string_view> 
   // The common BEGIN ISOLATION LEVEL ... copies no map.
   if (key == "transaction_isolation") return;
 
+  if (key == "transaction_read_only" && is_read_only_ && has_run_query_ && stored != "on") {
+    throw Error(error_code::active_sql_transaction,
+                "transaction read-write mode must be set before any query");
+  }
+
   TransactionValues& transaction = get_transaction_values();
   if (key == "default_transaction_read_only") {
     // The running transaction keeps its mode.
@@ -137,6 +142,7 @@ Settings::TransactionValues& Settings::get_transaction_values() {
 }
 
 void Settings::end_transaction(bool is_committed) {
+  has_run_query_ = false;
   if (!transaction_) return;
   current_ = std::move(is_committed ? transaction_->after_commit : transaction_->after_rollback);
   transaction_.reset();

@@ -44,6 +44,8 @@ class Settings {
   void visit_values(Visitor visitor) const;
 
   void end_transaction(bool is_committed);
+  // After this call a read-only transaction cannot become writable.
+  void record_query() { has_run_query_ = true; }
   Snapshot take_snapshot() const;
   void restore_snapshot(const Snapshot& snapshot);
 
@@ -76,6 +78,7 @@ class Settings {
   Duration statement_timeout_ = 0s;
   TimeZone time_zone_;
   bool is_read_only_ = false;
+  bool has_run_query_ = false;  // In this transaction.
 };
 
 }  // namespace interlock::sql

@@ -47,6 +47,15 @@ const char* get_command_name(PgQuery__TransactionStmtKind kind) {
               command);
 }
 
+Error make_unprotected_observation_error() {
+  Error error(
+      error_code::feature_not_supported,
+      "cannot commit, because ROLLBACK TO SAVEPOINT released the locks of results that this "
+      "transaction had already returned");
+  error.hint = "Use ROLLBACK and a new transaction in place of ROLLBACK TO SAVEPOINT.";
+  return error;
+}
+
 }  // namespace
 
 Task<> Session::execute_transaction_control(const PgQuery__TransactionStmt& statement) {
@@ -89,6 +98,10 @@ Task<> Session::execute_transaction_control(const PgQuery__TransactionStmt& stat
 Task<> Session::commit_transaction(bool is_implicit) {
   const bool has_rounds = scheduler_.has_sent_round() || scheduler_.has_pending_statements();
   try {
+    if (has_rounds && has_unprotected_observation_) {
+      co_await scheduler_.finish_statements();
+      throw make_unprotected_observation_error();
+    }
     co_await scheduler_.commit(is_implicit);
   } catch (const Error&) {
     // The error of an earlier statement leaves the block open, because COMMIT is then skipped.
@@ -144,12 +157,15 @@ void Session::execute_savepoint_command(const PgQuery__TransactionStmt& statemen
 }
 
 // Sites cannot undo part of a transaction, so this works only if it undoes everything or nothing.
+// Undoing everything releases the read locks too, although later writes may depend on those reads.
 void Session::roll_back_to_savepoint(const Savepoint& savepoint) {
-  if (!savepoint.follows_round) {
+  const bool needs_undo =
+      status_ == TransactionStatus::failed || savepoint.write_count != scheduler_.get_write_count();
+  if (needs_undo && !savepoint.follows_round) {
     scheduler_.abort();
     transaction_catalog_.reset();
-  } else if (status_ == TransactionStatus::failed ||
-             savepoint.write_count != scheduler_.get_write_count()) {
+    has_unprotected_observation_ = has_observation_;
+  } else if (needs_undo) {
     Error error(error_code::feature_not_supported,
                 "ROLLBACK TO SAVEPOINT is not supported after a write or an error, unless the "
                 "savepoint precedes every access to a table");

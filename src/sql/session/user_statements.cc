@@ -89,6 +89,7 @@ void plan_create(const PgQuery__CreateRoleStmt& statement, Session& session,
   session.check_administrator("CREATE ROLE");
   User user;
   user.name = statement.role;
+  user.id = session.get_environment().draw_random_bits();
   user.can_login = statement.stmt_type == PG_QUERY__ROLE_STMT_TYPE__ROLESTMT_USER;
   if (user.name == session.get_engine().administrator_name ||
       session.get_catalog()->find_user(user.name)) {
@@ -104,7 +105,7 @@ void plan_alter(const PgQuery__AlterRoleStmt& statement, Session& session, Catal
   const bool sets_only_password = std::ranges::all_of(options, [](const PgQuery__Node* node) {
     return std::string_view(node->def_elem->defname) == "password";
   });
-  if (name != session.get_user_name() || !sets_only_password) {
+  if (name != session.get_user_name() || !session.find_own_user() || !sets_only_password) {
     session.check_administrator("ALTER ROLE");
   }
   const std::shared_ptr<const User> existing = find_mutable_user(session, name);
