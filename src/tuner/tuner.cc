@@ -21,8 +21,8 @@ constexpr double long_timeout_ms = 800;
 constexpr double solo_trial_share = 0.25;
 // With fewer timeouts, neither window's table can have mattered.
 constexpr double min_timeouts_per_commit = 0.001;
-// With fewer, most tables do equally well and the search would drift to one that fails at the next
-// peak, so each trial also moves the table towards the default.
+// With fewer, most tables do equally well, and the search would drift to one that fails at the next
+// peak. So changes are halved, and each trial also moves the table towards the default.
 constexpr double light_timeouts_per_commit = 0.05;
 constexpr double default_table_weight = 0.25;
 constexpr double peer_table_weight = 0.04;
@@ -185,6 +185,12 @@ bool Tuner::has_long_table() const { return get_typical_timeout_ms() > long_time
 // Sites start a trial up to one message delay apart, and their reports take another.
 Duration Tuner::get_message_timeout() const { return 2 * round_trip_time_ + 50ms; }
 
+proto::TableChange Tuner::draw_change() {
+  proto::TableChange change = search_.draw_change(random_, has_long_table());
+  if (is_contention_light_ && !has_long_table()) change.set_distance(change.distance() / 2);
+  return change;
+}
+
 void Tuner::propose_trial(TimePoint now) {
   if (!pending_message_) pending_message_.emplace();
   proto::TrialPlan& plan = *pending_message_->mutable_plan();
@@ -195,8 +201,7 @@ void Tuner::propose_trial(TimePoint now) {
   profile_.choose_windows(plan, get_typical_timeout_ms());
   const bool is_solo = random_.draw_chance(solo_trial_share) && !search_.is_following_direction() &&
                        !has_long_table();
-  if (uses_joint_trials() && !is_solo)
-    *plan.mutable_joint_change() = search_.draw_change(random_, has_long_table());
+  if (uses_joint_trials() && !is_solo) *plan.mutable_joint_change() = draw_change();
   start_trial(now, plan);
 }
 
@@ -204,7 +209,7 @@ void Tuner::start_trial(TimePoint now, const proto::TrialPlan& plan) {
   schedule_.start_trial(now, plan);
   trial_.reset();
   if (!uses_joint_trials()) {
-    if (is_learning()) trial_ = TrialRecord{plan, search_.draw_change(random_, has_long_table())};
+    if (is_learning()) trial_ = TrialRecord{plan, draw_change()};
   } else if (!plan.has_joint_change()) {
     trial_ = TrialRecord{plan, draw_balancing_change(random_)};
   } else if (profile_.is_similar(plan.rounds_per_commit())) {
@@ -244,6 +249,7 @@ void Tuner::learn_from_trial() {
     trial.verdict = "discarded";
     return;
   }
+  is_contention_light_ = trial.score.timeouts_per_commit < light_timeouts_per_commit;
   if (trial.score.timeouts_per_commit < min_timeouts_per_commit || trial.score.total.noise == 0) {
     trial.verdict = "no effect";
     search_ = {};
@@ -264,7 +270,7 @@ void Tuner::learn_from_trial() {
   }
   last_applied_trial_ = trial.plan.number();
   table_ = get_search_space().apply_change(table_, trial.change, multiple);
-  if (trial.score.timeouts_per_commit < light_timeouts_per_commit) {
+  if (is_contention_light_) {
     table_ = get_search_space().approach_median(table_, {&default_table, 1}, default_table_weight);
   }
   is_state_dirty_ = true;

@@ -97,6 +97,7 @@ class Tuner {
   bool has_long_table() const;
   Duration get_message_timeout() const;
 
+  proto::TableChange draw_change();
   void propose_trial(TimePoint now);
   void start_trial(TimePoint now, const proto::TrialPlan& plan);
   void report_windows(proto::TrialReport report);
@@ -122,6 +123,7 @@ class Tuner {
   LoadMeter meter_;
   LoadProfile profile_;
   LocalSearch search_;
+  bool is_contention_light_ = false;  // In the last valid trial.
   TrialSchedule schedule_;
   std::optional<TrialRecord> trial_;  // Set while this site's table takes part in a trial.
   std::deque<TrialRecord> history_;

@@ -6,3 +6,7 @@ target_link_libraries(interlock_tuning_simulation PUBLIC interlock_lock interloc
 
 add_executable(simulate_tuning main.cc)
 target_link_libraries(simulate_tuning PRIVATE interlock_tuning_simulation)
+
+add_executable(tuning_test tuning_test.cc)
+target_link_libraries(tuning_test PRIVATE interlock_tuning_simulation GTest::gmock_main)
+add_test(NAME tuning COMMAND tuning_test)

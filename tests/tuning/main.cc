@@ -61,11 +61,13 @@ void print_summary(Scenario scenario, const SimulationResult& result) {
   const SiteSample& last = result.samples.back().back();
   fmt::print(
       "commits/s={:.0f} aborts/commit={:.2f} p50={:.0f} p99={:.0f} p999={:.0f} max={:.0f} "
-      "fairness={:.2f} site1={:.0f} timeline=[{:.0f}] backoff={:.0f} timeouts=[{}]\n",
+      "fairness={:.2f} site1={:.0f} timeline=[{:.0f}] tuner_bytes/s={:.0f} backoff={:.0f} "
+      "timeouts=[{}]\n",
       rate, abort_count / (rate * (end_s - begin_s)), result.get_latency_ms(0.5),
       result.get_latency_ms(0.99), result.get_latency_ms(0.999), result.get_latency_ms(1),
       std::ranges::min(client_rates) / mean_client_rate, result.get_commit_rate(begin_s, end_s, 0),
-      fmt::join(timeline, " "), to_milliseconds(last.backoff), format_timeouts(last, " "));
+      fmt::join(timeline, " "), static_cast<double>(result.tuner_byte_count) / end_s,
+      to_milliseconds(last.backoff), format_timeouts(last, " "));
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures the tuner in the simulation against static tables from an offline search.
 
-Each tuned figure is printed once for each seed. All sections take about 30 CPU minutes.
+Each tuned figure is printed once for each seed. All sections take about an hour of CPU time.
 """
 import argparse
 import itertools
@@ -128,6 +128,10 @@ def measure_alternatives(options: Options) -> None:
         for method in ("resolution=detection", "resolution=wound_wait grant_order=oldest"):
             search_best(f"{workload} {method} timeout_ms=1",
                         [f"backoff_ms={ms}" for ms in (30, 150, 300, 1000, 3000)], options)
+    for workload, start_ms in itertools.product(("contended", "interactive"), (5, 200, 5000)):
+        runs = run_seeds(f"workload={workload} entry_search_ms={start_ms} seconds=300 warmup=250",
+                         options)
+        print_runs(f"one-entry search, {workload} from {start_ms} ms", runs, get_rate, 0)
 
 
 SECTIONS = {"convergence": measure_convergence, "shifts": measure_shifts,

@@ -97,6 +97,7 @@ Setters bind_settings(Scenario& scenario) {
       {"hub_share", bind_number(scenario.hub_share)},
       {"rtt_scale", bind_number(scenario.rtt_scale)},
       {"delay_jitter_ms", bind_number(scenario.delay_jitter_ms)},
+      {"entry_search_ms", bind_number(scenario.entry_search_ms)},
       {"message_loss", bind_number(scenario.message_loss)},
       {"resolution", bind_enum(scenario.resolution, {"timeout", "detection", "wound_wait"})},
       {"grant_order",

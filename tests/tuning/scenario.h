@@ -54,7 +54,7 @@ struct Scenario {
   double delay_jitter_ms = 1;  // The most that a request arrives late.
   double message_loss = 0;     // The share of the tuners' messages that is lost.
 
-  // The defaults are what the product does. The rest is for journal/lock-scheduling.md.
+  // The defaults are what the product does. The rest is for journal/lock_scheduling.md.
   Resolution resolution = Resolution::timeout;
   GrantOrder grant_order = GrantOrder::fifo;
   // A part starts this share of (the round's longest round trip - its own) after its round.
@@ -63,6 +63,8 @@ struct Scenario {
   bool home_first = false;       // Remote parts are sent once the home part has its locks.
   bool free_rows_first = false;  // A part takes its free rows before it waits for any.
   bool direct_notice = true;     // A site where a wait times out tells the other participants.
+
+  double entry_search_ms = 0;  // If not 0, EntrySearch replaces the tuners, from this flat table.
 
   // Settings to apply at a time in seconds.
   std::multimap<double, std::string> changes;

@@ -73,12 +73,12 @@ def main() -> None:
             print_figures(label, runs[settings])
             draw_run(column, label, colour, runs[settings])
         column[0].set(title=title, ylim=(0, None))
-        column[0].legend(loc="center right")
+        column[0].legend(loc="best", fontsize="small")
         column[1].set_yscale("log")
         column[2].set_ylim(0, None)
         column[3].set(yscale="log", ylim=(0.7, 8000), xlabel="seconds")
     labels = ["commits/s", "aborts/s", "waiters",
-              f"site 1's timeout with {SHOWN_LOCK_COUNT} locks, ms"]
+              f"site 1, entry {SHOWN_LOCK_COUNT} (ms)"]
     for axes, label in zip(grid.T[0], labels):
         axes.set_ylabel(label)
     figure.savefig(options.output, dpi=90)

@@ -91,6 +91,7 @@ class Simulation {
         tuners_.poll_tuners();
       }
       record_samples();
+      tuners_.record_second(result_.get_commit_rate(second, second + 1));
     }
     for (int site = 0; site < get_site_count(); ++site) {
       for (const Client& client : sites_[site].clients) {

@@ -11,11 +11,16 @@ Duration get_one_way_delay(const Scenario& scenario, int from_site, int to_site)
 }
 
 TunerNetwork::TunerNetwork(const Scenario& scenario, EventQueue& events)
-    : scenario_(scenario), events_(events), random_(~scenario.seed), sites_(scenario.sites.size()) {
+    : scenario_(scenario),
+      events_(events),
+      random_(~scenario.seed),
+      sites_(scenario.sites.size()),
+      entry_search_(sites_.size(), scenario.entry_search_ms, scenario.seed) {
   poll_tuners();
 }
 
 tuner::TimeoutTable TunerNetwork::get_timeouts(int site, std::uint32_t retry_count) const {
+  if (scenario_.entry_search_ms > 0) return entry_search_.get_timeouts(site);
   const StaticPolicy& policy = scenario_.sites[site].policy;
   if (policy.timeout_ms == 0) return sites_[site].tuner->get_timeouts(retry_count);
   tuner::TimeoutTable table;

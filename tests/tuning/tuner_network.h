@@ -5,6 +5,7 @@
 
 #include "base/random.h"
 #include "tuner/tuner.h"
+#include "tuning/entry_search.h"
 #include "tuning/event_queue.h"
 #include "tuning/scenario.h"
 
@@ -26,6 +27,9 @@ class TunerNetwork {
   // Applies restarts and reachability, and runs the tuners whose deadline has passed.
   void poll_tuners();
 
+  // Call at the end of each second.
+  void record_second(double commit_count) { entry_search_.record_second(commit_count); }
+
   std::uint64_t get_sent_byte_count() const { return sent_byte_count_; }
 
  private:
@@ -46,6 +50,7 @@ class TunerNetwork {
   EventQueue& events_;
   Random random_;
   std::vector<Site> sites_;
+  EntrySearch entry_search_;
   std::map<std::uint64_t, Broadcast> broadcasts_;
   std::uint64_t broadcast_count_ = 0;
   std::uint64_t sent_byte_count_ = 0;
