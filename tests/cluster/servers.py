@@ -1,7 +1,5 @@
 """The servers that tests connect to. Cluster and PostgreSQL share the methods of Server."""
 import contextlib
-import os
-import pwd
 import subprocess
 import tempfile
 from collections.abc import Iterator
@@ -11,9 +9,9 @@ from pathlib import Path
 import psycopg
 
 import local_cluster
+import local_postgresql
 from port_reservation import reserve_ports
 
-POSTGRESQL_BIN = Path("/usr/lib/postgresql/15/bin")
 COMMAND_TIMEOUT_SECONDS = 300
 
 
@@ -80,20 +78,5 @@ def run_cluster(site_count=3, nodes_per_site=3, rtt_ms="4:8", settings=(), start
 @contextlib.contextmanager
 def run_postgresql() -> Iterator[PostgreSQL]:
     """Yields a new PostgreSQL 15 server with UTF-8, byte-order collation and the time zone UTC."""
-    with reserve_ports(1) as port, tempfile.TemporaryDirectory(prefix="postgresql-") as directory:
-        user = pwd.getpwnam("nobody") if os.geteuid() == 0 else None  # PostgreSQL refuses root.
-        if user:
-            os.chown(directory, user.pw_uid, user.pw_gid)
-
-        def run_program(name, *arguments):
-            subprocess.run([POSTGRESQL_BIN / name, "-D", "data", *arguments], cwd=directory,
-                           user=user and user.pw_uid, stdout=subprocess.DEVNULL, check=True)
-
-        run_program("initdb", "--no-sync", "--auth=trust", "--username=postgres",
-                    "--encoding=UTF8", "--lc-collate=C", "--locale=C.UTF-8")
-        run_program("pg_ctl", "start", "--log=log", "-o",
-                    f"-h 127.0.0.1 -p {port} -k '' -c fsync=off -c timezone=UTC")
-        try:
-            yield PostgreSQL(port)
-        finally:
-            run_program("pg_ctl", "stop", "--mode=immediate")
+    with local_postgresql.run_postgresql({"fsync": "off"}) as server:
+        yield PostgreSQL(server.port)
