@@ -82,7 +82,7 @@ class RocksdbRowStore final : public kv::RowStore {
 
   void scan_rows(const kv::KeyRange& range, kv::ScanOrder order,
                  kv::RowVisitor visitor) const override {
-    const std::shared_ptr<const Version> version = layers_.get_version();
+    const std::shared_ptr<const Version> version = layers_.get_version_for_scan();
     version->database->scan_rows(version->collect_runs(), range, order, visitor);
   }
 

@@ -17,6 +17,7 @@ class BatchLayer final : public Layer {
 
   LookupResult find_row(const HashedKey& key, std::string& row) override;
   void collect_runs(RunList& runs) override;
+  void merge_runs() override {}
   void begin_flush(RunList& runs) override { collect_runs(runs); }
   void finish_flush() override { is_flushed_ = true; }
   std::size_t get_unflushed_bytes() const override { return is_flushed_ ? 0 : batch_.size(); }

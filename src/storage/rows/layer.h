@@ -31,6 +31,9 @@ class Layer {
   // Appends the unflushed writes to `runs`, and sorts those that are not yet sorted.
   virtual void collect_runs(RunList& runs) = 0;
 
+  // Reduces the number of runs that collect_runs() returns. Only on the flush thread.
+  virtual void merge_runs() = 0;
+
   // As collect_runs(), and selects those writes for finish_flush(). One flush at a time.
   virtual void begin_flush(RunList& runs) = 0;
   // Call once RocksDB has the selected writes, on the oldest layer first.

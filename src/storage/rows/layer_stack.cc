@@ -23,6 +23,8 @@ constexpr std::size_t max_hashed_batch_bytes = std::size_t{512} << 10;
 constexpr std::size_t max_cached_row_bytes = std::size_t{16} << 10;
 // The flush thread sorts at this interval, which bounds the sorting that can fall on a scan.
 constexpr std::size_t sort_interval_bytes = std::size_t{2} << 20;
+// A scan has the runs merged after this many bytes of writes. Without scans, nothing is merged.
+constexpr std::size_t merge_interval_bytes = std::size_t{1} << 20;
 // Sealed layers wait for more writes, to give larger files, until they reach one of these limits.
 constexpr std::size_t max_unscheduled_bytes = std::size_t{16} << 20;
 constexpr std::size_t max_unscheduled_layer_count = 12;
@@ -93,6 +95,7 @@ void LayerStack::apply_writes(std::string batch) {
   }
   if (batch.size() > active_buffer_->get_free_bytes()) push_layers(nullptr);
   active_buffer_->append_batch(batch, writes);
+  unmerged_bytes_ += batch.size();
   unsorted_bytes_ += batch.size();
   if (unsorted_bytes_ >= sort_interval_bytes) schedule_sort();
 }
@@ -108,6 +111,18 @@ bool LayerStack::is_overloaded() const {
 
 std::shared_ptr<const Version> LayerStack::get_version() const {
   const std::lock_guard lock(mutex_);
+  return version_;
+}
+
+std::shared_ptr<const Version> LayerStack::get_version_for_scan() {
+  const std::lock_guard lock(mutex_);
+  if (unmerged_bytes_ >= merge_interval_bytes) {
+    unmerged_bytes_ = 0;
+    flush_thread_.add_task([this] {
+      const std::shared_ptr<const Version> version = get_version();
+      for (const auto& layer : version->layers) layer->merge_runs();
+    });
+  }
   return version_;
 }
 

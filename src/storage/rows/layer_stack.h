@@ -38,6 +38,8 @@ class LayerStack {
   bool is_overloaded() const;
 
   std::shared_ptr<const Version> get_version() const;
+  // As get_version(). Every run costs a scan a binary search, so it also has the runs merged.
+  std::shared_ptr<const Version> get_version_for_scan();
   // Returns a version that later writes do not change.
   std::shared_ptr<const Version> seal_version();
 
@@ -61,6 +63,7 @@ class LayerStack {
   std::shared_ptr<WriteBuffer> active_buffer_;
   std::shared_ptr<const Version> version_;
   std::size_t unsorted_bytes_ = 0;
+  std::size_t unmerged_bytes_ = 0;
   std::size_t unscheduled_bytes_ = 0;  // In sealed layers that no flush task covers.
   std::size_t unscheduled_layer_count_ = 0;
 };

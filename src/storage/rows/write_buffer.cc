@@ -12,8 +12,20 @@
 namespace interlock::storage {
 namespace {
 
-// Runs are merged only up to this size, which bounds the work that falls on one scan.
+// A scan merges runs only up to this size, which bounds the work that falls on it.
 constexpr std::size_t max_merged_write_count = 8192;
+
+// `runs` erase no ranges.
+std::shared_ptr<const SortedRun> merge_sorted_runs(
+    std::span<const std::shared_ptr<const SortedRun>> runs) {
+  auto merged = std::make_shared<SortedRun>();
+  std::size_t write_count = 0;
+  for (const auto& run : runs) write_count += run->writes.size();
+  merged->writes.reserve(write_count);
+  RunMerger merger(runs);
+  while (const kv::Write* write = merger.take_write()) merged->writes.push_back(*write);
+  return merged;
+}
 
 }  // namespace
 
@@ -82,17 +94,38 @@ void WriteBuffer::collect_runs(RunList& runs) {
   runs.insert(runs.end(), runs_.rbegin(), runs_.rend());
 }
 
+// Merges the newest runs with each older one that is not much larger than their sum. So the run
+// count, and the number of times that a write is merged, are logarithmic.
+void WriteBuffer::merge_runs() {
+  std::unique_lock lock(run_mutex_);
+  std::size_t write_count = 0;
+  std::size_t first_index = runs_.size();
+  for (std::size_t index = runs_.size(); index-- > 0;) {
+    if (runs_[index]->writes.size() <= 2 * write_count) first_index = index;
+    write_count += runs_[index]->writes.size();
+  }
+  if (first_index == runs_.size()) return;
+  const RunList selected(runs_.rbegin(), runs_.rend() - first_index);
+  pinned_run_count_ = runs_.size();
+  lock.unlock();
+
+  std::shared_ptr<const SortedRun> merged = merge_sorted_runs(selected);
+  lock.lock();
+  runs_[first_index] = std::move(merged);
+  runs_.erase(runs_.begin() + first_index + 1, runs_.begin() + std::exchange(pinned_run_count_, 0));
+}
+
 void WriteBuffer::begin_flush(RunList& runs) {
   const std::lock_guard lock(run_mutex_);
   sort_new_writes();
   runs.insert(runs.end(), runs_.rbegin(), runs_.rend());
-  flushing_run_count_ = runs_.size();
+  pinned_run_count_ = runs_.size();
   flushing_end_offset_ = sorted_bytes_;
 }
 
 void WriteBuffer::finish_flush() {
   const std::lock_guard lock(run_mutex_);
-  runs_.erase(runs_.begin(), runs_.begin() + std::exchange(flushing_run_count_, 0));
+  runs_.erase(runs_.begin(), runs_.begin() + std::exchange(pinned_run_count_, 0));
   flushed_bytes_ = flushing_end_offset_;
 }
 
@@ -108,17 +141,13 @@ void WriteBuffer::sort_new_writes() {
   sorted_bytes_ = written_bytes;
 
   // Frequent scans produce small runs. Merging those of similar size keeps their count logarithmic.
-  while (runs_.size() >= flushing_run_count_ + 2) {
+  while (runs_.size() >= pinned_run_count_ + 2) {
     const std::array pair = {runs_.back(), runs_[runs_.size() - 2]};
     const std::size_t older_size = pair[1]->writes.size();
     const std::size_t newer_size = pair[0]->writes.size();
     if (older_size > 2 * newer_size || older_size > max_merged_write_count / 2) break;
-    auto merged = std::make_shared<SortedRun>();
-    merged->writes.reserve(older_size + newer_size);
-    RunMerger merger(pair);
-    while (const kv::Write* write = merger.take_write()) merged->writes.push_back(*write);
     runs_.pop_back();
-    runs_.back() = std::move(merged);
+    runs_.back() = merge_sorted_runs(pair);
   }
 }
 

@@ -36,6 +36,7 @@ class WriteBuffer final : public Layer {
 
   LookupResult find_row(const HashedKey& key, std::string& row) override;
   void collect_runs(RunList& runs) override;
+  void merge_runs() override;
   void begin_flush(RunList& runs) override;
   void finish_flush() override;
   std::size_t get_unflushed_bytes() const override;
@@ -86,7 +87,7 @@ class WriteBuffer final : public Layer {
   // The following members are guarded by run_mutex_.
   RunList runs_;  // Oldest first. They cover the arena from flushed_bytes_ to sorted_bytes_.
   std::size_t sorted_bytes_ = 0;
-  std::size_t flushing_run_count_ = 0;
+  std::size_t pinned_run_count_ = 0;  // The oldest runs, which the flush thread is reading.
   std::size_t flushing_end_offset_ = 0;
 };
 
