@@ -8,6 +8,7 @@
 
 #include "kv/key_range.h"
 #include "kv/row_store.h"
+#include "kv/work_meter.h"
 #include "proto/operation.pb.h"
 
 namespace interlock::kv {
@@ -17,12 +18,11 @@ enum class Access { shared, exclusive };
 // A transaction's rows at one site: committed rows under its own earlier operations' writes.
 //
 // Every access needs a lock, and the view notes each one that the transaction lacks. If there is
-// any, the run is discarded, errors included, and repeated once those locks are held. So
-// Operation.locks only saves runs and orders acquisition; correctness does not depend on it.
-class TransactionView {
+// any, the run, errors included, stands only if the rows that it read are unchanged once those
+// locks are held; otherwise it is repeated. So Operation.locks only saves runs and orders
+// acquisition; correctness does not depend on it.
+class TransactionView : public WorkMeter {
  public:
-  virtual ~TransactionView() = default;
-
   // Returns false if `key` is absent. Sees the writes of the running operation.
   virtual bool read_row(std::string_view key, Access access, std::string& row) = 0;
   // Locks all of `range`. `visitor` may read, but must not write.
@@ -32,7 +32,8 @@ class TransactionView {
   virtual void scan_partitions(const KeyRange& range, std::size_t partition_count,
                                PartitionVisitor visitor) = 0;
   // Visits the committed rows of a small `range` at one recent instant, without a lock. They may be
-  // out of date, and lack this transaction's writes. Requires that Operation.is_bulk is false.
+  // out of date, and lack this transaction's writes. Requires that Operation.is_bulk is false,
+  // and that the operation neither reads other rows nor charges work.
   virtual void scan_rows_unlocked(const KeyRange& range, RowVisitor visitor) = 0;
   // Returns the key after about `row_count` rows of `range`, or its end if there are no more. It
   // takes no lock, so it only serves to choose the bounds of a scan. Requires Operation.is_bulk.

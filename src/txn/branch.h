@@ -43,7 +43,9 @@ struct RoundProgress {
   std::size_t next_step = 0;
   std::optional<LockWait> wait;
   absl::InlinedVector<bool, 16> is_reserved;  // By operation.
-  proto::PartResult result;                   // Its size is the index of the next operation.
+  // A run of the next operation that waits for its missing locks.
+  std::unique_ptr<OperationRun> unvalidated_run;
+  proto::PartResult result;  // Its size is the index of the next operation.
   std::size_t result_byte_count = 0;
 };
 

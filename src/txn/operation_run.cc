@@ -12,14 +12,25 @@
 namespace interlock::txn {
 namespace {
 
+constexpr kv::Work max_inline_work_per_run = std::chrono::milliseconds(2);
+constexpr kv::Work row_read_work = std::chrono::microseconds(10);  // If the row is not cached.
+// Bounds what are_reads_current() costs the replica thread. A larger run is repeated instead.
+constexpr std::size_t max_unlocked_read_bytes = std::size_t{256} << 10;
+
 class View final : public kv::TransactionView {
  public:
-  // `inline_rows` is null on a worker thread.
+  // `inline_rows` is null on a worker thread, where `budget` does not apply.
   View(const Workspace& workspace, const kv::RowReader& store, const CommittedRows* inline_rows,
-       kv::OperationExecutor& executor)
-      : workspace_(workspace), store_(store), inline_rows_(inline_rows), executor_(executor) {}
+       kv::OperationExecutor& executor, kv::Work budget = {})
+      : workspace_(workspace),
+        store_(store),
+        inline_rows_(inline_rows),
+        executor_(executor),
+        budget_(budget) {}
 
-  OperationRun run_operation(const proto::Operation& operation) && {
+  kv::Work get_charged_work() const { return charged_work_; }
+
+  OperationRun run_operation(const proto::Operation& operation) {
     reservation_key_ = operation.reservation().key();
     try {
       run_.result = executor_.execute_operation(operation, *this);
@@ -31,16 +42,28 @@ class View final : public kv::TransactionView {
     return std::move(run_);
   }
 
+  void charge_work(kv::Work work) override {
+    if (inline_rows_ == nullptr) return check_not_aborted();
+    if (charged_work_ + work > budget_) {
+      request_worker();
+      throw Error(error_code::internal_error, "the operation must run on a worker thread");
+    }
+    charged_work_ += work;
+  }
+
   bool read_row(std::string_view key, kv::Access access, std::string& row) override {
     // A refused reservation usually writes nothing. Such refusals must not exclude each other.
-    require_key_lock(key, key == reservation_key_ ? kv::Access::shared : access);
+    const bool is_locked =
+        require_key_lock(key, key == reservation_key_ ? kv::Access::shared : access);
     if (const auto* written = find_written_row(key)) {
-      if (*written) row = **written;
-      return written->has_value();
+      if (!*written) return false;
+      charge_work(kv::Work((*written)->size()));
+      row = **written;
+      return true;
     }
-    if (!(inline_rows_ != nullptr ? inline_rows_->read_row(key, row) : store_.read_row(key, row))) {
-      return false;
-    }
+    const bool is_present = read_committed_row(key, row);
+    if (!is_locked) note_unlocked_read(key, is_present ? &row : nullptr);
+    if (!is_present) return false;
     auto [first, last] = workspace_.writes.get_reservations().equal_range(key);
     for (; first != last; ++first) apply_reservation(first->second, executor_, row);
     return true;
@@ -111,6 +134,30 @@ class View final : public kv::TransactionView {
   void drop_range(const kv::KeyRange& range) override { run_.writes.drop_range(range); }
 
  private:
+  bool read_committed_row(std::string_view key, std::string& row) {
+    if (inline_rows_ == nullptr) return store_.read_row(key, row);
+    charge_work(row_read_work);
+    if (!inline_rows_->read_row(key, row)) return false;
+    // It counts even if it exceeds the budget, because it has been done.
+    charged_work_ += kv::Work(row.size());
+    charge_work({});
+    return true;
+  }
+
+  // `row` is null if the key is absent.
+  void note_unlocked_read(std::string_view key, const std::string* row) {
+    unlocked_read_bytes_ += sizeof(UnlockedRead) + key.size() + (row != nullptr ? row->size() : 0);
+    if (unlocked_read_bytes_ > max_unlocked_read_bytes) run_.can_be_validated = false;
+    if (!run_.can_be_validated) return;
+    run_.unlocked_reads.push_back(
+        {std::string(key), row != nullptr ? std::optional(*row) : std::nullopt});
+  }
+
+  void request_worker() {
+    run_.needs_worker = true;
+    run_.can_be_validated = false;
+  }
+
   void write_row(std::string_view key, std::optional<std::string> row) {
     require_key_lock(key, kv::Access::exclusive);
     run_.writes.set_row(key, std::move(row));
@@ -147,21 +194,24 @@ class View final : public kv::TransactionView {
     return {keys.begin(), keys.end()};
   }
 
-  void require_key_lock(std::string_view key, kv::Access access) {
+  // Returns false if the lock is missing.
+  bool require_key_lock(std::string_view key, kv::Access access) {
     check_not_aborted();
-    if (workspace_.locks.covers_key(key, access)) return;
+    if (workspace_.locks.covers_key(key, access)) return true;
     proto::Lock& lock = run_.missing_locks.emplace_back();
     lock.set_key(key.data(), key.size());
     lock.set_is_exclusive(access == kv::Access::exclusive);
     if (run_.missing_locks.size() > 2 * max_row_lock_count) escalate_locks(run_.missing_locks);
+    return false;
   }
 
   // Returns false if the range is empty, or if this run will be discarded: a scan is too long to
   // run for nothing.
   bool begin_scan(const kv::KeyRange& range, kv::Access access) {
     if (range.begin >= range.end) return false;
-    if (inline_rows_ != nullptr) run_.needs_worker = true;
+    if (inline_rows_ != nullptr) request_worker();
     if (workspace_.locks.covers_range(range.begin, range.end, access)) return !run_.needs_worker;
+    run_.can_be_validated = false;
     proto::Lock& lock = run_.missing_locks.emplace_back();
     lock.set_key(range.begin);
     lock.set_end_key(range.end);
@@ -179,15 +229,30 @@ class View final : public kv::TransactionView {
   const kv::RowReader& store_;
   const CommittedRows* inline_rows_;
   kv::OperationExecutor& executor_;
+  const kv::Work budget_;
+  kv::Work charged_work_{};
+  std::size_t unlocked_read_bytes_ = 0;
   std::string_view reservation_key_;
   OperationRun run_;
 };
 
 }  // namespace
 
+bool are_reads_current(const OperationRun& run, const CommittedRows& rows) {
+  std::string row;
+  return std::ranges::all_of(run.unlocked_reads, [&](const UnlockedRead& read) {
+    return rows.read_row(read.key, row) ? read.row == row : !read.row.has_value();
+  });
+}
+
 OperationRun run_operation_inline(const proto::Operation& operation, const Workspace& workspace,
-                                  const CommittedRows& rows, kv::OperationExecutor& executor) {
-  return View(workspace, rows.get_store(), &rows, executor).run_operation(operation);
+                                  const CommittedRows& rows, kv::OperationExecutor& executor,
+                                  kv::Work& turn_budget) {
+  View view(workspace, rows.get_store(), &rows, executor,
+            std::min(turn_budget, max_inline_work_per_run));
+  OperationRun run = view.run_operation(operation);
+  turn_budget -= view.get_charged_work();
+  return run;
 }
 
 OperationRun run_operation_on_store(const proto::Operation& operation, const Workspace& workspace,

@@ -22,18 +22,35 @@ struct Workspace {
   std::atomic<bool> is_aborted = false;
 };
 
+// A committed row that an operation read without its lock.
+struct UnlockedRead {
+  std::string key;
+  std::optional<std::string> row;
+};
+
 // One try of an operation. It stands only if no lock is missing and it needs no worker.
 struct OperationRun {
   std::vector<proto::Lock> missing_locks;
-  bool needs_worker = false;  // It began a scan on the replica thread.
+  bool needs_worker = false;  // On the replica thread, it began a scan or exceeded its budget.
+  // If true, the run also stands once `missing_locks` are held, provided that are_reads_current().
+  bool can_be_validated = true;
+  std::vector<UnlockedRead> unlocked_reads;
   std::optional<Error> error;
   proto::OperationResult result;
   WriteBuffer writes;
 };
 
-// Runs `operation` on the replica thread, where it may only read single rows.
+bool are_reads_current(const OperationRun& run, const CommittedRows& rows);
+
+// The work that all inline runs may do in one turn of the replica thread. It is far below the
+// election timeout, so no statement can cost a leader its leadership.
+inline constexpr kv::Work max_inline_work_per_turn = std::chrono::milliseconds(40);
+
+// Runs `operation` on the replica thread, where it may only read single rows and do little work.
+// Subtracts that work from `turn_budget`.
 OperationRun run_operation_inline(const proto::Operation& operation, const Workspace& workspace,
-                                  const CommittedRows& rows, kv::OperationExecutor& executor);
+                                  const CommittedRows& rows, kv::OperationExecutor& executor,
+                                  kv::Work& turn_budget);
 
 // Runs `operation` on any thread. `store` must be up to date for the workspace's locks.
 OperationRun run_operation_on_store(const proto::Operation& operation, const Workspace& workspace,

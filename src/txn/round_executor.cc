@@ -139,8 +139,13 @@ bool RoundExecutor::run_next_operation(Branch& branch) {
     round.result.add_results()->set_row_count(1);
     return true;
   }
+  if (const auto run = std::move(round.unvalidated_run); run && are_reads_current(*run, rows_)) {
+    accept_run(branch, std::move(*run));
+    return true;
+  }
   if (!operation.is_bulk()) {
-    OperationRun run = run_operation_inline(operation, *branch.workspace, rows_, executor_);
+    OperationRun run =
+        run_operation_inline(operation, *branch.workspace, rows_, executor_, turn_budget_);
     if (!run.needs_worker || !run.missing_locks.empty()) {
       accept_run(branch, std::move(run));
       return true;
@@ -189,8 +194,13 @@ void RoundExecutor::run_on_worker(Branch& branch) {
 }
 
 void RoundExecutor::accept_run(Branch& branch, OperationRun run) {
-  if (!run.missing_locks.empty()) return plan_missing_locks(branch, std::move(run.missing_locks));
   RoundProgress& round = *branch.round;
+  if (!run.missing_locks.empty()) {
+    plan_missing_locks(branch, std::exchange(run.missing_locks, {}));
+    if (run.can_be_validated)
+      round.unvalidated_run = std::make_unique<OperationRun>(std::move(run));
+    return;
+  }
   round.result_byte_count += run.result.data().size();
   if (round.result_byte_count > kv::max_transaction_bytes) run.error = make_result_size_error();
   if (run.error) {
@@ -271,6 +281,7 @@ void RoundExecutor::add_wakeups(const std::vector<lock::Wakeup>& wakeups) {
 }
 
 void RoundExecutor::run_pending_work() {
+  turn_budget_ = max_inline_work_per_turn;
   while (get_next_deadline() <= context_.now) {
     if (wakeups_.empty()) {
       expire_wait(*find_branch(branches_, wait_deadlines_.begin()->second));

@@ -84,6 +84,7 @@ class RoundExecutor {
   std::deque<lock::Wakeup> wakeups_;
   absl::btree_set<std::pair<TimePoint, TransactionId>> wait_deadlines_;
   std::vector<TransactionId> delayed_bulk_ids_;
+  kv::Work turn_budget_ = max_inline_work_per_turn;
   bool has_unreachable_site_ = false;
   ContentionStatistics statistics_;
 };

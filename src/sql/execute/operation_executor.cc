@@ -19,6 +19,8 @@ namespace {
 
 // The caches are cleared when they hold programs and descriptors of this encoded size.
 constexpr std::size_t max_cached_bytes = std::size_t{4} << 20;
+constexpr kv::Work base_work = std::chrono::microseconds(2);
+constexpr kv::Work decoding_work_per_byte{10};
 
 void run_program(ProgramRun& run) {
   switch (run.definition.kind) {
@@ -44,8 +46,11 @@ class Executor final : public kv::OperationExecutor {
     if (!operation.program().starts_with(static_cast<char>(Opcode::run_program))) {
       return run_raw_operation(operation, view);
     }
+    view.charge_work(base_work + decoding_work_per_byte *
+                                     (operation.program().size() + operation.arguments().size()));
     const std::shared_ptr<const DecodedProgram> program = get_program(operation.program(), view);
     DecodedArguments arguments = decode_arguments(operation.arguments(), program->used_parameters);
+    arguments.environment.work_meter = &view;
 
     std::optional<ProgramDefinition> folded_definition;
     if (operation.is_bulk()) {

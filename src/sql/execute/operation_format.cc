@@ -16,6 +16,7 @@ void append_environment(std::string& output, Environment& environment) {
   append_varint(output, environment.statement_timestamp);
   append_varint(output, environment.draw_random_bits());
   append_varint(output, environment.draw_random_bits());
+  append_bytes(output, {environment.secret_key.data(), environment.secret_key.size()});
   append_varint(output, environment.row_id_count);
 }
 
@@ -31,6 +32,7 @@ void consume_environment(std::string_view& input, Environment& environment) {
   environment.transaction_timestamp = static_cast<std::int64_t>(consume_varint(input));
   environment.statement_timestamp = static_cast<std::int64_t>(consume_varint(input));
   for (std::uint64_t& word : environment.random_state) word = consume_varint(input);
+  consume_bytes(input).copy(environment.secret_key.data(), environment.secret_key.size());
   environment.row_id_count = consume_varint(input);
 }
 

@@ -14,6 +14,8 @@
 // The table of built-in functions and operators.
 namespace interlock::sql {
 
+inline constexpr kv::Work string_work_per_byte{4};
+
 // The evaluated arguments of a call.
 struct Call {
   const Value& get_value(std::size_t index) const { return *arguments[index]; }

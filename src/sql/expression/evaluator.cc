@@ -19,13 +19,28 @@ const Value* find_leaf_value(const Expression& expression, const EvaluationConte
   return nullptr;
 }
 
+// Estimates the cost of one use of `value`. A function that is not linear in the sizes of its
+// arguments charges the rest itself.
+kv::Work estimate_work(const Value& value) {
+  constexpr kv::Work scalar_work{50};
+  constexpr kv::Work wide_numeric_work{50'000};
+  if (value.get_kind() == ValueKind::string) {
+    return scalar_work + string_work_per_byte * value.get_string().size();
+  }
+  const bool is_wide =
+      value.get_kind() == ValueKind::numeric && !value.get_numeric().get_coefficient();
+  return is_wide ? wide_numeric_work : scalar_work;
+}
+
 // The value of an argument. It refers to a leaf and constructs any other result in place, because
 // copying or assigning a Value costs more than most operators do.
 class Operand {
  public:
   Operand(const Expression& expression, const EvaluationContext& context)
       : leaf_(find_leaf_value(expression, context)),
-        result_(leaf_ != nullptr ? Value() : evaluate_expression(expression, context)) {}
+        result_(leaf_ != nullptr ? Value() : evaluate_expression(expression, context)) {
+    context.environment.charge_work(estimate_work(**this));
+  }
 
   const Value& operator*() const { return leaf_ != nullptr ? *leaf_ : result_; }
   const Value* operator->() const { return &**this; }

@@ -1,8 +1,10 @@
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/error.h"
 #include "sql/expression/builtin_function.h"
@@ -16,6 +18,8 @@ using enum TypeId;
 
 constexpr std::size_t max_string_size = std::size_t{16} << 20;
 constexpr char like_escape = '\\';
+constexpr std::uint64_t max_like_step_count = std::uint64_t{1} << 30;
+constexpr std::uint64_t like_steps_per_charge = 4096;
 
 void check_string_size(std::size_t size) {
   if (size > max_string_size) {
@@ -23,6 +27,29 @@ void check_string_size(std::size_t size) {
                 fmt::format("string of {} bytes exceeds the limit of {}", size, max_string_size));
   }
 }
+
+// Call it before a function produces far more bytes than its arguments have.
+void charge_bytes(const Call& call, std::size_t byte_count) {
+  call.environment.charge_work(string_work_per_byte * byte_count);
+}
+
+// Unlike std::string_view::find(), it takes linear time.
+std::size_t find_substring(std::string_view string, std::string_view substring) {
+  const void* match = memmem(string.data(), string.size(), substring.data(), substring.size());
+  return match == nullptr ? string.npos : static_cast<const char*>(match) - string.data();
+}
+
+// A delimiter for absl::StrSplit() that uses find_substring().
+struct Separator {
+  // NOLINTNEXTLINE(readability-identifier-naming): Abseil requires this name.
+  absl::string_view Find(absl::string_view string, std::size_t start) const {
+    const std::size_t offset = find_substring({string.data() + start, string.size() - start}, text);
+    return offset == text.npos ? string.substr(string.size())
+                               : string.substr(start + offset, text.size());
+  }
+
+  std::string_view text;  // Not empty.
+};
 
 Value make_string(std::string_view string) { return Value(std::string(string)); }
 
@@ -47,10 +74,17 @@ Value concatenate_strings(const Call& call) {
 }
 
 // After a mismatch it retries only from the last '%', so it takes at most quadratic time.
-bool matches_pattern(std::string_view string, std::string_view pattern) {
+bool matches_pattern(const Call& call, std::string_view string, std::string_view pattern) {
   std::optional<std::string_view> retry_pattern;
   std::string_view retry_string;
-  while (!string.empty()) {
+  for (std::uint64_t step_count = 1; !string.empty(); ++step_count) {
+    if (step_count % like_steps_per_charge == 0) {
+      charge_bytes(call, like_steps_per_charge);
+      if (step_count >= max_like_step_count) {
+        throw Error(error_code::program_limit_exceeded,
+                    fmt::format("the LIKE match needs more than {} steps", max_like_step_count));
+      }
+    }
     if (pattern.starts_with('%')) {
       pattern.remove_prefix(1);
       retry_pattern = pattern;
@@ -84,12 +118,12 @@ bool matches_pattern(std::string_view string, std::string_view pattern) {
 
 template <bool is_negated>
 Value match_like(const Call& call) {
-  return Value(matches_pattern(call.get_string(0), call.get_string(1)) != is_negated);
+  return Value(matches_pattern(call, call.get_string(0), call.get_string(1)) != is_negated);
 }
 
 template <bool is_negated>
 Value match_ilike(const Call& call) {
-  return Value(matches_pattern(to_lower_case(call.get_string(0)),
+  return Value(matches_pattern(call, to_lower_case(call.get_string(0)),
                                to_lower_case(call.get_string(1))) != is_negated);
 }
 
@@ -137,27 +171,32 @@ Value get_right_characters(const Call& call) {
 
 Value find_position(const Call& call) {
   const std::string_view string = call.get_string(0);
-  const std::size_t position = string.find(call.get_string(1));
+  const std::size_t position = find_substring(string, call.get_string(1));
   return Value(position == string.npos ? 0 : get_length(string.substr(0, position)) + 1);
+}
+
+// `string` is not empty.
+std::string_view get_last_character(std::string_view string) {
+  std::size_t start = string.size() - 1;
+  while (start > 0 && (string[start] & 0xc0) == 0x80) --start;  // A continuation byte.
+  return string.substr(start);
 }
 
 template <bool trims_start, bool trims_end>
 Value trim_string(const Call& call) {
-  const std::string_view string = call.get_string(0);
-  const std::string_view characters = call.arguments.size() > 1 ? call.get_string(1) : " ";
-  std::size_t start = string.size();
-  std::size_t end = 0;
-  for (std::size_t position = 0; position < string.size();) {
-    const std::string_view character = take_characters(string.substr(position), 1);
-    if (characters.find(character) == characters.npos) {
-      start = std::min(start, position);
-      end = position + character.size();
-    }
-    position += character.size();
+  std::string_view string = call.get_string(0);
+  absl::flat_hash_set<std::string_view> characters;
+  for (std::string_view rest = call.arguments.size() > 1 ? call.get_string(1) : " "; !rest.empty();
+       rest = drop_characters(rest, 1)) {
+    characters.insert(take_characters(rest, 1));
   }
-  if (end == 0) return make_string("");
-  return make_string(
-      string.substr(0, trims_end ? end : string.npos).substr(trims_start ? start : 0));
+  while (trims_start && !string.empty() && characters.contains(take_characters(string, 1))) {
+    string = drop_characters(string, 1);
+  }
+  while (trims_end && !string.empty() && characters.contains(get_last_character(string))) {
+    string.remove_suffix(get_last_character(string).size());
+  }
+  return make_string(string);
 }
 
 template <bool is_left>
@@ -168,6 +207,7 @@ Value pad_string(const Call& call) {
   std::string padding;
   for (std::int64_t count = call.get_integer(1) - get_length(string); count > 0 && !fill.empty();
        count -= fill_length) {
+    charge_bytes(call, fill.size() + sizeof(fill));
     padding += take_characters(fill, count);
     check_string_size(padding.size());
   }
@@ -178,6 +218,7 @@ Value repeat_string(const Call& call) {
   const std::string_view string = call.get_string(0);
   const std::size_t size = string.size() * std::max<std::int64_t>(call.get_integer(1), 0);
   check_string_size(size);
+  charge_bytes(call, size);
   std::string result;
   while (result.size() < size) result += string;
   return Value(std::move(result));
@@ -188,7 +229,8 @@ Value replace_substrings(const Call& call) {
   std::string result;
   absl::string_view separator;
   for (const absl::string_view part :
-       absl::StrSplit(to_absl(call.get_string(0)), to_absl(call.get_string(1)))) {
+       absl::StrSplit(to_absl(call.get_string(0)), Separator{call.get_string(1)})) {
+    charge_bytes(call, separator.size());
     absl::StrAppend(&result, separator, part);
     check_string_size(result.size());
     separator = to_absl(call.get_string(2));
@@ -203,7 +245,7 @@ Value get_split_part(const Call& call) {
   }
   std::vector<std::string> parts = {std::string(call.get_string(0))};
   if (!call.get_string(1).empty())
-    parts = absl::StrSplit(to_absl(call.get_string(0)), to_absl(call.get_string(1)));
+    parts = absl::StrSplit(to_absl(call.get_string(0)), Separator{call.get_string(1)});
   const std::int64_t index = number > 0 ? number - 1 : std::ssize(parts) + number;
   return make_string(index >= 0 && index < std::ssize(parts) ? parts[index] : "");
 }

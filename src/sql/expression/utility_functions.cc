@@ -26,9 +26,10 @@ Value draw_fraction(const Call& call) {
 
 // Version 4, variant 1.
 Value generate_random_uuid(const Call& call) {
+  const auto [high, low] = call.environment.draw_secret_bits();
   std::string bytes;
-  append_big_endian(bytes, (call.environment.draw_random_bits() & ~0xf000ULL) | 0x4000, 8);
-  append_big_endian(bytes, (call.environment.draw_random_bits() >> 2) | (1ULL << 63), 8);
+  append_big_endian(bytes, (high & ~0xf000ULL) | 0x4000, 8);
+  append_big_endian(bytes, (low >> 2) | (1ULL << 63), 8);
   return Value(std::move(bytes));
 }
 

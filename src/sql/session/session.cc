@@ -38,6 +38,7 @@ Session::Session(Engine& engine, SessionClient& client, std::string user_name,
       scheduler_(*this) {
   engine_.environment.fill_secure_random(
       {reinterpret_cast<char*>(&environment_.random_state), sizeof(environment_.random_state)});
+  engine_.environment.fill_secure_random(environment_.secret_key);
 }
 
 void Session::begin_transaction() {

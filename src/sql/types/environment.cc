@@ -1,11 +1,15 @@
 #include "sql/types/environment.h"
 
+#include <openssl/sha.h>
+
 #include <algorithm>
 #include <bit>
 #include <cmath>
 #include <string>
+#include <utility>
 
 #include "sql/types/ascii.h"
+#include "sql/types/big_endian.h"
 #include "sql/types/datetime.h"
 #include "sql/types/datetime_text.h"
 
@@ -66,6 +70,23 @@ std::uint64_t Environment::draw_random_bits() {
   first = std::rotl(first, 49) ^ second ^ (second << 21);
   second = std::rotl(second, 28);
   return result;
+}
+
+// A site must compute the same value in every run of an operation, so it cannot read a random
+// source. SHA-256 of a key and a nonce of fixed sizes is a pseudorandom function.
+std::array<std::uint64_t, 2> Environment::draw_secret_bits() {
+  std::string input(secret_key.data(), secret_key.size());
+  append_big_endian(input, draw_random_bits(), 8);
+  append_big_endian(input, draw_random_bits(), 8);
+  std::array<char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(input.data()), input.size(),
+         reinterpret_cast<unsigned char*>(digest.data()));
+  return {load_big_endian({digest.data(), 8}), load_big_endian({digest.data() + 8, 8})};
+}
+
+void Environment::report_work() {
+  const kv::Work work = std::exchange(unreported_work, {});
+  if (work_meter != nullptr) work_meter->charge_work(work);
 }
 
 }  // namespace interlock::sql

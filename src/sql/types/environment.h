@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/time.h"
+#include "kv/work_meter.h"
 
 namespace interlock::sql {
 
@@ -26,13 +27,30 @@ std::int64_t to_timestamp(WallTime time);
 struct Environment {
   // Advances random_state. Not for secrets.
   std::uint64_t draw_random_bits();
+  // Advances random_state. The result cannot be predicted without secret_key.
+  std::array<std::uint64_t, 2> draw_secret_bits();
+
+  // Passes `work` to work_meter, in batches. Throws Error.
+  void charge_work(kv::Work work) {
+    unreported_work += work;
+    if (unreported_work > max_unreported_work) [[unlikely]]
+      report_work();
+  }
+  void report_work();
+
+  static constexpr kv::Work max_unreported_work = std::chrono::microseconds(10);
 
   TimeZone time_zone;
   std::int64_t transaction_timestamp = 0;  // now()
   std::int64_t statement_timestamp = 0;    // statement_timestamp(), clock_timestamp()
   // Seed both words once for each session.
   std::array<std::uint64_t, 2> random_state = {1, 2};
+  // Fill it from a secure source once for each session.
+  std::array<char, 16> secret_key{};
   std::uint32_t row_id_count = 0;  // The number of hidden keys generated.
+
+  kv::WorkMeter* work_meter = nullptr;  // Set only at a site.
+  kv::Work unreported_work{};
 };
 
 }  // namespace interlock::sql

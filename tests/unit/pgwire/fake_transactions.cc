@@ -13,6 +13,8 @@ class MapView final : public kv::TransactionView {
  public:
   explicit MapView(FakeTransactions::SiteRows& rows) : rows_(rows) {}
 
+  void charge_work(kv::Work) override {}
+
   bool read_row(std::string_view key, kv::Access, std::string& row) override {
     const auto entry = rows_.find(std::string(key));
     if (entry != rows_.end()) row = entry->second;

@@ -16,6 +16,7 @@ namespace interlock::sql {
 // A view of a map, with no locks and no rollback.
 class MapView : public kv::TransactionView, public kv::RowReader {
  public:
+  void charge_work(kv::Work) override {}
   bool read_row(std::string_view key, std::string& row) const override {
     const auto entry = rows.find(key);
     if (entry != rows.end()) row = entry->second;
