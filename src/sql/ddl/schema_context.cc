@@ -2,7 +2,6 @@
 
 #include "sql/catalog/keys.h"
 #include "sql/execute/raw_operations.h"
-#include "sql/plan/catalog_loader.h"
 
 namespace interlock::sql {
 
@@ -42,7 +41,11 @@ Task<> SchemaContext::apply_change(RoundRunner& runner, CatalogChange change) {
 }
 
 Task<> SchemaContext::reload_catalog(RoundRunner& runner) {
-  catalog_ = co_await load_catalog(runner, session_.get_home_site());
+  SiteOperations operations;
+  operations.push_back({session_.get_home_site(), make_catalog_read_operation()});
+  const OperationResults results =
+      co_await runner.run_operations(std::move(operations), Continuation::cannot_fail);
+  catalog_ = std::make_shared<const Catalog>(decode_catalog(results.front()));
 }
 
 std::string_view get_new_relation_name(const PgQuery__RangeVar& relation) {

@@ -6,7 +6,6 @@
 
 #include "sql/bind/statement_binder.h"
 #include "sql/bind/write_binder.h"
-#include "sql/ddl/schema_statement.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/lexer.h"
 #include "sql/plan/explain.h"
@@ -99,8 +98,6 @@ std::vector<std::uint32_t> resolve_copied_columns(const Table& table,
 std::shared_ptr<const Statement> prepare_statement(const ParsedStatement& parsed,
                                                    const PrepareEnvironment& environment,
                                                    std::span<const Type> declared_types) {
-  if (auto statement = prepare_schema_statement(parsed, environment)) return statement;
-
   BindBudget budget;
   BindContext context{*environment.catalog, *environment.system_objects, budget, parsed.query};
   context.parameter_types.assign(declared_types.begin(), declared_types.end());

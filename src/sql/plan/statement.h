@@ -66,7 +66,7 @@ struct PrepareEnvironment {
   const SystemObjects* system_objects = nullptr;
 };
 
-// Binds and plans any statement that the session does not handle itself. A declared parameter type
+// Binds and plans SELECT, INSERT, UPDATE, DELETE, CALL or EXPLAIN. A declared parameter type
 // that is unknown or missing is inferred. Throws Error: 0A000 for an unsupported construct. After
 // 42P01, 42703 or 42883 the caller should reload the catalog and try once more.
 std::shared_ptr<const Statement> prepare_statement(const ParsedStatement& parsed,

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "sql/ddl/schema_statement.h"
 #include "sql/parse/nodes.h"
 #include "sql/session/session_commands.h"
 #include "sql/session/system_catalog.h"
@@ -103,7 +104,8 @@ Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_b
   if (is_user_statement(*parsed.node)) {
     plan = prepare_user_statement(*parsed.node, *this);
   } else {
-    plan = prepare_statement(parsed, make_prepare_environment(get_catalog()), {});
+    plan = prepare_schema_statement(parsed, make_prepare_environment(get_catalog()));
+    if (!plan) throw_unsupported(describe_node(*parsed.node));
     check_administrator(plan->get_description().command);
   }
   check_writable(plan->get_description());

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "sql/ddl/schema_statement.h"
 #include "sql/plan/identity_cache.h"
 #include "sql/plan/statement.h"
 
@@ -21,7 +22,9 @@ class RecordingContext final : public StatementContext, public SystemObjects {
   };
 
   std::shared_ptr<const Statement> prepare(std::string_view text) const {
-    return prepare_statement(parse_query(text).front(), {catalog_, this}, {});
+    const ParsedStatement parsed = parse_query(text).front();
+    const auto schema_change = prepare_schema_statement(parsed, {catalog_, this});
+    return schema_change ? schema_change : prepare_statement(parsed, {catalog_, this}, {});
   }
 
   // Executes `text` and returns its rounds.
