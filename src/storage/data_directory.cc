@@ -23,6 +23,8 @@ namespace fs = std::filesystem;
 constexpr std::string_view identity_name = "identity";
 constexpr std::string_view version_prefix = "format_version=";
 
+bool has_node_data(const fs::path& path) { return fs::exists(path / identity_name); }
+
 std::string format_identity(const NodeIdentity& identity) {
   return fmt::format("cluster_id={} site={} node={}\n", identity.cluster_id, identity.address.site,
                      identity.address.node);
@@ -90,8 +92,6 @@ void initialize_data_directory(const fs::path& path, const NodeIdentity& identit
   if (snapshot) install_snapshot(directory.get_rows_path(), snapshot);
   create_initialized_log(directory.get_log_path());
 }
-
-bool has_node_data(const fs::path& path) { return fs::exists(path / identity_name); }
 
 DataDirectory::DataDirectory(fs::path path, const NodeIdentity& identity) : path_(std::move(path)) {
   create_durable_directory(path_);

@@ -24,9 +24,6 @@ using SnapshotSource = std::function<void(const ChunkConsumer&)>;
 void initialize_data_directory(const std::filesystem::path& path, const NodeIdentity& identity,
                                const SnapshotSource& snapshot = {});
 
-// True if `path` holds a node's data.
-bool has_node_data(const std::filesystem::path& path);
-
 // Exclusive use of one node's data directory, for the lifetime of the object. Files and
 // directories other than the store's own (docs/formats.md) are left alone.
 class DataDirectory {

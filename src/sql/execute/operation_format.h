@@ -16,7 +16,7 @@ namespace interlock::sql {
 enum class Opcode : char {
   run_program = 1,  // A proto::Program follows.
   scan = 2,
-  write = 3,
+  check_only = 3,  // Nothing runs but the version checks.
   change_catalog = 4,
   increment = 5,
   read_catalog_unlocked = 6,

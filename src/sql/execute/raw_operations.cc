@@ -1,5 +1,7 @@
 #include "sql/execute/raw_operations.h"
 
+#include <functional>
+
 #include "base/error.h"
 #include "kv/write_batch.h"
 #include "sql/catalog/keys.h"
@@ -9,9 +11,6 @@
 
 namespace interlock::sql {
 namespace {
-
-constexpr std::size_t max_limited_scan_bytes = std::size_t{8} << 20;
-constexpr std::size_t max_inline_write_count = 32;
 
 proto::Operation make_operation(Opcode opcode) {
   proto::Operation operation;
@@ -50,31 +49,27 @@ std::uint64_t read_number(kv::TransactionView& view, std::string_view key) {
   return view.read_row(key, kv::Access::exclusive, row) ? load_big_endian(row) : 0;
 }
 
+bool append_scanned_row(proto::OperationResult& result, std::string_view key,
+                        std::string_view row) {
+  append_bytes(*result.mutable_data(), key);
+  append_bytes(*result.mutable_data(), row);
+  check_byte_count(result.data().size(), "the scan's result");
+  return true;
+}
+
 proto::OperationResult run_scan(std::string_view arguments, kv::TransactionView& view) {
   const kv::KeyRange range{std::string(consume_bytes(arguments)),
                            std::string(consume_bytes(arguments))};
-  const std::uint64_t limit = consume_varint(arguments);
   proto::OperationResult result;
-  std::string& data = *result.mutable_data();
   view.scan_rows(range, kv::Access::shared, kv::ScanOrder::ascending,
-                 [&](std::string_view key, std::string_view row) {
-                   append_bytes(data, key);
-                   append_bytes(data, row);
-                   check_byte_count(data.size(), "the scan's result");
-                   result.set_row_count(result.row_count() + 1);
-                   return limit == 0 ||
-                          (result.row_count() < limit && data.size() < max_limited_scan_bytes);
-                 });
+                 std::bind_front(append_scanned_row, std::ref(result)));
   return result;
 }
 
 proto::OperationResult run_unlocked_catalog_read(kv::TransactionView& view) {
   proto::OperationResult result;
-  view.scan_rows_unlocked(get_catalog_range(), [&](std::string_view key, std::string_view row) {
-    append_bytes(*result.mutable_data(), key);
-    append_bytes(*result.mutable_data(), row);
-    return true;
-  });
+  view.scan_rows_unlocked(get_catalog_range(),
+                          std::bind_front(append_scanned_row, std::ref(result)));
   return result;
 }
 
@@ -89,11 +84,10 @@ proto::OperationResult run_increment(std::string_view arguments, kv::Transaction
 
 }  // namespace
 
-proto::Operation make_scan_operation(const kv::KeyRange& range, std::uint64_t limit) {
+proto::Operation make_scan_operation(const kv::KeyRange& range) {
   proto::Operation operation = make_operation(Opcode::scan);
   append_bytes(*operation.mutable_arguments(), range.begin);
   append_bytes(*operation.mutable_arguments(), range.end);
-  append_varint(*operation.mutable_arguments(), limit);
   proto::Lock& lock = *operation.add_locks();
   lock.set_key(range.begin);
   lock.set_end_key(range.end);
@@ -101,24 +95,11 @@ proto::Operation make_scan_operation(const kv::KeyRange& range, std::uint64_t li
   return operation;
 }
 
-std::vector<KeyValue> decode_key_values(const proto::OperationResult& result) {
-  std::vector<KeyValue> rows;
-  for (std::string_view data = result.data(); !data.empty();) {
-    rows.push_back({std::string(consume_bytes(data)), std::string(consume_bytes(data))});
-  }
-  return rows;
-}
-
-proto::Operation make_put_operation(std::span<const KeyValue> rows) {
-  proto::Operation operation = make_operation(Opcode::write);
-  for (const KeyValue& row : rows) add_write(operation, {kv::WriteKind::put, row.key, row.value});
-  operation.set_is_bulk(rows.size() > max_inline_write_count);
-  return operation;
-}
-
-proto::Operation make_erase_operation(std::string_view key) {
-  proto::Operation operation = make_operation(Opcode::write);
-  add_write(operation, {kv::WriteKind::erase, key, {}});
+proto::Operation make_check_operation(std::string key, std::string expected_row) {
+  proto::Operation operation = make_operation(Opcode::check_only);
+  proto::VersionCheck& check = *operation.add_version_checks();
+  check.set_key(std::move(key));
+  check.set_expected_value(std::move(expected_row));
   return operation;
 }
 
@@ -129,7 +110,11 @@ proto::Operation make_unlocked_catalog_read_operation() {
 }
 
 Catalog decode_catalog(const proto::OperationResult& result) {
-  return Catalog(decode_key_values(result));
+  std::vector<KeyValue> rows;
+  for (std::string_view data = result.data(); !data.empty();) {
+    rows.push_back({std::string(consume_bytes(data)), std::string(consume_bytes(data))});
+  }
+  return Catalog(rows);
 }
 
 proto::Operation make_catalog_change_operation(std::uint64_t expected_version,
@@ -171,9 +156,9 @@ proto::OperationResult run_raw_operation(const proto::Operation& operation,
       if (consume_varint(arguments) != read_number(view, make_catalog_version_key())) {
         throw Error(error_code::stale_catalog, "the catalog changed concurrently");
       }
-      [[fallthrough]];
-    case Opcode::write:
       apply_writes(arguments, view);
+      return {};
+    case Opcode::check_only:
       return {};
     default:
       throw_malformed_encoding();

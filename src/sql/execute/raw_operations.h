@@ -10,16 +10,14 @@
 #include "proto/operation.pb.h"
 #include "sql/catalog/catalog.h"
 
-// Operations on keys and values, with no table: for the catalog, sequences and backups.
+// Operations on keys and values, with no table: for the catalog and sequences.
 namespace interlock::sql {
 
-// Reads the first `limit` rows of `range` under a shared lock; 0 means all. A scan with a limit
-// also ends once it has 8 MiB.
-proto::Operation make_scan_operation(const kv::KeyRange& range, std::uint64_t limit = 0);
-std::vector<KeyValue> decode_key_values(const proto::OperationResult& result);
+// Reads `range` under a shared lock.
+proto::Operation make_scan_operation(const kv::KeyRange& range);
 
-proto::Operation make_put_operation(std::span<const KeyValue> rows);
-proto::Operation make_erase_operation(std::string_view key);
+// Fails with stale_catalog unless the row at `key` is `expected_row`. Takes a shared lock.
+proto::Operation make_check_operation(std::string key, std::string expected_row);
 
 // Reads the whole catalog.
 proto::Operation make_catalog_read_operation();

@@ -11,12 +11,8 @@ namespace {
 // Fails with stale_catalog if the routine was replaced or dropped after planning.
 class DefinitionCheck final : public PlanNode {
  public:
-  explicit DefinitionCheck(const Routine& routine) : operation_(make_put_operation({})) {
-    operation_.set_is_bulk(false);
-    proto::VersionCheck& check = *operation_.add_version_checks();
-    check.set_key(make_routine_key(routine.name));
-    check.set_expected_value(encode_routine(routine));
-  }
+  explicit DefinitionCheck(const Routine& routine)
+      : operation_(make_check_operation(make_routine_key(routine.name), encode_routine(routine))) {}
 
   Task<StatementResult> run(Execution execution, Continuation continuation) const override {
     SiteOperations operations;

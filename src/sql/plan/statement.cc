@@ -86,7 +86,6 @@ const Node& get_explained_statement(const PgQuery__ExplainStmt& explain) {
 
 std::vector<std::uint32_t> resolve_copied_columns(const Table& table,
                                                   const PgQuery__CopyStmt& copy) {
-  refuse_if(copy.where_clause != nullptr, "COPY with WHERE");
   std::vector<std::uint32_t> positions =
       resolve_columns(table, get_strings({copy.attlist, copy.n_attlist}));
   refuse_if(positions.empty(), "COPY of a table without columns");

@@ -57,8 +57,7 @@ std::optional<TypeId> find_type_by_oid(std::uint32_t oid) {
 }
 
 std::optional<TypeId> find_type_by_name(std::string_view name) {
-  if (name == "oid" || name == "xid" || name == "xid8") return TypeId::bigint;
-  if (name == "name") return TypeId::text;
+  if (name == "xid" || name == "xid8") return TypeId::bigint;
   for (const TypeInfo& info : type_infos) {
     if (info.name == name || info.catalog_name == name) return info.id;
   }

@@ -73,7 +73,7 @@ struct TypeInfo {
 std::span<const TypeInfo> get_type_infos();
 const TypeInfo& get_type_info(TypeId id);
 std::optional<TypeId> find_type_by_oid(std::uint32_t oid);
-// Accepts SQL names and catalog names. oid, xid and xid8 stand for bigint, and name for text.
+// Accepts SQL names and catalog names. xid and xid8 stand for bigint.
 std::optional<TypeId> find_type_by_name(std::string_view name);
 
 // Returns `id` with the `modifiers` written in parentheses after its name. Throws Error.
