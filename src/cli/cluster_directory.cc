@@ -42,7 +42,7 @@ void ClusterDirectory::create(node::ClusterConfig config) const {
     net::create_node_certificate(config.certificate_directory, config.cluster_id, address,
                                  config.get_node(address).host);
   }
-  net::write_private_file(get_password_path(), password + "\n");
+  storage::replace_file(get_password_path(), password + "\n");
   node::save_config(config, get_config_path());
 }
 

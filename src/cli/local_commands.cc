@@ -10,8 +10,6 @@
 namespace interlock::cli {
 namespace {
 
-constexpr NodeId max_nodes_per_site = 9;
-
 struct LocalArguments {
   std::string data_directory;
   LocalClusterOptions options;
@@ -107,7 +105,7 @@ void add_local_cluster_options(CLI::App& command, LocalClusterOptions& options) 
   command.add_option("--sites", options.site_count, "Default: 8")
       ->check(CLI::Range(SiteId{1}, max_site_count));
   command.add_option("--nodes-per-site", options.nodes_per_site, "Default: 3")
-      ->check(CLI::Range(NodeId{1}, max_nodes_per_site));
+      ->check(CLI::Range(NodeId{1}, node::max_nodes_per_site));
   command.add_option_function<std::string>(
       "--rtt-ms",
       [&](const std::string& text) { options.round_trip_range = parse_round_trip_range(text); },

@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 #include "net/openssl.h"
-#include "net/secrets.h"
+#include "storage/file.h"
 
 namespace interlock::net {
 namespace {
@@ -65,7 +65,7 @@ void sign_certificate(X509* certificate, const Credentials& issuer,
 void save_buffer(const std::filesystem::path& path, const Buffer& buffer) {
   char* data = nullptr;
   const auto size = static_cast<std::size_t>(BIO_get_mem_data(buffer.get(), &data));
-  write_private_file(path, {data, size});
+  storage::replace_file(path, {data, size});
 }
 
 void save_credentials(const Credentials& credentials, const CertificatePaths& paths) {

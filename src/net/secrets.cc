@@ -4,7 +4,6 @@
 #include <openssl/rand.h>
 
 #include "base/check.h"
-#include "storage/file.h"
 
 namespace interlock::net {
 
@@ -16,10 +15,6 @@ std::string generate_random_bytes(std::size_t size) {
 
 std::string generate_random_hex(std::size_t size) {
   return absl::BytesToHexString(generate_random_bytes(size));
-}
-
-void write_private_file(const std::filesystem::path& path, std::string_view contents) {
-  storage::replace_file(std::filesystem::absolute(path), contents);
 }
 
 }  // namespace interlock::net

@@ -12,7 +12,6 @@ namespace interlock::node {
 namespace {
 
 constexpr std::size_t max_cluster_id_size = 40;  // A certificate's common name has 64 bytes.
-constexpr std::size_t max_nodes_per_site = 9;
 
 void require(bool condition, const std::string& message) {
   if (!condition) throw Error(error_code::invalid_parameter_value, message);

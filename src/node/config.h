@@ -12,6 +12,8 @@
 
 namespace interlock::node {
 
+inline constexpr NodeId max_nodes_per_site = 9;
+
 struct NodeConfig {
   std::string host;  // Peers and clients connect to it.
   std::uint16_t sql_port = 0;

@@ -183,7 +183,7 @@ void save_config(const ClusterConfig& config, const std::filesystem::path& path)
     }
     text += "]\n";
   }
-  storage::replace_file(absolute(path), text);
+  storage::replace_file(path, text);
 }
 
 }  // namespace interlock::node

@@ -1,10 +1,7 @@
 #include "node/node.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
-
-#include <csignal>
 
 #include "node/logging.h"
 #include "node/monitor/monitor.h"
@@ -19,15 +16,6 @@ namespace {
 // Includes the time to report the outcome of a transaction that is canceled at its timeout.
 constexpr Duration client_drain_timeout = pgwire::transaction_shutdown_timeout + 1s;
 constexpr Duration client_drain_poll_interval = 10ms;
-
-void configure_process() {
-  umask(S_IRWXG | S_IRWXO);
-  std::signal(SIGPIPE, SIG_IGN);
-  rlimit descriptor_limit{};
-  getrlimit(RLIMIT_NOFILE, &descriptor_limit);
-  descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &descriptor_limit);
-}
 
 // The main thread. It owns the other threads, accepts clients, serves HTTP and orders the stop.
 class Node {
@@ -94,7 +82,7 @@ void initialize_data_directory(const NodeOptions& options) {
 void run_node(const NodeOptions& options) {
   const ClusterConfig& config = options.config;
   const NodeConfig& self = config.get_node(options.address);
-  configure_process();
+  umask(S_IRWXG | S_IRWXO);
   configure_logging(options.address);
   const net::TlsContext tls(config.certificate_directory, config.cluster_id, options.address);
   Node node(options, resolve_settings(config.settings, options.address.site), tls);

@@ -22,7 +22,7 @@ struct NodeOptions {
 void initialize_data_directory(const NodeOptions& options);
 
 // Runs a node until SIGTERM or SIGINT, then stops it gracefully. Logs to standard error. Throws
-// Error if it cannot start.
+// Error if it cannot start. The process must ignore SIGPIPE.
 //
 // GET /health on the node's HTTP port needs no authentication, and no TLS on loopback. Its status
 // is 200 if the node is serving and 503 otherwise, and its body is

@@ -4,6 +4,7 @@
 #include "sql/parse/nodes.h"
 #include "sql/session/session_commands.h"
 #include "sql/session/setting_definitions.h"
+#include "sql/types/text_format.h"
 
 namespace interlock::pgwire {
 namespace {
@@ -77,8 +78,8 @@ CopyOptions parse_copy_options(const PgQuery__CopyStmt& statement) {
       options.delimiter = get_single_byte(name, value);
     } else if (name == "null" && !is_binary) {
       options.null_text = value;
-    } else if (name == "header" && !is_binary && sql::parse_boolean_option(value)) {
-      options.has_header = *sql::parse_boolean_option(value);
+    } else if (name == "header" && !is_binary && sql::parse_boolean(value)) {
+      options.has_header = *sql::parse_boolean(value);
     } else if (name == "quote" && is_csv) {
       options.quote = get_single_byte(name, value);
     } else if (name == "escape" && is_csv) {

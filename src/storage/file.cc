@@ -108,7 +108,7 @@ void replace_file(const std::filesystem::path& path, std::string_view content) {
   temporary.write_at(0, content);
   temporary.sync_data();
   std::filesystem::rename(temporary.get_path(), path);
-  sync_directory(path.parent_path());
+  sync_directory(absolute(path).parent_path());
 }
 
 }  // namespace interlock::storage

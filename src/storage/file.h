@@ -45,7 +45,7 @@ void sync_directory(const std::filesystem::path& path);
 // Creates directory `path` durably, unless it exists.
 void create_durable_directory(const std::filesystem::path& path);
 
-// Creates or replaces `path`, atomically and durably.
+// Creates or replaces `path`, atomically and durably. Only its owner can access it.
 void replace_file(const std::filesystem::path& path, std::string_view content);
 
 }  // namespace interlock::storage

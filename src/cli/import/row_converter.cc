@@ -2,28 +2,30 @@
 
 #include <fmt/format.h>
 
+#include "sql/types/type.h"
+
 namespace interlock::cli {
 namespace {
 
 enum class ValueKind { text, integer, decimal, date, other };
 
 ValueKind get_value_kind(Oid type) {
-  switch (type) {
-    case 25:    // text
-    case 1042:  // char(n)
-    case 1043:  // varchar(n)
+  using enum sql::TypeId;
+  switch (sql::TypeId{type}) {
+    case text:
+    case character:
+    case varchar:
       return ValueKind::text;
-    case 20:  // bigint
-    case 21:  // smallint
-    case 23:  // integer
+    case smallint:
+    case integer:
+    case bigint:
       return ValueKind::integer;
-    case 700:   // real
-    case 701:   // double precision
-    case 1700:  // numeric
+    case double_precision:
+    case numeric:
       return ValueKind::decimal;
-    case 1082:  // date
-    case 1114:  // timestamp
-    case 1184:  // timestamptz
+    case date:
+    case timestamp:
+    case timestamptz:
       return ValueKind::date;
     default:
       return ValueKind::other;

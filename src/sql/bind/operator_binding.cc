@@ -14,13 +14,6 @@ Expression negate_if(bool is_negated, Expression condition) {
   return is_negated ? make_not(std::move(condition)) : std::move(condition);
 }
 
-template <typename... Expressions>
-std::vector<Expression> make_list(Expressions... expressions) {
-  std::vector<Expression> list;
-  (list.push_back(std::move(expressions)), ...);
-  return list;
-}
-
 }  // namespace
 
 Expression ExpressionBinder::bind_operator(const PgQuery__AExpr& expression) {

@@ -25,13 +25,6 @@ constexpr auto comparison_operators = std::to_array<std::pair<std::string_view, 
     {">=", ExpressionKind::greater_or_equal},
 });
 
-template <typename... Expressions>
-std::vector<Expression> make_list(Expressions&&... expressions) {
-  std::vector<Expression> list;
-  (list.push_back(std::forward<Expressions>(expressions)), ...);
-  return list;
-}
-
 Expression make_node(ExpressionKind kind, Type type, std::vector<Expression> arguments) {
   return {.kind = kind, .type = type, .arguments = std::move(arguments)};
 }

@@ -16,6 +16,14 @@ namespace interlock::sql {
 // Evaluation, copying and encoding recurse, so the binder must refuse deeper expressions.
 inline constexpr int max_expression_depth = 400;
 
+// Unlike an initializer list, it moves its arguments.
+template <typename... Expressions>
+std::vector<Expression> make_list(Expressions&&... expressions) {
+  std::vector<Expression> list;
+  (list.push_back(std::forward<Expressions>(expressions)), ...);
+  return list;
+}
+
 Expression make_constant(Value value, Type type);
 Expression make_column(std::uint32_t index, Type type);
 Expression make_parameter(std::uint32_t index, Type type);

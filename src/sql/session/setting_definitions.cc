@@ -14,6 +14,7 @@
 #include "sql/session/settings.h"
 #include "sql/types/ascii.h"
 #include "sql/types/environment.h"
+#include "sql/types/text_format.h"
 #include "sql/types/utf8.h"
 
 namespace interlock::sql {
@@ -41,12 +42,12 @@ Normalized normalize_name(std::string_view value) {
 }
 
 Normalized normalize_boolean(std::string_view value) {
-  const std::optional<bool> parsed = parse_boolean_option(value);
+  const std::optional<bool> parsed = parse_boolean(value);
   return parsed ? Normalized(*parsed ? "on" : "off") : std::nullopt;
 }
 
 Normalized require_on(std::string_view value) {
-  return parse_boolean_option(value) == true ? Normalized("on") : std::nullopt;
+  return parse_boolean(value) == true ? Normalized("on") : std::nullopt;
 }
 
 Normalized normalize_duration(std::string_view value) {
@@ -98,8 +99,8 @@ Normalized normalize_search_path(std::string_view value) {
 }
 
 Normalized normalize_synchronous_commit(std::string_view value) {
-  const bool is_level = parse_boolean_option(value) ||
-                        select_choice(value, {"local", "remote_write", "remote_apply"});
+  const bool is_level =
+      parse_boolean(value) || select_choice(value, {"local", "remote_write", "remote_apply"});
   return is_level ? Normalized("on") : std::nullopt;
 }
 
@@ -178,12 +179,6 @@ std::optional<Duration> parse_duration(std::string_view text) {
   const double microseconds = number * static_cast<double>(entry->second.count());
   if (!(microseconds >= 0 && microseconds <= max_duration.count())) return std::nullopt;
   return Duration(std::llround(microseconds));
-}
-
-std::optional<bool> parse_boolean_option(std::string_view text) {
-  if (select_choice(text, {"on", "true", "yes", "1"})) return true;
-  if (select_choice(text, {"off", "false", "no", "0"})) return false;
-  return std::nullopt;
 }
 
 }  // namespace interlock::sql

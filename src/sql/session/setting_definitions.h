@@ -24,7 +24,5 @@ const SettingDefinition* find_setting_definition(std::string_view name);
 
 // Accepts a number with an optional unit (us, ms, s, min, h, d); the default is milliseconds.
 std::optional<Duration> parse_duration(std::string_view text);
-// Accepts on, off, true, false, yes, no, 1 and 0.
-std::optional<bool> parse_boolean_option(std::string_view text);
 
 }  // namespace interlock::sql

@@ -26,17 +26,6 @@ std::optional<Value> to_value(std::optional<T> parsed) {
   return Value(std::move(*parsed));
 }
 
-std::optional<bool> parse_boolean(std::string_view text) {
-  const auto abbreviates = [&](std::string_view word, std::size_t min_size = 1) {
-    return text.size() >= min_size && skip_prefix(word, text);
-  };
-  if (abbreviates("true") || abbreviates("yes") || abbreviates("on", 2) || text == "1") return true;
-  if (abbreviates("false") || abbreviates("no") || abbreviates("off", 2) || text == "0") {
-    return false;
-  }
-  return std::nullopt;
-}
-
 [[noreturn]] void throw_literal_out_of_range(std::string_view text, TypeId type) {
   throw Error(error_code::numeric_value_out_of_range,
               fmt::format("value \"{}\" is out of range for type {}", text, format_type(type)));
@@ -126,6 +115,17 @@ void append_uuid(std::string& output, std::string_view bytes) {
 }
 
 }  // namespace
+
+std::optional<bool> parse_boolean(std::string_view text) {
+  const auto abbreviates = [&](std::string_view word, std::size_t min_size = 1) {
+    return text.size() >= min_size && skip_prefix(word, text);
+  };
+  if (abbreviates("true") || abbreviates("yes") || abbreviates("on", 2) || text == "1") return true;
+  if (abbreviates("false") || abbreviates("no") || abbreviates("off", 2) || text == "0") {
+    return false;
+  }
+  return std::nullopt;
+}
 
 Value parse_text(std::string_view text, Type type, const Environment& environment) {
   validate_utf8(text);

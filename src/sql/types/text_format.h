@@ -13,6 +13,9 @@ namespace interlock::sql {
 // Validates UTF-8 and applies the modifier of `type` as an assignment does. Throws Error.
 Value parse_text(std::string_view text, Type type, const Environment& environment);
 
+// Accepts true, yes, on, 1, their opposites, and unique prefixes of these, in any letter case.
+std::optional<bool> parse_boolean(std::string_view text);
+
 // `value` must not be NULL.
 void append_text(std::string& output, const Value& value, Type type, const TimeZone& time_zone);
 // Returns "null" for NULL.
