@@ -1,6 +1,6 @@
 #include "cli/connection_options.h"
 
-#include "cli/local_cluster.h"
+#include "cli/local/local_cluster.h"
 
 namespace interlock::cli {
 

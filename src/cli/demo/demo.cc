@@ -12,8 +12,8 @@
 #include <random>
 #include <thread>
 
-#include "cli/connection_help.h"
 #include "cli/demo/booking_workload.h"
+#include "cli/local/connection_help.h"
 #include "cli/parallel.h"
 #include "net/secrets.h"
 

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "cli/local_cluster.h"
+#include "cli/local/local_cluster.h"
 
 namespace interlock::cli {
 

@@ -8,8 +8,8 @@
 
 #include "cli/import/chunk_loader.h"
 #include "cli/import/input_file.h"
+#include "cli/import/progress_bar.h"
 #include "cli/parallel.h"
-#include "cli/progress_bar.h"
 
 namespace interlock::cli {
 namespace {

@@ -1,4 +1,4 @@
-#include "cli/local_topology.h"
+#include "cli/local/local_topology.h"
 
 #include <gtest/gtest.h>
 

@@ -4,8 +4,8 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
-#include "cli/connection_help.h"
-#include "cli/local_cluster.h"
+#include "cli/local/connection_help.h"
+#include "cli/local/local_cluster.h"
 
 namespace interlock::cli {
 namespace {

@@ -1,4 +1,4 @@
-#include "cli/daemon.h"
+#include "cli/local/daemon.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>

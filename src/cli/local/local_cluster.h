@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "cli/cluster_directory.h"
-#include "cli/daemon.h"
-#include "cli/local_topology.h"
+#include "cli/local/daemon.h"
+#include "cli/local/local_topology.h"
 #include "cli/node_health.h"
 #include "node/config.h"
 

@@ -1,4 +1,4 @@
-#include "cli/local_cluster.h"
+#include "cli/local/local_cluster.h"
 
 #include <fmt/format.h>
 
@@ -11,9 +11,9 @@
 #include "cli/backup/backup_directory.h"
 #include "cli/backup/restore.h"
 #include "cli/parallel.h"
-#include "cli/partition_set.h"
+#include "cli/proxy/partition_set.h"
+#include "cli/proxy/wan_proxy.h"
 #include "cli/sql_connection.h"
-#include "cli/wan_proxy.h"
 #include "net/preamble.h"
 #include "node/node.h"
 #include "storage/file.h"

@@ -4,8 +4,8 @@
 
 #include "cli/address_parser.h"
 #include "cli/commands.h"
-#include "cli/local_topology.h"
-#include "cli/wan_proxy.h"
+#include "cli/local/local_topology.h"
+#include "cli/proxy/wan_proxy.h"
 
 namespace interlock::cli {
 namespace {

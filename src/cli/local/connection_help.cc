@@ -1,4 +1,4 @@
-#include "cli/connection_help.h"
+#include "cli/local/connection_help.h"
 
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/local_cluster.h"
+#include "cli/local/local_cluster.h"
 
 namespace interlock::cli {
 

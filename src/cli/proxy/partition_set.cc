@@ -1,4 +1,4 @@
-#include "cli/partition_set.h"
+#include "cli/proxy/partition_set.h"
 
 #include <fcntl.h>
 #include <sys/mman.h>

@@ -1,4 +1,4 @@
-#include "cli/wan_proxy.h"
+#include "cli/proxy/wan_proxy.h"
 
 #include <fmt/format.h>
 
@@ -17,7 +17,7 @@
 #include <stdexcept>
 #include <thread>
 
-#include "cli/partition_set.h"
+#include "cli/proxy/partition_set.h"
 
 namespace interlock::cli {
 namespace {
