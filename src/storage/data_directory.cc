@@ -1,5 +1,7 @@
 #include "storage/data_directory.h"
 
+#include <absl/algorithm/container.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <fcntl.h>
@@ -41,6 +43,9 @@ void check_identity(const fs::path& directory, const NodeIdentity& expected) {
   }
   check_format_version(version, fmt::format("data directory \"{}\"", directory.native()));
   const std::string actual = content.substr(line_end + 1);
+  if (!absl::c_all_of(absl::StripTrailingAsciiWhitespace(actual), absl::ascii_isprint)) {
+    throw make_corruption_error(fmt::format("\"{}\" is malformed", path.native()));
+  }
   if (actual != format_identity(expected)) {
     throw Error(error_code::object_not_in_prerequisite_state,
                 fmt::format("data directory \"{}\" belongs to {}, but this node is {}. Check the "

@@ -36,16 +36,17 @@ proto::RowStoreManifest read_manifest(const fs::path& directory) {
 }
 
 void write_manifest(const fs::path& directory, std::uint64_t database_number,
-                    const kv::Checkpoint& checkpoint) {
+                    const kv::Checkpoint& checkpoint, std::uint64_t sequence_number) {
   proto::RowStoreManifest manifest;
   manifest.set_database_number(database_number);
   manifest.set_index(checkpoint.index);
   manifest.set_term(checkpoint.term);
   manifest.set_state(checkpoint.state);
+  manifest.set_sequence_number(sequence_number);
   replace_file(directory / manifest_name, encode_checksummed(manifest));
 }
 
-kv::Checkpoint take_checkpoint(proto::RowStoreManifest manifest) {
+kv::Checkpoint take_checkpoint(proto::RowStoreManifest& manifest) {
   return {manifest.index(), manifest.term(), std::move(*manifest.mutable_state())};
 }
 
@@ -57,7 +58,7 @@ void create_store(const fs::path& directory) {
   {
     const Database database(get_database_path(temporary, 1), Database::OpenMode::create, 0);
   }
-  write_manifest(temporary, 1, {});
+  write_manifest(temporary, 1, {}, 0);
   fs::rename(temporary, directory);
   sync_directory(directory / "..");
 }
@@ -72,8 +73,8 @@ class RocksdbRowStore final : public kv::RowStore {
         scope_(post_),
         database_number_(manifest.database_number()),
         next_directory_number_(database_number_ + 1),
-        checkpoint_(take_checkpoint(std::move(manifest))),
-        layers_(open_database(database_number_),
+        checkpoint_(take_checkpoint(manifest)),
+        layers_(open_database(database_number_, manifest.sequence_number()),
                 options.memory_bytes - options.memory_bytes / block_cache_divisor, flush_thread_) {}
 
   bool read_row(std::string_view key, std::string& row) const override {
@@ -126,7 +127,7 @@ class RocksdbRowStore final : public kv::RowStore {
       const bool is_current = number == installed_number_;
       if (is_current) {
         layers_.flush_version(*version);
-        write_manifest(directory_, number, *saved);
+        write_manifest(directory_, number, *saved, version->database->get_sequence_number());
       }
       scope_.create_post_function()([this, is_current, saved, on_durable = std::move(on_durable)] {
         if (is_current) checkpoint_ = std::move(*saved);
@@ -141,7 +142,7 @@ class RocksdbRowStore final : public kv::RowStore {
         [this, path, version = layers_.seal_version(), checkpoint = std::move(checkpoint)] {
           layers_.flush_version(*version);
           version->database->create_copy(path);
-          write_manifest(path, 0, checkpoint);
+          write_manifest(path, 0, checkpoint, version->database->get_sequence_number());
         });
     return create_directory_reader(path, flush_thread_, post_);
   }
@@ -153,19 +154,28 @@ class RocksdbRowStore final : public kv::RowStore {
   }
 
  private:
-  std::shared_ptr<Database> open_database(std::uint64_t number) const {
-    return std::make_shared<Database>(get_database_path(directory_, number),
-                                      Database::OpenMode::open_existing,
-                                      options_.memory_bytes / block_cache_divisor);
+  // RocksDB takes a truncated MANIFEST for a torn write, and opens an older state with no error.
+  std::shared_ptr<Database> open_database(std::uint64_t number,
+                                          std::uint64_t min_sequence_number) const {
+    const fs::path path = get_database_path(directory_, number);
+    auto database = std::make_shared<Database>(path, Database::OpenMode::open_existing,
+                                               options_.memory_bytes / block_cache_divisor);
+    if (database->get_sequence_number() < min_sequence_number) {
+      throw make_corruption_error(
+          fmt::format("RocksDB in \"{}\" has sequence_number={}, but its checkpoint requires {}",
+                      path.native(), database->get_sequence_number(), min_sequence_number));
+    }
+    return database;
   }
 
   // Runs on the flush thread. Returns the part that belongs on the replica thread.
   std::function<void()> install_database(std::uint64_t number) {
     const fs::path path = get_database_path(directory_, number);
-    auto checkpoint = std::make_shared<kv::Checkpoint>(take_checkpoint(read_manifest(path)));
+    proto::RowStoreManifest manifest = read_manifest(path);
+    auto checkpoint = std::make_shared<kv::Checkpoint>(take_checkpoint(manifest));
     fs::remove(path / manifest_name);
-    std::shared_ptr<Database> database = open_database(number);
-    write_manifest(directory_, number, *checkpoint);
+    std::shared_ptr<Database> database = open_database(number, manifest.sequence_number());
+    write_manifest(directory_, number, *checkpoint, manifest.sequence_number());
     installed_number_ = number;
     layers_.replace_database(std::move(database))->mark_obsolete();
     return [this, number, checkpoint] {

@@ -6,26 +6,32 @@ from pathlib import Path
 
 import pytest
 
-from fault_support import execute_with_retries, get_node, read_log, run_process
+from fault_support import connect_to_site, execute_with_retries, get_node, read_log, run_process
 from faults.injector import Injector
 from local_cluster import EXECUTABLE, wait_until
 
 STORAGE_FAILURE_STATUS = 74
 ROWS_PER_INSERT = 500
+MAX_ROW_COUNT = 2_000_000
 CHECK_QUERY = "SELECT count(*) FROM items WHERE value = repeat((id * 2654435761)::text, 20)"
 
 
-def create_items(create_cluster, **options):
-    cluster = create_cluster(site_count=1, settings=["raft.checkpoint_entries=100"], **options)
+def create_items(create_cluster):
+    cluster = create_cluster(site_count=1, settings=["raft.checkpoint_entries=100"])
     execute_with_retries(cluster, "CREATE TABLE items (id bigint PRIMARY KEY, value text)")
     return cluster
 
 
-def insert_items(cluster, batch_index):
-    first_id = batch_index * ROWS_PER_INSERT
-    execute_with_retries(
-        cluster, "INSERT INTO items SELECT id, repeat((id * 2654435761)::text, 20) "
-        f"FROM generate_series({first_id}::bigint, {first_id + ROWS_PER_INSERT - 1}) AS id")
+def insert_items_until(cluster, condition):
+    """Returns the expected result of CHECK_QUERY."""
+    with connect_to_site(cluster, 1) as connection:
+        for first_id in range(0, MAX_ROW_COUNT, ROWS_PER_INSERT):
+            if condition():
+                return [[str(first_id)]]
+            connection.fetch_rows(
+                "INSERT INTO items SELECT id, repeat((id * 2654435761)::text, 20) "
+                f"FROM generate_series({first_id}::bigint, {first_id + ROWS_PER_INSERT - 1}) AS id")
+    raise AssertionError(f"{condition} is still false after {MAX_ROW_COUNT} rows")
 
 
 def build_node_command(cluster, node, data_directory):
@@ -44,15 +50,11 @@ def test_full_disk_stops_the_node_and_loses_nothing(create_cluster, tmp_path):
     script = ('small=$1 large=$2; shift 2; mount -t tmpfs -o size=80m tmpfs "$small" && '
               'cp -a "$large" "$small/node" && "$@"; status=$?; '
               'rm -r "$large"; cp -a "$small/node" "$large"; exit $status')
-    batch_count = 0
     with (open(tmp_path / "log", "w") as log, run_process(
             ["unshare", "-rmp", "--kill-child", "sh", "-c", script, "sh", tmp_path,
              node["data_dir"], *build_node_command(cluster, node, tmp_path / "node")],
             stderr=log) as process):
-        while process.poll() is None:
-            assert batch_count < 4000, "the disk did not fill"
-            insert_items(cluster, batch_count)
-            batch_count += 1
+        expected_rows = insert_items_until(cluster, lambda: process.poll() is not None)
     assert process.returncode == STORAGE_FAILURE_STATUS
     assert "caught up" in (tmp_path / "log").read_text()
     assert "Free disk space" in (tmp_path / "log").read_text()
@@ -63,7 +65,7 @@ def test_full_disk_stops_the_node_and_loses_nothing(create_cluster, tmp_path):
         if other["node"] != node["node"]:
             with injector.erase_disk(other):
                 pass
-    assert execute_with_retries(cluster, CHECK_QUERY) == [[str(batch_count * ROWS_PER_INSERT)]]
+    assert execute_with_retries(cluster, CHECK_QUERY) == expected_rows
 
 
 def flip_bytes(path):
@@ -85,14 +87,12 @@ def truncate_file(path):
     ("rows/checkpoint", flip_bytes), ("rows/checkpoint", Path.unlink), ("identity", flip_bytes),
 ])
 def test_corrupt_file_stops_or_repairs_the_node(create_cluster, pattern, damage_file):
-    cluster, batch_count = create_items(create_cluster), 0
+    cluster = create_items(create_cluster)
     injector = Injector(cluster)
     node = next(node for node in cluster.get_nodes(1) if node["node"] == 1)
     directory = Path(node["data_dir"])
-    while len(list(directory.glob("rows/*/*.sst"))) < 2:
-        insert_items(cluster, batch_count)
-        batch_count += 1
-    expected_rows = [[str(batch_count * ROWS_PER_INSERT)]]
+    expected_rows = insert_items_until(
+        cluster, lambda: len(list(directory.glob("rows/*/*.sst"))) >= 2)
     injector.run_command("kill", node)
     damage_file(max(directory.glob(pattern), key=lambda path: path.stat().st_size))
 

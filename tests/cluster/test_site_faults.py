@@ -86,7 +86,7 @@ def test_outage_frees_unprepared_locks_and_spares_other_work(three_sites, fault_
                 execute_with_retries(cluster, build_update(3, HOT_ROW, "holder = 'other'"), site=3)
         expected_code = "closed" if fault_name == "kill_site" else "40001"
         assert holder.execute_batch(["COMMIT"]).error_code == expected_code
-        assert connection.fetch_rows("SELECT count(*) FROM slots WHERE holder = 'changed'") == [["0"]]
+        assert connection.fetch_rows("SELECT id FROM slots WHERE holder = 'changed'") == []
 
 
 @pytest.mark.parametrize("fault_name", OUTAGES)

@@ -51,14 +51,14 @@ class BookingLoad:
         with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(len(nodes)) as executor:
             script = Path(directory, "booking.sql")
             script.write_text(workload.build_script(workload.WORKLOADS["booking"], options))
-            log_prefixes = executor.map(
-                lambda node: self._supervise_pgbench(*node, script, stop_event), nodes)
+            futures = [executor.submit(self._supervise_pgbench, site, index, script, stop_event)
+                       for site, index in nodes]
             try:
                 yield
             finally:
                 stop_event.set()
-            for (site, _), runs in zip(nodes, list(log_prefixes)):
-                for run, log_prefix in runs:
+            for (site, _), future in zip(nodes, futures):
+                for run, log_prefix in future.result():
                     self._read_log(site, run, log_prefix)
 
     def _supervise_pgbench(self, site: int, node_index: int, script: Path,

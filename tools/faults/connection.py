@@ -102,5 +102,6 @@ class Connection:
             answer.results.append(Result(rows, result.command_tuples))
         elif result.status == pq.ExecStatus.FATAL_ERROR and not answer.error_code:
             code = decode_value(result.error_field(pq.DiagnosticField.SQLSTATE))
-            answer.error_code, answer.error_message = code or "closed", result.error_message.decode()
+            answer.error_code = code or "closed"
+            answer.error_message = result.error_message.decode()
         return result.status

@@ -121,7 +121,8 @@ class IsolationChecker:
                 labels[writer.number, reader] = "write-read"
             for writer in self._list_writers(read.key, self._lists[read.key][length:length + 1]):
                 is_phantom = length == 0 and read.operation.kind == "scan"
-                labels.setdefault((reader, writer.number), "phantom" if is_phantom else "read-write")
+                labels.setdefault((reader, writer.number),
+                                  "phantom" if is_phantom else "read-write")
         sorter: graphlib.TopologicalSorter[int] = graphlib.TopologicalSorter()
         for source, destination in labels:
             if source != destination:

@@ -73,7 +73,7 @@ rocksdb::Options make_options(const std::filesystem::path& path, std::size_t blo
   options.soft_pending_compaction_bytes_limit = 0;
   options.hard_pending_compaction_bytes_limit = 0;
   options.max_background_jobs = 3;
-  options.write_buffer_size = std::size_t{1} << 20;  // The memtable stays empty.
+  options.write_buffer_size = std::size_t{1} << 20;  // No row enters the memtable.
   options.compaction_readahead_size = std::size_t{2} << 20;
   options.bytes_per_sync = std::uint64_t{1} << 20;  // Keeps the log's fdatasync queue short.
   options.allow_fallocate = false;
@@ -235,7 +235,14 @@ void Database::write_runs(const RunList& runs, bool is_bulk) {
   Ingestion ingestion(*rocksdb_, path_, is_bulk);
   RunMerger merger(runs);
   while (const kv::Write* write = merger.take_write()) ingestion.add_write(*write);
+  const std::uint64_t sequence_number = get_sequence_number();
   ingestion.ingest_files();
+  if (get_sequence_number() > sequence_number) return;
+  // Files that overlap no others take no sequence number. No row has the empty key.
+  rocksdb::WriteOptions options;
+  options.disableWAL = true;
+  check_status(rocksdb_->Delete(options, ""), path_);
+  check_status(rocksdb_->Flush(rocksdb::FlushOptions()), path_);
 }
 
 // Removing files can expose older rows of `range`. The run hides them until the flush ends, and
@@ -256,6 +263,8 @@ void Database::erase_range(const kv::KeyRange& range) {
   // Frees the space now: size-based compaction might never reach the range.
   check_status(rocksdb_->SuggestCompactRange(family, &begin, &end), path_);
 }
+
+std::uint64_t Database::get_sequence_number() const { return rocksdb_->GetLatestSequenceNumber(); }
 
 void Database::create_copy(const std::filesystem::path& target) const {
   rocksdb::Checkpoint* created = nullptr;

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstddef>
+#include <cstdint>
 #include <filesystem>
 #include <memory>
 #include <string>
@@ -41,6 +42,9 @@ class Database {
   // Applies `runs` durably. With `is_bulk`, each key space gets its own files, which can then enter
   // the last level without a compaction.
   void write_runs(const RunList& runs, bool is_bulk);
+
+  // Rises with every write_runs(), and survives reopening.
+  std::uint64_t get_sequence_number() const;
 
   // Creates the directory `target` with hard links to the current files.
   void create_copy(const std::filesystem::path& target) const;

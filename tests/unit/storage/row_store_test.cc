@@ -331,6 +331,22 @@ TEST_F(RowStoreProcessTest, CorruptBlockIsNotCopiedIntoSnapshot) {
               "checksum mismatch");
 }
 
+TEST_F(RowStoreTest, RefusesDatabaseThatIsOlderThanItsCheckpoint) {
+  auto store = open_store();
+  store->apply_writes(make_puts(0, 10, "row"));
+  save_checkpoint(*store, 1);
+  const std::filesystem::path database = directory / "rows/database-1";
+  const std::string name = read_file(database / "CURRENT");
+  const std::filesystem::path manifest = database / name.substr(0, name.size() - 1);
+  const std::uintmax_t manifest_size = std::filesystem::file_size(manifest);
+  store->apply_writes(make_puts(10, 20, "row"));
+  save_checkpoint(*store, 2);
+  store.reset();
+  std::filesystem::resize_file(manifest, manifest_size);
+  EXPECT_THAT(get_error_message([&] { open_store(); }),
+              testing::HasSubstr("but its checkpoint requires"));
+}
+
 TEST_F(RowStoreTest, RefusesCorruptOrMissingCheckpoint) {
   save_checkpoint(*open_store(), 1);
   File(directory / "rows/checkpoint", O_WRONLY).write_at(13, "?");
