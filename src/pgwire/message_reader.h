@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/big_endian.h"
 #include "base/error.h"
 
 namespace interlock::pgwire {
@@ -21,7 +22,7 @@ class MessageReader {
   explicit MessageReader(std::string_view body) : remaining_(body) {}
 
   std::string_view read_bytes(std::size_t size) {
-    if (size > remaining_.size()) fail("insufficient data left in message");
+    if (size > remaining_.size()) throw_protocol_violation("insufficient data left in message");
     const std::string_view bytes = remaining_.substr(0, size);
     remaining_.remove_prefix(size);
     return bytes;
@@ -35,23 +36,19 @@ class MessageReader {
   // Reads a string and its terminating zero byte.
   std::string_view read_string() {
     const std::size_t size = remaining_.find('\0');
-    if (size == std::string_view::npos) fail("invalid string in message");
+    if (size == std::string_view::npos) throw_protocol_violation("invalid string in message");
     return read_bytes(size + 1).substr(0, size);
   }
 
   bool is_at_end() const { return remaining_.empty(); }
   void expect_end() const {
-    if (!remaining_.empty()) fail("invalid message format");
+    if (!remaining_.empty()) throw_protocol_violation("invalid message format");
   }
 
  private:
-  std::uint32_t read_unsigned(std::size_t size) {
-    std::uint32_t value = 0;
-    for (const char byte : read_bytes(size)) value = value << 8 | static_cast<unsigned char>(byte);
-    return value;
-  }
+  std::uint32_t read_unsigned(std::size_t size) { return load_big_endian(read_bytes(size)); }
 
-  [[noreturn]] static void fail(const char* message) {
+  [[noreturn]] static void throw_protocol_violation(const char* message) {
     throw Error(error_code::protocol_violation, message);
   }
 

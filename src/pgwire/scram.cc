@@ -14,6 +14,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/ascii.h"
 #include "base/check.h"
 #include "base/error.h"
 
@@ -39,9 +40,7 @@ unsigned char* to_mutable_bytes(std::string& text) {
   return reinterpret_cast<unsigned char*>(text.data());
 }
 
-std::string encode_base64(std::string_view bytes) {
-  return absl::Base64Escape({bytes.data(), bytes.size()});
-}
+std::string encode_base64(std::string_view bytes) { return absl::Base64Escape(to_absl(bytes)); }
 
 std::string compute_hmac(std::string_view key, std::string_view data) {
   std::string digest(key_size, '\0');
@@ -103,7 +102,7 @@ std::optional<Verifier> parse_verifier(std::string_view text) {
   return std::nullopt;
 }
 
-[[noreturn]] void fail_malformed(std::string detail) {
+[[noreturn]] void throw_malformed_message(std::string detail) {
   Error error(error_code::protocol_violation, "malformed SCRAM message");
   error.detail = std::move(detail);
   throw error;
@@ -112,7 +111,7 @@ std::optional<Verifier> parse_verifier(std::string_view text) {
 // Removes "`name`=value," from the front of `message`, and returns the value.
 std::string_view read_attribute(std::string_view& message, char name) {
   if (message.size() < 2 || message[0] != name || message[1] != '=') {
-    fail_malformed(fmt::format("Expected attribute \"{}\".", name));
+    throw_malformed_message(fmt::format("Expected attribute \"{}\".", name));
   }
   const std::string_view attribute = message.substr(0, message.find(','));
   message.remove_prefix(std::min(attribute.size() + 1, message.size()));
@@ -150,7 +149,7 @@ ScramExchange::ScramExchange(std::string verifier, std::string_view nonce_bytes)
 std::string ScramExchange::process_first_message(std::string_view client_first) {
   gs2_header_ = client_first.substr(0, 3);
   if (gs2_header_ != "n,," && gs2_header_ != "y,,") {
-    fail_malformed("Channel binding and authorization identities are not supported.");
+    throw_malformed_message("Channel binding and authorization identities are not supported.");
   }
   const std::string_view bare_message = client_first.substr(3);
   std::string_view remaining = bare_message;
@@ -168,15 +167,16 @@ std::optional<std::string> ScramExchange::process_final_message(
     std::string_view client_final) const {
   std::string_view remaining = client_final;
   if (read_attribute(remaining, 'c') != encode_base64(gs2_header_)) {
-    fail_malformed("The channel binding differs from the first message.");
+    throw_malformed_message("The channel binding differs from the first message.");
   }
-  if (read_attribute(remaining, 'r') != nonce_) fail_malformed("The nonce does not match.");
+  if (read_attribute(remaining, 'r') != nonce_)
+    throw_malformed_message("The nonce does not match.");
   const std::size_t proof_offset = client_final.rfind(",p=");
   std::string client_key;
   if (proof_offset == std::string_view::npos ||
       !absl::Base64Unescape(std::string(client_final.substr(proof_offset + 3)), &client_key) ||
       client_key.size() != key_size) {
-    fail_malformed("The proof is missing or invalid.");
+    throw_malformed_message("The proof is missing or invalid.");
   }
 
   const Verifier verifier = *parse_verifier(verifier_);

@@ -9,6 +9,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/ascii.h"
+
 namespace interlock::pgwire {
 
 // Objects by name, with an undo log. An object that is replaced or erased lives until commit().
@@ -21,7 +23,7 @@ class UndoableMap {
   const Pointer& find(std::string_view name) const {
     if (name.empty()) return unnamed_;
     static const Pointer absent;
-    const auto entry = named_.find(absl::string_view(name.data(), name.size()));
+    const auto entry = named_.find(to_absl(name));
     return entry == named_.end() ? absent : entry->second;
   }
   std::size_t size() const { return named_.size(); }

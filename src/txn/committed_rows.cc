@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
+#include "base/ascii.h"
 #include "base/check.h"
 #include "kv/write_batch.h"
 
 namespace interlock::txn {
 
 bool CommittedRows::read_row(std::string_view key, std::string& row) const {
-  const auto found = unapplied_rows_.find(absl::string_view(key.data(), key.size()));
+  const auto found = unapplied_rows_.find(to_absl(key));
   if (found == unapplied_rows_.end()) return store_.read_row(key, row);
   if (found->second.row) row = *found->second.row;
   return found->second.row.has_value();

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <vector>
 
+#include "base/ascii.h"
 #include "kv/text_table.h"
 
 namespace interlock::txn {
@@ -23,7 +24,7 @@ ContentionStatistics::KeyCounts& ContentionStatistics::get_key_counts(std::strin
     }
     absl::erase_if(key_counts_, [](const auto& entry) { return entry.second.wait_count == 0; });
   }
-  return key_counts_[absl::string_view(key.data(), key.size())];
+  return key_counts_[to_absl(key)];
 }
 
 void ContentionStatistics::record_timeout(LockTimeout timeout) {

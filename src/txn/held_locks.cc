@@ -4,11 +4,13 @@
 
 #include <algorithm>
 
+#include "base/ascii.h"
+
 namespace interlock::txn {
 
 void HeldLocks::add_lock(std::string_view key, std::string_view end_key, kv::Access access) {
   if (end_key.empty()) {
-    kv::Access& held = keys_[absl::string_view(key.data(), key.size())];
+    kv::Access& held = keys_[to_absl(key)];
     held = std::max(held, access);
   } else {
     ranges_.emplace_back(kv::KeyRange{std::string(key), std::string(end_key)}, access);
@@ -16,7 +18,7 @@ void HeldLocks::add_lock(std::string_view key, std::string_view end_key, kv::Acc
 }
 
 bool HeldLocks::covers_key(std::string_view key, kv::Access access) const {
-  const auto found = keys_.find(absl::string_view(key.data(), key.size()));
+  const auto found = keys_.find(to_absl(key));
   if (found != keys_.end() && found->second >= access) return true;
   return std::ranges::any_of(
       ranges_, [&](const auto& held) { return held.second >= access && held.first.contains(key); });

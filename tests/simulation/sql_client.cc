@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/big_endian.h"
 #include "base/error_codes.h"
 
 namespace interlock::simulation {
@@ -18,15 +19,12 @@ constexpr std::uint32_t cancel_request_code = 80877102;
 
 std::string encode_integer(std::uint32_t value, int byte_count) {
   std::string bytes;
-  while (byte_count-- > 0) bytes.push_back(static_cast<char>(value >> (8 * byte_count)));
+  append_big_endian(bytes, value, byte_count);
   return bytes;
 }
 
 std::uint32_t take_integer(std::string_view& bytes, int byte_count) {
-  std::uint32_t value = 0;
-  for (const char byte : bytes.substr(0, byte_count)) {
-    value = value << 8 | static_cast<unsigned char>(byte);
-  }
+  const std::uint32_t value = load_big_endian(bytes.substr(0, byte_count));
   bytes.remove_prefix(byte_count);
   return value;
 }

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "base/ascii.h"
+#include "base/big_endian.h"
 #include "sql/catalog/keys.h"
-#include "sql/types/ascii.h"
-#include "sql/types/big_endian.h"
 
 namespace interlock::sql {
 namespace {

@@ -1,6 +1,6 @@
 #include "sql/catalog/keys.h"
 
-#include "sql/types/big_endian.h"
+#include "base/big_endian.h"
 
 namespace interlock::sql {
 namespace {

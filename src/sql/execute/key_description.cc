@@ -6,9 +6,9 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/ascii.h"
+#include "base/big_endian.h"
 #include "sql/catalog/keys.h"
-#include "sql/types/ascii.h"
-#include "sql/types/big_endian.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/text_format.h"
 

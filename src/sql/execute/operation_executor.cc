@@ -5,13 +5,13 @@
 #include <mutex>
 #include <utility>
 
+#include "base/big_endian.h"
 #include "base/error.h"
 #include "proto/program.pb.h"
 #include "sql/catalog/keys.h"
 #include "sql/execute/key_description.h"
 #include "sql/execute/program_run.h"
 #include "sql/execute/raw_operations.h"
-#include "sql/types/big_endian.h"
 #include "sql/types/row_encoding.h"
 
 namespace interlock::sql {

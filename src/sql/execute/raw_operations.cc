@@ -2,11 +2,11 @@
 
 #include <functional>
 
+#include "base/big_endian.h"
 #include "base/error.h"
 #include "kv/write_batch.h"
 #include "sql/catalog/keys.h"
 #include "sql/execute/operation_format.h"
-#include "sql/types/big_endian.h"
 #include "sql/types/row_encoding.h"
 
 namespace interlock::sql {

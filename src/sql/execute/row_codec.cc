@@ -1,9 +1,9 @@
 #include "sql/execute/row_codec.h"
 
+#include "base/big_endian.h"
 #include "base/check.h"
 #include "kv/key_range.h"
 #include "sql/catalog/keys.h"
-#include "sql/types/big_endian.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/row_encoding.h"
 

@@ -4,8 +4,8 @@
 
 #include <optional>
 
+#include "base/ascii.h"
 #include "base/error.h"
-#include "sql/types/ascii.h"
 #include "sql/types/cast.h"
 #include "sql/types/datetime.h"
 #include "sql/types/time_unit.h"

@@ -6,9 +6,9 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/ascii.h"
 #include "base/error.h"
 #include "sql/expression/builtin_function.h"
-#include "sql/types/ascii.h"
 #include "sql/types/utf8.h"
 
 namespace interlock::sql {

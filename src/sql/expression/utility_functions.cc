@@ -1,5 +1,5 @@
+#include "base/big_endian.h"
 #include "sql/expression/builtin_function.h"
-#include "sql/types/big_endian.h"
 
 namespace interlock::sql {
 namespace {

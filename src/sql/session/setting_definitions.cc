@@ -11,8 +11,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/ascii.h"
 #include "sql/session/settings.h"
-#include "sql/types/ascii.h"
 #include "sql/types/environment.h"
 #include "sql/types/text_format.h"
 #include "sql/types/utf8.h"

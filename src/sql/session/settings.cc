@@ -4,10 +4,10 @@
 
 #include <utility>
 
+#include "base/ascii.h"
 #include "base/error.h"
 #include "sql/parse/nodes.h"
 #include "sql/session/setting_definitions.h"
-#include "sql/types/ascii.h"
 #include "sql/types/utf8.h"
 
 namespace interlock::sql {

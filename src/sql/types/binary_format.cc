@@ -7,8 +7,8 @@
 #include <iterator>
 #include <limits>
 
+#include "base/big_endian.h"
 #include "base/error.h"
-#include "sql/types/big_endian.h"
 #include "sql/types/cast.h"
 #include "sql/types/datetime.h"
 #include "sql/types/text_format.h"

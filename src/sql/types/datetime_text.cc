@@ -9,8 +9,8 @@
 #include <iterator>
 #include <utility>
 
+#include "base/ascii.h"
 #include "base/error.h"
-#include "sql/types/ascii.h"
 #include "sql/types/datetime.h"
 
 namespace interlock::sql {

@@ -8,8 +8,8 @@
 #include <string>
 #include <utility>
 
-#include "sql/types/ascii.h"
-#include "sql/types/big_endian.h"
+#include "base/ascii.h"
+#include "base/big_endian.h"
 #include "sql/types/datetime.h"
 #include "sql/types/datetime_text.h"
 

@@ -5,8 +5,8 @@
 #include <cmath>
 #include <iterator>
 
+#include "base/ascii.h"
 #include "base/error.h"
-#include "sql/types/ascii.h"
 #include "sql/types/datetime.h"
 #include "sql/types/datetime_text.h"
 

@@ -6,7 +6,7 @@
 #include <cmath>
 #include <limits>
 
-#include "sql/types/big_endian.h"
+#include "base/big_endian.h"
 #include "sql/types/datetime.h"
 #include "sql/types/row_encoding.h"
 

@@ -6,8 +6,8 @@
 #include <boost/multiprecision/cpp_int.hpp>
 #include <limits>
 
+#include "base/ascii.h"
 #include "base/error.h"
-#include "sql/types/ascii.h"
 
 namespace interlock::sql {
 namespace {

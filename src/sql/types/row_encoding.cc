@@ -2,8 +2,8 @@
 
 #include <bit>
 
+#include "base/big_endian.h"
 #include "base/error.h"
-#include "sql/types/big_endian.h"
 
 namespace interlock::sql {
 namespace {

@@ -8,8 +8,8 @@
 #include <cmath>
 #include <optional>
 
+#include "base/ascii.h"
 #include "base/error.h"
-#include "sql/types/ascii.h"
 #include "sql/types/cast.h"
 #include "sql/types/datetime_text.h"
 #include "sql/types/interval_text.h"

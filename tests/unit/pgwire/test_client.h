@@ -6,14 +6,16 @@
 #include <utility>
 #include <vector>
 
+#include "base/big_endian.h"
 #include "pgwire/connection.h"
 #include "pgwire/message_reader.h"
 
 namespace interlock::pgwire {
 
 inline std::string encode_int32(std::size_t value) {
-  return {static_cast<char>(value >> 24), static_cast<char>(value >> 16),
-          static_cast<char>(value >> 8), static_cast<char>(value)};
+  std::string bytes;
+  append_big_endian(bytes, value, 4);
+  return bytes;
 }
 inline std::string encode_packet(const std::string& body) {
   return encode_int32(body.size() + 4) + body;

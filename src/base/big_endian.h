@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-namespace interlock::sql {
+namespace interlock {
 
 // Appends the low `size` bytes of `value`.
 inline void append_big_endian(std::string& output, std::uint64_t value, std::size_t size) {
@@ -26,4 +26,4 @@ inline std::int64_t load_signed_big_endian(std::string_view bytes) {
   return static_cast<std::int64_t>(load_big_endian(bytes, (bytes[0] & 0x80) != 0 ? ~0ULL : 0));
 }
 
-}  // namespace interlock::sql
+}  // namespace interlock

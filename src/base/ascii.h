@@ -8,7 +8,7 @@
 #include <string_view>
 
 // Abseil's string functions for std::string_view, which Debian's build of Abseil does not accept.
-namespace interlock::sql {
+namespace interlock {
 
 inline absl::string_view to_absl(std::string_view text) { return {text.data(), text.size()}; }
 
@@ -42,4 +42,4 @@ inline bool skip_suffix(std::string_view& text, std::string_view suffix) {
   return true;
 }
 
-}  // namespace interlock::sql
+}  // namespace interlock
