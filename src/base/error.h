@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fmt/core.h>
+
 #include <exception>
 #include <string>
 #include <string_view>
@@ -32,6 +34,13 @@ struct Error : std::exception {
   std::string constraint_name;
   int position = 0;  // Character offset in the statement, from 1. 0 means none.
 };
+
+// Throws an Error with `code` and a formatted message.
+template <typename... Arguments>
+[[noreturn]] void throw_error(std::string_view code, fmt::format_string<Arguments...> format,
+                              Arguments&&... arguments) {
+  throw Error(code, fmt::format(format, std::forward<Arguments>(arguments)...));
+}
 
 // A value or an Error.
 template <typename T>

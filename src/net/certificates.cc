@@ -71,7 +71,7 @@ void save_buffer(const std::filesystem::path& path, const Buffer& buffer) {
 void save_credentials(const Credentials& credentials, const CertificatePaths& paths) {
   for (const auto& path : {paths.certificate, paths.private_key}) {
     if (std::filesystem::exists(path)) {
-      throw Error(error_code::duplicate_object, fmt::format("{} already exists", path.string()));
+      throw_error(error_code::duplicate_object, "{} already exists", path.string());
     }
   }
   const Buffer key(BIO_new(BIO_s_mem()));

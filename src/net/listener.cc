@@ -1,6 +1,5 @@
 #include "net/listener.h"
 
-#include <fmt/format.h>
 #include <unistd.h>
 
 #include <boost/asio/io_context.hpp>
@@ -73,8 +72,8 @@ Listener::Listener(EventLoop& loop, const Endpoint& endpoint,
   try {
     state_ = std::make_shared<State>(loop.get_context(), endpoint, std::move(on_accepted));
   } catch (const boost::system::system_error& error) {
-    throw Error(error_code::io_error, fmt::format("cannot listen on {}:{}: {}", endpoint.host,
-                                                  endpoint.port, error.code().message()));
+    throw_error(error_code::io_error, "cannot listen on {}:{}: {}", endpoint.host, endpoint.port,
+                error.code().message());
   }
   state_->accept_connection();
 }

@@ -1,6 +1,5 @@
 #include "net/openssl.h"
 
-#include <fmt/format.h>
 #include <openssl/err.h>
 
 #include <system_error>
@@ -19,7 +18,7 @@ std::string take_openssl_error() {
 
 void check_openssl(bool has_succeeded, std::string_view operation) {
   if (has_succeeded) return;
-  throw Error(error_code::io_error, fmt::format("cannot {}: {}", operation, take_openssl_error()));
+  throw_error(error_code::io_error, "cannot {}: {}", operation, take_openssl_error());
 }
 
 }  // namespace interlock::net

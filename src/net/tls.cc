@@ -1,6 +1,5 @@
 #include "net/tls.h"
 
-#include <fmt/format.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
@@ -23,8 +22,7 @@ std::string get_common_name(const X509* certificate) {
 }
 
 [[noreturn]] void throw_session_error() {
-  throw Error(error_code::connection_failure,
-              fmt::format("{}{}", tls_failure_prefix, take_openssl_error()));
+  throw_error(error_code::connection_failure, "{}{}", tls_failure_prefix, take_openssl_error());
 }
 
 // Reports at start-up what peers would otherwise report as failed handshakes.
@@ -32,19 +30,16 @@ void verify_own_certificate(SSL_CTX* context, const std::filesystem::path& path,
                             const std::string& expected_identity) {
   X509* certificate = SSL_CTX_get0_certificate(context);
   if (const std::string identity = get_common_name(certificate); identity != expected_identity) {
-    throw Error(error_code::invalid_parameter_value,
-                fmt::format("{} has common name \"{}\", expected \"{}\"", path.string(), identity,
-                            expected_identity));
+    throw_error(error_code::invalid_parameter_value, "{} has common name \"{}\", expected \"{}\"",
+                path.string(), identity, expected_identity);
   }
   STACK_OF(X509)* chain = nullptr;
   SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
   const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
   X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context), certificate, chain);
   if (X509_verify_cert(verifier.get()) != 1) {
-    throw Error(
-        error_code::invalid_parameter_value,
-        fmt::format("{} is not valid: {}", path.string(),
-                    X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get()))));
+    throw_error(error_code::invalid_parameter_value, "{} is not valid: {}", path.string(),
+                X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get())));
   }
 }
 

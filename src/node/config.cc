@@ -48,8 +48,8 @@ void validate_nodes(const ClusterConfig& config) {
 const NodeConfig& ClusterConfig::get_node(NodeAddress address) const {
   if (address.site < 1 || address.site > sites.size() || address.node < 1 ||
       address.node > sites[address.site - 1].nodes.size()) {
-    throw Error(error_code::invalid_parameter_value,
-                fmt::format("the cluster has no site {} node {}", address.site, address.node));
+    throw_error(error_code::invalid_parameter_value, "the cluster has no site {} node {}",
+                address.site, address.node);
   }
   return sites[address.site - 1].nodes[address.node - 1];
 }

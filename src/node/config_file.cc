@@ -16,8 +16,8 @@ namespace {
 constexpr std::int64_t format_version = 1;
 
 [[noreturn]] void reject_value(const toml::node& value, std::string_view problem) {
-  throw Error(error_code::invalid_parameter_value,
-              fmt::format("line {}: {}", value.source().begin.line, problem));
+  throw_error(error_code::invalid_parameter_value, "line {}: {}", value.source().begin.line,
+              problem);
 }
 
 // A TOML table that has no keys but the expected ones, so that a misspelled key is an error.
@@ -152,11 +152,10 @@ ClusterConfig load_config(const std::filesystem::path& path) {
     validate_config(config);
     return config;
   } catch (const toml::parse_error& error) {
-    throw Error(error_code::syntax_error,
-                fmt::format("{}: line {}: {}", path.string(), error.source().begin.line,
-                            error.description()));
+    throw_error(error_code::syntax_error, "{}: line {}: {}", path.string(),
+                error.source().begin.line, error.description());
   } catch (const Error& error) {
-    throw Error(error.code, fmt::format("{}: {}", path.string(), error.message));
+    throw_error(error.code, "{}: {}", path.string(), error.message);
   }
 }
 

@@ -53,8 +53,8 @@ class Value {
 
  private:
   [[noreturn]] void reject(std::string_view expected) const {
-    throw Error(error_code::invalid_parameter_value,
-                fmt::format("setting {} is \"{}\", expected {}", key_, text_, expected));
+    throw_error(error_code::invalid_parameter_value, "setting {} is \"{}\", expected {}", key_,
+                text_, expected);
   }
 
   std::string_view key_;
@@ -149,8 +149,8 @@ SettingKey parse_key(std::string_view key) {
   if (dot == std::string_view::npos ||
       !absl::SimpleAtoi(std::string(key.substr(prefix.size(), dot - prefix.size())), &site) ||
       site == 0) {
-    throw Error(error_code::invalid_parameter_value,
-                fmt::format("setting {} must have the form site.NUMBER.NAME, from site 1", key));
+    throw_error(error_code::invalid_parameter_value,
+                "setting {} must have the form site.NUMBER.NAME, from site 1", key);
   }
   return {site, key.substr(dot + 1)};
 }
@@ -158,10 +158,8 @@ SettingKey parse_key(std::string_view key) {
 void apply_setting(Settings& settings, std::string_view key, std::string_view text) {
   const auto* definition = std::ranges::find(definitions, parse_key(key).name, &Definition::name);
   if (definition == definitions.end()) {
-    throw Error(
-        error_code::invalid_parameter_value,
-        fmt::format("unknown setting {}; the settings are {}", key,
-                    fmt::join(definitions | std::views::transform(&Definition::name), ", ")));
+    throw_error(error_code::invalid_parameter_value, "unknown setting {}; the settings are {}", key,
+                fmt::join(definitions | std::views::transform(&Definition::name), ", "));
   }
   definition->apply(settings, Value(key, text));
 }
@@ -171,8 +169,8 @@ void apply_setting(Settings& settings, std::string_view key, std::string_view te
 void assign_setting(SettingValues& values, std::string_view assignment) {
   const std::size_t separator = assignment.find('=');
   if (separator == std::string_view::npos) {
-    throw Error(error_code::invalid_parameter_value,
-                fmt::format("setting \"{}\" must have the form KEY=VALUE", assignment));
+    throw_error(error_code::invalid_parameter_value, "setting \"{}\" must have the form KEY=VALUE",
+                assignment);
   }
   std::string key(assignment.substr(0, separator));
   std::string text(assignment.substr(separator + 1));
@@ -185,8 +183,8 @@ void assign_setting(SettingValues& values, std::string_view assignment) {
 void validate_settings(const SettingValues& values, SiteId site_count) {
   for (const auto& [key, text] : values) {
     if (parse_key(key).site > site_count) {
-      throw Error(error_code::invalid_parameter_value,
-                  fmt::format("setting {} names a site above the last, {}", key, site_count));
+      throw_error(error_code::invalid_parameter_value, "setting {} names a site above the last, {}",
+                  key, site_count);
     }
     Settings settings;
     apply_setting(settings, key, text);

@@ -11,8 +11,8 @@ namespace {
 
 char get_single_byte(std::string_view name, std::string_view value) {
   if (value.size() != 1 || value == "\n" || value == "\r") {
-    sql::throw_error(error_code::feature_not_supported,
-                     "COPY {} must be a single one-byte character other than a line ending", name);
+    throw_error(error_code::feature_not_supported,
+                "COPY {} must be a single one-byte character other than a line ending", name);
   }
   return value[0];
 }
@@ -21,7 +21,7 @@ CopyFormat parse_format(std::string_view name) {
   if (name == "text") return CopyFormat::text;
   if (name == "csv") return CopyFormat::csv;
   if (name == "binary") return CopyFormat::binary;
-  sql::throw_error(error_code::invalid_parameter_value, "COPY format \"{}\" not recognized", name);
+  throw_error(error_code::invalid_parameter_value, "COPY format \"{}\" not recognized", name);
 }
 
 std::string get_value_text(const PgQuery__DefElem& option) {

@@ -38,9 +38,8 @@ bool feed_reader(const Message& message, CopyReader& reader) {
       reader.end_input();
       return false;
     case frontend::copy_fail:
-      throw Error(
-          error_code::query_canceled,
-          fmt::format("COPY from stdin failed: {}", MessageReader(message.body).read_string()));
+      throw_error(error_code::query_canceled, "COPY from stdin failed: {}",
+                  MessageReader(message.body).read_string());
     case frontend::sync:  // The client sent these before it knew that the statement was COPY.
     case frontend::flush:
       return true;

@@ -47,8 +47,8 @@ void CopyReader::append_input(std::string_view bytes) {
   input_.erase(0, row_offset_);
   scan_offset_ -= std::exchange(row_offset_, 0);
   if (input_.size() > max_message_bytes) {
-    sql::throw_error(error_code::program_limit_exceeded, "COPY line {} exceeds {} bytes",
-                     line_number_ + 1, max_message_bytes);
+    throw_error(error_code::program_limit_exceeded, "COPY line {} exceeds {} bytes",
+                line_number_ + 1, max_message_bytes);
   }
   input_.append(bytes);
 }

@@ -26,13 +26,13 @@ constexpr char portal_object = 'P';
 void check_new_name(std::string_view name, std::string_view noun, std::size_t count,
                     std::size_t max_count) {
   if (name.size() > max_name_bytes) {
-    sql::throw_error(error_code::program_limit_exceeded, "the name of a {} exceeds {} bytes", noun,
-                     max_name_bytes);
+    throw_error(error_code::program_limit_exceeded, "the name of a {} exceeds {} bytes", noun,
+                max_name_bytes);
   }
   sql::validate_utf8(name);
   if (count >= max_count) {
-    sql::throw_error(error_code::program_limit_exceeded, "a connection can have at most {} {}s",
-                     max_count, noun);
+    throw_error(error_code::program_limit_exceeded, "a connection can have at most {} {}s",
+                max_count, noun);
   }
 }
 
@@ -40,8 +40,8 @@ sql::Type read_parameter_type(MessageReader& reader) {
   const std::uint32_t oid = reader.read_uint32();
   if (oid == 0) return sql::TypeId::unknown;
   if (const std::optional<sql::TypeId> id = sql::find_type_by_oid(oid)) return *id;
-  sql::throw_error(error_code::feature_not_supported,
-                   "parameters of the type with OID {} are not supported", oid);
+  throw_error(error_code::feature_not_supported,
+              "parameters of the type with OID {} are not supported", oid);
 }
 
 sql::Row read_parameters(MessageReader& reader, std::span<const sql::Type> types,
@@ -49,15 +49,14 @@ sql::Row read_parameters(MessageReader& reader, std::span<const sql::Type> types
   const Formats formats(reader);
   const std::size_t count = reader.read_uint16();
   if (!formats.is_valid_for(count)) {
-    sql::throw_error(error_code::protocol_violation,
-                     "bind message has {} parameter formats but {} parameters", formats.size(),
-                     count);
+    throw_error(error_code::protocol_violation,
+                "bind message has {} parameter formats but {} parameters", formats.size(), count);
   }
   if (count != types.size()) {
-    sql::throw_error(error_code::protocol_violation,
-                     "bind message supplies {} parameters, but prepared statement \"{}\" "
-                     "requires {}",
-                     count, statement_name, types.size());
+    throw_error(error_code::protocol_violation,
+                "bind message supplies {} parameters, but prepared statement \"{}\" "
+                "requires {}",
+                count, statement_name, types.size());
   }
   sql::Row parameters;
   parameters.reserve(count);
@@ -145,8 +144,8 @@ void CommandProcessor::parse_statement(MessageReader reader) {
   } else {
     check_new_name(name, "prepared statement", statements_.size(), max_prepared_statement_count);
     if (statements_.find(name)) {
-      sql::throw_error(error_code::duplicate_prepared_statement,
-                       "prepared statement \"{}\" already exists", name);
+      throw_error(error_code::duplicate_prepared_statement,
+                  "prepared statement \"{}\" already exists", name);
     }
   }
   auto prepared = std::make_shared<PreparedStatement>();
@@ -181,7 +180,7 @@ void CommandProcessor::bind_portal(MessageReader reader) {
   if (!name.empty()) {
     check_new_name(name, "portal", portals_.size(), max_portal_count);
     if (find_portal(name) != nullptr) {
-      sql::throw_error(error_code::duplicate_cursor, "cursor \"{}\" already exists", name);
+      throw_error(error_code::duplicate_cursor, "cursor \"{}\" already exists", name);
     }
   }
   const sql::StatementDescription& description = portal->prepared->get_description();
@@ -193,9 +192,9 @@ void CommandProcessor::bind_portal(MessageReader reader) {
   reader.expect_end();
   if (description.returns_rows &&
       !portal->result_formats.is_valid_for(description.columns.size())) {
-    sql::throw_error(error_code::protocol_violation,
-                     "bind message has {} result formats but query has {} columns",
-                     portal->result_formats.size(), description.columns.size());
+    throw_error(error_code::protocol_violation,
+                "bind message has {} result formats but query has {} columns",
+                portal->result_formats.size(), description.columns.size());
   }
   portals_.assign(name, std::move(portal));
   write_empty_message(deferred_output_, Backend::bind_complete);
@@ -284,8 +283,7 @@ Task<> CommandProcessor::continue_portal(Portal& portal, std::string_view name,
   }
   session_.check_not_failed(*portal.prepared->statement);
   if (!portal.prepared->get_description().returns_rows) {
-    sql::throw_error(error_code::object_not_in_prerequisite_state, "portal \"{}\" cannot be run",
-                     name);
+    throw_error(error_code::object_not_in_prerequisite_state, "portal \"{}\" cannot be run", name);
   }
   advance_checkpoint(take_checkpoint());
   portal.row_limit = row_limit;
@@ -332,7 +330,7 @@ CommandProcessor::Portal* CommandProcessor::find_portal(std::string_view name) c
 
 CommandProcessor::Portal& CommandProcessor::get_portal(std::string_view name) const {
   if (Portal* portal = find_portal(name)) return *portal;
-  sql::throw_error(error_code::invalid_cursor_name, "portal \"{}\" does not exist", name);
+  throw_error(error_code::invalid_cursor_name, "portal \"{}\" does not exist", name);
 }
 
 }  // namespace interlock::pgwire

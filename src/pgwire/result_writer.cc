@@ -43,7 +43,7 @@ Formats::Formats(MessageReader& reader) {
   for (int remaining = reader.read_uint16(); remaining > 0; --remaining) {
     const std::uint16_t code = reader.read_uint16();
     if (code > 1) {
-      sql::throw_error(error_code::invalid_parameter_value, "unsupported format code: {}", code);
+      throw_error(error_code::invalid_parameter_value, "unsupported format code: {}", code);
     }
     is_binary_.push_back(code == 1);
   }

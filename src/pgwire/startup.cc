@@ -83,8 +83,8 @@ void parse_options(std::string_view options, StartupMessage& message) {
     if (word.empty()) continue;
     const std::size_t separator = word.find('=');
     if (separator == std::string::npos) {
-      sql::throw_error(error_code::syntax_error,
-                       "start-up option \"{}\" is not of the form -c name=value", word);
+      throw_error(error_code::syntax_error,
+                  "start-up option \"{}\" is not of the form -c name=value", word);
     }
     std::string name = word.substr(0, separator);
     std::ranges::replace(name, '-', '_');
@@ -96,9 +96,9 @@ StartupMessage parse_startup_message(std::string_view packet, std::string& outpu
   MessageReader reader(packet);
   const std::uint32_t version = reader.read_uint32();
   if (version >> 16 != protocol_version >> 16) {
-    sql::throw_error(error_code::feature_not_supported,
-                     "unsupported frontend protocol {}.{}: server supports 3.0", version >> 16,
-                     version & 0xffff);
+    throw_error(error_code::feature_not_supported,
+                "unsupported frontend protocol {}.{}: server supports 3.0", version >> 16,
+                version & 0xffff);
   }
   StartupMessage message;
   std::vector<std::string_view> extensions;
@@ -143,8 +143,8 @@ Task<sql::User> look_up_user(const std::string& name, const StartupContext& cont
   // Always reloading makes DROP USER and a new password take effect at every gateway at once.
   const sql::CatalogLoad load = co_await sql::reload_catalog(context.engine);
   if (!load.is_usable) {
-    sql::throw_error(error_code::cannot_connect_now, "could not read the list of users: {}",
-                     load.error->message);
+    throw_error(error_code::cannot_connect_now, "could not read the list of users: {}",
+                load.error->message);
   }
   if (const auto stored = context.engine.catalog_cache.get_catalog()->find_user(name)) {
     user = *stored;
@@ -201,12 +201,12 @@ Task<sql::User> authenticate_user(ClientStream& stream, const std::string& name,
   }
   const bool is_authenticated = co_await run_scram_exchange(stream, verifier, context.environment);
   if (!is_authenticated) {
-    sql::throw_error(error_code::invalid_password, "password authentication failed for user \"{}\"",
-                     name);
+    throw_error(error_code::invalid_password, "password authentication failed for user \"{}\"",
+                name);
   }
   if (!user.can_login) {
-    sql::throw_error(error_code::invalid_authorization_specification,
-                     "role \"{}\" is not permitted to log in", name);
+    throw_error(error_code::invalid_authorization_specification,
+                "role \"{}\" is not permitted to log in", name);
   }
   co_return user;
 }

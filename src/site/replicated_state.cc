@@ -1,7 +1,5 @@
 #include "site/replicated_state.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -14,12 +12,12 @@ namespace {
 template <typename Message>
 void parse_versioned(std::string_view bytes, std::string_view description, Message& message) {
   if (!message.ParseFromArray(bytes.data(), bytes.size())) {
-    throw Error(error_code::data_corrupted, fmt::format("a {} is malformed", description));
+    throw_error(error_code::data_corrupted, "a {} is malformed", description);
   }
   if (message.format_version() != record_format_version) {
-    throw Error(error_code::data_corrupted,
-                fmt::format("a {} has format_version={}, but this build reads only {}", description,
-                            message.format_version(), record_format_version));
+    throw_error(error_code::data_corrupted,
+                "a {} has format_version={}, but this build reads only {}", description,
+                message.format_version(), record_format_version);
   }
 }
 

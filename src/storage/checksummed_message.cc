@@ -24,10 +24,10 @@ std::uint64_t compute_checksum(std::string_view encoded) {
 
 void check_format_version(std::uint32_t version, std::string_view source) {
   if (version == format_version) return;
-  throw Error(error_code::object_not_in_prerequisite_state,
-              fmt::format("{} has format_version={}, but this program reads format_version={}. Run "
-                          "the version of Interlock that wrote it, or a later one",
-                          source, version, format_version));
+  throw_error(error_code::object_not_in_prerequisite_state,
+              "{} has format_version={}, but this program reads format_version={}. Run "
+              "the version of Interlock that wrote it, or a later one",
+              source, version, format_version);
 }
 
 std::string encode_checksummed(const google::protobuf::MessageLite& message) {

@@ -46,8 +46,8 @@ SiteFileSummary copy_site(const std::string& connection_string, SiteId site,
     std::string bytes;
     proto::BackupPage page;
     if (!absl::Base64Unescape(text, &bytes) || !page.ParseFromString(bytes)) {
-      throw Error(error_code::protocol_violation,
-                  fmt::format("page {} of site {} is malformed", page_index, site));
+      throw_error(error_code::protocol_violation, "page {} of site {} is malformed", page_index,
+                  site);
     }
     file.append_page(page);
   }

@@ -31,17 +31,15 @@ void write_manifest(const std::filesystem::path& directory,
 std::vector<SiteFileSummary> read_manifest(const std::filesystem::path& directory) {
   const std::filesystem::path path = directory / manifest_name;
   if (!std::filesystem::exists(path)) {
-    throw Error(error_code::data_corrupted,
-                fmt::format("\"{}\" is not a complete backup: it has no {}", directory.native(),
-                            manifest_name));
+    throw_error(error_code::data_corrupted, "\"{}\" is not a complete backup: it has no {}",
+                directory.native(), manifest_name);
   }
   try {
     const auto manifest = nlohmann::json::parse(storage::read_file(path));
     if (manifest.at("format_version") != backup_format_version) {
-      throw Error(
-          error_code::feature_not_supported,
-          fmt::format("\"{}\" has format_version={}, but this build reads only {}", path.native(),
-                      manifest.at("format_version").dump(), backup_format_version));
+      throw_error(error_code::feature_not_supported,
+                  "\"{}\" has format_version={}, but this build reads only {}", path.native(),
+                  manifest.at("format_version").dump(), backup_format_version);
     }
     std::vector<SiteFileSummary> sites;
     for (const auto& site : manifest.at("sites")) {
@@ -49,8 +47,7 @@ std::vector<SiteFileSummary> read_manifest(const std::filesystem::path& director
     }
     return sites;
   } catch (const nlohmann::json::exception& error) {
-    throw Error(error_code::data_corrupted,
-                fmt::format("\"{}\" is malformed: {}", path.native(), error.what()));
+    throw_error(error_code::data_corrupted, "\"{}\" is malformed: {}", path.native(), error.what());
   }
 }
 
@@ -77,8 +74,8 @@ std::optional<proto::BackupPage> SiteFile::read_page() {
   try {
     storage::decode_checksummed(encoded, get_path().native(), page);
   } catch (const Error&) {  // Its advice is for a data directory.
-    throw Error(error_code::data_corrupted, fmt::format("backup file \"{}\" is corrupt at byte {}",
-                                                        get_path().native(), offset_));
+    throw_error(error_code::data_corrupted, "backup file \"{}\" is corrupt at byte {}",
+                get_path().native(), offset_);
   }
   offset_ += sizeof size + encoded.size();
   checksum_.process_bytes(encoded.data(), encoded.size());

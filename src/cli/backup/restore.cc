@@ -1,7 +1,6 @@
 #include "cli/backup/restore.h"
 
 #include <fcntl.h>
-#include <fmt/format.h>
 
 #include "base/error.h"
 #include "cli/backup/backup_directory.h"
@@ -15,19 +14,18 @@ void visit_chunks(const std::filesystem::path& backup_directory, SiteId site_cou
                   const storage::ChunkConsumer& consume_chunk) {
   const std::vector<SiteFileSummary> manifest = read_manifest(backup_directory);
   if (manifest.size() != site_count) {
-    throw Error(error_code::invalid_parameter_value,
-                fmt::format("the backup has {} sites, but the cluster has {}", manifest.size(),
-                            site_count));
+    throw_error(error_code::invalid_parameter_value,
+                "the backup has {} sites, but the cluster has {}", manifest.size(), site_count);
   }
   SiteFile file(backup_directory, site, O_RDONLY);
   while (std::optional<proto::BackupPage> page = file.read_page()) {
     for (std::string& chunk : *page->mutable_chunks()) consume_chunk(std::move(chunk));
   }
   if (file.get_summary() != manifest[site - 1]) {
-    throw Error(error_code::data_corrupted,
-                fmt::format("\"{}\" does not match the manifest: it is truncated, or from another "
-                            "site or backup",
-                            file.get_path().native()));
+    throw_error(error_code::data_corrupted,
+                "\"{}\" does not match the manifest: it is truncated, or from another "
+                "site or backup",
+                file.get_path().native());
   }
 }
 

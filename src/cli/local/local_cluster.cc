@@ -57,8 +57,7 @@ void check_links(const std::string& connection_string) {
   const auto rows = connection.execute("SELECT site, unreachable_sites FROM interlock_sites");
   for (const std::vector<std::string>& row : rows) {
     if (row[1].empty()) continue;
-    throw Error(error_code::cannot_connect_now,
-                fmt::format("site {} cannot reach sites {}", row[0], row[1]));
+    throw_error(error_code::cannot_connect_now, "site {} cannot reach sites {}", row[0], row[1]);
   }
 }
 

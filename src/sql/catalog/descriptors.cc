@@ -1,7 +1,5 @@
 #include "sql/catalog/descriptors.h"
 
-#include <fmt/format.h>
-
 #include "base/error.h"
 #include "proto/catalog.pb.h"
 #include "sql/expression/expression_builder.h"
@@ -23,9 +21,8 @@ Message parse_descriptor(std::string_view row) {
   Message message;
   if (!message.ParseFromArray(row.data(), static_cast<int>(row.size()))) throw_malformed_encoding();
   if (message.format_version() != format_version) {
-    throw Error(error_code::data_corrupted,
-                fmt::format("catalog row has format_version={}, expected {}",
-                            message.format_version(), format_version));
+    throw_error(error_code::data_corrupted, "catalog row has format_version={}, expected {}",
+                message.format_version(), format_version);
   }
   return message;
 }

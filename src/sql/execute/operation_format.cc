@@ -24,8 +24,8 @@ void consume_environment(std::string_view& input, Environment& environment) {
   if (const std::string_view name = consume_bytes(input); !name.empty()) {
     const std::optional<TimeZone> zone = find_time_zone(name);
     if (!zone) {
-      throw Error(error_code::invalid_parameter_value,
-                  fmt::format("time zone \"{}\" is not installed at the row's site", name));
+      throw_error(error_code::invalid_parameter_value,
+                  "time zone \"{}\" is not installed at the row's site", name);
     }
     environment.time_zone = *zone;
   }

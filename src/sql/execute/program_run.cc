@@ -1,7 +1,5 @@
 #include "sql/execute/program_run.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -18,10 +16,9 @@ constexpr std::uint64_t max_result_value_count = 8'000'000;
 void check_result_size(const proto::OperationResult& result, std::size_t column_count) {
   check_byte_count(result.data().size(), "the statement's result");
   if (result.row_count() * std::max<std::size_t>(column_count, 1) <= max_result_value_count) return;
-  throw Error(
-      error_code::program_limit_exceeded,
-      fmt::format("the statement's result has more than {} values (rows times columns) at one site",
-                  max_result_value_count));
+  throw_error(error_code::program_limit_exceeded,
+              "the statement's result has more than {} values (rows times columns) at one site",
+              max_result_value_count);
 }
 
 std::vector<bool> find_needed_columns(const Table& table, ProgramDefinition& definition) {

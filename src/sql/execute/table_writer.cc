@@ -17,9 +17,9 @@ constexpr std::size_t max_described_length = 64;
 
 void check_key_size(const Index& index, std::string_view key) {
   if (key.size() <= max_key_size) return;
-  throw Error(error_code::program_limit_exceeded,
-              fmt::format("index row size {} exceeds maximum {} for index \"{}\"", key.size(),
-                          max_key_size, index.name));
+  throw_error(error_code::program_limit_exceeded,
+              "index row size {} exceeds maximum {} for index \"{}\"", key.size(), max_key_size,
+              index.name);
 }
 
 }  // namespace

@@ -1,7 +1,5 @@
 #include "sql/expression/expression.h"
 
-#include <fmt/format.h>
-
 #include <iterator>
 
 #include "base/error.h"
@@ -128,7 +126,7 @@ void encode_type(Type type, proto::Type& encoded) {
 
 Type decode_type(const proto::Type& encoded) {
   const std::optional<TypeId> id = find_type_by_oid(encoded.oid());
-  if (!id) throw Error(error_code::data_corrupted, fmt::format("unknown type {}", encoded.oid()));
+  if (!id) throw_error(error_code::data_corrupted, "unknown type {}", encoded.oid());
   return {*id, encoded.modifier()};
 }
 
@@ -155,8 +153,8 @@ Expression decode_expression(const proto::Expression& encoded) {
     if (node.kind == ExpressionKind::call) {
       node.function = find_function_by_signature(encoded_node.function());
       if (node.function == nullptr) {
-        throw Error(error_code::undefined_function,
-                    fmt::format("function {} does not exist", encoded_node.function()));
+        throw_error(error_code::undefined_function, "function {} does not exist",
+                    encoded_node.function());
       }
     }
     if (encoded_node.argument_count() > stack.size()) throw_malformed_encoding();

@@ -1,7 +1,5 @@
 #include "sql/expression/expression_builder.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <array>
 #include <optional>
@@ -195,9 +193,8 @@ Expression make_cast(Expression operand, Type type, CastContext context) {
   }
   if (operand.type == type) return operand;
   if (!can_cast(operand.type.id, type.id, context)) {
-    throw Error(error_code::cannot_coerce,
-                fmt::format("cannot cast type {} to {}", format_type(operand.type.id),
-                            format_type(type.id)));
+    throw_error(error_code::cannot_coerce, "cannot cast type {} to {}",
+                format_type(operand.type.id), format_type(type.id));
   }
   if (operand.kind == ExpressionKind::constant) {
     if (std::optional<Value> value = cast_constant(operand, type, context)) {
@@ -211,18 +208,16 @@ Expression make_cast(Expression operand, Type type, CastContext context) {
 
 Expression make_condition(Expression operand, std::string_view construct) {
   if (!can_cast(operand.type.id, TypeId::boolean, CastContext::assignment)) {
-    throw Error(error_code::datatype_mismatch,
-                fmt::format("argument of {} must be type boolean, not type {}", construct,
-                            format_type(operand.type.id)));
+    throw_error(error_code::datatype_mismatch, "argument of {} must be type boolean, not type {}",
+                construct, format_type(operand.type.id));
   }
   return make_cast(std::move(operand), TypeId::boolean, CastContext::assignment);
 }
 
 Expression make_call(std::string_view name, std::vector<Expression> arguments) {
   if (arguments.size() > max_argument_count) {
-    throw Error(
-        error_code::too_many_arguments,
-        fmt::format("cannot pass more than {} arguments to a function", max_argument_count));
+    throw_error(error_code::too_many_arguments, "cannot pass more than {} arguments to a function",
+                max_argument_count);
   }
   if (arguments.size() == 2) {
     for (const auto& [operator_name, kind] : comparison_operators) {

@@ -1,7 +1,6 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
-#include <fmt/format.h>
 
 #include <algorithm>
 #include <cstring>
@@ -23,8 +22,8 @@ constexpr std::uint64_t like_steps_per_charge = 4096;
 
 void check_string_size(std::size_t size) {
   if (size > max_string_size) {
-    throw Error(error_code::program_limit_exceeded,
-                fmt::format("string of {} bytes exceeds the limit of {}", size, max_string_size));
+    throw_error(error_code::program_limit_exceeded, "string of {} bytes exceeds the limit of {}",
+                size, max_string_size);
   }
 }
 
@@ -81,8 +80,8 @@ bool matches_pattern(const Call& call, std::string_view string, std::string_view
     if (step_count % like_steps_per_charge == 0) {
       charge_bytes(call, like_steps_per_charge);
       if (step_count >= max_like_step_count) {
-        throw Error(error_code::program_limit_exceeded,
-                    fmt::format("the LIKE match needs more than {} steps", max_like_step_count));
+        throw_error(error_code::program_limit_exceeded, "the LIKE match needs more than {} steps",
+                    max_like_step_count);
       }
     }
     if (pattern.starts_with('%')) {

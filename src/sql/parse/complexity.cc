@@ -1,7 +1,5 @@
 #include "sql/parse/complexity.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <utility>
 #include <vector>
@@ -86,9 +84,9 @@ class DepthChecker {
     if (routine_body_count_ + groups_.size() + groups_.back().get_depth() <= max_nesting_depth) {
       return;
     }
-    throw Error(error_code::statement_too_complex,
-                fmt::format("statement exceeds max_nesting_depth={} (nested or chained operators)",
-                            max_nesting_depth));
+    throw_error(error_code::statement_too_complex,
+                "statement exceeds max_nesting_depth={} (nested or chained operators)",
+                max_nesting_depth);
   }
 
   std::vector<Group> groups_{1};
@@ -99,9 +97,8 @@ class DepthChecker {
 
 void check_complexity(std::string_view query) {
   if (query.size() > max_query_bytes) {
-    throw Error(
-        error_code::program_limit_exceeded,
-        fmt::format("query of {} bytes exceeds max_query_bytes={}", query.size(), max_query_bytes));
+    throw_error(error_code::program_limit_exceeded, "query of {} bytes exceeds max_query_bytes={}",
+                query.size(), max_query_bytes);
   }
   Lexer lexer(query);
   DepthChecker checker;
@@ -112,8 +109,8 @@ void check_complexity(std::string_view query) {
     checker.add_token(token, is_field_name);
     is_field_name = token.is_symbol('.');
   }
-  throw Error(error_code::program_limit_exceeded,
-              fmt::format("query exceeds max_token_count={}", max_token_count));
+  throw_error(error_code::program_limit_exceeded, "query exceeds max_token_count={}",
+              max_token_count);
 }
 
 }  // namespace interlock::sql

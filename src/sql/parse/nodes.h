@@ -17,12 +17,6 @@ namespace interlock::sql {
 using Node = PgQuery__Node;
 using NodeList = std::span<Node* const>;
 
-template <typename... Arguments>
-[[noreturn]] void throw_error(std::string_view code, fmt::format_string<Arguments...> format,
-                              Arguments&&... arguments) {
-  throw Error(code, fmt::format(format, std::forward<Arguments>(arguments)...));
-}
-
 // Throws 0A000, naming `construct`.
 [[noreturn]] void throw_unsupported(std::string_view construct);
 inline void refuse_if(bool is_present, std::string_view construct) {

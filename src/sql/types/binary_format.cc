@@ -25,8 +25,8 @@ constexpr std::int64_t binary_infinite_future_date = std::numeric_limits<std::in
 constexpr std::int64_t binary_infinite_past_date = std::numeric_limits<std::int32_t>::min();
 
 [[noreturn]] void throw_invalid_binary(TypeId type) {
-  throw Error(error_code::invalid_binary_representation,
-              fmt::format("incorrect binary data format for type {}", format_type(type)));
+  throw_error(error_code::invalid_binary_representation, "incorrect binary data format for type {}",
+              format_type(type));
 }
 
 Numeric parse_numeric(std::string_view bytes) {

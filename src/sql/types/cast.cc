@@ -112,8 +112,8 @@ std::string fit_string(std::string_view text, Type type, CastContext context) {
   if (type.has_modifier()) {
     const std::size_t size = get_prefix_size(text, type.get_max_length());
     if (context != CastContext::explicit_cast && text.find_first_not_of(' ', size) != text.npos) {
-      throw Error(error_code::string_data_right_truncation,
-                  fmt::format("value too long for type {}", format_type(type)));
+      throw_error(error_code::string_data_right_truncation, "value too long for type {}",
+                  format_type(type));
     }
     text = text.substr(0, size);
   }
@@ -184,9 +184,8 @@ Type find_common_type(std::span<const Type> types, std::string_view construct) {
     is_uniform = is_uniform && type == types.front();
     if (type.id == TypeId::unknown) continue;
     if (common.id != TypeId::unknown && get_category(type.id) != get_category(common.id)) {
-      throw Error(error_code::datatype_mismatch,
-                  fmt::format("{} types {} and {} cannot be matched", construct,
-                              format_type(common.id), format_type(type.id)));
+      throw_error(error_code::datatype_mismatch, "{} types {} and {} cannot be matched", construct,
+                  format_type(common.id), format_type(type.id));
     }
     if (common.id == TypeId::unknown || get_rank(type.id) > get_rank(common.id)) common = type;
   }
@@ -201,8 +200,7 @@ IntegerRange get_integer_range(TypeId id) {
 }
 
 void throw_out_of_range(TypeId id) {
-  throw Error(error_code::numeric_value_out_of_range,
-              fmt::format("{} out of range", format_type(id)));
+  throw_error(error_code::numeric_value_out_of_range, "{} out of range", format_type(id));
 }
 
 void throw_non_finite_numeric() {

@@ -1,7 +1,5 @@
 #include "sql/types/datetime.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <cmath>
 
@@ -15,7 +13,7 @@ constexpr std::int64_t end_date = absl::CivilDay(5874898, 1, 1) - epoch_day;
 constexpr std::int64_t end_timestamp_date = absl::CivilDay(294277, 1, 1) - epoch_day;
 
 [[noreturn]] void throw_overflow(std::string_view type_name) {
-  throw Error(error_code::datetime_field_overflow, fmt::format("{} out of range", type_name));
+  throw_error(error_code::datetime_field_overflow, "{} out of range", type_name);
 }
 
 template <typename T>
@@ -65,9 +63,8 @@ std::int64_t join_timestamp(const CivilTime& time) {
 absl::CivilDay make_civil_day(std::int64_t year, std::int64_t month, std::int64_t day) {
   const absl::CivilDay result(year, month, day);
   if (result.month() != month || result.day() != day) {
-    throw Error(
-        error_code::datetime_field_overflow,
-        fmt::format("date/time field value out of range: \"{:04}-{:02}-{:02}\"", year, month, day));
+    throw_error(error_code::datetime_field_overflow,
+                "date/time field value out of range: \"{:04}-{:02}-{:02}\"", year, month, day);
   }
   return result;
 }

@@ -29,8 +29,8 @@ constexpr auto zone_abbreviations = std::to_array<std::pair<std::string_view, in
      {"cst", -6}, {"cdt", -5}, {"mst", -7}, {"mdt", -6}, {"pst", -8}, {"pdt", -7}});
 
 [[noreturn]] void throw_field_overflow(std::string_view text) {
-  throw Error(error_code::datetime_field_overflow,
-              fmt::format("date/time field value out of range: \"{}\"", text));
+  throw_error(error_code::datetime_field_overflow, "date/time field value out of range: \"{}\"",
+              text);
 }
 
 struct Number {
@@ -152,8 +152,8 @@ std::optional<TimeZone> find_abbreviation(std::string_view name) {
 std::optional<std::int64_t> convert_from_zone(std::int64_t timestamp, std::string_view zone_text) {
   if (const std::optional<int> offset = parse_utc_offset(zone_text)) {
     if (std::abs(*offset) > max_utc_offset_seconds) {
-      throw Error(error_code::invalid_time_zone_displacement_value,
-                  fmt::format("time zone displacement out of range: \"{}\"", zone_text));
+      throw_error(error_code::invalid_time_zone_displacement_value,
+                  "time zone displacement out of range: \"{}\"", zone_text);
     }
     return check_timestamp(timestamp - *offset * microseconds_per_second);
   }
@@ -287,8 +287,7 @@ TimeZone get_zone_by_name_or_abbreviation(std::string_view name) {
   if (double hours = 0; !absl::SimpleAtod(to_absl(name), &hours)) {
     if (const std::optional<TimeZone> zone = find_time_zone(name)) return *zone;
   }
-  throw Error(error_code::invalid_parameter_value,
-              fmt::format("time zone \"{}\" not recognized", name));
+  throw_error(error_code::invalid_parameter_value, "time zone \"{}\" not recognized", name);
 }
 
 }  // namespace interlock::sql

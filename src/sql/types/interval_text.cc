@@ -152,8 +152,8 @@ std::optional<Interval> parse_interval(std::string_view text, TimeUnit default_u
   try {
     return parse_fields(text, default_unit);
   } catch (const Error&) {
-    throw Error(error_code::interval_field_overflow,
-                fmt::format("interval field value out of range: \"{}\"", text));
+    throw_error(error_code::interval_field_overflow, "interval field value out of range: \"{}\"",
+                text);
   }
 }
 

@@ -27,8 +27,8 @@ std::optional<Value> to_value(std::optional<T> parsed) {
 }
 
 [[noreturn]] void throw_literal_out_of_range(std::string_view text, TypeId type) {
-  throw Error(error_code::numeric_value_out_of_range,
-              fmt::format("value \"{}\" is out of range for type {}", text, format_type(type)));
+  throw_error(error_code::numeric_value_out_of_range, "value \"{}\" is out of range for type {}",
+              text, format_type(type));
 }
 
 template <typename T>

@@ -36,8 +36,8 @@ constexpr auto type_infos = std::to_array<TypeInfo>({
 
 void check_modifier(std::string_view description, int value, int min, int max) {
   if (value < min || value > max) {
-    throw Error(error_code::invalid_parameter_value,
-                fmt::format("{} {} must be between {} and {}", description, value, min, max));
+    throw_error(error_code::invalid_parameter_value, "{} {} must be between {} and {}", description,
+                value, min, max);
   }
 }
 
@@ -93,8 +93,8 @@ Type make_type(TypeId id, std::span<const int> modifiers) {
       }
       return {id, (modifiers[0] << 16) | 0xffff};
     default:
-      throw Error(error_code::syntax_error,
-                  fmt::format("type modifier is not allowed for type \"{}\"", format_type(id)));
+      throw_error(error_code::syntax_error, "type modifier is not allowed for type \"{}\"",
+                  format_type(id));
   }
 }
 

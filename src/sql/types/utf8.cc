@@ -39,9 +39,8 @@ void validate_utf8(std::string_view text) {
     const std::span bytes(data + position,
                           std::min(get_sequence_size(data[position]), text.size() - position));
     if (!is_valid_sequence(bytes)) {
-      throw Error(error_code::character_not_in_repertoire,
-                  fmt::format("invalid byte sequence for encoding \"UTF8\": {:#04x}",
-                              fmt::join(bytes, " ")));
+      throw_error(error_code::character_not_in_repertoire,
+                  "invalid byte sequence for encoding \"UTF8\": {:#04x}", fmt::join(bytes, " "));
     }
     position += bytes.size();
   }
