@@ -1,10 +1,10 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
-#include "cli/address_parser.h"
 #include "cli/backup/restore.h"
-#include "cli/cluster_directory.h"
 #include "cli/commands.h"
+#include "cli/common/address_parser.h"
+#include "cli/common/cluster_directory.h"
 #include "net/certificates.h"
 #include "node/node.h"
 

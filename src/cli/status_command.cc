@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
-#include "cli/node_health.h"
+#include "cli/common/node_health.h"
 
 namespace interlock::cli {
 namespace {

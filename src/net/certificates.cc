@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 #include "net/openssl.h"
-#include "storage/file.h"
+#include "storage/io/file.h"
 
 namespace interlock::net {
 namespace {

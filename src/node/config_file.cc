@@ -8,7 +8,7 @@
 
 #include "base/error.h"
 #include "node/config.h"
-#include "storage/file.h"
+#include "storage/io/file.h"
 
 namespace interlock::node {
 namespace {

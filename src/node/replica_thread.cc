@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "sql/execute/operation_executor.h"
-#include "storage/rocksdb_row_store.h"
-#include "storage/segmented_log_store.h"
+#include "storage/log/segmented_log_store.h"
+#include "storage/rows/rocksdb_row_store.h"
 
 namespace interlock::node {
 namespace {

@@ -8,7 +8,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "raft/options.h"
-#include "storage/rocksdb_row_store.h"
+#include "storage/rows/rocksdb_row_store.h"
 #include "tuner/tuner_options.h"
 
 namespace interlock::node {

@@ -12,10 +12,10 @@
 #include <mutex>
 #include <utility>
 
-#include "storage/checksummed_message.h"
-#include "storage/failure.h"
-#include "storage/rocksdb_row_store.h"
-#include "storage/segmented_log_store.h"
+#include "storage/io/checksummed_message.h"
+#include "storage/io/failure.h"
+#include "storage/log/segmented_log_store.h"
+#include "storage/rows/rocksdb_row_store.h"
 
 namespace interlock::storage {
 namespace {

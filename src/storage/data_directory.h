@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/ids.h"
-#include "storage/file.h"
+#include "storage/io/file.h"
 
 namespace interlock::storage {
 

@@ -15,9 +15,9 @@
 #include "base/random.h"
 #include "base/time.h"
 #include "kv/write_batch.h"
-#include "storage/file.h"
-#include "storage/rocksdb_row_store.h"
-#include "storage/segmented_log_store.h"
+#include "storage/io/file.h"
+#include "storage/log/segmented_log_store.h"
+#include "storage/rows/rocksdb_row_store.h"
 
 namespace interlock::storage {
 namespace {

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "base/error.h"
-#include "storage/checksummed_message.h"
+#include "storage/io/checksummed_message.h"
 
 namespace interlock::cli {
 namespace {

@@ -8,7 +8,7 @@
 
 #include "base/ids.h"
 #include "proto/records.pb.h"
-#include "storage/file.h"
+#include "storage/io/file.h"
 
 // The files of a backup; docs/backup.md has their format. Failures are thrown as Error.
 namespace interlock::cli {

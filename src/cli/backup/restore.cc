@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 #include "cli/backup/backup_directory.h"
-#include "cli/parallel.h"
+#include "cli/common/parallel.h"
 #include "storage/data_directory.h"
 
 namespace interlock::cli {

@@ -6,7 +6,7 @@
 
 #include "base/ids.h"
 #include "base/random.h"
-#include "cli/sql_connection.h"
+#include "cli/common/sql_connection.h"
 
 // The `booking` workload of tools/workload.py, for the demo.
 namespace interlock::cli {

@@ -12,9 +12,9 @@
 #include <random>
 #include <thread>
 
+#include "cli/common/parallel.h"
 #include "cli/demo/booking_workload.h"
 #include "cli/local/connection_help.h"
-#include "cli/parallel.h"
 #include "net/secrets.h"
 
 namespace interlock::cli {

@@ -5,9 +5,9 @@
 #include <string_view>
 
 #include "base/error.h"
+#include "cli/common/sql_connection.h"
 #include "cli/import/import_log.h"
 #include "cli/import/row_converter.h"
-#include "cli/sql_connection.h"
 
 namespace interlock::cli {
 

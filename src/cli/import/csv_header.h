@@ -5,8 +5,8 @@
 #include <string_view>
 #include <vector>
 
+#include "cli/common/sql_connection.h"
 #include "cli/import/csv_reader.h"
-#include "cli/sql_connection.h"
 
 namespace interlock::cli {
 

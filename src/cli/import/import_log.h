@@ -4,8 +4,8 @@
 #include <utility>
 #include <vector>
 
+#include "cli/common/sql_connection.h"
 #include "cli/import/chunk_planner.h"
-#include "cli/sql_connection.h"
 
 namespace interlock::cli {
 

@@ -6,10 +6,10 @@
 #include <algorithm>
 #include <atomic>
 
+#include "cli/common/parallel.h"
 #include "cli/import/chunk_loader.h"
 #include "cli/import/input_file.h"
 #include "cli/import/progress_bar.h"
-#include "cli/parallel.h"
 
 namespace interlock::cli {
 namespace {

@@ -9,7 +9,7 @@
 
 #include <algorithm>
 
-#include "cli/file_descriptor.h"
+#include "cli/common/file_descriptor.h"
 #include "cli/import/csv_reader.h"
 
 namespace interlock::cli {

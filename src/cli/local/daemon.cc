@@ -11,7 +11,7 @@
 #include <deque>
 #include <fstream>
 
-#include "cli/file_descriptor.h"
+#include "cli/common/file_descriptor.h"
 
 namespace interlock::cli {
 namespace {

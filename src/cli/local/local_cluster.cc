@@ -10,13 +10,13 @@
 #include "base/error.h"
 #include "cli/backup/backup_directory.h"
 #include "cli/backup/restore.h"
-#include "cli/parallel.h"
+#include "cli/common/parallel.h"
+#include "cli/common/sql_connection.h"
 #include "cli/proxy/partition_set.h"
 #include "cli/proxy/wan_proxy.h"
-#include "cli/sql_connection.h"
 #include "net/preamble.h"
 #include "node/node.h"
-#include "storage/file.h"
+#include "storage/io/file.h"
 
 namespace interlock::cli {
 namespace {

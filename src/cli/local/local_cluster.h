@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
-#include "cli/cluster_directory.h"
+#include "cli/common/cluster_directory.h"
+#include "cli/common/node_health.h"
 #include "cli/local/daemon.h"
 #include "cli/local/local_topology.h"
-#include "cli/node_health.h"
 #include "node/config.h"
 
 namespace interlock::cli {

@@ -5,7 +5,7 @@
 
 #include <atomic>
 
-#include "cli/file_descriptor.h"
+#include "cli/common/file_descriptor.h"
 
 namespace interlock::cli {
 

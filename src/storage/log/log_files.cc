@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
-#include "storage/failure.h"
+#include "storage/io/failure.h"
 
 namespace interlock::storage {
 namespace {

@@ -9,10 +9,10 @@
 #include <vector>
 
 #include "raft/log_store.h"
+#include "storage/io/worker_thread.h"
 #include "storage/log/segment.h"
 #include "storage/log/segment_pool.h"
-#include "storage/segmented_log_store.h"
-#include "storage/worker_thread.h"
+#include "storage/log/segmented_log_store.h"
 
 namespace interlock::storage {
 

@@ -7,8 +7,8 @@
 #include <cstddef>
 #include <cstring>
 
-#include "storage/checksummed_message.h"
-#include "storage/failure.h"
+#include "storage/io/checksummed_message.h"
+#include "storage/io/failure.h"
 
 namespace interlock::storage {
 namespace {

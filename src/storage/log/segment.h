@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "proto/storage.pb.h"
-#include "storage/file.h"
+#include "storage/io/file.h"
 
 namespace interlock::storage {
 

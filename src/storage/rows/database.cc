@@ -15,8 +15,8 @@
 #include <climits>
 #include <optional>
 
-#include "storage/failure.h"
-#include "storage/file.h"
+#include "storage/io/failure.h"
+#include "storage/io/file.h"
 
 namespace interlock::storage {
 namespace {

@@ -7,10 +7,10 @@
 #include <string_view>
 #include <vector>
 
+#include "storage/io/worker_thread.h"
 #include "storage/rows/database.h"
 #include "storage/rows/layer.h"
 #include "storage/rows/write_buffer.h"
-#include "storage/worker_thread.h"
 
 namespace interlock::storage {
 

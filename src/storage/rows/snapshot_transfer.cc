@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "proto/storage.pb.h"
-#include "storage/checksummed_message.h"
-#include "storage/failure.h"
-#include "storage/file.h"
+#include "storage/io/checksummed_message.h"
+#include "storage/io/failure.h"
+#include "storage/io/file.h"
 #include "storage/rows/database.h"
 
 namespace interlock::storage {

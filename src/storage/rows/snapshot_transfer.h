@@ -5,8 +5,8 @@
 #include <memory>
 
 #include "kv/row_store.h"
-#include "storage/post_function.h"
-#include "storage/worker_thread.h"
+#include "storage/io/post_function.h"
+#include "storage/io/worker_thread.h"
 
 namespace interlock::storage {
 

@@ -7,7 +7,7 @@
 
 #include "net/framing.h"
 #include "proto/operation.pb.h"
-#include "storage/file.h"
+#include "storage/io/file.h"
 #include "unit/net/network_fixture.h"
 
 namespace interlock::net {

@@ -3,7 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
-#include "storage/file.h"
+#include "storage/io/file.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace interlock::node {

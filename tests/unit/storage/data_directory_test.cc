@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "storage/segmented_log_store.h"
+#include "storage/log/segmented_log_store.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace interlock::storage {

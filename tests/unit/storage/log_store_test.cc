@@ -8,9 +8,9 @@
 #include <vector>
 
 #include "base/random.h"
-#include "storage/failure.h"
-#include "storage/file.h"
-#include "storage/segmented_log_store.h"
+#include "storage/io/failure.h"
+#include "storage/io/file.h"
+#include "storage/log/segmented_log_store.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace interlock::storage {

@@ -13,9 +13,9 @@
 
 #include "base/random.h"
 #include "kv/write_batch.h"
-#include "storage/failure.h"
-#include "storage/file.h"
-#include "storage/rocksdb_row_store.h"
+#include "storage/io/failure.h"
+#include "storage/io/file.h"
+#include "storage/rows/rocksdb_row_store.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace interlock::storage {

@@ -12,7 +12,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
-#include "storage/post_function.h"
+#include "storage/io/post_function.h"
 
 namespace interlock::storage {
 

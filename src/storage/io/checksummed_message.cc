@@ -1,4 +1,4 @@
-#include "storage/checksummed_message.h"
+#include "storage/io/checksummed_message.h"
 
 #include <fmt/format.h>
 #include <xxhash.h>
@@ -6,7 +6,7 @@
 #include <bit>
 #include <cstring>
 
-#include "storage/failure.h"
+#include "storage/io/failure.h"
 
 namespace interlock::storage {
 namespace {

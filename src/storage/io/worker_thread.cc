@@ -1,10 +1,10 @@
-#include "storage/worker_thread.h"
+#include "storage/io/worker_thread.h"
 
 #include <pthread.h>
 
 #include <utility>
 
-#include "storage/failure.h"
+#include "storage/io/failure.h"
 
 namespace interlock::storage {
 

@@ -2,8 +2,8 @@
 #include <arpa/inet.h>
 #include <fmt/format.h>
 
-#include "cli/address_parser.h"
 #include "cli/commands.h"
+#include "cli/common/address_parser.h"
 #include "cli/local/local_topology.h"
 #include "cli/proxy/wan_proxy.h"
 

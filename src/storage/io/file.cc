@@ -1,4 +1,4 @@
-#include "storage/file.h"
+#include "storage/io/file.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -10,7 +10,7 @@
 #include <system_error>
 #include <utility>
 
-#include "storage/failure.h"
+#include "storage/io/failure.h"
 
 namespace interlock::storage {
 

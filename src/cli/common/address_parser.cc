@@ -1,4 +1,4 @@
-#include "cli/address_parser.h"
+#include "cli/common/address_parser.h"
 
 #include <fmt/format.h>
 

@@ -1,4 +1,4 @@
-#include "storage/failure.h"
+#include "storage/io/failure.h"
 
 #include <fmt/format.h>
 

@@ -1,4 +1,4 @@
-#include "cli/cluster_directory.h"
+#include "cli/common/cluster_directory.h"
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
@@ -8,7 +8,7 @@
 #include "net/certificates.h"
 #include "net/secrets.h"
 #include "pgwire/scram.h"
-#include "storage/file.h"
+#include "storage/io/file.h"
 
 namespace interlock::cli {
 namespace {

@@ -1,4 +1,4 @@
-#include "cli/sql_connection.h"
+#include "cli/common/sql_connection.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>

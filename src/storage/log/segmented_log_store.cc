@@ -1,12 +1,12 @@
-#include "storage/segmented_log_store.h"
+#include "storage/log/segmented_log_store.h"
 
 #include <mutex>
 #include <utility>
 #include <vector>
 
-#include "storage/file.h"
+#include "storage/io/file.h"
+#include "storage/io/worker_thread.h"
 #include "storage/log/log_files.h"
-#include "storage/worker_thread.h"
 
 namespace interlock::storage {
 namespace {

@@ -1,4 +1,4 @@
-#include "cli/node_health.h"
+#include "cli/common/node_health.h"
 
 #include <fmt/format.h>
 
@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/time.h"
-#include "cli/parallel.h"
+#include "cli/common/parallel.h"
 
 namespace interlock::cli {
 namespace {

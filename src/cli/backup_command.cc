@@ -7,9 +7,9 @@
 #include "base/error.h"
 #include "cli/backup/backup_directory.h"
 #include "cli/commands.h"
+#include "cli/common/parallel.h"
+#include "cli/common/sql_connection.h"
 #include "cli/connection_options.h"
-#include "cli/parallel.h"
-#include "cli/sql_connection.h"
 #include "kv/site_calls.h"
 
 namespace interlock::cli {

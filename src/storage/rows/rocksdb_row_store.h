@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "kv/row_store.h"
-#include "storage/post_function.h"
+#include "storage/io/post_function.h"
 
 namespace interlock::storage {
 

@@ -1,4 +1,4 @@
-#include "storage/rocksdb_row_store.h"
+#include "storage/rows/rocksdb_row_store.h"
 
 #include <fmt/format.h>
 
@@ -9,9 +9,9 @@
 #include <vector>
 
 #include "proto/storage.pb.h"
-#include "storage/checksummed_message.h"
-#include "storage/failure.h"
-#include "storage/file.h"
+#include "storage/io/checksummed_message.h"
+#include "storage/io/failure.h"
+#include "storage/io/file.h"
 #include "storage/rows/layer_stack.h"
 #include "storage/rows/snapshot_transfer.h"
 
