@@ -7,11 +7,9 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
-#include <condition_variable>
-#include <deque>
-#include <mutex>
 #include <utility>
 
+#include "storage/io/callback_queue.h"
 #include "storage/io/checksummed_message.h"
 #include "storage/io/failure.h"
 #include "storage/log/segmented_log_store.h"
@@ -55,34 +53,15 @@ void check_identity(const fs::path& directory, const NodeIdentity& expected) {
   }
 }
 
-// The calling thread stands in for the replica thread, and runs the store's callbacks.
 void install_snapshot(const fs::path& rows_path, const SnapshotSource& snapshot) {
-  std::mutex mutex;
-  std::condition_variable has_callback;
-  std::deque<std::function<void()>> callbacks;  // Guarded by mutex.
-  const auto store = open_row_store(rows_path, {}, [&](std::function<void()> callback) {
-    const std::scoped_lock lock(mutex);
-    callbacks.push_back(std::move(callback));
-    has_callback.notify_one();
-  });
-  bool is_done = false;
-  const auto set_done = [&] { is_done = true; };
-  const auto wait_until_done = [&] {
-    while (!std::exchange(is_done, false)) {
-      std::unique_lock lock(mutex);
-      has_callback.wait(lock, [&] { return !callbacks.empty(); });
-      const auto ready_callbacks = std::exchange(callbacks, {});
-      lock.unlock();
-      for (const auto& callback : ready_callbacks) callback();
-    }
-  };
+  CallbackQueue callbacks;
+  const auto store = open_row_store(rows_path, {}, callbacks.get_post_function());
   const auto writer = store->receive_snapshot();
   snapshot([&](std::string chunk) {
-    writer->write_chunk(std::move(chunk), set_done);
-    wait_until_done();
+    callbacks.wait_for_callback(
+        [&](auto on_written) { writer->write_chunk(std::move(chunk), std::move(on_written)); });
   });
-  writer->install(set_done);
-  wait_until_done();
+  callbacks.wait_for_callback([&](auto on_installed) { writer->install(std::move(on_installed)); });
 }
 
 }  // namespace

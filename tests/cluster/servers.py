@@ -13,6 +13,8 @@ import local_postgresql
 from port_reservation import reserve_ports
 
 COMMAND_TIMEOUT_SECONDS = 300
+PLACEMENT = "WITH (site_column = 'site')"
+RETRYABLE_ERRORS = (psycopg.errors.SerializationFailure, psycopg.errors.DeadlockDetected)
 
 
 class Server:

@@ -6,10 +6,10 @@ import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-import psycopg
 import pytest
 
 from local_cluster import EXECUTABLE, wait_until
+from servers import RETRYABLE_ERRORS
 
 ACCOUNTS_PER_SITE = 20000
 CLIENT_COUNT = 24
@@ -40,7 +40,7 @@ def run_transfers(cluster, client, acknowledged_ids, stop_event):
                         WHERE site = {target} AND id = {account};
                     INSERT INTO transfers VALUES ({log_site}, {transfer_id})""")
                 acknowledged_ids.append(transfer_id)
-            except (psycopg.errors.SerializationFailure, psycopg.errors.DeadlockDetected):
+            except RETRYABLE_ERRORS:
                 pass
 
 

@@ -11,9 +11,7 @@ import pytest
 
 import workload
 from local_cluster import REPOSITORY, wait_until
-
-RETRYABLE_ERRORS = (psycopg.errors.SerializationFailure, psycopg.errors.DeadlockDetected)
-PLACEMENT = "WITH (site_column = 'site')"
+from servers import PLACEMENT, RETRYABLE_ERRORS
 
 
 def commit_with_retries(connection, statements):

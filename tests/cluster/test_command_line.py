@@ -53,10 +53,10 @@ def test_status_lists_every_node_with_the_leader_first(cluster):
                    == ["leader", "follower", "follower"])
 
 
-def test_only_the_owner_can_read_secrets(cluster):
+def test_only_the_owner_can_read_secrets_and_data(cluster):
     paths = [cluster.directory / "password", cluster.directory / "cluster.toml",
-             *cluster.directory.glob("certificates/*.key")]
-    assert len(paths) == 12
+             *cluster.directory.glob("certificates/*"), Path(cluster.get_nodes(1)[0]["data_dir"])]
+    assert len(paths) == 23
     assert [path for path in paths if path.stat().st_mode & 0o077] == []
 
 

@@ -43,13 +43,6 @@ def test_plain_text_is_refused_where_tls_is_required(create_cluster):
     assert fetch_path(cluster, node, "/metrics", credentials, use_tls=True)[0] == 200
 
 
-def test_secrets_and_data_are_private(cluster):
-    cluster.execute("SELECT 1")
-    paths = [cluster.directory / "cluster.toml", *cluster.directory.glob("certificates/*"),
-             cluster.directory / cluster.wait_for_leader(1)["data_dir"]]
-    assert [path for path in paths if path.stat().st_mode & 0o077] == []
-
-
 def test_connection_limit(create_cluster):
     cluster = create_cluster(**SINGLE_NODE,
                              settings=["sql.max_connections=3", "node.gateway_threads=2"])

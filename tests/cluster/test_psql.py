@@ -63,7 +63,7 @@ def test_pgbench_builtin_scripts(cluster):
     for mode in ["simple", "extended", "prepared"]:
         for script in ["select-only", "simple-update", "tpcb-like"]:
             output = cluster.run_client("pgbench", "-M", mode, "-b", script, "-c", 3, "-t", 10,
-                                        "--max-tries", 1000).stdout
+                                        "--max-tries", 1000, site=2).stdout
             assert "processed: 30/30" in output
     ((branch_total,),) = cluster.execute("SELECT sum(bbalance) FROM pgbench_branches")
     assert cluster.execute("SELECT sum(tbalance) FROM pgbench_tellers") == [(branch_total,)]

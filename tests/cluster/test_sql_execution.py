@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-PLACEMENT = "WITH (site_column = 'site')"
+from servers import PLACEMENT, RETRYABLE_ERRORS
 
 
 @pytest.fixture
@@ -150,7 +150,7 @@ def test_index_built_online_has_the_rows_written_meanwhile(cluster, table):
                         DELETE FROM {table} WHERE site = {site} AND id = {key + 1};
                         INSERT INTO {table} VALUES ({site}, {-commit_count}, 0, 'i')""")
                     commit_count += 1
-                except (psycopg.errors.SerializationFailure, psycopg.errors.DeadlockDetected):
+                except RETRYABLE_ERRORS:
                     pass
         return commit_count
 
@@ -165,15 +165,6 @@ def test_index_built_online_has_the_rows_written_meanwhile(cluster, table):
     assert "t_note" in explain(cluster, table, by_index)[1]
     assert (sorted(cluster.execute(by_index.format(t=table)))
             == cluster.execute(f"SELECT site, id, note FROM {table} WHERE note IS NOT NULL"))
-
-
-def test_pgbench_initializes_and_runs_its_default_script(create_cluster):
-    cluster = create_cluster(site_count=2, nodes_per_site=1)
-    cluster.run_client("pgbench", "--initialize")
-    cluster.run_client("pgbench", "--client=2", "--transactions=20", "--max-tries=100", site=2)
-    assert cluster.execute("""
-        SELECT count(*), sum(delta) = (SELECT sum(abalance) FROM pgbench_accounts)
-        FROM pgbench_history""") == [(40, True)]
 
 
 @pytest.mark.parametrize("statement, sqlstate", [

@@ -6,10 +6,9 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from servers import run_cluster
+from servers import PLACEMENT, run_cluster
 
 SCRIPT_DIRECTORY = Path(__file__).with_name("statements")
-PLACEMENT = "WITH (site_column = 'site')"
 
 
 def read_statements(path):

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fuzzer/FuzzedDataProvider.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <optional>
@@ -10,6 +9,7 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "storage/log/log_files.h"
+#include "support/temporary_directory.h"
 
 namespace interlock::storage {
 namespace {
@@ -74,15 +74,12 @@ void check_arbitrary_frames(FuzzedDataProvider& input, const std::filesystem::pa
 }  // namespace interlock::storage
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  const std::filesystem::path directory =
-      std::filesystem::temp_directory_path() / ("interlock-log-fuzzer-" + std::to_string(getpid()));
-  std::filesystem::create_directory(directory);
+  const interlock::support::TemporaryDirectory directory;
   FuzzedDataProvider input(data, size);
   if (input.ConsumeBool()) {
-    interlock::storage::check_damaged_log(input, directory);
+    interlock::storage::check_damaged_log(input, directory.get_path());
   } else {
-    interlock::storage::check_arbitrary_frames(input, directory);
+    interlock::storage::check_arbitrary_frames(input, directory.get_path());
   }
-  std::filesystem::remove_all(directory);
   return 0;
 }

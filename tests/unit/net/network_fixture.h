@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <cstdlib>
 #include <filesystem>
 #include <functional>
 #include <string>
@@ -12,6 +11,7 @@
 #include "net/event_loop.h"
 #include "net/stream.h"
 #include "net/tls.h"
+#include "support/temporary_directory.h"
 
 namespace interlock::net {
 
@@ -39,13 +39,7 @@ struct RecordingStream : StreamHandler {
 // Provides an event loop, and the certificates of a cluster of three nodes.
 class NetworkFixture : public testing::Test {
  protected:
-  NetworkFixture() {
-    std::string pattern = testing::TempDir() + "interlock-net-XXXXXX";
-    CHECK(mkdtemp(pattern.data()) != nullptr);
-    directory = pattern;
-    create_certificates(directory);
-  }
-  ~NetworkFixture() override { std::filesystem::remove_all(directory); }
+  NetworkFixture() { create_certificates(directory); }
 
   static void create_certificates(const std::filesystem::path& path) {
     create_authority(path, cluster_id);
@@ -75,7 +69,8 @@ class NetworkFixture : public testing::Test {
 
   virtual void run_timers(TimePoint) {}
 
-  std::filesystem::path directory;
+  const support::TemporaryDirectory temporary_directory;
+  const std::filesystem::path directory = temporary_directory.get_path();
   EventLoop loop;
 };
 

@@ -7,54 +7,6 @@
 #include "sql/execute/operation_executor.h"
 
 namespace interlock::pgwire {
-namespace {
-
-class MapView final : public kv::TransactionView {
- public:
-  explicit MapView(FakeTransactions::SiteRows& rows) : rows_(rows) {}
-
-  void charge_work(kv::Work) override {}
-
-  bool read_row(std::string_view key, kv::Access, std::string& row) override {
-    const auto entry = rows_.find(std::string(key));
-    if (entry != rows_.end()) row = entry->second;
-    return entry != rows_.end();
-  }
-  void scan_rows(const kv::KeyRange& range, kv::Access, kv::ScanOrder order,
-                 kv::RowVisitor visitor) override {
-    std::vector<std::pair<std::string, std::string>> rows(rows_.lower_bound(range.begin),
-                                                          rows_.lower_bound(range.end));
-    if (order == kv::ScanOrder::descending) std::ranges::reverse(rows);
-    for (const auto& [key, row] : rows) {
-      if (!visitor(key, row)) return;
-    }
-  }
-  void scan_partitions(const kv::KeyRange& range, std::size_t,
-                       kv::PartitionVisitor visitor) override {
-    scan_rows(range, kv::Access::shared, kv::ScanOrder::ascending, [&](auto key, auto row) {
-      visitor(0, key, row);
-      return true;
-    });
-  }
-  void scan_rows_unlocked(const kv::KeyRange& range, kv::RowVisitor visitor) override {
-    scan_rows(range, kv::Access::shared, kv::ScanOrder::ascending, visitor);
-  }
-  std::string find_split_key(const kv::KeyRange& range, std::uint64_t) override {
-    return range.end;
-  }
-  void put_row(std::string_view key, std::string_view row) override {
-    rows_[std::string(key)] = row;
-  }
-  void erase_row(std::string_view key) override { rows_.erase(std::string(key)); }
-  void drop_range(const kv::KeyRange& range) override {
-    rows_.erase(rows_.lower_bound(range.begin), rows_.lower_bound(range.end));
-  }
-
- private:
-  FakeTransactions::SiteRows& rows_;
-};
-
-}  // namespace
 
 class FakeTransactions::Attempt final : public kv::Transaction {
  public:
@@ -98,19 +50,21 @@ class FakeTransactions::Attempt final : public kv::Transaction {
     return result;
   }
 
-  proto::OperationResult execute_operation(const proto::Operation& operation, SiteRows& rows) {
+  proto::OperationResult execute_operation(const proto::Operation& operation,
+                                           support::MapView& rows) {
     for (const proto::VersionCheck& check : operation.version_checks()) {
-      const auto entry = rows.find(check.key());
-      if ((entry == rows.end() ? "" : entry->second) != check.expected_value()) {
+      std::string version;
+      rows.read_row(check.key(), version);
+      if (version != check.expected_value()) {
         throw Error(error_code::stale_catalog, "stale catalog");
       }
     }
-    MapView view(rows);
-    return service_.executor_->execute_operation(operation, view);
+
+    return service_.executor_->execute_operation(operation, rows);
   }
 
   FakeTransactions& service_;
-  std::map<SiteId, SiteRows> rows_;
+  std::map<SiteId, support::MapView> rows_;
   bool is_canceled_ = false;
   std::shared_ptr<int> lifetime_token_ = std::make_shared<int>();
 };

@@ -10,6 +10,7 @@
 
 #include "kv/operation_executor.h"
 #include "kv/transaction_service.h"
+#include "support/map_view.h"
 
 namespace interlock::pgwire {
 
@@ -17,8 +18,6 @@ namespace interlock::pgwire {
 // transactions that write must not overlap.
 class FakeTransactions final : public kv::TransactionService {
  public:
-  using SiteRows = std::map<std::string, std::string>;
-
   FakeTransactions();
 
   std::unique_ptr<kv::Transaction> begin_transaction(std::uint32_t retry_count) override;
@@ -39,7 +38,7 @@ class FakeTransactions final : public kv::TransactionService {
   class Attempt;
 
   std::unique_ptr<kv::OperationExecutor> executor_;
-  std::map<SiteId, SiteRows> committed_;
+  std::map<SiteId, support::MapView> committed_;
   std::deque<std::function<void()>> events_;
 };
 

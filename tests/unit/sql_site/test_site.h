@@ -12,7 +12,7 @@
 #include "sql/execute/raw_operations.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/types/text_format.h"
-#include "unit/sql_site/map_view.h"
+#include "support/map_view.h"
 
 namespace interlock::sql {
 
@@ -85,7 +85,7 @@ struct TestSite {
   }
 
   Table table{.id = 7, .name = "slots", .fixed_site = 1};
-  MapView view;
+  support::MapView view;
   Environment environment;
   std::unique_ptr<kv::OperationExecutor> executor = create_operation_executor();
 };

@@ -2,50 +2,24 @@
 
 #include <gtest/gtest.h>
 
-#include <condition_variable>
-#include <cstdlib>
-#include <deque>
 #include <filesystem>
 #include <functional>
-#include <mutex>
 #include <string>
 
-#include "base/check.h"
 #include "base/error.h"
-#include "storage/io/post_function.h"
+#include "storage/io/callback_queue.h"
+#include "support/temporary_directory.h"
 
 namespace interlock::storage {
 
 // Provides a temporary directory, and makes the test's thread the replica thread.
 class StorageFixture : public testing::Test {
  protected:
-  StorageFixture() {
-    std::string pattern = testing::TempDir() + "interlock-storage-XXXXXX";
-    CHECK(mkdtemp(pattern.data()) != nullptr);
-    directory = pattern;
-  }
-  ~StorageFixture() override { std::filesystem::remove_all(directory); }
-
-  PostFunction get_post_function() {
-    return [this](std::function<void()> callback) {
-      const std::lock_guard lock(mutex_);
-      callbacks_.push_back(std::move(callback));
-      has_callback_.notify_one();
-    };
-  }
+  PostFunction get_post_function() { return callbacks_.get_post_function(); }
 
   // Calls `start` with a callback, and runs posted callbacks until that one has run.
   void wait_for_callback(const std::function<void(std::function<void()>)>& start) {
-    bool is_done = false;
-    start([&] { is_done = true; });
-    while (!is_done) {
-      std::unique_lock lock(mutex_);
-      has_callback_.wait(lock, [this] { return !callbacks_.empty(); });
-      const std::function<void()> callback = std::move(callbacks_.front());
-      callbacks_.pop_front();
-      lock.unlock();
-      callback();
-    }
+    callbacks_.wait_for_callback(start);
   }
 
   // Returns the message of the Error that `action` throws.
@@ -58,12 +32,11 @@ class StorageFixture : public testing::Test {
     return "no error";
   }
 
-  std::filesystem::path directory;
+  const support::TemporaryDirectory temporary_directory;
+  const std::filesystem::path directory = temporary_directory.get_path();
 
  private:
-  std::mutex mutex_;
-  std::condition_variable has_callback_;
-  std::deque<std::function<void()>> callbacks_;
+  CallbackQueue callbacks_;
 };
 
 }  // namespace interlock::storage

@@ -11,7 +11,7 @@
 
 #include "kv/operation_executor.h"
 
-namespace interlock::sql {
+namespace interlock::support {
 
 // A view of a map, with no locks and no rollback.
 class MapView : public kv::TransactionView, public kv::RowReader {
@@ -82,4 +82,4 @@ class MapView : public kv::TransactionView, public kv::RowReader {
   std::vector<kv::KeyRange> scanned_ranges;
 };
 
-}  // namespace interlock::sql
+}  // namespace interlock::support
