@@ -96,9 +96,9 @@ ReplicaReport ReplicaThread::get_report() const {
   return report_;
 }
 
-void ReplicaThread::send_message(NodeAddress destination, site::Lane lane,
+void ReplicaThread::send_message(NodeAddress destination, site::StreamKind stream_kind,
                                  const proto::PeerMessage& message) {
-  network_.send_message(destination, static_cast<std::uint8_t>(lane), message);
+  network_.send_message(destination, static_cast<std::uint8_t>(stream_kind), message);
 }
 
 void ReplicaThread::send_gateway_reply(proto::GatewayReply reply) {

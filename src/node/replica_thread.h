@@ -45,7 +45,7 @@ class ReplicaThread final : private site::ReplicaEnvironment {
 
  private:
   TimePoint get_time() const override { return net::read_clock(); }
-  void send_message(NodeAddress destination, site::Lane lane,
+  void send_message(NodeAddress destination, site::StreamKind stream_kind,
                     const proto::PeerMessage& message) override;
   void send_gateway_reply(proto::GatewayReply reply) override;
   void run_in_background(std::function<void()> work, std::function<void()> on_done) override;

@@ -21,14 +21,14 @@ class Value {
   bool parse_boolean() const {
     bool result = false;
     if (text_ == "on" || text_ == "off") return text_ == "on";
-    if (!absl::SimpleAtob(std::string(text_), &result)) reject("true or false");
+    if (!absl::SimpleAtob(std::string(text_), &result)) throw_invalid_value("true or false");
     return result;
   }
 
   std::size_t parse_integer(std::size_t minimum, std::size_t maximum) const {
     std::size_t result = 0;
     if (!absl::SimpleAtoi(std::string(text_), &result) || result < minimum || result > maximum) {
-      reject(fmt::format("an integer from {} to {}", minimum, maximum));
+      throw_invalid_value(fmt::format("an integer from {} to {}", minimum, maximum));
     }
     return result;
   }
@@ -37,7 +37,7 @@ class Value {
     double result = 0;
     if (!absl::SimpleAtod(std::string(text_), &result) ||
         !(result >= minimum && result <= maximum)) {
-      reject(fmt::format("a number from {} to {}", minimum, maximum));
+      throw_invalid_value(fmt::format("a number from {} to {}", minimum, maximum));
     }
     return result;
   }
@@ -45,14 +45,15 @@ class Value {
   // Returns the index of the text in `choices`.
   std::size_t parse_choice(std::initializer_list<std::string_view> choices) const {
     const auto* choice = std::ranges::find(choices, text_);
-    if (choice == choices.end()) reject(fmt::format("one of {}", fmt::join(choices, ", ")));
+    if (choice == choices.end())
+      throw_invalid_value(fmt::format("one of {}", fmt::join(choices, ", ")));
     return choice - choices.begin();
   }
 
   std::string get_text() const { return std::string(text_); }
 
  private:
-  [[noreturn]] void reject(std::string_view expected) const {
+  [[noreturn]] void throw_invalid_value(std::string_view expected) const {
     throw_error(error_code::invalid_parameter_value, "setting {} is \"{}\", expected {}", key_,
                 text_, expected);
   }

@@ -29,7 +29,7 @@ void write_copy_complete(std::string& output, std::uint64_t row_count) {
 }
 
 // Returns false after CopyDone.
-bool feed_reader(const Message& message, CopyReader& reader) {
+bool pass_message_to_reader(const Message& message, CopyReader& reader) {
   switch (message.type) {
     case frontend::copy_data:
       reader.append_input(message.body);
@@ -82,7 +82,7 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
       co_await stream_.read_batch();
       unread = stream_.get_batch();
     }
-    has_more_data = feed_reader(unread.front(), reader);
+    has_more_data = pass_message_to_reader(unread.front(), reader);
     chunk_bytes += unread.front().body.size();
     while (reader.read_row(values, session_.get_environment())) {
       if (chunk_bytes < max_chunk_bytes && values.size() < max_chunk_value_count) continue;

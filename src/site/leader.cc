@@ -265,7 +265,7 @@ void Leader::send_heartbeat(SiteId site) {
   *context_.outbox.get_message(site).mutable_heartbeat() = message.heartbeat();
   for (NodeId node = 1; node <= resources_.options.node_counts[site - 1]; ++node) {
     if (node != context_.directory.get_leader(site)) {
-      send_to_node({site, node}, Lane::control, message);
+      send_to_node({site, node}, StreamKind::control, message);
     }
   }
 }
@@ -275,15 +275,17 @@ void Leader::send_messages() {
       ~txn::get_site_bit(context_.site), [this](SiteId site, auto message, bool is_bulk) {
         const NodeId leader = context_.directory.get_leader(site);
         if (leader == 0) return;
-        send_to_node({site, leader}, is_bulk ? Lane::bulk : Lane::control, std::move(message));
+        send_to_node({site, leader}, is_bulk ? StreamKind::bulk : StreamKind::control,
+                     std::move(message));
       });
 }
 
-void Leader::send_to_node(NodeAddress destination, Lane lane, proto::SiteMessage message) {
+void Leader::send_to_node(NodeAddress destination, StreamKind stream_kind,
+                          proto::SiteMessage message) {
   stamp_message(message);
   proto::PeerMessage envelope;
   *envelope.mutable_site() = std::move(message);
-  resources_.environment.send_message(destination, lane, envelope);
+  resources_.environment.send_message(destination, stream_kind, envelope);
 }
 
 void Leader::stamp_message(proto::SiteMessage& message) const {

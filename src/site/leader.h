@@ -61,7 +61,7 @@ class Leader {
   void sweep();
   void advance_tuner();
   void send_heartbeat(SiteId site);
-  void send_to_node(NodeAddress destination, Lane lane, proto::SiteMessage message);
+  void send_to_node(NodeAddress destination, StreamKind stream_kind, proto::SiteMessage message);
   void stamp_message(proto::SiteMessage& message) const;
 
   const LeaderResources resources_;

@@ -21,8 +21,8 @@ constexpr Duration delivery_timeout = 700ms;  // The next leader delivers the re
 constexpr Duration handover_timeout = 3s;
 constexpr std::size_t arena_block_bytes = std::size_t{64} << 10;
 
-Lane choose_lane(std::size_t byte_count) {
-  return byte_count > txn::max_control_bytes ? Lane::bulk : Lane::control;
+StreamKind choose_stream_kind(std::size_t byte_count) {
+  return byte_count > txn::max_control_bytes ? StreamKind::bulk : StreamKind::control;
 }
 
 class ReplicaImpl final : public Replica, private raft::StateMachine {
@@ -42,7 +42,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
             {[this](NodeId node, proto::RaftMessage message, bool is_bulk) {
                proto::PeerMessage envelope;
                *envelope.mutable_raft() = std::move(message);
-               send_within_site(node, is_bulk ? Lane::bulk : Lane::control, envelope);
+               send_within_site(node, is_bulk ? StreamKind::bulk : StreamKind::control, envelope);
              },
              [this](std::string_view message) { environment_.log_event(message); }})) {}
 
@@ -62,10 +62,10 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     gateway_incarnations_[request.gateway().index()] = request.gateway().incarnation();
     if (leader_) return leader_->receive_gateway_request(std::move(request));
     if (leader_node_ == 0 || leader_node_ == options_.address.node) return;
-    const Lane lane = choose_lane(txn::estimate_size(request.round()));
+    const StreamKind stream_kind = choose_stream_kind(txn::estimate_size(request.round()));
     proto::PeerMessage envelope;
     *envelope.mutable_gateway_request() = std::move(request);
-    send_within_site(leader_node_, lane, envelope);
+    send_within_site(leader_node_, stream_kind, envelope);
   }
 
   void process_pending_work() override {
@@ -166,11 +166,11 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     reply.set_gateway_index(gateway.index());
     reply.set_incarnation(gateway.incarnation());
     if (gateway.node() == options_.address.node) return send_to_local_gateway(std::move(reply));
-    const Lane lane = choose_lane(reply.has_call() ? reply.ByteSizeLong()
-                                                   : txn::estimate_size(reply.round().results()));
+    const StreamKind stream_kind = choose_stream_kind(
+        reply.has_call() ? reply.ByteSizeLong() : txn::estimate_size(reply.round().results()));
     proto::PeerMessage envelope;
     *envelope.mutable_gateway_reply() = std::move(reply);
-    send_within_site(gateway.node(), lane, envelope);
+    send_within_site(gateway.node(), stream_kind, envelope);
   }
 
   // Drops the replies for gateways from before a restart, which a log replay produces.
@@ -181,8 +181,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     }
   }
 
-  void send_within_site(NodeId node, Lane lane, const proto::PeerMessage& message) {
-    environment_.send_message({options_.address.site, node}, lane, message);
+  void send_within_site(NodeId node, StreamKind stream_kind, const proto::PeerMessage& message) {
+    environment_.send_message({options_.address.site, node}, stream_kind, message);
   }
 
   void continue_stop() {

@@ -19,7 +19,7 @@
 namespace interlock::site {
 
 // Bulk messages use their own stream, so that they do not delay votes and heartbeats.
-enum class Lane { control, bulk };
+enum class StreamKind { control, bulk };
 
 struct ReplicaOptions {
   NodeAddress address;
@@ -35,7 +35,7 @@ class ReplicaEnvironment {
   virtual ~ReplicaEnvironment() = default;
   virtual TimePoint get_time() const = 0;
   // Best effort: the message may be lost, delayed, reordered or repeated.
-  virtual void send_message(NodeAddress destination, Lane lane,
+  virtual void send_message(NodeAddress destination, StreamKind stream_kind,
                             const proto::PeerMessage& message) = 0;
   // Queues `reply` for the gateway of this node that reply.gateway_index() names.
   virtual void send_gateway_reply(proto::GatewayReply reply) = 0;

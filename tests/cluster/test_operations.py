@@ -13,7 +13,7 @@ def site(create_cluster):
     return cluster
 
 
-def lose_disk(cluster, node):
+def erase_disk(cluster, node):
     cluster.run_command("kill", site=1, node=node)
     shutil.rmtree(cluster.directory / f"site1-node{node}")
 
@@ -25,13 +25,13 @@ def check_rows(cluster):
 
 def test_replacing_every_node_in_turn_keeps_the_data(site):
     for node in (1, 2, 3):
-        lose_disk(site, node)
+        erase_disk(site, node)
         site.run_command("restart", site=1, node=node)
         check_rows(site)
 
 
 def test_restarting_a_whole_site_with_one_empty_disk_keeps_the_data(site):
-    lose_disk(site, 1)
+    erase_disk(site, 1)
     site.run_command("restart", site=1)
     check_rows(site)
 
@@ -41,7 +41,7 @@ def test_forced_recovery_continues_from_the_last_disk(site):
     empty_node, missing_node = {1, 2, 3} - {leader}
     site.kill_all_nodes()
     for node in (empty_node, missing_node):
-        lose_disk(site, node)
+        erase_disk(site, node)
     site.run_command("restart", site=1, node=empty_node)
     site.run_command("restart", "--force-recovery", site=1, node=leader)
     site.wait_for_leader(1)

@@ -29,7 +29,8 @@ Network::Network(Context& context, const Scenario& scenario, DeliverFunction del
   }
 }
 
-void Network::send_message(Link link, site::Lane lane, const proto::PeerMessage& message) {
+void Network::send_message(Link link, site::StreamKind stream_kind,
+                           const proto::PeerMessage& message) {
   if (send_observer_) send_observer_(link, message);
   LinkState& state = links_.at(link);
   const TimePoint now = context_.get_time();
@@ -48,7 +49,7 @@ void Network::send_message(Link link, site::Lane lane, const proto::PeerMessage&
     }
     arrival_time = std::max(arrival_time, fault.hold_until + latency);
   }
-  TimePoint& last_arrival_time = state.last_arrival_times.at(static_cast<std::size_t>(lane));
+  TimePoint& last_arrival_time = state.last_arrival_times.at(static_cast<std::size_t>(stream_kind));
   last_arrival_time = std::max(last_arrival_time, arrival_time);
   schedule_delivery(link, last_arrival_time, message);
 }

@@ -23,7 +23,8 @@ struct LinkFault {
   TimePoint hold_until{};
 };
 
-// One-way links between all nodes. Without a fault, each lane of a link delivers once and in order.
+// One-way links between all nodes. Without a fault, each stream_kind of a link delivers once and in
+// order.
 class Network {
  public:
   using Link = std::pair<NodeAddress, NodeAddress>;  // Source and destination.
@@ -31,7 +32,7 @@ class Network {
 
   Network(Context& context, const Scenario& scenario, DeliverFunction deliver);
 
-  void send_message(Link link, site::Lane lane, const proto::PeerMessage& message);
+  void send_message(Link link, site::StreamKind stream_kind, const proto::PeerMessage& message);
 
   // Calls `observer` for each message, from within the sender's process.
   void set_send_observer(std::function<void(Link, const proto::PeerMessage&)> observer) {
@@ -46,7 +47,7 @@ class Network {
  private:
   struct LinkState {
     Duration latency;
-    std::array<TimePoint, 2> last_arrival_times;          // For each lane.
+    std::array<TimePoint, 2> last_arrival_times;          // For each stream_kind.
     std::vector<std::pair<LinkFault, TimePoint>> faults;  // With their end times.
   };
 

@@ -120,9 +120,9 @@ void Process::stop_gracefully(std::function<void()> on_stopped) {
   });
 }
 
-void Process::send_message(NodeAddress destination, site::Lane lane,
+void Process::send_message(NodeAddress destination, site::StreamKind stream_kind,
                            const proto::PeerMessage& message) {
-  if (*is_alive_) network_.send_message({machine_.address, destination}, lane, message);
+  if (*is_alive_) network_.send_message({machine_.address, destination}, stream_kind, message);
 }
 
 void Process::send_gateway_reply(proto::GatewayReply reply) {

@@ -54,7 +54,7 @@ class Process final : site::ReplicaEnvironment, txn::GatewayEnvironment, pgwire:
   class ClientTransport;
 
   TimePoint get_time() const override { return machine_.clock.get_time(); }
-  void send_message(NodeAddress destination, site::Lane lane,
+  void send_message(NodeAddress destination, site::StreamKind stream_kind,
                     const proto::PeerMessage& message) override;
   void send_gateway_reply(proto::GatewayReply reply) override;
   void run_in_background(std::function<void()> work, std::function<void()> on_done) override;

@@ -57,7 +57,7 @@ class Simulation {
     wait_for_convergence();
     start_task(wait_for_idle_sites());
     wait_for_tasks("locks left: a site still has locks or transactions", 10s);
-    for (TransactionClient& client : clients_) start_task(client.settle_outcomes());
+    for (TransactionClient& client : clients_) start_task(client.resolve_outcomes());
     wait_for_tasks("in doubt: pg_xact_status() gives no definite answer", 30s);
     start_task(schema_client_.check_schema());
     wait_for_tasks("unavailable: the schema cannot be read", 30s);

@@ -64,7 +64,7 @@ Task<> TransactionClient::run_audit(TimePoint end_time, bool is_writer) {
   }
 }
 
-Task<> TransactionClient::settle_outcomes() {
+Task<> TransactionClient::resolve_outcomes() {
   while (!unsettled_.empty()) {
     const bool is_settled = co_await query_status(unsettled_.back());
     if (is_settled) {

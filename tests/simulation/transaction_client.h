@@ -31,7 +31,7 @@ class TransactionClient {
   // Writes or reads the audited row until `end_time`.
   Task<> run_audit(TimePoint end_time, bool is_writer);
   // Asks pg_xact_status() about the transactions that are left, until each answer is definite.
-  Task<> settle_outcomes();
+  Task<> resolve_outcomes();
   // Reads everything in one transaction, repeating it until it commits.
   Task<> read_final_state();
 

@@ -50,7 +50,7 @@ class TemporaryCluster {
     std::filesystem::remove_all(cluster_.get_directory().get_path());
   }
 
-  const LocalCluster& get() const { return cluster_; }
+  const LocalCluster& get_cluster() const { return cluster_; }
 
  private:
   LocalCluster cluster_;
@@ -176,7 +176,7 @@ void run_demo(const DemoOptions& options) {
       isatty(STDOUT_FILENO) != 0 ? interactive_duration_seconds : batch_duration_seconds);
 
   const TemporaryCluster temporary_cluster(options.cluster);
-  const LocalCluster& cluster = temporary_cluster.get();
+  const LocalCluster& cluster = temporary_cluster.get_cluster();
   fmt::print("Starting a cluster in {}\n", cluster.get_directory().get_path().string());
   cluster.start();
   print_connection_help(cluster);

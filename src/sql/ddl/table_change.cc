@@ -126,15 +126,15 @@ class OnlineIndexBuild {
 
     std::exception_ptr failure;
     try {
-      co_await run_step(&OnlineIndexBuild::validate);
-      while (!spans_.empty()) co_await run_step(&OnlineIndexBuild::backfill);
-      co_await run_step(&OnlineIndexBuild::publish);
+      co_await run_step(&OnlineIndexBuild::validate_existing_rows);
+      while (!spans_.empty()) co_await run_step(&OnlineIndexBuild::backfill_next_chunk);
+      co_await run_step(&OnlineIndexBuild::publish_index);
       co_return;
     } catch (const Error&) {
       failure = std::current_exception();
     }
     try {
-      co_await run_step(&OnlineIndexBuild::revert);
+      co_await run_step(&OnlineIndexBuild::remove_index);
     } catch (const Error& error) {
       context_.get_session().add_notice(fmt::format(
           "index \"{}\" could not be removed: {}", edit_.table.indexes.back().name, error.message));
@@ -158,22 +158,22 @@ class OnlineIndexBuild {
     }
   }
 
-  Task<> validate() {
+  Task<> validate_existing_rows() {
     edit_.table.name = get_indexed_table(context_.get_catalog(), key_space_)->name;
     return validate_rows(context_, runner_, edit_);
   }
 
-  Task<> backfill() {
+  Task<> backfill_next_chunk() {
     return backfill_chunk(context_, runner_, key_space_, online_chunk_row_count, spans_);
   }
 
-  Task<> publish() {
+  Task<> publish_index() {
     Table table = *get_indexed_table(context_.get_catalog(), key_space_);
     table.indexes[find_index_position(table, key_space_)].state = IndexState::ready;
     return put_table(std::move(table), {});
   }
 
-  Task<> revert() {
+  Task<> remove_index() {
     Table table = *get_indexed_table(context_.get_catalog(), key_space_);
     table.indexes.erase(table.indexes.begin() + find_index_position(table, key_space_));
     for (const std::uint32_t column : edit_.table.indexes.back().columns) {

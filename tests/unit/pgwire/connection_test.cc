@@ -88,14 +88,14 @@ TEST_F(ConnectionTest, ShutdownEndsAnIdleTransactionAtItsTimeout) {
 TEST_F(ConnectionTest, DestructionDropsEveryWait) {
   for (const char* sql : {"SELECT * FROM t", "SELECT * FROM unknown", "SELECT pg_sleep(1)",
                           "SELECT * FROM interlock_sites"}) {
-    TestClient vanishing;
-    start_session(vanishing, *server);
-    vanishing.connection->receive_bytes(encode_query(sql));
-    vanishing.connection.reset();
+    TestClient disconnected;
+    start_session(disconnected, *server);
+    disconnected.connection->receive_bytes(encode_query(sql));
+    disconnected.connection.reset();
     transactions.run_until_idle();
     EXPECT_EQ(transactions.open_transaction_count, 0);
     EXPECT_EQ(server->get_next_deadline(), TimePoint::max());
-    EXPECT_EQ(vanishing.output, "");
+    EXPECT_EQ(disconnected.output, "");
   }
 }
 

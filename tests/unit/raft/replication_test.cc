@@ -100,7 +100,7 @@ TEST(Replication, SlowLargeEntryIsSentOnceAndCausesNoElection) {
     return !envelope.is_bulk;
   };
   site.get_process(1).propose(std::string(std::size_t{2} << 20, 'x'));
-  site.get_process(1).propose("follows on the same lane");
+  site.get_process(1).propose("follows on the same stream_kind");
   site.run_for(3s);
   int payload_count = 0;
   for (const Envelope& envelope : bulk_lane) {

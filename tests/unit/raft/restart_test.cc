@@ -8,7 +8,7 @@
 namespace interlock::raft {
 namespace {
 
-bool elects_leader(TestSite& site) {
+bool can_elect_leader(TestSite& site) {
   return site.run_until([&] { return site.find_leader() != 0; }, 10s);
 }
 
@@ -28,7 +28,7 @@ TEST(Restart, NodeWithOldDiskDoesNotElectLaggingNode) {
   site.get_image(2) = old_image;
   site.start_node(2);
   site.heal_network();
-  EXPECT_FALSE(elects_leader(site));
+  EXPECT_FALSE(can_elect_leader(site));
   site.start_node(1);
   site.wait_for_convergence();
   EXPECT_EQ(site.get_process(3).get_applied_count(), 5);
@@ -111,7 +111,7 @@ TEST(Restart, ReplacedIncarnationIsFenced) {
   site.crash_node(1);
   site.swap_with_spare(2);  // The replaced process resumes, and is not recovering.
   site.heal_network();
-  EXPECT_FALSE(elects_leader(site));
+  EXPECT_FALSE(can_elect_leader(site));
   site.start_node(1);
   site.wait_for_convergence();
   EXPECT_EQ(site.get_process(2).get_applied_count(), 5);
@@ -131,7 +131,7 @@ TEST(Restart, ReplacedIncarnationCatchesUpAfterUnanimousElection) {
   site.run_for(200ms);
   site.crash_node(1);
   site.heal_network();
-  EXPECT_FALSE(elects_leader(site));
+  EXPECT_FALSE(can_elect_leader(site));
   site.start_node(1);
   site.wait_for_convergence();
   EXPECT_EQ(site.get_process(2).get_applied_count(), 5);
@@ -185,7 +185,7 @@ TEST(Restart, EmptyDisksNeverBootstrap) {
       site.get_image(node) = {};
       site.start_node(node);
     }
-    EXPECT_FALSE(elects_leader(site));
+    EXPECT_FALSE(can_elect_leader(site));
   }
 }
 
@@ -195,7 +195,7 @@ TEST(Restart, TwoEmptyDisksNeedForcedRecoveryWhichUsesBestLog) {
   site.wait_for_convergence();
   site.get_image(1) = site.get_image(2) = {};
   for (NodeId node = 1; node <= 3; ++node) site.start_node(node);
-  EXPECT_FALSE(elects_leader(site));
+  EXPECT_FALSE(can_elect_leader(site));
   site.start_node(1, true);
   EXPECT_EQ(site.wait_for_convergence(), 3);
   EXPECT_EQ(site.get_process(1).get_applied_count(), 5);
