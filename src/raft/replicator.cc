@@ -129,7 +129,7 @@ void Replicator::send_messages(std::uint64_t required_sequence) {
     if (received_index_ == sent_index_) {
       probe_deadline_ = node_.now + node_.options.retransmission_timeout;
     } else if (node_.now >= probe_deadline_) {
-      // It follows the entries on their stream_kind, so a rejection means that they are lost, not
+      // It follows the entries on their stream, so a rejection means that they are lost, not
       // slow.
       send_message(create_probe(), received_index_ < last_bulk_index_);
       probe_deadline_ = node_.now + node_.options.retransmission_timeout;

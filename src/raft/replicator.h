@@ -82,8 +82,8 @@ class Replicator {
   LogIndex sent_index_;
   LogIndex received_index_ = 0;
   LogIndex durable_index_ = 0;
-  LogIndex last_bulk_index_ =
-      0;  // Later entries use the bulk stream_kind too, until this one arrives.
+  // Later entries use the bulk stream too, until this one arrives.
+  LogIndex last_bulk_index_ = 0;
   LogIndex sent_admission_index_ = 0;
   std::uint64_t sent_sequence_ = 0;
   std::uint64_t acknowledged_sequence_ = 0;

@@ -23,7 +23,7 @@ struct LinkFault {
   TimePoint hold_until{};
 };
 
-// One-way links between all nodes. Without a fault, each stream_kind of a link delivers once and in
+// One-way links between all nodes. Without a fault, each stream of a link delivers once and in
 // order.
 class Network {
  public:
@@ -47,7 +47,7 @@ class Network {
  private:
   struct LinkState {
     Duration latency;
-    std::array<TimePoint, 2> last_arrival_times;          // For each stream_kind.
+    std::array<TimePoint, 2> last_arrival_times;          // For each stream.
     std::vector<std::pair<LinkFault, TimePoint>> faults;  // With their end times.
   };
 

@@ -33,7 +33,7 @@ class StorageFixture : public testing::Test {
   }
 
   const support::TemporaryDirectory temporary_directory;
-  const std::filesystem::path directory = temporary_directory.get_path();
+  std::filesystem::path directory = temporary_directory.get_path();
 
  private:
   CallbackQueue callbacks_;
