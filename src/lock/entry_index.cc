@@ -8,7 +8,7 @@ namespace {
 
 // Debian's Abseil has a string_view type of its own.
 absl::string_view get_key_space_prefix(std::string_view key) {
-  return {key.data(), std::min(key.size(), kv::key_space_size)};
+  return absl::string_view(key.data(), key.size()).substr(0, kv::key_space_size);
 }
 
 // Returns whether every key in [key, end_key) has the key space prefix of `key`.
