@@ -29,6 +29,9 @@ class RowReader {
 
   // Returns false if `key` is absent.
   virtual bool read_row(std::string_view key, std::string& row) const = 0;
+  // True if `key` is not cached, and such reads currently take too long for the replica thread. A
+  // read_row() on another thread caches it. Only a hint; called on the replica thread.
+  virtual bool needs_prefetch(std::string_view /*key*/) const { return false; }
   virtual void scan_rows(const KeyRange& range, ScanOrder order, RowVisitor visitor) const = 0;
   // Visits `range` as at most `partition_count` partitions, which may run concurrently. Rethrows
   // an exception from `visitor`.

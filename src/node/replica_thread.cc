@@ -9,6 +9,9 @@
 namespace interlock::node {
 namespace {
 
+// They mostly wait for the disk, so the count does not follow the cores.
+constexpr std::size_t prefetch_thread_count = 8;
+
 net::PeerNetworkOptions make_network_options(const NodeOptions& options, const Settings& settings) {
   const NodeConfig& self = options.config.get_node(options.address);
   net::PeerNetworkOptions result{.cluster_id = options.config.cluster_id,
@@ -55,7 +58,8 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
       row_store_(storage::open_row_store(directory_.get_rows_path(), settings.row_store,
                                          make_post_function(loop_))),
       executor_(sql::create_operation_executor()),
-      workers_(settings.worker_thread_count) {
+      workers_(settings.worker_thread_count),
+      prefetch_workers_(prefetch_thread_count) {
   replica_ = site::create_replica(make_replica_options(options, settings), *log_store_, *row_store_,
                                   *executor_, *this);
 }
@@ -108,8 +112,10 @@ void ReplicaThread::send_gateway_reply(proto::GatewayReply reply) {
   channel.push_message(std::move(reply));
 }
 
-void ReplicaThread::run_in_background(std::function<void()> work, std::function<void()> on_done) {
-  workers_.post([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
+void ReplicaThread::run_in_background(txn::WorkKind kind, std::function<void()> work,
+                                      std::function<void()> on_done) {
+  WorkerPool& pool = kind == txn::WorkKind::prefetch ? prefetch_workers_ : workers_;
+  pool.post([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
     work();
     // What `work` captured is destroyed on the replica thread too.
     loop_.post([work = std::move(work), on_done = std::move(on_done)] { on_done(); });

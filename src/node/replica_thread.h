@@ -48,7 +48,8 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   void send_message(NodeAddress destination, site::StreamKind stream_kind,
                     const proto::PeerMessage& message) override;
   void send_gateway_reply(proto::GatewayReply reply) override;
-  void run_in_background(std::function<void()> work, std::function<void()> on_done) override;
+  void run_in_background(txn::WorkKind kind, std::function<void()> work,
+                         std::function<void()> on_done) override;
   void log_event(std::string_view message) override;
 
   void receive_message(NodeAddress source, std::string_view payload);
@@ -66,6 +67,7 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   std::deque<BatchChannel<proto::GatewayReply>> reply_channels_;
   std::unique_ptr<site::Replica> replica_;
   WorkerPool workers_;  // Destroyed before the replica, whose state its work may use.
+  WorkerPool prefetch_workers_;
   std::jthread thread_;
 
   mutable std::mutex report_mutex_;

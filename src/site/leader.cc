@@ -27,9 +27,10 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
           .log = log_,
           .directory = resources.directory,
           .run_in_background =
-              [this](std::function<void()> work, std::function<void()> on_done) {
+              [this](txn::WorkKind kind, std::function<void()> work,
+                     std::function<void()> on_done) {
                 resources_.environment.run_in_background(
-                    std::move(work),
+                    kind, std::move(work),
                     [this, lifetime = std::weak_ptr(lifetime_), on_done = std::move(on_done)] {
                       if (lifetime.expired()) return;
                       update_time();

@@ -15,6 +15,7 @@
 #include "raft/log_store.h"
 #include "raft/replicated_log.h"
 #include "tuner/tuner_options.h"
+#include "txn/work_kind.h"
 
 namespace interlock::site {
 
@@ -40,7 +41,8 @@ class ReplicaEnvironment {
   // Queues `reply` for the gateway of this node that reply.gateway_index() names.
   virtual void send_gateway_reply(proto::GatewayReply reply) = 0;
   // Runs `work` on a worker thread, then `on_done` on the replica thread.
-  virtual void run_in_background(std::function<void()> work, std::function<void()> on_done) = 0;
+  virtual void run_in_background(txn::WorkKind kind, std::function<void()> work,
+                                 std::function<void()> on_done) = 0;
   // Reports a rare event, such as a change of leader, to the operator.
   virtual void log_event(std::string_view message) = 0;
 };

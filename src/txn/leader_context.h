@@ -10,6 +10,7 @@
 #include "txn/round_trip_times.h"
 #include "txn/site_directory.h"
 #include "txn/site_log.h"
+#include "txn/work_kind.h"
 
 namespace interlock::txn {
 
@@ -20,7 +21,8 @@ struct LeaderContext {
   SiteLog& log;
   const SiteDirectory& directory;
   // Runs `work` on a worker thread, then `on_done` on the replica thread unless the term has ended.
-  std::function<void(std::function<void()> work, std::function<void()> on_done)> run_in_background;
+  std::function<void(WorkKind, std::function<void()> work, std::function<void()> on_done)>
+      run_in_background;
   Random random;
   Outbox outbox;
   RoundTripTimes round_trip_times;

@@ -46,6 +46,10 @@ RoundExecutor::RoundExecutor(LeaderContext& context, const BranchMap& branches,
       rows_(rows),
       executor_(executor),
       listener_(listener),
+      prefetcher_(context, rows.get_store(),
+                  [this](TransactionId id) {
+                    if (Branch* branch = find_branch(branches_, id)) continue_round(*branch);
+                  }),
       statistics_(context.site) {}
 
 void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
@@ -61,7 +65,7 @@ void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
   round.is_part_reusable = encoded_part.size() <= max_reused_part_bytes;
   round.is_reserved.resize(round.part->operations_size());
   plan_declared_locks(branch);
-  continue_round(branch);
+  if (!prefetcher_.add_round(branch)) continue_round(branch);
 }
 
 void RoundExecutor::stop_round(Branch& branch) {
@@ -181,6 +185,7 @@ void RoundExecutor::run_on_worker(Branch& branch) {
   }
   auto run = std::make_shared<OperationRun>();
   context_.run_in_background(
+      WorkKind::operation,
       [run, &operation, part = branch.round->part, workspace = branch.workspace,
        &store = rows_.get_store(), &executor = executor_] {
         *run = run_operation_on_store(operation, *workspace, store, executor);
@@ -281,6 +286,7 @@ void RoundExecutor::add_wakeups(const std::vector<lock::Wakeup>& wakeups) {
 }
 
 void RoundExecutor::run_pending_work() {
+  prefetcher_.start_job();
   turn_budget_ = max_inline_work_per_turn;
   while (get_next_deadline() <= context_.now) {
     if (wakeups_.empty()) {

@@ -16,6 +16,7 @@
 #include "txn/committed_rows.h"
 #include "txn/contention_statistics.h"
 #include "txn/leader_context.h"
+#include "txn/row_prefetcher.h"
 
 namespace interlock::txn {
 
@@ -78,6 +79,7 @@ class RoundExecutor {
   const CommittedRows& rows_;
   kv::OperationExecutor& executor_;
   Listener& listener_;
+  RowPrefetcher prefetcher_;
 
   // The last finished part. Parsing into it reuses allocations that are still in the CPU caches.
   std::shared_ptr<proto::Part> spare_part_;

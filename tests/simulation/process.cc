@@ -131,7 +131,8 @@ void Process::send_gateway_reply(proto::GatewayReply reply) {
   });
 }
 
-void Process::run_in_background(std::function<void()> work, std::function<void()> on_done) {
+void Process::run_in_background(txn::WorkKind /*kind*/, std::function<void()> work,
+                                std::function<void()> on_done) {
   const Duration max_delay = context_.random.draw_chance(0.05) ? 300ms : 2ms;
   const Duration delay = context_.draw_duration(10us, max_delay);
   schedule_task(delay, std::move(work));

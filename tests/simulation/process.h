@@ -57,7 +57,8 @@ class Process final : site::ReplicaEnvironment, txn::GatewayEnvironment, pgwire:
   void send_message(NodeAddress destination, site::StreamKind stream_kind,
                     const proto::PeerMessage& message) override;
   void send_gateway_reply(proto::GatewayReply reply) override;
-  void run_in_background(std::function<void()> work, std::function<void()> on_done) override;
+  void run_in_background(txn::WorkKind kind, std::function<void()> work,
+                         std::function<void()> on_done) override;
   void log_event(std::string_view message) override;
   void send_request(proto::GatewayRequest request) override;
   WallTime get_wall_time() const override;

@@ -26,6 +26,8 @@ class MemoryRowStore final : public kv::RowStore {
       : disk_(disk), environment_(environment), queue_(environment), current_(disk) {}
 
   bool read_row(std::string_view key, std::string& row) const override;
+  // True for some keys, so that tests take both paths.
+  bool needs_prefetch(std::string_view key) const override { return key.back() % 4 == 0; }
   void scan_rows(const kv::KeyRange& range, kv::ScanOrder order,
                  kv::RowVisitor visitor) const override;
   void scan_partitions(const kv::KeyRange& range, std::size_t partition_count,

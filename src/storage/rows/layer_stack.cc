@@ -55,12 +55,14 @@ bool LayerStack::read_row(std::string_view key, std::string& row) {
   const std::shared_ptr<const Version> version = version_;
   lock.unlock();
 
+  const auto start_time = ReadLoadMeter::Clock::now();
   for (const auto& layer : version->layers | std::views::drop(1)) {
     result = layer->find_row(hashed_key, row);
     if (result != LookupResult::unknown) break;
   }
   const bool is_present = result == LookupResult::unknown ? version->database->read_row(key, row)
                                                           : result == LookupResult::present;
+  read_load_.record_read(start_time);
 
   const std::size_t cached_bytes = key.size() + (is_present ? row.size() : 0);
   lock.lock();
@@ -74,6 +76,14 @@ bool LayerStack::read_row(std::string_view key, std::string& row) {
     }
   }
   return is_present;
+}
+
+bool LayerStack::needs_prefetch(std::string_view key) {
+  if (!read_load_.is_high()) return false;
+  const HashedKey hashed_key(key);
+  thread_local std::string row;
+  const std::lock_guard lock(mutex_);
+  return active_buffer_->find_row(hashed_key, row) == LookupResult::unknown;
 }
 
 void LayerStack::apply_writes(std::string batch) {

@@ -10,6 +10,7 @@
 #include "storage/io/worker_thread.h"
 #include "storage/rows/database.h"
 #include "storage/rows/layer.h"
+#include "storage/rows/read_load_meter.h"
 #include "storage/rows/write_buffer.h"
 
 namespace interlock::storage {
@@ -34,6 +35,7 @@ class LayerStack {
              WorkerThread& flush_thread);
 
   bool read_row(std::string_view key, std::string& row);
+  bool needs_prefetch(std::string_view key);
   void apply_writes(std::string batch);
   bool is_overloaded() const;
 
@@ -57,6 +59,8 @@ class LayerStack {
 
   const std::size_t buffer_bytes_;
   WorkerThread& flush_thread_;
+
+  ReadLoadMeter read_load_;
 
   mutable std::mutex mutex_;
   // The following members, and the contents of *active_buffer_, are guarded by mutex_.

@@ -81,6 +81,8 @@ class RocksdbRowStore final : public kv::RowStore {
     return layers_.read_row(key, row);
   }
 
+  bool needs_prefetch(std::string_view key) const override { return layers_.needs_prefetch(key); }
+
   void scan_rows(const kv::KeyRange& range, kv::ScanOrder order,
                  kv::RowVisitor visitor) const override {
     const std::shared_ptr<const Version> version = layers_.get_version_for_scan();

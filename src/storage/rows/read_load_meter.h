@@ -1,0 +1,38 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+
+namespace interlock::storage {
+
+// Measures the share of one thread's time that uncached point reads take. Below the threshold,
+// handing them to other threads costs more CPU than it saves; see journal/cpu_per_booking.md.
+// Thread-safe.
+class ReadLoadMeter {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  void record_read(Clock::time_point start_time) {
+    const Clock::time_point now = Clock::now();
+    const Clock::rep busy_ticks = busy_ticks_ += (now - start_time).count();
+    Clock::time_point window_start = window_start_;
+    const Clock::duration elapsed = now - window_start;
+    if (elapsed < window_duration || !window_start_.compare_exchange_strong(window_start, now)) {
+      return;
+    }
+    busy_ticks_ -= busy_ticks;
+    is_high_ = 100 * busy_ticks > threshold_percent * elapsed.count();
+  }
+
+  bool is_high() const { return is_high_; }
+
+ private:
+  static constexpr Clock::duration window_duration = std::chrono::milliseconds(100);
+  static constexpr int threshold_percent = 15;
+
+  std::atomic<Clock::time_point> window_start_;
+  std::atomic<Clock::rep> busy_ticks_ = 0;
+  std::atomic<bool> is_high_ = false;
+};
+
+}  // namespace interlock::storage

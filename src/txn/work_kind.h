@@ -1,0 +1,8 @@
+#pragma once
+
+namespace interlock::txn {
+
+// Each kind of background work has its own threads, so that long operations delay no prefetch.
+enum class WorkKind { operation, prefetch };
+
+}  // namespace interlock::txn
