@@ -10,6 +10,13 @@
 #include "pgwire/connection.h"
 #include "storage/data_directory.h"
 
+// By default jemalloc returns a block of 8 MiB or more to the kernel at once. Each copy of a large
+// commit then faults in new pages on the replica thread, which outlasted the election timeout.
+// See journal/client_paths.md.
+extern "C" {
+const char* malloc_conf = "oversize_threshold:0";
+}
+
 namespace interlock::node {
 namespace {
 

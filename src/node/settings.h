@@ -22,7 +22,7 @@ struct Settings {
   raft::Options raft{.batch_interval = 100us};
   storage::RowStoreOptions row_store;
   std::size_t gateway_thread_count = 0;  // 0 derives it from the core count.
-  std::size_t worker_thread_count = 4;
+  std::size_t worker_thread_count = 8;
   std::size_t max_connection_count = 5000;
   // These two apply under cross-site load (node/turn_pacer.h).
   Duration batch_interval = 500us;

@@ -183,7 +183,8 @@ void Coordinator::start_round(Transaction& transaction) {
 // the same order, which prevents most deadlocks. See journal/lock_scheduling.md.
 void Coordinator::schedule_home_part(Transaction& transaction, Duration longest_round_trip) {
   SiteState* home = transaction.find_site(context_.site);
-  if (home == nullptr || home->part_index < 0) return;
+  if (home == nullptr) return;
+  if (home->part_index < 0 && !(transaction.request.commit() && home->has_writes)) return;
   TimePoint start_time = context_.now + longest_round_trip / 2;
   start_time -= start_time.time_since_epoch() % home_part_granularity;
   if (start_time <= context_.now) return send_execute(transaction, *home);

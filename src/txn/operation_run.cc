@@ -1,6 +1,5 @@
 #include "txn/operation_run.h"
 
-#include <absl/container/btree_set.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -39,6 +38,8 @@ class View final : public kv::TransactionView {
     } catch (const std::exception& exception) {
       run_.error = Error(error_code::internal_error, exception.what());
     }
+    // Frees the rows of a discarded run on this thread.
+    if (run_.error || (!run_.missing_locks.empty() && !run_.can_be_validated)) run_.writes = {};
     return std::move(run_);
   }
 
@@ -72,34 +73,42 @@ class View final : public kv::TransactionView {
   void scan_rows(const kv::KeyRange& range, kv::Access access, kv::ScanOrder order,
                  kv::RowVisitor visitor) override {
     if (!begin_scan(range, access)) return;
-    std::vector<std::string_view> own_keys = collect_own_keys(range);
     const bool is_ascending = order == kv::ScanOrder::ascending;
-    if (!is_ascending) std::ranges::reverse(own_keys);
-
-    auto next_own = own_keys.begin();
+    kv::KeyRange unvisited = range;  // As far as the transaction's own keys are concerned.
+    std::optional<std::string_view> own_key = find_own_key(unvisited, order);
     std::string own_row;
-    const auto visit_next_own = [&] {
-      const std::string_view key = *next_own++;
+    const auto visit_own_key = [&] {
+      const std::string_view key = *own_key;
+      if (is_ascending) {
+        unvisited.begin.assign(key).push_back('\0');
+      } else {
+        unvisited.end = key;
+      }
+      own_key = find_own_key(unvisited, order);
       return !read_row(key, kv::Access::shared, own_row) || visitor(key, own_row);
     };
+
+    bool is_range_empty = true;
     bool should_continue = true;
     store_.scan_rows(range, order, [&](std::string_view key, std::string_view row) {
       check_not_aborted();
-      while (next_own != own_keys.end() && (is_ascending ? *next_own <= key : *next_own >= key)) {
-        const bool replaces_row = *next_own == key;
-        should_continue = visit_next_own();
+      is_range_empty = false;
+      while (own_key && (is_ascending ? *own_key <= key : *own_key >= key)) {
+        const bool replaces_row = *own_key == key;
+        should_continue = visit_own_key();
         if (replaces_row || !should_continue) return should_continue;
       }
       should_continue = visitor(key, row);
       return should_continue;
     });
-    while (should_continue && next_own != own_keys.end()) should_continue = visit_next_own();
+    if (is_range_empty) empty_store_range_ = range;
+    while (should_continue && own_key) should_continue = visit_own_key();
   }
 
   void scan_partitions(const kv::KeyRange& range, std::size_t partition_count,
                        kv::PartitionVisitor visitor) override {
     if (!begin_scan(range, kv::Access::shared)) return;
-    if (!collect_own_keys(range).empty()) {
+    if (find_own_key(range, kv::ScanOrder::ascending)) {
       return scan_rows(range, kv::Access::shared, kv::ScanOrder::ascending,
                        [&](std::string_view key, std::string_view row) {
                          visitor(0, key, row);
@@ -135,7 +144,8 @@ class View final : public kv::TransactionView {
 
  private:
   bool read_committed_row(std::string_view key, std::string& row) {
-    if (inline_rows_ == nullptr) return store_.read_row(key, row);
+    if (inline_rows_ == nullptr)
+      return !empty_store_range_.contains(key) && store_.read_row(key, row);
     charge_work(row_read_work);
     if (!inline_rows_->read_row(key, row)) return false;
     // It counts even if it exceeds the budget, because it has been done.
@@ -179,19 +189,22 @@ class View final : public kv::TransactionView {
     return nullptr;
   }
 
-  // Returns the keys in `range` that the transaction has changed, in ascending order.
-  std::vector<std::string_view> collect_own_keys(const kv::KeyRange& range) const {
-    absl::btree_set<std::string_view> keys;
-    const auto add_keys = [&](const auto& map) {
-      for (auto entry = map.lower_bound(range.begin);
-           entry != map.end() && entry->first < range.end; ++entry) {
-        keys.insert(keys.end(), entry->first);
-      }
+  // Returns the first key of `range`, in `order`, that the transaction has changed.
+  std::optional<std::string_view> find_own_key(const kv::KeyRange& range,
+                                               kv::ScanOrder order) const {
+    const bool is_ascending = order == kv::ScanOrder::ascending;
+    std::optional<std::string_view> first_key;
+    const auto search_map = [&](const auto& map) {
+      auto entry = map.lower_bound(is_ascending ? range.begin : range.end);
+      if (entry == (is_ascending ? map.end() : map.begin())) return;
+      const std::string_view key = (is_ascending ? entry : --entry)->first;
+      if (range.contains(key) && (!first_key || (key < *first_key) == is_ascending))
+        first_key = key;
     };
-    add_keys(run_.writes.get_rows());
-    add_keys(workspace_.writes.get_rows());
-    add_keys(workspace_.writes.get_reservations());
-    return {keys.begin(), keys.end()};
+    search_map(run_.writes.get_rows());
+    search_map(workspace_.writes.get_rows());
+    search_map(workspace_.writes.get_reservations());
+    return first_key;
   }
 
   // Returns false if the lock is missing.
@@ -232,6 +245,7 @@ class View final : public kv::TransactionView {
   const kv::Work budget_;
   kv::Work charged_work_{};
   std::size_t unlocked_read_bytes_ = 0;
+  kv::KeyRange empty_store_range_;  // Locked, and without committed rows.
   std::string_view reservation_key_;
   OperationRun run_;
 };

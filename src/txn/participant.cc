@@ -138,7 +138,7 @@ SealedWrites Participant::seal_writes(Branch& branch) {
     *scratch_locks_.add_reservations() = reservation;
   }
   for (const std::string& key : branch.version_keys) scratch_locks_.add_version_keys(key);
-  return {workspace->writes.encode_writes(), scratch_locks_.SerializeAsString()};
+  return {workspace->writes.take_write_batch(), scratch_locks_.SerializeAsString()};
 }
 
 void Participant::prepare_branch(Branch& branch) {
@@ -273,9 +273,9 @@ std::string Participant::commit_reservations(const SealedWrites& sealed) {
 
 std::string Participant::begin_home_commit(TransactionId id) {
   Branch* branch = find_branch(branches_, id);
-  CHECK(branch != nullptr && branch->state == State::idle);
+  CHECK(branch != nullptr && branch->state == State::idle && !branch->workspace);
   branch->state = State::committing;
-  SealedWrites sealed = branch->workspace ? seal_writes(*branch) : std::move(branch->home_writes);
+  SealedWrites sealed = std::move(branch->home_writes);
   return commit_reservations(sealed) + std::move(sealed.writes);
 }
 

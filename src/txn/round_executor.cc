@@ -80,6 +80,9 @@ void RoundExecutor::continue_round(Branch& branch) {
   while (!round.result.has_error() && round.result.results_size() < round.part->operations_size()) {
     if (!acquire_locks(branch) || !run_next_operation(branch)) return;
   }
+  if (round.request.prepare() && !round.result.has_error() && branch.workspace->writes.is_large()) {
+    return change_writes_on_worker(branch, &WriteBuffer::encode_writes);
+  }
   // A worker's copy of the pointer may outlive its run, but is not used after it.
   if (round.is_part_reusable) spare_part_ = std::move(round.part);
   round.part.reset();
@@ -144,16 +147,12 @@ bool RoundExecutor::run_next_operation(Branch& branch) {
     return true;
   }
   if (const auto run = std::move(round.unvalidated_run); run && are_reads_current(*run, rows_)) {
-    accept_run(branch, std::move(*run));
-    return true;
+    return accept_run(branch, std::move(*run));
   }
   if (!operation.is_bulk()) {
     OperationRun run =
         run_operation_inline(operation, *branch.workspace, rows_, executor_, turn_budget_);
-    if (!run.needs_worker || !run.missing_locks.empty()) {
-      accept_run(branch, std::move(run));
-      return true;
-    }
+    if (!run.needs_worker || !run.missing_locks.empty()) return accept_run(branch, std::move(run));
   }
   run_on_worker(branch);
   return false;
@@ -192,28 +191,42 @@ void RoundExecutor::run_on_worker(Branch& branch) {
       },
       [this, run, id = branch.id] {
         Branch* waiting = find_branch(branches_, id);
-        if (waiting == nullptr) return;
-        accept_run(*waiting, std::move(*run));
-        continue_round(*waiting);
+        if (waiting != nullptr && accept_run(*waiting, std::move(*run))) continue_round(*waiting);
       });
 }
 
-void RoundExecutor::accept_run(Branch& branch, OperationRun run) {
+void RoundExecutor::change_writes_on_worker(Branch& branch,
+                                            std::function<void(WriteBuffer&)> change) {
+  context_.run_in_background(
+      [change = std::move(change), workspace = branch.workspace] { change(workspace->writes); },
+      [this, id = branch.id] {
+        if (Branch* waiting = find_branch(branches_, id)) continue_round(*waiting);
+      });
+}
+
+bool RoundExecutor::accept_run(Branch& branch, OperationRun run) {
   RoundProgress& round = *branch.round;
   if (!run.missing_locks.empty()) {
     plan_missing_locks(branch, std::exchange(run.missing_locks, {}));
     if (run.can_be_validated)
       round.unvalidated_run = std::make_unique<OperationRun>(std::move(run));
-    return;
+    return true;
   }
   round.result_byte_count += run.result.data().size();
   if (round.result_byte_count > kv::max_transaction_bytes) run.error = make_result_size_error();
   if (run.error) {
     *round.result.mutable_error() = kv::encode_error(*run.error);
-    return;
+    return true;
+  }
+  *round.result.add_results() = std::move(run.result);
+  if (run.writes.is_large()) {
+    change_writes_on_worker(branch,
+                            [later = std::make_shared<WriteBuffer>(std::move(run.writes))](
+                                WriteBuffer& writes) { writes.merge_buffer(std::move(*later)); });
+    return false;
   }
   branch.workspace->writes.merge_buffer(std::move(run.writes));
-  *round.result.add_results() = std::move(run.result);
+  return true;
 }
 
 void RoundExecutor::begin_wait(Branch& branch) {

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -61,11 +62,13 @@ class RoundExecutor {
   // These return false if the round must not continue now: it waits, or it has been aborted.
   bool acquire_locks(Branch& branch);
   bool run_next_operation(Branch& branch);
+  bool accept_run(Branch& branch, OperationRun run);
 
   void finish_lock_step(Branch& branch, lock::LockStatus status);
   bool has_current_versions(const Branch& branch, const proto::Operation& operation) const;
   void run_on_worker(Branch& branch);
-  void accept_run(Branch& branch, OperationRun run);
+  // Runs `change` on a worker thread, then continues the round.
+  void change_writes_on_worker(Branch& branch, std::function<void(WriteBuffer&)> change);
 
   void begin_wait(Branch& branch);
   void end_wait(Branch& branch);

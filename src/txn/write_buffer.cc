@@ -31,17 +31,20 @@ void WriteBuffer::merge_buffer(WriteBuffer later) {
   byte_count_ += later.byte_count_;
 }
 
-std::string WriteBuffer::encode_writes() const {
-  std::string batch;
-  batch.reserve(byte_count_ + 4 * rows_.size());
-  for (const auto& [key, row] : rows_) {
-    kv::append_write(batch, row ? kv::Write{kv::WriteKind::put, key, *row}
-                                : kv::Write{kv::WriteKind::erase, key, {}});
+void WriteBuffer::encode_writes() {
+  if (encoded_writes_.empty()) encoded_writes_.reserve(byte_count_ + 4 * rows_.size());
+  for (const auto& [key, row] : std::exchange(rows_, {})) {
+    kv::append_write(encoded_writes_, row ? kv::Write{kv::WriteKind::put, key, *row}
+                                          : kv::Write{kv::WriteKind::erase, key, {}});
   }
-  for (const kv::KeyRange& range : dropped_ranges_) {
-    kv::append_write(batch, {kv::WriteKind::erase_range, range.begin, range.end});
+  for (const kv::KeyRange& range : std::exchange(dropped_ranges_, {})) {
+    kv::append_write(encoded_writes_, {kv::WriteKind::erase_range, range.begin, range.end});
   }
-  return batch;
+}
+
+std::string WriteBuffer::take_write_batch() {
+  encode_writes();
+  return std::exchange(encoded_writes_, {});
 }
 
 }  // namespace interlock::txn

@@ -32,15 +32,27 @@ class WriteBuffer {
   const RowMap& get_rows() const { return rows_; }
   const ReservationMap& get_reservations() const { return reservations_; }
   std::size_t get_byte_count() const { return byte_count_; }
-  bool empty() const { return rows_.empty() && reservations_.empty() && dropped_ranges_.empty(); }
+  bool empty() const {
+    return rows_.empty() && encoded_writes_.empty() && reservations_.empty() &&
+           dropped_ranges_.empty();
+  }
 
-  // Returns the rows and dropped ranges as a write batch.
-  std::string encode_writes() const;
+  // True if encoding, merging or freeing the rows takes too long for the replica thread.
+  bool is_large() const {
+    return rows_.size() > 4096 || (!rows_.empty() && byte_count_ > (1 << 20));
+  }
+
+  // Converts the rows and dropped ranges to a write batch. No row may be read or written
+  // afterwards.
+  void encode_writes();
+  // Calls encode_writes(), and removes the batch.
+  std::string take_write_batch();
 
  private:
   RowMap rows_;
   ReservationMap reservations_;
   std::vector<kv::KeyRange> dropped_ranges_;
+  std::string encoded_writes_;
   std::size_t byte_count_ = 0;  // Counts replaced rows too.
 };
 

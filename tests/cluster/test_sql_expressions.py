@@ -115,7 +115,8 @@ EXPRESSIONS = {
     "time_arithmetic": expand("{} {} {}", TIMES, "+-", TIMES + ["30", "'1 day'"])
     + expand("{} {} {}", TIMES[-2:], "*/", ["3", "0", "0.3", "(-7.5)", "1e12"])
     + expand("{} AT TIME ZONE '{}'", TIMES[1:4], ["UTC", "Asia/Kolkata", "PST", "UTC+3", "Mars"])
-    + ["date '2027-01-31' + 2147483647", "timestamp 'infinity' + interval '1 day'",
+    + ["interval '2027-01-31'", "date '2027-01-31' + 2147483647",
+       "timestamp 'infinity' + interval '1 day'",
        "to_timestamp(1800000000.5)", "make_date(2027, 2, 28)", "make_date(2027, 2, 29)",
        "interval '1 month' = interval '30 days'", "now() = current_timestamp",
        "current_date = now()::date", "'today'::date = current_date"],

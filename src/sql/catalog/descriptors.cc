@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "proto/catalog.pb.h"
 #include "sql/expression/expression_builder.h"
+#include "sql/expression/row_id.h"
 #include "sql/types/row_encoding.h"
 
 namespace interlock::sql {
@@ -85,7 +86,7 @@ Column make_hidden_key_column() {
   return {.name = "row_id",
           .type = TypeId::uuid,
           .is_not_null = true,
-          .default_value = make_call("interlock_generate_row_id", {}),
+          .default_value = make_call(row_id_function_name, {}),
           .is_hidden = true};
 }
 

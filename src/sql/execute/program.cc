@@ -12,6 +12,7 @@
 #include "sql/execute/operation_format.h"
 #include "sql/execute/reservation_rule.h"
 #include "sql/execute/row_codec.h"
+#include "sql/expression/row_id.h"
 #include "sql/types/row_encoding.h"
 
 namespace interlock::sql {
@@ -132,6 +133,10 @@ std::optional<KeySpan> Program::find_bulk_insert_span(const Arguments& arguments
     Row& row = end_rows.emplace_back(table_->columns.size());
     for (const std::uint32_t column : table_->get_primary_key().columns) {
       const Expression& expression = definition_.series_columns[column];
+      if (is_row_id_generator(expression)) {
+        row[column] = get_row_id_bound(environment, /*is_upper=*/index > 0);
+        continue;
+      }
       if (is_volatile(expression)) return std::nullopt;
       try {
         row[column] =

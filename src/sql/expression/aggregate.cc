@@ -165,7 +165,8 @@ void Aggregator::add_row(const EvaluationContext& context) {
   Group& group = find_group(key_values_);
   for (std::size_t index = 0; index < aggregates_.size(); ++index) {
     const Aggregate& aggregate = aggregates_[index];
-    const Value input = evaluate_expression(aggregate.argument, context);
+    const Operand operand(aggregate.argument, context);
+    const Value& input = *operand;
     if (input.is_null()) continue;
     State& state = group.states[index];
     if (aggregate.is_distinct) {
@@ -192,11 +193,19 @@ void Aggregator::merge_partial_row(std::span<const Value> partial_row) {
   }
 }
 
+std::vector<std::pair<std::string_view, const Aggregator::Group*>> Aggregator::sort_groups() const {
+  std::vector<std::pair<std::string_view, const Group*>> groups;
+  groups.reserve(groups_.size());
+  for (const auto& [key, group] : groups_) groups.emplace_back(key, &group);
+  std::ranges::sort(groups);
+  return groups;
+}
+
 std::vector<Row> Aggregator::get_partial_rows() const {
   std::vector<Row> rows;
-  for (const auto& [key, group] : groups_) {
-    Row& row = rows.emplace_back(group.keys);
-    for (const State& state : group.states) {
+  for (const auto& [key, group] : sort_groups()) {
+    Row& row = rows.emplace_back(group->keys);
+    for (const State& state : group->states) {
       row.emplace_back(state.count);
       row.push_back(state.get_partial_value());
     }
@@ -206,10 +215,10 @@ std::vector<Row> Aggregator::get_partial_rows() const {
 
 std::vector<Row> Aggregator::get_final_rows() const {
   std::vector<Row> rows;
-  for (const auto& [key, group] : groups_) {
-    Row& row = rows.emplace_back(group.keys);
+  for (const auto& [key, group] : sort_groups()) {
+    Row& row = rows.emplace_back(group->keys);
     for (std::size_t index = 0; index < aggregates_.size(); ++index) {
-      row.push_back(group.states[index].get_result(aggregates_[index]));
+      row.push_back(group->states[index].get_result(aggregates_[index]));
     }
   }
   return rows;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
@@ -69,10 +69,11 @@ class Aggregator {
   };
 
   Group& find_group(std::span<const Value> keys);
+  std::vector<std::pair<std::string_view, const Group*>> sort_groups() const;
 
   std::span<const Expression> group_keys_;
   std::span<const Aggregate> aggregates_;
-  absl::btree_map<std::string, Group> groups_;
+  absl::flat_hash_map<std::string, Group> groups_;
   Row key_values_;
   std::string encoded_key_;
   std::size_t byte_count_ = 0;

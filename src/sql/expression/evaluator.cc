@@ -32,24 +32,6 @@ kv::Work estimate_work(const Value& value) {
   return is_wide ? wide_numeric_work : scalar_work;
 }
 
-// The value of an argument. It refers to a leaf and constructs any other result in place, because
-// copying or assigning a Value costs more than most operators do.
-class Operand {
- public:
-  Operand(const Expression& expression, const EvaluationContext& context)
-      : leaf_(find_leaf_value(expression, context)),
-        result_(leaf_ != nullptr ? Value() : evaluate_expression(expression, context)) {
-    context.environment.charge_work(estimate_work(**this));
-  }
-
-  const Value& operator*() const { return leaf_ != nullptr ? *leaf_ : result_; }
-  const Value* operator->() const { return &**this; }
-
- private:
-  const Value* leaf_;
-  Value result_;
-};
-
 template <std::size_t... indexes>
 Value call_function(const Expression& call, const EvaluationContext& context) {
   [[maybe_unused]] const std::array<Operand, sizeof...(indexes)> operands = {
@@ -162,6 +144,12 @@ Value evaluate_unary(const Expression& expression, const EvaluationContext& cont
 }
 
 }  // namespace
+
+Operand::Operand(const Expression& expression, const EvaluationContext& context)
+    : leaf_(find_leaf_value(expression, context)),
+      result_(leaf_ != nullptr ? Value() : evaluate_expression(expression, context)) {
+  context.environment.charge_work(estimate_work(**this));
+}
 
 Value evaluate_expression(const Expression& expression, const EvaluationContext& context) {
   switch (expression.kind) {

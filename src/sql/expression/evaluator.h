@@ -18,6 +18,20 @@ Value evaluate_expression(const Expression& expression, const EvaluationContext&
 // Returns false for NULL.
 bool evaluate_condition(const Expression& condition, const EvaluationContext& context);
 
+// The value of an argument. It refers to a leaf and constructs any other result in place, because
+// copying or assigning a Value costs more than most operators do. Throws Error.
+class Operand {
+ public:
+  Operand(const Expression& expression, const EvaluationContext& context);
+
+  const Value& operator*() const { return leaf_ != nullptr ? *leaf_ : result_; }
+  const Value* operator->() const { return &**this; }
+
+ private:
+  const Value* leaf_;
+  Value result_;
+};
+
 // Replaces the subtrees that need no column and are not volatile with their values, for use on many
 // rows. A subtree that fails is kept, so that only a row that reaches it reports the error.
 // An IN list of constants is sorted for binary search.

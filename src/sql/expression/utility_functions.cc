@@ -1,5 +1,6 @@
 #include "base/big_endian.h"
 #include "sql/expression/builtin_function.h"
+#include "sql/expression/row_id.h"
 
 namespace interlock::sql {
 namespace {
@@ -33,17 +34,6 @@ Value generate_random_uuid(const Call& call) {
   return Value(std::move(bytes));
 }
 
-// The statement's time and a counter keep the rows of a table without a key in insertion order.
-// Random bits separate sessions.
-Value generate_row_id(const Call& call) {
-  Environment& environment = call.environment;
-  std::string bytes;
-  append_big_endian(bytes, environment.statement_timestamp, 7);
-  append_big_endian(bytes, environment.row_id_count++, 3);
-  append_big_endian(bytes, environment.draw_random_bits(), 6);
-  return Value(std::move(bytes));
-}
-
 }  // namespace
 
 std::vector<BuiltinFunction> get_utility_functions() {
@@ -54,7 +44,11 @@ std::vector<BuiltinFunction> get_utility_functions() {
       {"nullif", {unknown, unknown}, unknown, replace_with_null_if_equal, {}, is_strict},
       {"random", {}, double_precision, draw_fraction, Volatility::per_call},
       {"gen_random_uuid", {}, uuid, generate_random_uuid, Volatility::per_call},
-      {"interlock_generate_row_id", {}, uuid, generate_row_id, Volatility::per_call},
+      {row_id_function_name,
+       {},
+       uuid,
+       [](const Call& call) { return generate_row_id(call.environment); },
+       Volatility::per_call},
   };
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <future>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -23,6 +24,8 @@ namespace fs = std::filesystem;
 constexpr std::string_view manifest_name = "checkpoint";
 // The share of RowStoreOptions::memory_bytes that caches blocks for range scans.
 constexpr std::size_t block_cache_divisor = 16;
+// Splitting a range lists all files, which costs more than a scan of this many rows.
+constexpr std::size_t max_unsplit_row_count = 4096;
 
 fs::path get_database_path(const fs::path& directory, std::uint64_t database_number) {
   return directory / fmt::format("database-{}", database_number);
@@ -91,8 +94,20 @@ class RocksdbRowStore final : public kv::RowStore {
 
   void scan_partitions(const kv::KeyRange& range, std::size_t partition_count,
                        kv::PartitionVisitor visitor) const override {
+    std::size_t row_count = 0;
+    std::optional<kv::KeyRange> remainder;
+    scan_rows(range, kv::ScanOrder::ascending, [&](std::string_view key, std::string_view row) {
+      if (++row_count > max_unsplit_row_count) {
+        remainder = {std::string(key), range.end};
+        return false;
+      }
+      visitor(0, key, row);
+      return true;
+    });
+    if (!remainder) return;
+
     const std::vector<kv::KeyRange> partitions =
-        layers_.get_version()->database->split_range(range, partition_count);
+        layers_.get_version()->database->split_range(*remainder, partition_count);
     std::atomic<std::size_t> next_partition = 0;
     std::atomic<bool> has_failed = false;
     const auto scan_remaining_partitions = [&] {
