@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "kv/write_batch.h"
 
 namespace interlock::txn {
