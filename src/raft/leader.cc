@@ -76,6 +76,7 @@ TimePoint Leader::get_next_deadline() const {
 }
 
 LogIndex Leader::append_entry(std::string payload) {
+  if (payload.size() > node_.options.max_inflight_bytes) counters_.record_stall();
   return node_.log.append(
       {node_.get_term(), std::make_shared<const std::string>(std::move(payload))});
 }

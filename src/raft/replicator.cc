@@ -138,7 +138,8 @@ void Replicator::send_messages(std::uint64_t required_sequence) {
     }
   }
 
-  if (node_.now >= heartbeat_deadline_ || sent_sequence_ < required_sequence ||
+  if (node_.now >= heartbeat_deadline_ ||
+      sent_sequence_ < std::max(required_sequence, counters_.stall_sequence) ||
       sent_admission_index_ < get_confirmed_admission_index()) {
     proto::RaftMessage message;
     message.mutable_heartbeat();
@@ -163,6 +164,10 @@ bool Replicator::send_entries() {
   }
   const LogEntry* entry = cursor_.fetch_entry(sent_index_ + 1);
   if (entry == nullptr) return false;
+  if (entry->payload->size() > node_.options.max_inflight_bytes) {
+    if (acknowledged_sequence_ < counters_.stall_sequence) return false;
+    counters_.record_stall();
+  }
 
   proto::RaftMessage message = create_probe();
   proto::RaftAppendRequest& request = *message.mutable_append_request();

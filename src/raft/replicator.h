@@ -17,6 +17,11 @@ namespace interlock::raft {
 struct LeaderCounters {
   std::uint64_t sequence = 1;
   std::uint64_t transfer_count = 0;
+  // Copying an entry above Options::max_inflight_bytes stalls the leader. A follower gets one only
+  // after it has acknowledged this sequence, so heartbeats pass between any two such stalls.
+  std::uint64_t stall_sequence = 0;
+
+  void record_stall() { stall_sequence = ++sequence; }
 };
 
 // How one incarnation of a follower comes to count toward majorities.

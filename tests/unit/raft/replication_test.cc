@@ -113,6 +113,25 @@ TEST(Replication, SlowLargeEntryIsSentOnceAndCausesNoElection) {
   EXPECT_EQ(site.get_status(1).term, term);
 }
 
+TEST(Replication, HeartbeatPrecedesEachCopyOfAnEntryAboveTheWindow) {
+  const Options options = create_small_options();
+  TestSite site(3, options);
+  const NodeId leader = site.wait_for_convergence();
+  bool has_response = false;
+  int copy_count = 0;
+  site.filter = [&](const Envelope& envelope) {
+    if (envelope.destination == leader) has_response = true;
+    if (envelope.message.append_request().payloads_size() > 0) {
+      EXPECT_TRUE(std::exchange(has_response, false));
+      ++copy_count;
+    }
+    return true;
+  };
+  site.get_process(leader).propose(std::string(options.max_inflight_bytes + 1, 'x'));
+  site.wait_for_convergence();
+  EXPECT_EQ(copy_count, 2);
+}
+
 TEST(Replication, LogIsTruncatedOnlyBelowDurableCheckpoint) {
   TestSite site(3, create_small_options());
   site.wait_for_convergence();
