@@ -6,7 +6,7 @@ namespace interlock::txn {
 namespace {
 
 // A job reads its keys one by one, so smaller jobs keep more disk reads in flight.
-constexpr std::size_t target_job_key_count = 12;
+constexpr std::size_t target_job_key_count = 48;
 // A round with more locks runs on a worker thread anyway.
 constexpr std::size_t max_step_count = 256;
 

@@ -11,6 +11,7 @@
 #include "storage/rows/database.h"
 #include "storage/rows/layer.h"
 #include "storage/rows/read_load_meter.h"
+#include "storage/rows/spinning_mutex.h"
 #include "storage/rows/write_buffer.h"
 
 namespace interlock::storage {
@@ -62,7 +63,7 @@ class LayerStack {
 
   ReadLoadMeter read_load_;
 
-  mutable std::mutex mutex_;
+  mutable SpinningMutex mutex_;
   // The following members, and the contents of *active_buffer_, are guarded by mutex_.
   std::shared_ptr<WriteBuffer> active_buffer_;
   std::shared_ptr<const Version> version_;
