@@ -198,6 +198,7 @@ void RoundExecutor::run_on_worker(Branch& branch) {
 void RoundExecutor::change_writes_on_worker(Branch& branch,
                                             std::function<void(WriteBuffer&)> change) {
   context_.run_in_background(
+      WorkKind::operation,
       [change = std::move(change), workspace = branch.workspace] { change(workspace->writes); },
       [this, id = branch.id] {
         if (Branch* waiting = find_branch(branches_, id)) continue_round(*waiting);
