@@ -40,3 +40,15 @@ missed 3 of 11 planted defects, and needed over 500 seeds for two more.
 
 More clients and more cross-site transactions alone did not expose the missing lease check. Only the
 aimed fault together with the dedicated clients did.
+
+## The long run, and what it did not find
+
+Seeds 1 to 100,000 passed on commit acb040e: 418 simulated hours, 10.6 million commits, 690,000
+crashes, 73,000 old or empty disks and 21,000 snapshots. That took 136 minutes of CPU.
+
+Other checks later found defects that this run had passed over:
+
+- `pg_xact_status()` said "in progress" after an acknowledged commit. The checker accepted that
+  answer at any time. It now refuses it once the client has its acknowledgement.
+- A replaced process that keeps running, and savepoints. Neither is simulated.
+- A truncated RocksDB `MANIFEST`, and a read error that a scan lost. The real stores are not simulated.

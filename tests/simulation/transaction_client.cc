@@ -220,7 +220,9 @@ Task<bool> TransactionClient::query_status(KnownTransaction transaction) {
   const std::string status =
       response.is_success() ? response.results.at(0).rows.at(0).at(0) : response.error_message;
   ++context_.statistics["pg_xact_status: " + status];
-  if (status == "in progress") co_return false;
+  const bool is_acknowledged =
+      workload_.get_history().transactions[transaction.number].outcome == Outcome::committed;
+  if (status == "in progress" && !is_acknowledged) co_return false;
   if (status != "committed" && status != "aborted") {
     throw Violation("wrong status: pg_xact_status() of T{} gave {}", transaction.number, status);
   }
