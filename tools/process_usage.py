@@ -10,6 +10,7 @@ def read_cpu_seconds(pid: int) -> float:
     return sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
 
 
-def read_peak_memory_mib(pid: int) -> int:
-    peak_kib, = re.findall(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{pid}/status").read_text())
-    return int(peak_kib) // 1024
+def read_memory_mib(pid: int, field: str) -> int:
+    """`field` is VmRSS for the resident set, or VmHWM for its peak."""
+    size_kib, = re.findall(rf"{field}:\s*(\d+) kB", Path(f"/proc/{pid}/status").read_text())
+    return int(size_kib) // 1024
