@@ -56,15 +56,12 @@ void Applier::start_checkpoint_if_due() {
                       applied_bytes_ - checkpoint_applied_bytes_ >= node_.options.checkpoint_bytes;
   if (!is_due || pending_checkpoint_) return;
   pending_checkpoint_ = {applied_index_, applied_bytes_};
-  row_store_.save_checkpoint(create_checkpoint(), [weak_self = std::weak_ptr(self_)] {
-    const auto self = weak_self.lock();
-    if (!self) return;
-    Applier& applier = **self;
-    applier.checkpoint_index_ = applier.pending_checkpoint_->index;
-    applier.checkpoint_applied_bytes_ = applier.pending_checkpoint_->applied_bytes;
-    applier.truncation_candidates_.push_back(*applier.pending_checkpoint_);
-    applier.pending_checkpoint_.reset();
-  });
+  row_store_.save_checkpoint(create_checkpoint(), lifetime_.bind_callback([this] {
+    checkpoint_index_ = pending_checkpoint_->index;
+    checkpoint_applied_bytes_ = pending_checkpoint_->applied_bytes;
+    truncation_candidates_.push_back(*pending_checkpoint_);
+    pending_checkpoint_.reset();
+  }));
 }
 
 void Applier::compact_log(LogIndex retained_index) {

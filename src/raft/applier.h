@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/lifetime.h"
 #include "kv/row_store.h"
 #include "raft/log.h"
 #include "raft/node_state.h"
@@ -57,7 +58,7 @@ class Applier {
   std::uint64_t checkpoint_applied_bytes_ = 0;
   std::optional<CheckpointMark> pending_checkpoint_;
   std::deque<CheckpointMark> truncation_candidates_;  // Durable checkpoints, oldest first.
-  std::shared_ptr<Applier*> self_ = std::make_shared<Applier*>(this);
+  Lifetime lifetime_;
 };
 
 }  // namespace interlock::raft

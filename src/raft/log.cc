@@ -129,13 +129,10 @@ void Log::flush() {
   pending_writes_.push_back({last_index_, !is_hard_state_flushed_});
   is_hard_state_flushed_ = true;
   flushed_index_ = last_index_;
-  store_.append(std::move(write), [weak_self = std::weak_ptr(self_)] {
-    const auto self = weak_self.lock();
-    if (!self) return;
-    Log& log = **self;
-    log.durable_index_ = std::max(log.durable_index_, log.pending_writes_.front().last_index);
-    log.pending_writes_.pop_front();
-  });
+  store_.append(std::move(write), lifetime_.bind_callback([this] {
+    durable_index_ = std::max(durable_index_, pending_writes_.front().last_index);
+    pending_writes_.pop_front();
+  }));
 }
 
 void Log::shrink_cache(LogIndex last_index, std::size_t max_bytes) {

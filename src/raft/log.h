@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/lifetime.h"
 #include "raft/log_store.h"
 
 namespace interlock::raft {
@@ -82,7 +83,7 @@ class Log {
   std::size_t cache_bytes_ = 0;
   std::deque<PendingWrite> pending_writes_;
   std::uint64_t generation_ = 0;  // Changes whenever an index may get another entry.
-  std::shared_ptr<Log*> self_ = std::make_shared<Log*>(this);  // Callbacks hold weak references.
+  Lifetime lifetime_;
 };
 
 // Reads entries for one sequential consumer, from the cache or else from the store.

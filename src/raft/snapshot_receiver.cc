@@ -40,9 +40,7 @@ bool SnapshotReceiver::poll_response(proto::RaftSnapshotResponse& response) {
 void SnapshotReceiver::start_install() {
   CHECK(get_phase() == Phase::written);
   phase_ = Phase::installing;
-  writer_->install([weak_self = std::weak_ptr(self_)] {
-    if (const auto self = weak_self.lock()) (*self)->phase_ = Phase::installed;
-  });
+  writer_->install(lifetime_.bind_callback([this] { phase_ = Phase::installed; }));
 }
 
 }  // namespace interlock::raft

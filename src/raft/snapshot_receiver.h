@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 
+#include "base/lifetime.h"
 #include "kv/row_store.h"
 #include "proto/raft.pb.h"
 #include "raft/log.h"
@@ -38,7 +39,7 @@ class SnapshotReceiver {
   bool has_received_end_ = false;
   bool is_response_due_ = false;
   Phase phase_ = Phase::receiving;
-  std::shared_ptr<SnapshotReceiver*> self_ = std::make_shared<SnapshotReceiver*>(this);
+  Lifetime lifetime_;
 };
 
 }  // namespace interlock::raft

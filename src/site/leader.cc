@@ -31,11 +31,10 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
                      std::function<void()> on_done) {
                 resources_.environment.run_in_background(
                     kind, std::move(work),
-                    [this, lifetime = std::weak_ptr(lifetime_), on_done = std::move(on_done)] {
-                      if (lifetime.expired()) return;
+                    lifetime_.bind_callback([this, on_done = std::move(on_done)] {
                       update_time();
                       on_done();
-                    });
+                    }));
               },
           .random = Random(seed),
           .outbox = txn::Outbox(resources.directory.get_site_count()),

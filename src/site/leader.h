@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 
+#include "base/lifetime.h"
 #include "raft/replicated_log.h"
 #include "site/backup_source.h"
 #include "site/leader_log.h"
@@ -66,7 +67,7 @@ class Leader {
 
   const LeaderResources resources_;
   // Expires with this object, to drop the callbacks of background work.
-  const std::shared_ptr<int> lifetime_ = std::make_shared<int>();
+  const Lifetime lifetime_;
   LeaderLog log_;
   txn::LeaderContext context_;
   tuner::Tuner tuner_;

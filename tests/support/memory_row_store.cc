@@ -5,6 +5,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/lifetime.h"
 #include "kv/write_batch.h"
 
 namespace interlock::support {
@@ -36,14 +37,6 @@ RowContents decode_contents(std::string_view batch) {
   return contents;
 }
 
-// Returns a function that calls `callback` only while `token` exists.
-std::function<void()> bind_to_token(const std::shared_ptr<char>& token,
-                                    std::function<void()> callback) {
-  return [weak_token = std::weak_ptr(token), callback = std::move(callback)] {
-    if (!weak_token.expired()) callback();
-  };
-}
-
 }  // namespace
 
 class MemoryRowStore::Reader final : public kv::SnapshotReader {
@@ -58,14 +51,14 @@ class MemoryRowStore::Reader final : public kv::SnapshotReader {
       offset_ += chunk->size();
     }
     store_.queue_.add_operation(
-        nullptr, bind_to_token(token_, std::bind_front(std::move(on_chunk), std::move(chunk))));
+        nullptr, lifetime_.bind_callback(std::bind_front(std::move(on_chunk), std::move(chunk))));
   }
 
  private:
   MemoryRowStore& store_;
   std::string encoded_;
   std::size_t offset_ = 0;
-  std::shared_ptr<char> token_ = std::make_shared<char>();
+  Lifetime lifetime_;
 };
 
 class MemoryRowStore::Writer final : public kv::SnapshotWriter {
@@ -74,7 +67,7 @@ class MemoryRowStore::Writer final : public kv::SnapshotWriter {
 
   void write_chunk(std::string chunk, std::function<void()> on_written) override {
     encoded_ += chunk;
-    store_.queue_.add_operation(nullptr, bind_to_token(token_, std::move(on_written)));
+    store_.queue_.add_operation(nullptr, lifetime_.bind_callback(std::move(on_written)));
   }
 
   void install(std::function<void()> on_installed) override {
@@ -83,13 +76,13 @@ class MemoryRowStore::Writer final : public kv::SnapshotWriter {
           store.current_ = store.disk_ = contents;
           ++store.installed_snapshot_count_;
         },
-        bind_to_token(token_, std::move(on_installed)));
+        lifetime_.bind_callback(std::move(on_installed)));
   }
 
  private:
   MemoryRowStore& store_;
   std::string encoded_;
-  std::shared_ptr<char> token_ = std::make_shared<char>();
+  Lifetime lifetime_;
 };
 
 bool MemoryRowStore::read_row(std::string_view key, std::string& row) const {

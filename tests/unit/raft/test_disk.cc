@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/lifetime.h"
 
 namespace interlock::raft {
 namespace {
@@ -12,14 +13,6 @@ void run_first_operation(std::deque<std::function<void()>>& operations) {
   const std::function<void()> operation = std::move(operations.front());
   operations.pop_front();
   operation();
-}
-
-// Returns a function that runs `operation` unless `owner` has been destroyed.
-std::function<void()> bind_to_lifetime(const std::shared_ptr<int>& owner,
-                                       std::function<void()> operation) {
-  return [weak_owner = std::weak_ptr(owner), operation = std::move(operation)] {
-    if (!weak_owner.expired()) operation();
-  };
 }
 
 }  // namespace
@@ -37,14 +30,14 @@ class TestDisk::Reader final : public kv::SnapshotReader {
   void read_chunk(std::function<void(std::optional<std::string>)> on_chunk) override {
     std::optional<std::string> chunk;
     if (read_count_ < chunks_.size()) chunk = chunks_[read_count_++];
-    disk_.row_operations_.push_back(bind_to_lifetime(lifetime_, [=] { on_chunk(chunk); }));
+    disk_.row_operations_.push_back(lifetime_.bind_callback([=] { on_chunk(chunk); }));
   }
 
  private:
   TestDisk& disk_;
   std::vector<std::string> chunks_;
   std::size_t read_count_ = 0;
-  std::shared_ptr<int> lifetime_ = std::make_shared<int>();
+  Lifetime lifetime_;
 };
 
 class TestDisk::Writer final : public kv::SnapshotWriter {
@@ -53,7 +46,7 @@ class TestDisk::Writer final : public kv::SnapshotWriter {
 
   void write_chunk(std::string chunk, std::function<void()> on_written) override {
     chunks_.push_back(std::move(chunk));
-    disk_.row_operations_.push_back(bind_to_lifetime(lifetime_, std::move(on_written)));
+    disk_.row_operations_.push_back(lifetime_.bind_callback(std::move(on_written)));
   }
 
   void install(std::function<void()> on_installed) override {
@@ -73,7 +66,7 @@ class TestDisk::Writer final : public kv::SnapshotWriter {
  private:
   TestDisk& disk_;
   std::vector<std::string> chunks_;
-  std::shared_ptr<int> lifetime_ = std::make_shared<int>();
+  Lifetime lifetime_;
 };
 
 void TestDisk::complete_log_operation() { run_first_operation(log_operations_); }
