@@ -75,7 +75,7 @@ void BackupSource::send_page() {
   std::exchange(session_->on_page, nullptr)(absl::Base64Escape(session_->page.SerializeAsString()));
 }
 
-void BackupSource::sweep() {
+void BackupSource::sweep_timeouts() {
   if (session_ && session_->has_read_all) session_->reader.reset();
   if (session_ && context_.now >= session_->expiry) session_.reset();
 }

@@ -34,7 +34,7 @@ class BackupSource {
                  std::function<void(Result<std::string>)> on_page);
 
   // Frees the snapshot of a backup that is no longer read.
-  void sweep();
+  void sweep_timeouts();
 
  private:
   struct Session {

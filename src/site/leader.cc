@@ -204,7 +204,7 @@ void Leader::on_leadership_confirmed(std::uint64_t sequence) {
 
 void Leader::run_pending_work() {
   update_time();
-  if (context_.now >= next_sweep_time_) sweep();
+  if (context_.now >= next_sweep_time_) sweep_timeouts();
   if (context_.now >= next_heartbeat_time_) {
     next_heartbeat_time_ = context_.now + txn::heartbeat_interval;
     for (SiteId site = 1; context_.is_valid_site(site); ++site) {
@@ -225,7 +225,7 @@ void Leader::run_pending_work() {
   log_.propose_records();
 }
 
-void Leader::sweep() {
+void Leader::sweep_timeouts() {
   next_sweep_time_ = context_.now + txn::sweep_interval;
   for (SiteId site = 1; context_.is_valid_site(site); ++site) {
     const bool is_reachable = context_.is_reachable(site);
@@ -236,10 +236,10 @@ void Leader::sweep() {
     resources_.environment.log_event(
         fmt::format("site {} is {}", site, is_reachable ? "reachable" : "unreachable"));
   }
-  coordinator_.sweep();
-  delivery_.sweep();
-  participant_.sweep();
-  backup_.sweep();
+  coordinator_.sweep_timeouts();
+  delivery_.sweep_timeouts();
+  participant_.sweep_timeouts();
+  backup_.sweep_timeouts();
   if (coordinator_.needs_new_term()) resources_.raft_log.transfer_leadership();
 }
 

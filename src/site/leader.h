@@ -59,7 +59,7 @@ class Leader {
   void receive_decision(const proto::Decision& decision);
   void receive_inquiry(SiteId source, const proto::Inquiry& inquiry);
   void receive_call(SiteId source, const proto::RemoteCall& call);
-  void sweep();
+  void sweep_timeouts();
   void advance_tuner();
   void send_heartbeat(SiteId site);
   void send_to_node(NodeAddress destination, StreamKind stream_kind, proto::SiteMessage message);

@@ -27,7 +27,7 @@ void CommitDelivery::receive_acknowledgement(SiteId source, TransactionId id) {
   context_.log.append_acknowledgement(id);
 }
 
-void CommitDelivery::sweep() {
+void CommitDelivery::sweep_timeouts() {
   for (auto& [id, delivery] : deliveries_) {
     if (context_.now >= delivery.resend_time) send_commit(id, delivery);
   }

@@ -15,7 +15,7 @@ class CommitDelivery {
   void deliver_commit(TransactionId id, SiteMask prepared_sites);
   void receive_acknowledgement(SiteId source, TransactionId id);
   // Resends the commits whose acknowledgement is overdue.
-  void sweep();
+  void sweep_timeouts();
   // Makes the next sweep resend every commit that `site` has not acknowledged.
   void expedite_site(SiteId site);
 

@@ -448,7 +448,7 @@ std::optional<Error> Coordinator::find_abort_cause(const Transaction& transactio
   return std::nullopt;
 }
 
-void Coordinator::sweep() {
+void Coordinator::sweep_timeouts() {
   absl::erase_if(gateway_heard_times_, [&](const auto& entry) {
     return context_.now - entry.second >= progress_timeout;
   });

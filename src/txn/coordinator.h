@@ -61,7 +61,7 @@ class Coordinator {
   void stop_admission(TimePoint deadline) { stop_deadline_ = deadline; }
   // Enforces deadlines and renews leases. Call it every sweep_interval, and when a site's leader
   // has changed.
-  void sweep();
+  void sweep_timeouts();
 
   std::uint64_t get_watermark() const;
   std::size_t get_running_count() const { return running_serials_.size(); }

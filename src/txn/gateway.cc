@@ -72,7 +72,7 @@ class GatewayImpl final : public Gateway {
 
   void run_timers() override {
     const TimePoint now = environment_.get_time();
-    if (now >= next_sweep_time_) sweep(now);
+    if (now >= next_sweep_time_) sweep_timeouts(now);
     // Callbacks run only here and in receive_reply(), and may destroy any attempt.
     while (!wakeups_.empty() && wakeups_.begin()->first <= now) {
       const Handle handle = wakeups_.begin()->second;
@@ -329,7 +329,7 @@ class GatewayImpl final : public Gateway {
     pending.mapped().on_result(std::move(*reply.mutable_table()));
   }
 
-  void sweep(TimePoint now) {
+  void sweep_timeouts(TimePoint now) {
     next_sweep_time_ = now + sweep_interval;
     if (!attempts_by_id_.empty() && now >= next_heartbeat_time_) {
       next_heartbeat_time_ = now + heartbeat_interval;

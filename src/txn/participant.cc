@@ -293,7 +293,7 @@ std::optional<bool> Participant::find_decision(TransactionId id) const {
   return found == decisions.end() ? std::nullopt : std::optional(found->second);
 }
 
-void Participant::sweep() {
+void Participant::sweep_timeouts() {
   std::vector<Branch*> expired_branches;
   for (const auto& [id, branch] : branches_) {
     const SiteId home_site = get_home_site(id);
@@ -306,7 +306,7 @@ void Participant::sweep() {
     }
   }
   for (Branch* branch : expired_branches) expire_lease(*branch);
-  rounds_.sweep();
+  rounds_.sweep_timeouts();
 }
 
 void Participant::expire_lease(Branch& branch) {

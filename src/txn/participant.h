@@ -47,7 +47,7 @@ class Participant final : private RoundExecutor::Listener {
   void run_pending_work() { rounds_.run_pending_work(); }
   TimePoint get_next_deadline() const { return rounds_.get_next_deadline(); }
   // Expires leases and inquires about overdue decisions. Call it every sweep_interval.
-  void sweep();
+  void sweep_timeouts();
 
   const RoundExecutor& get_round_executor() const { return rounds_; }
   std::size_t get_lock_count() const { return lock_table_.get_total_lock_count(); }

@@ -321,7 +321,7 @@ TimePoint RoundExecutor::get_next_deadline() const {
   return wait_deadlines_.empty() ? TimePoint::max() : wait_deadlines_.begin()->first;
 }
 
-void RoundExecutor::sweep() {
+void RoundExecutor::sweep_timeouts() {
   has_unreachable_site_ = false;
   for (SiteId site = 1; context_.is_valid_site(site); ++site) {
     has_unreachable_site_ = has_unreachable_site_ || !context_.is_reachable(site);

@@ -48,7 +48,7 @@ class RoundExecutor {
   void run_pending_work();
   TimePoint get_next_deadline() const;
   // Aborts the waiters of in-doubt transactions, and resumes delayed bulk operations.
-  void sweep();
+  void sweep_timeouts();
 
   // Does not count the locks on table versions.
   std::size_t get_row_lock_count(const Branch& branch) const;

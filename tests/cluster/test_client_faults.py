@@ -1,4 +1,4 @@
-"""Idle, slow and vanished clients cannot hold locks past the deadline."""
+"""Idle, slow and disconnected clients cannot hold locks past the deadline."""
 import contextlib
 import os
 import socket
@@ -12,7 +12,7 @@ CLIENT_KINDS = ["idle", "trickling", "not reading", "sleeping", "copying", "clos
 
 
 def build_messages(kind):
-    """Returns what a client sends, once it holds its lock, and then stops or crawls."""
+    """Returns what a client sends once it holds its lock, before it stalls."""
     return {
         "trickling": wire_client.query(f"SELECT '{'x' * 10000}'")[:100],
         "not reading": wire_client.query("SELECT repeat('x', 1000000)") * 200,

@@ -162,7 +162,7 @@ void FaultInjector::record_fault(std::string_view name, SiteId site, SiteId othe
 }
 
 void FaultInjector::record_node_fault(std::string_view name, const Node& node, Duration duration) {
-  context_.trace_event("the next fault strikes {}", node.machine.address);
+  context_.trace_event("the next fault affects {}", node.machine.address);
   record_fault(name, node.machine.address.site, node.machine.address.site, duration);
 }
 

@@ -19,7 +19,7 @@ class FaultInjector {
   Task<> inject_faults(TimePoint end_time);
 
  private:
-  // Strikes `node`, its site, or their links to `other_site`.
+  // Affects `node`, its site, or their links to `other_site`.
   void inject_fault(FaultKind kind, Node& node, SiteId other_site);
   FaultKind draw_fault_kind();
   // Injects a waiting fault just after a step of the commit protocol, at either end of the message.

@@ -53,7 +53,7 @@ Scenario draw_scenario(Random& random) {
   scenario.counter_probability = draw_choice(random, {0.0, 0.0, 0.4, 0.4, 0.95});
   scenario.read_probability = draw_choice(random, {0.1, 0.3, 0.5});
   scenario.scan_probability = draw_choice(random, {0.0, 0.1, 0.4});
-  scenario.sweep_probability = draw_choice(random, {0.0, 0.2, 0.9});
+  scenario.multisite_probability = draw_choice(random, {0.0, 0.2, 0.9});
   scenario.idle_probability = draw_choice(random, {0.01, 0.05, 0.3});
   scenario.audited_site_count =
       std::min<SiteId>(draw_choice(random, {0, 1, 2, 2}), scenario.get_site_count());

@@ -55,10 +55,10 @@ struct Scenario {
   double read_probability = 0;
   double scan_probability = 0;
   // The chance that a transaction only reads, or only writes, the same item at several sites.
-  double sweep_probability = 0;
+  double multisite_probability = 0;
   double idle_probability = 0;  // Between two batches of a transaction.
   // The number of sites, from site 1, with a row that one client writes and one client audits.
-  // Unlike the others, these two are rarely blocked, so they stay active while a fault strikes.
+  // Unlike the others, these two are rarely blocked, so they stay active during a fault.
   SiteId audited_site_count = 0;
   bool has_schema_changes = false;
 

@@ -84,12 +84,12 @@ TransactionNumber Workload::add_transaction() {
 
 std::vector<Step> Workload::draw_steps(TransactionNumber number, SiteId home_site) {
   Random& random = context_.random;
-  const bool is_sweep = random.draw_chance(scenario_.sweep_probability);
-  const bool is_read_only = random.draw_chance(is_sweep ? 0.5 : scenario_.read_probability / 2);
-  const double read_probability = is_read_only ? 1 : is_sweep ? 0 : scenario_.read_probability;
+  const bool is_multisite = random.draw_chance(scenario_.multisite_probability);
+  const bool is_read_only = random.draw_chance(is_multisite ? 0.5 : scenario_.read_probability / 2);
+  const double read_probability = is_read_only ? 1 : is_multisite ? 0 : scenario_.read_probability;
   std::vector<Step> steps;
   std::set<Item> written_items;
-  for (const Item item : draw_items(home_site, is_sweep)) {
+  for (const Item item : draw_items(home_site, is_multisite)) {
     const std::size_t token_count =
         item.kind == ItemKind::pool ? rows_per_pool : mask_count * bits_per_mask;
     if (token_owners_[item].size() == token_count || random.draw_chance(read_probability) ||
@@ -166,14 +166,15 @@ Item Workload::draw_item(SiteId home_site) {
   return item;
 }
 
-std::vector<Item> Workload::draw_items(SiteId home_site, bool is_sweep) {
+std::vector<Item> Workload::draw_items(SiteId home_site, bool is_multisite) {
   Random& random = context_.random;
   std::vector<Item> items = {draw_item(home_site)};
-  const std::size_t count =
-      is_sweep ? 2 + random.draw_below(2) : 1 + random.draw_below(scenario_.max_statement_count);
+  const std::size_t count = is_multisite ? 2 + random.draw_below(2)
+                                         : 1 + random.draw_below(scenario_.max_statement_count);
   while (items.size() < count) {
-    Item item = is_sweep ? items.back() : draw_item(home_site);
-    if (is_sweep) item.site = 1 + (item.site + random.draw_below(2)) % scenario_.get_site_count();
+    Item item = is_multisite ? items.back() : draw_item(home_site);
+    if (is_multisite)
+      item.site = 1 + (item.site + random.draw_below(2)) % scenario_.get_site_count();
     items.push_back(item);
   }
   return items;

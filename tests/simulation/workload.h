@@ -56,7 +56,7 @@ class Workload {
   };
 
   Item draw_item(SiteId home_site);
-  std::vector<Item> draw_items(SiteId home_site, bool is_sweep);
+  std::vector<Item> draw_items(SiteId home_site, bool is_multisite);
   Step make_read(TransactionNumber number, const Selection& selection);
   void add_list_write(TransactionNumber number, Item item, std::vector<Step>& steps);
   Step make_counter_write(TransactionNumber number, Item item);

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Simulates the three ways in which lock timeouts fail, and the tuner's cure for each.
+"""Simulates the three ways in which lock timeouts fail, and the tuner's response to each.
 
 Prints the figures and draws throughput, aborts and timeouts over time.
 """

@@ -1,1 +1,1 @@
-"""Records what real clients observe while faults strike, and checks it. See docs/guarantees.md."""
+"""Records what real clients observe during faults, and checks it. See docs/guarantees.md."""
