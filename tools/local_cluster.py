@@ -1,12 +1,16 @@
 """Controls a cluster on this machine through `interlock local`."""
+import contextlib
 import json
 import os
 import subprocess
+import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
+
+from port_reservation import reserve_ports
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 EXECUTABLE = Path(os.environ.get("INTERLOCK_EXECUTABLE", REPOSITORY / "build" / "interlock"))
@@ -21,6 +25,16 @@ def wait_until(condition: Callable[[], T | None], timeout_seconds: float = 60) -
             raise TimeoutError(f"{condition} is still false after {timeout_seconds} s")
         time.sleep(0.05)
     return result
+
+
+def build_for_benchmark() -> None:
+    subprocess.run(["make", "-sC", REPOSITORY, "packages-benchmark", "build"], stdout=sys.stderr,
+                   check=True)
+
+
+def get_endpoint(node: dict[str, Any]) -> str:
+    """`node` is an entry of `interlock local status`."""
+    return f"{node['host']}:{node['sql_port']}"
 
 
 def compute_port_count(site_count: int, nodes_per_site: int) -> int:
@@ -79,7 +93,7 @@ class LocalCluster:
     def get_endpoints(self) -> list[str]:
         """Returns host:port of each site's leader, in site order."""
         nodes = {node["site"]: node for node in reversed(self.get_status()["nodes"])}
-        return [f"{nodes[site]['host']}:{nodes[site]['sql_port']}" for site in self.sites]
+        return [get_endpoint(nodes[site]) for site in self.sites]
 
     def get_connection_parameters(self, site: int = 1, node: int | None = None) -> dict[str, Any]:
         """Returns the libpq parameters for `node`, or for the leader of `site`."""
@@ -91,6 +105,21 @@ class LocalCluster:
 
     def get_environment(self, site: int = 1, node: int | None = None) -> dict[str, str]:
         return build_environment(self.get_connection_parameters(site, node))
+
+
+@contextlib.contextmanager
+def run_local_cluster(directory: Path, site_count: int, nodes_per_site: int = 3,
+                      rtt_ms: str = LocalCluster.rtt_ms,
+                      settings: Iterable[str] = ()) -> Iterator[LocalCluster]:
+    """Yields a running cluster on free ports, and stops it afterwards."""
+    with reserve_ports(compute_port_count(site_count, nodes_per_site)) as base_port:
+        cluster = LocalCluster(directory, base_port, site_count, nodes_per_site, rtt_ms,
+                               tuple(settings))
+        cluster.start()
+        try:
+            yield cluster
+        finally:
+            cluster.stop()
 
 
 def build_environment(parameters: dict[str, Any]) -> dict[str, str]:

@@ -7,9 +7,9 @@ from unittest import mock
 from faults.checker import Checker
 from faults.connection import Connection
 from faults.history import read_records
-from faults.injector import export_credentials, get_endpoint
+from faults.injector import export_credentials
 from faults.run import RunOptions, record_local_history
-from local_cluster import wait_until
+from local_cluster import get_endpoint, wait_until
 
 LIGHT_LOAD = RunOptions(clients_per_node=1, process_count=2, booking_clients=6, rows_per_site=5000)
 

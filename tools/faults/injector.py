@@ -9,13 +9,9 @@ from pathlib import Path
 from typing import Any
 
 from faults.history import Fault, get_time
-from local_cluster import LocalCluster
+from local_cluster import LocalCluster, get_endpoint
 
 Node = dict[str, Any]  # An entry of `interlock local status`.
-
-
-def get_endpoint(node: Node) -> str:
-    return f"{node['host']}:{node['sql_port']}"
 
 
 def list_endpoints(cluster: LocalCluster) -> list[list[str]]:
