@@ -173,8 +173,9 @@ std::vector<Item> Workload::draw_items(SiteId home_site, bool is_multisite) {
                                          : 1 + random.draw_below(scenario_.max_statement_count);
   while (items.size() < count) {
     Item item = is_multisite ? items.back() : draw_item(home_site);
-    if (is_multisite)
+    if (is_multisite) {
       item.site = 1 + (item.site + random.draw_below(2)) % scenario_.get_site_count();
+    }
     items.push_back(item);
   }
   return items;
