@@ -14,10 +14,11 @@ CLIENT_KINDS = ["idle", "trickling", "not reading", "sleeping", "copying", "clos
 def build_messages(kind):
     """Returns what a client sends once it holds its lock, before it stalls."""
     return {
-        "trickling": wire_client.query(f"SELECT '{'x' * 10000}'")[:100],
-        "not reading": wire_client.query("SELECT repeat('x', 1000000)") * 200,
-        "sleeping": wire_client.query("SELECT pg_sleep(300)"),
-        "copying": wire_client.query("COPY items FROM STDIN") + wire_client.copy_data(b"1\t99"),
+        "trickling": wire_client.encode_query(f"SELECT '{'x' * 10000}'")[:100],
+        "not reading": wire_client.encode_query("SELECT repeat('x', 1000000)") * 200,
+        "sleeping": wire_client.encode_query("SELECT pg_sleep(300)"),
+        "copying": (wire_client.encode_query("COPY items FROM STDIN")
+                    + wire_client.encode_copy_data(b"1\t99")),
     }.get(kind, b"")
 
 

@@ -4,29 +4,31 @@ import struct
 
 import pytest
 
-from wire_client import (COPY_DONE, COPY_FAIL, FLUSH, SYNC, WireClient, bind, close, copy_data,
-                         describe, encode_message, execute, parse, query, run_statement)
+from servers import PLACEMENT
+from wire_client import (COPY_DONE, COPY_FAIL, FLUSH, SYNC, WireClient, encode_bind, encode_close,
+                         encode_copy_data, encode_describe, encode_execute, encode_message,
+                         encode_parse, encode_query, encode_statement)
 
 CREATE_TABLE = """
     DROP TABLE IF EXISTS stock;
     CREATE TABLE stock (site integer, id integer, amount integer CHECK (amount >= 0), note text,
                         PRIMARY KEY (site, id)) {placement};
     INSERT INTO stock VALUES (1, 1, 10, 'a'), (2, 1, 1, 'b'), (3, 1, 0, NULL), (3, 2, 7, 'd')"""
-READ_TABLE = query("SELECT * FROM stock ORDER BY site, id")
+READ_TABLE = encode_query("SELECT * FROM stock ORDER BY site, id")
 TAKE = "UPDATE stock SET amount = amount - 1 WHERE site = $1 AND id = 1"
 SERIES = "SELECT n, repeat('x', 500) FROM generate_series(1, 2048) AS n"
-BEGIN, COMMIT, ROLLBACK = map(run_statement, ["BEGIN", "COMMIT", "ROLLBACK"])
+BEGIN, COMMIT, ROLLBACK = map(encode_statement, ["BEGIN", "COMMIT", "ROLLBACK"])
 BINARY_COPY = (b"PGCOPY\n\xff\r\n\0" + bytes(8) + struct.pack("!h6i", 4, 4, 2, 4, 9, 4, 5)
                + struct.pack("!ih", -1, -1))
 
 
 def take_at(*sites):
-    return b"".join(run_statement(TAKE, site) for site in sites)
+    return b"".join(encode_statement(TAKE, site) for site in sites)
 
 
 def copy_in(options, *chunks, end=COPY_DONE):
-    return [(query(f"COPY stock FROM STDIN {options}"), "GZ"),
-            b"".join(map(copy_data, chunks)) + end]
+    return [(encode_query(f"COPY stock FROM STDIN {options}"), "GZ"),
+            b"".join(map(encode_copy_data, chunks)) + end]
 
 
 # A step is a query, messages whose replies end with ReadyForQuery, or (messages, last reply types).
@@ -36,53 +38,62 @@ SCRIPTS = {
     "error_in_pipeline": [BEGIN + take_at(1, 3, 2) + COMMIT + SYNC, "SELECT 1", "ROLLBACK"],
     "error_in_implicit_pipeline": [take_at(1, 3, 2) + SYNC],
     "first_error_in_statement_order": [
-        run_statement("INSERT INTO stock VALUES (2, 1, 1)") + take_at(3)
-        + run_statement("SELECT 1 / 0") + SYNC,
-        take_at(3) + run_statement("INSERT INTO stock VALUES (1, 1, 1)") + SYNC,
-        take_at(3) + parse("SELEC") + SYNC,
-        take_at(1) + run_statement(TAKE, "x") + SYNC,
-        take_at(1) + run_statement("SELECT * FROM missing") + SYNC],
+        encode_statement("INSERT INTO stock VALUES (2, 1, 1)") + take_at(3)
+        + encode_statement("SELECT 1 / 0") + SYNC,
+        take_at(3) + encode_statement("INSERT INTO stock VALUES (1, 1, 1)") + SYNC,
+        take_at(3) + encode_parse("SELEC") + SYNC,
+        take_at(1) + encode_statement(TAKE, "x") + SYNC,
+        take_at(1) + encode_statement("SELECT * FROM missing") + SYNC],
     "parse_and_close_after_error_are_skipped": [
-        parse("SELECT 1", "kept") + SYNC,
-        take_at(3) + parse("SELECT 2", "skipped") + close("S", "kept") + SYNC,
-        bind(statement="skipped") + SYNC, bind(statement="kept") + execute() + SYNC],
+        encode_parse("SELECT 1", "kept") + SYNC,
+        take_at(3) + encode_parse("SELECT 2", "skipped") + encode_close("S", "kept") + SYNC,
+        encode_bind(statement="skipped") + SYNC,
+        encode_bind(statement="kept") + encode_execute() + SYNC],
     "pipeline_inside_transaction": ["BEGIN", take_at(1) + SYNC, take_at(1, 2) + COMMIT + SYNC],
     "two_transactions_in_one_batch": [BEGIN + take_at(1) + COMMIT + BEGIN + take_at(2, 3) + SYNC,
                                       COMMIT + SYNC],
     "begin_after_statement": [take_at(1) + BEGIN + take_at(2) + SYNC, ROLLBACK + SYNC],
     "select_for_update_batch": [
-        BEGIN + b"".join(run_statement("SELECT * FROM stock WHERE site = $1 AND id = 1 FOR UPDATE",
-                                       site) for site in (3, 1, 2)) + SYNC,
+        BEGIN + b"".join(
+            encode_statement("SELECT * FROM stock WHERE site = $1 AND id = 1 FOR UPDATE", site)
+            for site in (3, 1, 2)) + SYNC,
         take_at(1) + COMMIT + SYNC],
-    "read_own_write_in_batch": [take_at(1) + run_statement("SELECT sum(amount) FROM stock")
+    "read_own_write_in_batch": [take_at(1) + encode_statement("SELECT sum(amount) FROM stock")
                                 + take_at(1) + SYNC],
-    "failed_block": ["BEGIN", "SELECT 1 / 0", parse("SELECT 1") + SYNC, "SHOW jit", "", "COMMIT"],
+    "failed_block": [
+        "BEGIN", "SELECT 1 / 0", encode_parse("SELECT 1") + SYNC, "SHOW jit", "", "COMMIT"],
     "flush_does_not_commit": [(take_at(1) + FLUSH, "C"), take_at(3) + SYNC],
-    "error_before_sync": [(take_at(3) + FLUSH, "E"), take_at(1) + query("SELECT 1") + SYNC],
-    "lone_sync_and_empty_queries": [SYNC, "", ";", "-- comment", run_statement("") + SYNC],
-    "query_ends_extended_batch": [take_at(1) + query("SELECT amount FROM stock WHERE site = 1")],
+    "error_before_sync": [(take_at(3) + FLUSH, "E"), take_at(1) + encode_query("SELECT 1") + SYNC],
+    "lone_sync_and_empty_queries": [SYNC, "", ";", "-- comment", encode_statement("") + SYNC],
+    "query_ends_extended_batch": [
+        take_at(1) + encode_query("SELECT amount FROM stock WHERE site = 1")],
     "query_destroys_unnamed_statement_and_portal": [
-        "BEGIN", parse(TAKE) + bind(1) + SYNC, "SELECT 1", execute() + SYNC, "ROLLBACK",
-        bind(1) + execute() + SYNC],
-    "describe_statement": [parse("SELECT note, amount FROM stock WHERE site = $1 AND note = $2")
-                           + describe("S") + SYNC, parse(TAKE, types=[20]) + describe("S") + SYNC],
-    "binary_formats": [parse("SELECT amount, note FROM stock WHERE site = $1 ORDER BY id")
-                       + bind(struct.pack("!i", 3), formats=[1], result_formats=[1, 0])
-                       + describe("P") + execute() + SYNC],
-    "invalid_bind": [parse(TAKE) + bind() + SYNC, bind(1, 2) + SYNC, bind(statement="x") + SYNC,
-                     bind(1, formats=[0, 0]) + SYNC, execute("x") + SYNC,
-                     parse("SELECT $1::text") + bind(b"\xff") + SYNC],
-    "duplicate_names": [parse("SELECT 1", "s") + parse("SELECT 2", "s") + SYNC,
-                        bind(statement="s", portal="p") * 2 + SYNC,
-                        parse("SELECT 1; SELECT 2") + SYNC, close("S", "absent") + SYNC],
+        "BEGIN", encode_parse(TAKE) + encode_bind(1) + SYNC, "SELECT 1", encode_execute() + SYNC,
+        "ROLLBACK", encode_bind(1) + encode_execute() + SYNC],
+    "describe_statement": [
+        encode_parse("SELECT note, amount FROM stock WHERE site = $1 AND note = $2")
+        + encode_describe("S") + SYNC,
+        encode_parse(TAKE, types=[20]) + encode_describe("S") + SYNC],
+    "binary_formats": [encode_parse("SELECT amount, note FROM stock WHERE site = $1 ORDER BY id")
+                       + encode_bind(struct.pack("!i", 3), formats=[1], result_formats=[1, 0])
+                       + encode_describe("P") + encode_execute() + SYNC],
+    "invalid_bind": [encode_parse(TAKE) + encode_bind() + SYNC, encode_bind(1, 2) + SYNC,
+                     encode_bind(statement="x") + SYNC, encode_bind(1, formats=[0, 0]) + SYNC,
+                     encode_execute("x") + SYNC,
+                     encode_parse("SELECT $1::text") + encode_bind(b"\xff") + SYNC],
+    "duplicate_names": [
+        encode_parse("SELECT 1", "s") + encode_parse("SELECT 2", "s") + SYNC,
+        encode_bind(statement="s", portal="p") * 2 + SYNC,
+        encode_parse("SELECT 1; SELECT 2") + SYNC, encode_close("S", "absent") + SYNC],
     "row_limits": ["BEGIN",
-                   parse("SELECT id FROM stock ORDER BY site, id") + bind(portal="p")
-                   + execute("p", 1) + execute("p", 2) + SYNC,
-                   execute("p", 1) + SYNC, execute("p", 1) + SYNC, execute("p") + SYNC,
-                   "COMMIT", execute("p") + SYNC],
-    "row_limit_on_write": [parse(TAKE) + bind(1) + execute(limit=1) + SYNC,
-                           parse(TAKE + " RETURNING amount") + bind(1) + execute(limit=1) + SYNC,
-                           parse(TAKE) + bind(1) + execute() + execute() + SYNC],
+                   encode_parse("SELECT id FROM stock ORDER BY site, id") + encode_bind(portal="p")
+                   + encode_execute("p", 1) + encode_execute("p", 2) + SYNC,
+                   encode_execute("p", 1) + SYNC, encode_execute("p", 1) + SYNC,
+                   encode_execute("p") + SYNC, "COMMIT", encode_execute("p") + SYNC],
+    "row_limit_on_write": [
+        encode_parse(TAKE) + encode_bind(1) + encode_execute(limit=1) + SYNC,
+        encode_parse(TAKE + " RETURNING amount") + encode_bind(1) + encode_execute(limit=1) + SYNC,
+        encode_parse(TAKE) + encode_bind(1) + encode_execute() + encode_execute() + SYNC],
     "multi_statement_query": [
         "UPDATE stock SET amount = 5 WHERE site = 1; SELECT 'x', -1, 2.50; SELECT 1 / 0",
         "UPDATE stock SET amount = 6 WHERE site = 1; COMMIT; DELETE FROM stock; SELECT 1 / 0",
@@ -113,17 +124,18 @@ SCRIPTS = {
         "BEGIN; RELEASE a", "ROLLBACK"],
     "read_write_after_first_query": [
         "BEGIN READ ONLY; SELECT 1", "SET TRANSACTION READ WRITE", "DELETE FROM stock", "COMMIT"],
-    "pool_reset": [parse("SELECT 1", "s") + SYNC, "DEALLOCATE s", "DEALLOCATE s",
-                   parse("SELECT 1", "s") + SYNC, "CLOSE ALL; UNLISTEN *; RESET ALL", "CLOSE c",
+    "pool_reset": [encode_parse("SELECT 1", "s") + SYNC, "DEALLOCATE s", "DEALLOCATE s",
+                   encode_parse("SELECT 1", "s") + SYNC, "CLOSE ALL; UNLISTEN *; RESET ALL", "CLOSE c",
                    "SET lock_timeout = 5", "DISCARD ALL", "SHOW lock_timeout",
-                   bind(statement="s") + SYNC, "BEGIN; DISCARD ALL", "ROLLBACK", "DEALLOCATE ALL"],
+                   encode_bind(statement="s") + SYNC, "BEGIN; DISCARD ALL", "ROLLBACK",
+                   "DEALLOCATE ALL"],
     "vacuum": ["VACUUM ANALYZE stock", "ANALYZE", "VACUUM missing", "BEGIN; VACUUM", "ROLLBACK"],
     "schema_change_in_transaction": [
         "BEGIN; CREATE TABLE extra (id integer PRIMARY KEY); INSERT INTO extra VALUES (1)",
         "SELECT * FROM extra", "ROLLBACK", "SELECT * FROM extra"],
-    "changed_result_type": [parse("SELECT * FROM stock WHERE site = 1", "s") + SYNC,
+    "changed_result_type": [encode_parse("SELECT * FROM stock WHERE site = 1", "s") + SYNC,
                             "ALTER TABLE stock ADD COLUMN weight integer",
-                            bind(statement="s") + execute() + SYNC],
+                            encode_bind(statement="s") + encode_execute() + SYNC],
     "copy_text": copy_in("", b"1\t5\t3\ta\\tb\\101\\x42\\\\\n2\t5", b"\t\\N\t\n\\.\n"),
     "copy_without_final_newline": copy_in("(DELIMITER '|', NULL '')", b"1|5||x"),
     "copy_csv": copy_in("(FORMAT csv, HEADER)", b'h\r\n1,5,3,"a,""b', b'""\r\nc"\r',
@@ -134,17 +146,18 @@ SCRIPTS = {
     + copy_in("(FORMAT binary)", BINARY_COPY, BINARY_COPY),
     "copy_zero_byte": copy_in("", b"1\t5\t3\ta\\000b\n"),
     "copy_between_statements": [
-        (query("SELECT 1; COPY stock FROM STDIN; SELECT count(*) FROM stock"), "G"),
-        copy_data(b"1\t5\t3\t" + b"x" * 100 + b"\n") + COPY_DONE],
+        (encode_query("SELECT 1; COPY stock FROM STDIN; SELECT count(*) FROM stock"), "G"),
+        encode_copy_data(b"1\t5\t3\t" + b"x" * 100 + b"\n") + COPY_DONE],
     "copy_nothing": copy_in(""),
     "copy_errors": copy_in("", b"1\t5\t3\tx\n1\t6\n", b"ignored") + copy_in("", b"1\t5\t3\tx\ty\n")
     + copy_in("", b"1\tx\t3\t\n") + copy_in("", b"1\t5\t3\t\n1\t1\t3\t\n")
     + copy_in("CSV", b'1,5,3,"open') + copy_in("", b"1\t5\t3\t\n", end=COPY_FAIL),
-    "copy_extended": [(run_statement("COPY stock (id, site) FROM STDIN") + SYNC, "G"),
-                      copy_data(b"8\t2\n") + COPY_DONE + SYNC],
+    "copy_extended": [(encode_statement("COPY stock (id, site) FROM STDIN") + SYNC, "G"),
+                      encode_copy_data(b"8\t2\n") + COPY_DONE + SYNC],
     "large_results": [
-        f"{SERIES}; SELECT 1; {SERIES}", run_statement(SERIES) + take_at(3) + SYNC,
-        parse(SERIES) + bind() + execute(limit=700) + execute(limit=600) + execute() + SYNC,
+        f"{SERIES}; SELECT 1; {SERIES}", encode_statement(SERIES) + take_at(3) + SYNC,
+        encode_parse(SERIES) + encode_bind() + encode_execute(limit=700) + encode_execute(limit=600)
+        + encode_execute() + SYNC,
         f"COPY ({SERIES}) TO STDOUT CSV HEADER", f"COPY ({SERIES}) TO STDOUT (FORMAT binary)",
         f"COPY ({SERIES} LIMIT 0) TO STDOUT (FORMAT binary)"],
     "copy_out": ["UPDATE stock SET note = E'a\\t\"b\",\\n' WHERE site = 1",
@@ -160,7 +173,7 @@ def run_script(server, placement, steps):
     with WireClient(server) as client:
         for step in [*steps, READ_TABLE]:
             messages, last_types = step if isinstance(step, tuple) else (step, "Z")
-            messages = query(messages) if isinstance(messages, str) else messages
+            messages = encode_query(messages) if isinstance(messages, str) else messages
             replies.append(client.exchange(messages, until=last_types))
     return replies
 
@@ -176,7 +189,7 @@ def remove_bind_time_differences(replies):
 
 
 def assert_same_replies(cluster, postgresql, steps):
-    actual = run_script(cluster, "WITH (site_column = 'site')", steps)
+    actual = run_script(cluster, PLACEMENT, steps)
     expected = run_script(postgresql, "", steps)
     for index, (actual_step, expected_step) in enumerate(zip(actual, expected, strict=True)):
         assert (remove_bind_time_differences(actual_step)
@@ -192,13 +205,15 @@ def draw_messages(generator):
     site, name = generator.randint(1, 3), generator.choice("ab")
     give = f"UPDATE stock SET amount = amount + 1 WHERE site = {site} AND id = 1"
     return generator.choice([
-        BEGIN, COMMIT, COMMIT, ROLLBACK, FLUSH, take_at(site), take_at(site), run_statement(give),
-        run_statement(give + " RETURNING amount"),
-        run_statement("SELECT 6 / amount FROM stock WHERE site = $1 AND id = 1", site),
-        run_statement("UPDATE stock SET note = (SELECT sum(amount)::text FROM stock) "
-                      "WHERE site = $1", site),
-        run_statement(f"SET application_name = '{name}'"), run_statement("SHOW application_name"),
-        close("S", name) + parse(give, name), bind(statement=name) + execute(), close("S", name),
+        BEGIN, COMMIT, COMMIT, ROLLBACK, FLUSH, take_at(site), take_at(site),
+        encode_statement(give), encode_statement(give + " RETURNING amount"),
+        encode_statement("SELECT 6 / amount FROM stock WHERE site = $1 AND id = 1", site),
+        encode_statement("UPDATE stock SET note = (SELECT sum(amount)::text FROM stock) "
+                         "WHERE site = $1", site),
+        encode_statement(f"SET application_name = '{name}'"),
+        encode_statement("SHOW application_name"),
+        encode_close("S", name) + encode_parse(give, name),
+        encode_bind(statement=name) + encode_execute(), encode_close("S", name),
     ])
 
 
@@ -212,7 +227,7 @@ def test_random_pipelines_match_postgresql(cluster, postgresql, seed):
 
 @pytest.fixture
 def client(cluster):
-    cluster.execute(CREATE_TABLE.format(placement="WITH (site_column = 'site')"))
+    cluster.execute(CREATE_TABLE.format(placement=PLACEMENT))
     with WireClient(cluster) as wire_client:
         yield wire_client
 
@@ -224,15 +239,15 @@ def test_disconnect_before_sync_rolls_back(cluster, client):
 
 
 def test_error_releases_locks_before_rollback(cluster, client):
-    client.exchange(BEGIN, run_statement("UPDATE stock SET note = 'locked'"), SYNC)
-    assert client.exchange(query("SELECT 1 / 0"))[-1] == ("Z", b"E")
+    client.exchange(BEGIN, encode_statement("UPDATE stock SET note = 'locked'"), SYNC)
+    assert client.exchange(encode_query("SELECT 1 / 0"))[-1] == ("Z", b"E")
     assert cluster.execute("SELECT note FROM stock WHERE site = 2", site=2) == [("b",)]
 
 
 def test_batch_beyond_buffer_limit_is_atomic(cluster, client):
     note = "x" * 1000
-    inserts = b"".join(run_statement("INSERT INTO stock VALUES ($1, $2, 0, $3)", index % 3 + 1,
-                                     index, note) for index in range(10, 2510))
+    inserts = b"".join(encode_statement("INSERT INTO stock VALUES ($1, $2, 0, $3)", index % 3 + 1,
+                                        index, note) for index in range(10, 2510))
     assert client.exchange(inserts, take_at(3), SYNC)[-2:] == [("E", "23514"), ("Z", b"I")]
     assert cluster.execute("SELECT count(*) FROM stock") == [(4,)]
     assert client.exchange(inserts, SYNC)[-1] == ("Z", b"I")
@@ -240,26 +255,27 @@ def test_batch_beyond_buffer_limit_is_atomic(cluster, client):
 
 
 def test_schema_change_at_another_site_is_transparent(cluster, client):
-    client.exchange(parse(TAKE, "take"), run_statement("SELECT * FROM stock"), SYNC)
+    client.exchange(encode_parse(TAKE, "take"), encode_statement("SELECT * FROM stock"), SYNC)
     cluster.execute("ALTER TABLE stock ADD COLUMN weight integer", site=2)
-    replies = client.exchange(BEGIN, bind(1, statement="take"), execute(),
-                              run_statement("SELECT * FROM stock WHERE site = 1"), COMMIT, SYNC)
+    replies = client.exchange(BEGIN, encode_bind(1, statement="take"), encode_execute(),
+                              encode_statement("SELECT * FROM stock WHERE site = 1"), COMMIT, SYNC)
     assert "".join(reply[0] for reply in replies) == "12nC" "2C" "12TDC" "12nC" "Z"
     assert [column[0] for column in replies[8][1]] == ["site", "id", "amount", "note", "weight"]
     assert cluster.execute("SELECT amount FROM stock WHERE site = 1") == [(9,)]
 
 
 def test_partial_rollback_is_refused(client):
-    client.exchange(BEGIN, take_at(1), run_statement("SAVEPOINT a"), take_at(2), SYNC)
-    assert client.exchange(query("ROLLBACK TO a")) == [("E", "0A000"), ("Z", b"E")]
-    assert client.exchange(query("ROLLBACK TO a")) == [("E", "0A000"), ("Z", b"E")]
-    assert client.exchange(query("COMMIT"))[0] == ("C", b"ROLLBACK\0")
+    client.exchange(BEGIN, take_at(1), encode_statement("SAVEPOINT a"), take_at(2), SYNC)
+    assert client.exchange(encode_query("ROLLBACK TO a")) == [("E", "0A000"), ("Z", b"E")]
+    assert client.exchange(encode_query("ROLLBACK TO a")) == [("E", "0A000"), ("Z", b"E")]
+    assert client.exchange(encode_query("COMMIT"))[0] == ("C", b"ROLLBACK\0")
 
 
 def test_read_locks_survive_rollback_to_savepoint(cluster, client):
-    client.exchange(query("BEGIN; SAVEPOINT a; SELECT * FROM stock WHERE site = 1; ROLLBACK TO a"))
+    client.exchange(
+        encode_query("BEGIN; SAVEPOINT a; SELECT * FROM stock WHERE site = 1; ROLLBACK TO a"))
     with WireClient(cluster) as other:
-        replies = other.exchange(run_statement("SET lock_timeout = 50"), take_at(1), SYNC)
+        replies = other.exchange(encode_statement("SET lock_timeout = 50"), take_at(1), SYNC)
     assert replies[-2:] == [("E", "40P01"), ("Z", b"I")]
     assert client.exchange(take_at(1), COMMIT, SYNC)[-2:] == [("C", b"COMMIT\0"), ("Z", b"I")]
 
@@ -270,8 +286,8 @@ def test_read_locks_survive_rollback_to_savepoint(cluster, client):
     "SELECT pg_current_xact_id(); INSERT INTO stock VALUES (2, 9)",
     "DELETE FROM stock WHERE site = 1 AND amount = 10"])
 def test_commit_is_refused_after_rollback_released_read_locks(cluster, client, sql):
-    client.exchange(query(f"BEGIN; SAVEPOINT a; {sql}"))
-    assert client.exchange(query("ROLLBACK TO a")) == [("C", b"ROLLBACK\0"), ("Z", b"T")]
+    client.exchange(encode_query(f"BEGIN; SAVEPOINT a; {sql}"))
+    assert client.exchange(encode_query("ROLLBACK TO a")) == [("C", b"ROLLBACK\0"), ("Z", b"T")]
     assert client.exchange(take_at(1), COMMIT, SYNC)[-2:] == [("E", "0A000"), ("Z", b"I")]
     assert cluster.execute("SELECT amount FROM stock WHERE site = 1") == [(10,)]
     assert client.exchange(BEGIN, take_at(1), COMMIT, SYNC)[-2] == ("C", b"COMMIT\0")

@@ -18,15 +18,15 @@ def encode_array(code, values):
     return struct.pack(f"!H{len(values)}{code}", len(values), *values)
 
 
-def query(sql):
+def encode_query(sql):
     return encode_message(b"Q", encode_string(sql))
 
 
-def parse(sql, name="", types=()):
+def encode_parse(sql, name="", types=()):
     return encode_message(b"P", encode_string(name) + encode_string(sql) + encode_array("I", types))
 
 
-def bind(*values, statement="", portal="", formats=(), result_formats=()):
+def encode_bind(*values, statement="", portal="", formats=(), result_formats=()):
     """Each value is bytes, None, or an object that is sent as text."""
     body = encode_string(portal) + encode_string(statement) + encode_array("H", formats)
     body += struct.pack("!H", len(values))
@@ -36,25 +36,25 @@ def bind(*values, statement="", portal="", formats=(), result_formats=()):
     return encode_message(b"B", body + encode_array("H", result_formats))
 
 
-def describe(kind, name=""):
+def encode_describe(kind, name=""):
     return encode_message(b"D", kind.encode() + encode_string(name))
 
 
-def execute(portal="", limit=0):
+def encode_execute(portal="", limit=0):
     return encode_message(b"E", encode_string(portal) + struct.pack("!i", limit))
 
 
-def close(kind, name):
+def encode_close(kind, name):
     return encode_message(b"C", kind.encode() + encode_string(name))
 
 
-def copy_data(data):
+def encode_copy_data(data):
     return encode_message(b"d", data)
 
 
-def run_statement(sql, *values):
+def encode_statement(sql, *values):
     """Returns the messages that libpq sends for one unnamed statement."""
-    return parse(sql) + bind(*values) + describe("P") + execute()
+    return encode_parse(sql) + encode_bind(*values) + encode_describe("P") + encode_execute()
 
 
 SYNC = encode_message(b"S")
