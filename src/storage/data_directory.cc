@@ -45,11 +45,11 @@ void check_identity(const fs::path& directory, const NodeIdentity& expected) {
     throw make_corruption_error(fmt::format("\"{}\" is malformed", path.native()));
   }
   if (actual != format_identity(expected)) {
-    throw Error(error_code::object_not_in_prerequisite_state,
-                fmt::format("data directory \"{}\" belongs to {}, but this node is {}. Check the "
-                            "options --config, --site, --node and --data-dir",
-                            directory.native(), absl::StrReplaceAll(actual, {{"\n", ""}}),
-                            absl::StrReplaceAll(format_identity(expected), {{"\n", ""}})));
+    throw_error(error_code::object_not_in_prerequisite_state,
+                "data directory \"{}\" belongs to {}, but this node is {}. Check the "
+                "options --config, --site, --node and --data-dir",
+                directory.native(), absl::StrReplaceAll(actual, {{"\n", ""}}),
+                absl::StrReplaceAll(format_identity(expected), {{"\n", ""}}));
   }
 }
 
@@ -69,8 +69,8 @@ void install_snapshot(const fs::path& rows_path, const SnapshotSource& snapshot)
 void initialize_data_directory(const fs::path& path, const NodeIdentity& identity,
                                const SnapshotSource& snapshot) {
   if (has_node_data(path)) {
-    throw Error(error_code::object_not_in_prerequisite_state,
-                fmt::format("data directory \"{}\" already holds a node's data", path.native()));
+    throw_error(error_code::object_not_in_prerequisite_state,
+                "data directory \"{}\" already holds a node's data", path.native());
   }
   const DataDirectory directory(path, identity);
   if (snapshot) install_snapshot(directory.get_rows_path(), snapshot);
@@ -81,8 +81,8 @@ DataDirectory::DataDirectory(fs::path path, const NodeIdentity& identity) : path
   create_durable_directory(path_);
   lock_file_ = File(path_ / "lock", O_RDWR | O_CREAT);
   if (!lock_file_.try_lock()) {
-    throw Error(error_code::object_not_in_prerequisite_state,
-                fmt::format("data directory \"{}\" is in use by another process", path_.native()));
+    throw_error(error_code::object_not_in_prerequisite_state,
+                "data directory \"{}\" is in use by another process", path_.native());
   }
   if (has_node_data(path_)) {
     check_identity(path_, identity);

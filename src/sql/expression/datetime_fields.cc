@@ -23,9 +23,9 @@ bool is_zone_field(std::string_view name) {
 
 [[noreturn]] void throw_invalid_field(std::string_view name, TypeId type) {
   const bool is_known = find_time_unit(name) || is_calendar_field(name) || is_zone_field(name);
-  throw Error(is_known ? error_code::feature_not_supported : error_code::invalid_parameter_value,
-              fmt::format("unit \"{}\" not {} for type {}", name,
-                          is_known ? "supported" : "recognized", format_type(type)));
+  throw_error(is_known ? error_code::feature_not_supported : error_code::invalid_parameter_value,
+              "unit \"{}\" not {} for type {}", name, is_known ? "supported" : "recognized",
+              format_type(type));
 }
 
 // Monday is 1.

@@ -133,10 +133,10 @@ Value parse_text(std::string_view text, Type type, const Environment& environmen
   if (!value) {
     const TypeCategory category = get_type_info(type.id).category;
     const bool is_time = category == TypeCategory::datetime || category == TypeCategory::timespan;
-    throw Error(
+    throw_error(
         is_time ? error_code::invalid_datetime_format : error_code::invalid_text_representation,
-        fmt::format("invalid input syntax for type {}: \"{}\"",
-                    type.id == TypeId::timestamp ? "timestamp" : format_type(type.id), text));
+        "invalid input syntax for type {}: \"{}\"",
+        type.id == TypeId::timestamp ? "timestamp" : format_type(type.id), text);
   }
   return apply_modifier(std::move(*value), type, CastContext::assignment);
 }
