@@ -125,8 +125,8 @@ SCRIPTS = {
     "read_write_after_first_query": [
         "BEGIN READ ONLY; SELECT 1", "SET TRANSACTION READ WRITE", "DELETE FROM stock", "COMMIT"],
     "pool_reset": [encode_parse("SELECT 1", "s") + SYNC, "DEALLOCATE s", "DEALLOCATE s",
-                   encode_parse("SELECT 1", "s") + SYNC, "CLOSE ALL; UNLISTEN *; RESET ALL", "CLOSE c",
-                   "SET lock_timeout = 5", "DISCARD ALL", "SHOW lock_timeout",
+                   encode_parse("SELECT 1", "s") + SYNC, "CLOSE ALL; UNLISTEN *; RESET ALL",
+                   "CLOSE c", "SET lock_timeout = 5", "DISCARD ALL", "SHOW lock_timeout",
                    encode_bind(statement="s") + SYNC, "BEGIN; DISCARD ALL", "ROLLBACK",
                    "DEALLOCATE ALL"],
     "vacuum": ["VACUUM ANALYZE stock", "ANALYZE", "VACUUM missing", "BEGIN; VACUUM", "ROLLBACK"],
