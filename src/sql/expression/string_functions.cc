@@ -206,7 +206,7 @@ Value pad_string(const Call& call) {
   std::string padding;
   for (std::int64_t count = call.get_integer(1) - get_length(string); count > 0 && !fill.empty();
        count -= fill_length) {
-    charge_bytes(call, fill.size() + sizeof(fill));
+    charge_bytes(call, fill.size());
     padding += take_characters(fill, count);
     check_string_size(padding.size());
   }
