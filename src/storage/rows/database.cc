@@ -25,6 +25,29 @@ constexpr std::uint64_t target_file_bytes = std::uint64_t{32} << 20;
 // A flush that touches more key spaces than this shares files between them.
 constexpr std::size_t max_key_space_file_count = 16;
 
+constexpr std::uint64_t min_part_bytes = std::uint64_t{512} << 10;  // Of a parallel scan.
+constexpr int max_bisection_step_count = 512;
+
+// Returns the mean of the bounds, read as base-256 fractions.
+std::string find_middle_key(const kv::KeyRange& range) {
+  const auto get_digit = [](std::string_view key, std::size_t index) -> unsigned {
+    return index < key.size() ? static_cast<unsigned char>(key[index]) : 0;
+  };
+  std::string middle(std::max(range.begin.size(), range.end.size()) + 1, '\0');
+  unsigned carry = 0;
+  for (std::size_t index = middle.size(); index-- > 0; carry >>= 8) {
+    carry += get_digit(range.begin, index) + get_digit(range.end, index);
+    middle[index] = static_cast<char>(carry);
+  }
+  for (char& digit : middle) {
+    const unsigned value = carry << 8 | static_cast<unsigned char>(digit);
+    digit = static_cast<char>(value / 2);
+    carry = value % 2;
+  }
+  if (middle.back() == '\0') middle.pop_back();
+  return middle;
+}
+
 Error convert_status(const rocksdb::Status& status, const std::filesystem::path& path) {
   const std::string cause = fmt::format("RocksDB in \"{}\": {}", path.native(), status.ToString());
   if (status.IsNoSpace()) return make_disk_full_error(cause);
@@ -205,25 +228,36 @@ void Database::scan_rows(const RunList& runs, const kv::KeyRange& range, kv::Sca
   }
 }
 
+std::uint64_t Database::estimate_byte_count(std::string_view begin, std::string_view end) const {
+  const rocksdb::Range range(begin, end);
+  std::uint64_t byte_count = 0;
+  check_status(rocksdb_->GetApproximateSizes(&range, 1, &byte_count), path_);
+  return byte_count;
+}
+
+// Bisects the keys until the part before the key is within 1/16 of `byte_count`.
+std::string Database::find_split_key(const kv::KeyRange& range, std::uint64_t byte_count) const {
+  kv::KeyRange candidates = range;
+  for (int step = 0; step < max_bisection_step_count; ++step) {
+    std::string middle = find_middle_key(candidates);
+    if (!candidates.contains(middle)) break;
+    const std::uint64_t estimate = estimate_byte_count(range.begin, middle);
+    if (std::max(estimate, byte_count) - std::min(estimate, byte_count) <= byte_count / 16)
+      return middle;
+    (estimate < byte_count ? candidates.begin : candidates.end) = std::move(middle);
+  }
+  return candidates.begin;
+}
+
 std::vector<kv::KeyRange> Database::split_range(const kv::KeyRange& range,
                                                 std::size_t part_count) const {
-  std::vector<rocksdb::LiveFileMetaData> files;
-  rocksdb_->GetLiveFilesMetaData(&files);
-  std::vector<std::string_view> bounds = {range.begin};
-  for (const rocksdb::LiveFileMetaData& file : files) {
-    if (range.contains(file.smallestkey)) bounds.emplace_back(file.smallestkey);
-  }
-  std::ranges::sort(bounds);
-  bounds.erase(std::unique(bounds.begin(), bounds.end()), bounds.end());
-  const std::size_t interval_count = bounds.size();
-  bounds.emplace_back(range.end);
-
-  part_count = std::clamp<std::size_t>(part_count, 1, interval_count);
-  std::vector<kv::KeyRange> parts;
-  parts.reserve(part_count);
-  for (std::size_t part = 0; part < part_count; ++part) {
-    parts.push_back({std::string(bounds[part * interval_count / part_count]),
-                     std::string(bounds[(part + 1) * interval_count / part_count])});
+  const std::uint64_t byte_count = estimate_byte_count(range.begin, range.end);
+  part_count = std::min<std::uint64_t>(part_count, byte_count / min_part_bytes);
+  std::vector<kv::KeyRange> parts = {range};
+  while (parts.size() < part_count) {
+    std::string key = find_split_key(parts.back(), byte_count / part_count);
+    parts.back().end = key;
+    parts.push_back({std::move(key), range.end});
   }
   return parts;
 }

@@ -36,7 +36,7 @@ class Database {
   void scan_rows(const RunList& runs, const kv::KeyRange& range, kv::ScanOrder order,
                  kv::RowVisitor visitor) const;
   // Returns at most `part_count` adjacent ranges that cover `range` and hold similar numbers of
-  // files.
+  // flushed bytes.
   std::vector<kv::KeyRange> split_range(const kv::KeyRange& range, std::size_t part_count) const;
 
   // Applies `runs` durably. With `is_bulk`, each key space gets its own files, which can then enter
@@ -53,6 +53,9 @@ class Database {
   void mark_obsolete() { is_obsolete_ = true; }
 
  private:
+  // Counts the flushed rows, as they are stored.
+  std::uint64_t estimate_byte_count(std::string_view begin, std::string_view end) const;
+  std::string find_split_key(const kv::KeyRange& range, std::uint64_t byte_count) const;
   void erase_range(const kv::KeyRange& range);
 
   const std::filesystem::path path_;

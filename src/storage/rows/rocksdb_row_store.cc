@@ -24,7 +24,7 @@ namespace fs = std::filesystem;
 constexpr std::string_view manifest_name = "checkpoint";
 // The share of RowStoreOptions::memory_bytes that caches blocks for range scans.
 constexpr std::size_t block_cache_divisor = 16;
-// Splitting a range lists all files, which costs more than a scan of this many rows.
+// A scan of at most this many rows is not worth splitting.
 constexpr std::size_t max_unsplit_row_count = 4096;
 
 fs::path get_database_path(const fs::path& directory, std::uint64_t database_number) {

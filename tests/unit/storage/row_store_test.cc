@@ -7,6 +7,7 @@
 #include <atomic>
 #include <csignal>
 #include <map>
+#include <random>
 #include <set>
 #include <thread>
 #include <vector>
@@ -143,7 +144,9 @@ TEST_F(RowStoreTest, ErasedRangeCoversWholeAndPartialFiles) {
 
 TEST_F(RowStoreTest, PartitionsCoverRangeOnceAndInOrder) {
   const auto store = open_store();
-  store->apply_writes(make_puts(0, 9000, std::string(100, 'x')));
+  std::string incompressible_row(2000, '\0');
+  std::ranges::generate(incompressible_row, std::mt19937(1));
+  store->apply_writes(make_puts(0, 9000, incompressible_row));
   save_checkpoint(*store, 1);
   store->apply_writes(make_puts(8990, 20, "new"));
   const kv::KeyRange range{make_key(500), make_key(9005)};
