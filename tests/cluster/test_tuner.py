@@ -8,6 +8,7 @@ import psycopg
 import pytest
 
 from local_cluster import wait_until
+from servers import RETRYABLE_ERRORS
 
 ROWS_PER_SITE = 4
 
@@ -69,7 +70,7 @@ def test_learned_table_survives_a_restart(create_cluster):
                     with connection.transaction():
                         for site, row_id in generator.sample(rows, 3):
                             lock_row(connection, site, row_id)
-                except (psycopg.errors.DeadlockDetected, psycopg.errors.SerializationFailure):
+                except RETRYABLE_ERRORS:
                     pass
 
     with ThreadPoolExecutor(8) as executor:

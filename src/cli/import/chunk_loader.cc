@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/ascii.h"
 #include "base/time.h"
 
 namespace interlock::cli {

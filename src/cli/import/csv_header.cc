@@ -22,7 +22,7 @@ struct HeaderCandidate {
 
 std::string normalize_name(std::string_view name) {
   std::string normalized;
-  for (const char character : trim_whitespace(name)) {
+  for (const char character : trim_cell_text(name)) {
     if (absl::ascii_isspace(character) || absl::ascii_ispunct(character)) continue;
     normalized += absl::ascii_tolower(character);
   }
@@ -56,7 +56,7 @@ HeaderCandidate read_candidate(std::string_view text, CsvPosition position,
     }
     candidate.end = reader.get_position();
     for (const CsvField& field : candidate.record.fields) {
-      if (trim_whitespace(field.text).empty()) continue;
+      if (trim_cell_text(field.text).empty()) continue;
       ++candidate.value_count;
       if (!find_columns(field.text, table_columns).empty()) ++candidate.match_count;
     }
@@ -88,7 +88,7 @@ CsvLayout make_layout(const HeaderCandidate& header,
     CsvColumn& column = layout.columns.emplace_back();
     const std::string name = unescape_field(field);
     column.is_skipped = std::ranges::count(skipped_names, normalize_name(name), normalize_name) > 0;
-    if (column.is_skipped || trim_whitespace(name).empty()) continue;
+    if (column.is_skipped || trim_cell_text(name).empty()) continue;
     const auto make_error = [&](const std::string& problem) {
       return CsvError(header.record.position.line, std::to_string(layout.columns.size()),
                       fmt::format("the header \"{:.80}\" {}", name, problem));
@@ -134,7 +134,7 @@ CsvLayout read_header(std::string_view text, std::span<const ColumnDescription> 
   CsvReader reader(text.substr(0, candidate.record.position.offset), candidate.delimiter);
   for (CsvRecord title; reader.read_record(title);) {
     const auto value_count = std::ranges::count_if(
-        title.fields, [](const CsvField& field) { return !trim_whitespace(field.text).empty(); });
+        title.fields, [](const CsvField& field) { return !trim_cell_text(field.text).empty(); });
     if (std::cmp_greater_equal(value_count, std::max<std::size_t>(candidate.value_count, 2))) {
       throw CsvError(title.position.line, "", "this record precedes the header and is not a title");
     }

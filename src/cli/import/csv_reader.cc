@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::string_view no_break_space = "\u00A0";
 
-bool is_blank(const CsvField& field) { return trim_whitespace(field.text).empty(); }
+bool is_blank(const CsvField& field) { return trim_cell_text(field.text).empty(); }
 
 std::size_t count_line_endings(std::string_view text) {
   std::size_t count = 0;
@@ -85,7 +85,7 @@ bool CsvReader::skip_character(char character) {
   return true;
 }
 
-std::string_view trim_whitespace(std::string_view text) {
+std::string_view trim_cell_text(std::string_view text) {
   while (!text.empty()) {
     if (absl::ascii_isspace(text.front())) {
       text.remove_prefix(1);

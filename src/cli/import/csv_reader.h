@@ -24,7 +24,7 @@ struct CsvRecord {
   std::vector<CsvField> fields;
 };
 
-// An error at one place in a CSV file.
+// An error at one position in a CSV file.
 class CsvError : public std::runtime_error {
  public:
   // `column` is a name or a number, or empty if the error concerns the whole record.
@@ -55,7 +55,7 @@ class CsvReader {
 };
 
 // Returns `text` without leading and trailing ASCII whitespace and no-break spaces.
-std::string_view trim_whitespace(std::string_view text);
+std::string_view trim_cell_text(std::string_view text);
 
 // Returns the value of `field`, with single quotes and LF line endings.
 std::string unescape_field(const CsvField& field);

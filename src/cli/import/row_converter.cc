@@ -53,7 +53,7 @@ void RowConverter::convert_record(const CsvRecord& record, std::vector<Value>& v
     const bool has_header = index < layout_.columns.size();
     if (has_header && layout_.columns[index].is_skipped) continue;
     if (!has_header || !layout_.columns[index].target) {
-      if (trim_whitespace(field.text).empty()) continue;
+      if (trim_cell_text(field.text).empty()) continue;
       throw CsvError(line, std::to_string(index + 1),
                      fmt::format("the value \"{:.80}\" has no header", field.text));
     }
@@ -76,7 +76,7 @@ RowConverter::Value RowConverter::convert_field(const CsvField& field, Oid type)
     const bool is_explicit = field.is_quoted && !layout_.is_every_field_quoted;
     return field.text.empty() && !is_explicit ? Value() : unescape_field(field);
   }
-  const std::string_view text = trim_whitespace(field.text);
+  const std::string_view text = trim_cell_text(field.text);
   if (text.empty()) return std::nullopt;
   // Spreadsheets choose the semicolon in regions where the point groups digits.
   const bool is_semicolon_file = layout_.delimiter == ';';

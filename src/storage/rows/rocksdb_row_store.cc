@@ -124,12 +124,12 @@ class RocksdbRowStore final : public kv::RowStore {
         throw;
       }
     };
-    std::vector<std::future<void>> helpers;  // Each waits for its thread when it is destroyed.
-    while (helpers.size() + 1 < std::min(partitions.size(), options_.scan_thread_count)) {
-      helpers.push_back(std::async(std::launch::async, scan_remaining_partitions));
+    std::vector<std::future<void>> scans;  // Each waits for its thread when it is destroyed.
+    while (scans.size() + 1 < std::min(partitions.size(), options_.scan_thread_count)) {
+      scans.push_back(std::async(std::launch::async, scan_remaining_partitions));
     }
     scan_remaining_partitions();
-    for (std::future<void>& helper : helpers) helper.get();
+    for (std::future<void>& scan : scans) scan.get();
   }
 
   void apply_writes(std::string batch) override { layers_.apply_writes(std::move(batch)); }
