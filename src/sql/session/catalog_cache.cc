@@ -11,8 +11,6 @@
 namespace interlock::sql {
 namespace {
 
-// A reload may follow a round that ends at the transaction's deadline of 25 s.
-constexpr Duration reload_timeout = 4s;
 // Long enough for the decision on an acknowledged schema change to arrive from another site.
 constexpr Duration lock_timeout = 500ms;
 
@@ -82,12 +80,14 @@ std::optional<Error> CatalogCache::install_catalog(Result<proto::RoundResult> re
   return std::nullopt;
 }
 
-Task<CatalogLoad> reload_catalog(Engine& engine) {
+Task<CatalogLoad> reload_catalog(Engine& engine, Duration timeout) {
   Future<CatalogLoad> loaded;
   engine.catalog_cache.request_load(loaded.get_resolver());
-  const auto timer = engine.start_timer(reload_timeout, [resolve = loaded.get_resolver()] {
-    resolve(CatalogLoad{Error(error_code::serialization_failure,
-                              "could not read the catalog at the home site within 4 s")});
+  const auto timer = engine.start_timer(timeout, [timeout, resolve = loaded.get_resolver()] {
+    resolve(
+        CatalogLoad{Error(error_code::serialization_failure,
+                          fmt::format("could not read the catalog at the home site within {} ms",
+                                      to_milliseconds(timeout)))});
   });
   co_return co_await loaded;
 }

@@ -54,7 +54,8 @@ class CatalogCache {
   std::vector<LoadCallback> queued_callbacks_;
 };
 
-// Brings the catalog of `engine` up to date, within 4 s.
-Task<CatalogLoad> reload_catalog(Engine& engine);
+// Brings the catalog of `engine` up to date. The default `timeout` may follow a round that ends at
+// the transaction's deadline of 25 s.
+Task<CatalogLoad> reload_catalog(Engine& engine, Duration timeout = 4s);
 
 }  // namespace interlock::sql

@@ -111,8 +111,9 @@ Task<> Session::commit_transaction(bool is_implicit) {
   if (has_rounds) scheduler_.record_ending(false);
   const bool has_changed_catalog = transaction_catalog_ != nullptr;
   end_transaction(true);
-  // If this fails, the first statement that uses the old catalog reloads it.
-  if (has_changed_catalog) co_await reload_catalog(engine_);
+  // If this fails, the first statement that uses the old catalog reloads it. The timeout is
+  // short because a commit may be answered after 28.5 s.
+  if (has_changed_catalog) co_await reload_catalog(engine_, 1s);
 }
 
 void Session::begin_block(const PgQuery__TransactionStmt& statement) {
