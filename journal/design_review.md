@@ -38,7 +38,9 @@ links, cycles and where I/O happens.
 
 **Bugs.** `ROLLBACK TO` a savepoint at the start of a transaction dropped its read locks; see
 `specification_review.md`. The planted defect `abort_while_pending` no longer applied, and nothing
-reported that. It is rewritten (22 of 81 seeds catch it), and the tests now try every patch.
+reported that. It is rewritten (22 of 81 seeds catch it), and the tests now try every patch. A primary key
+added by `ALTER TABLE` was recognised only by its default name: a named one allowed a second primary
+key, and any allowed `DROP NOT NULL` and was listed as `UNIQUE`. Indexes now record `is_primary`.
 
 ## Kept on purpose
 
@@ -55,7 +57,5 @@ reported that. It is rewritten (22 of 81 seeds catch it), and the tests now try 
 
 ## Open
 
-- `DROP NOT NULL` is accepted on a column of a primary key that was added by `ALTER TABLE`, because
-  the catalog stores that key as a plain unique index. PostgreSQL refuses it.
 - Binary `COPY TO` frames a row much as `DataRow` does, in separate code.
 - Only tests call `LockTable::get_held_locks` and `get_waiting_request`.

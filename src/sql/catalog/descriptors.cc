@@ -61,6 +61,7 @@ void encode_index(const Index& index, proto::Index& encoded) {
   encoded.mutable_columns()->Add(index.columns.begin(), index.columns.end());
   encoded.set_is_unique(index.is_unique);
   encoded.set_is_constraint(index.is_constraint);
+  encoded.set_is_primary(index.is_primary);
   encoded.set_state(static_cast<std::uint32_t>(index.state));
 }
 
@@ -70,7 +71,8 @@ Index decode_index(const proto::Index& encoded) {
           .columns = {encoded.columns().begin(), encoded.columns().end()},
           .is_unique = encoded.is_unique(),
           .is_constraint = encoded.is_constraint(),
-          .state = static_cast<IndexState>(encoded.state())};
+          .state = static_cast<IndexState>(encoded.state()),
+          .is_primary = encoded.is_primary()};
 }
 
 }  // namespace

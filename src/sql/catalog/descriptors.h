@@ -48,6 +48,7 @@ struct Index {
   bool is_unique = false;
   bool is_constraint = false;  // Declared as PRIMARY KEY or UNIQUE.
   IndexState state = IndexState::ready;
+  bool is_primary = false;  // Declared as PRIMARY KEY. If added later, it does not hold the rows.
 };
 
 // Columns are only ever appended, so their positions are stable.

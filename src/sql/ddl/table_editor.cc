@@ -171,13 +171,11 @@ void TableEditor::add_key(const PgQuery__Constraint& constraint,
   if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY) {
     // Rows keep their hidden key, so a primary key added later is a unique index on NOT NULL
     // columns.
-    const std::string default_name = table.name + "_pkey";
-    if (!table.indexes.empty() &&
-        (!table.has_hidden_key() ||
-         std::ranges::count(table.indexes, default_name, &Index::name) != 0)) {
+    if (std::ranges::any_of(table.indexes, &Index::is_primary)) {
       throw_error(error_code::invalid_table_definition,
                   "multiple primary keys for table \"{}\" are not allowed", table.name);
     }
+    definition.is_primary = true;
     if (definition.name.empty()) definition.name = generate_name({}, "pkey");
     for (const std::uint32_t position : definition.columns) set_not_null(position, true);
   }
@@ -214,7 +212,7 @@ void TableEditor::add_index(IndexDefinition definition) {
   }
   table.indexes.push_back({std::move(definition.name), context_.draw_key_space(),
                            std::move(definition.columns), definition.is_unique,
-                           definition.is_constraint});
+                           definition.is_constraint, IndexState::ready, definition.is_primary});
   edit_.added_indexes.push_back(table.indexes.back().key_space);
 }
 
@@ -238,7 +236,8 @@ void TableEditor::set_not_null(std::uint32_t position, bool is_not_null) {
   if (column.is_not_null == is_not_null) return;
   column.is_not_null = is_not_null;
   if (!is_not_null) {
-    if (std::ranges::count(table.get_primary_key().columns, position) == 0) return;
+    const auto key = std::ranges::find_if(table.indexes, &Index::is_primary);
+    if (key == table.indexes.end() || std::ranges::count(key->columns, position) == 0) return;
     throw_error(error_code::invalid_table_definition, "column \"{}\" is in a primary key",
                 column.name);
   }

@@ -28,6 +28,7 @@ struct IndexDefinition {
   std::vector<std::uint32_t> columns;
   bool is_unique = false;
   bool is_constraint = false;
+  bool is_primary = false;
 };
 
 // Applies the clauses of CREATE TABLE, ALTER TABLE and CREATE INDEX to a descriptor. Its methods

@@ -50,10 +50,6 @@ std::span<const Index> get_visible_indexes(const Table& table) {
   return std::span(table.indexes).subspan(table.has_hidden_key() ? 1 : 0);
 }
 
-bool is_primary_key(const Table& table, const Index& index) {
-  return &index == &table.get_primary_key();
-}
-
 std::string format_index_definition(const Table& table, const Index& index) {
   std::vector<std::string_view> names;
   names.reserve(index.columns.size());
@@ -102,12 +98,11 @@ void list_attributes(const Table& table, Session&, Rows& rows) {
 
 void list_indexes(const Table& table, Session&, Rows& rows) {
   for (const Index& index : get_visible_indexes(table)) {
-    const bool is_primary = is_primary_key(table, index);
-    add_row(rows, get_oid(index), get_oid(table), index.is_unique, is_primary,
+    add_row(rows, get_oid(index), get_oid(table), index.is_unique, index.is_primary,
             index.state == IndexState::ready, index.name, table.name,
             format_index_definition(table, index),
             make_optional_text(!index.is_constraint ? ""
-                               : is_primary         ? "p"
+                               : index.is_primary   ? "p"
                                                     : "u"));
   }
 }
@@ -118,7 +113,7 @@ void list_constraints(const Table& table, Session&, Rows& rows) {
   }
   for (const Index& index : get_visible_indexes(table)) {
     if (!index.is_constraint) continue;
-    add_row(rows, index.name, is_primary_key(table, index) ? "p" : "u", get_oid(table), Value());
+    add_row(rows, index.name, index.is_primary ? "p" : "u", get_oid(table), Value());
   }
 }
 

@@ -34,6 +34,15 @@ ALTER TABLE t ADD PRIMARY KEY (b);
 INSERT INTO t VALUES (2, 9);
 INSERT INTO t VALUES (NULL, 9);
 SELECT * FROM t WHERE a = 2;
+-- A named primary key that is added later.
+CREATE TABLE late (a integer, b integer);
+ALTER TABLE late ADD CONSTRAINT late_key PRIMARY KEY (a);
+ALTER TABLE late ADD PRIMARY KEY (b);
+ALTER TABLE late ALTER COLUMN a DROP NOT NULL;
+SELECT contype::text FROM pg_constraint WHERE conname = 'late_key';
+ALTER TABLE late DROP CONSTRAINT late_key;
+ALTER TABLE late ALTER COLUMN a DROP NOT NULL;
+DROP TABLE late;
 -- ALTER TABLE.
 ALTER TABLE t ADD COLUMN c text DEFAULT 'old' NOT NULL, ADD COLUMN d numeric(4,1) CHECK (d > 0);
 ALTER TABLE t ADD COLUMN c text;
