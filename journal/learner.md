@@ -21,7 +21,7 @@ solo trials, the bias alone gives 3,324 where selfish sites give 1,072; joint tr
 ## What went wrong
 
 - **Long tables misled their own trials.** A wait keeps its timeout, so a 2 s window after 5 s timeouts
-  mostly measures the previous window. Three runs in eight never left the start.
+  mostly measures the previous window. Four runs in eight were still far off after 120 s.
 - **One learning rate does not fit.** `interactive` varies by 15% over all sensible tables, and `contended`
   by that much for a factor of two. Annealing helped little. Measuring steps in standard errors and adapting
   the distance did, and removed constants. Doubling the settling time added 0.4%; halving it cost 3%.
