@@ -1,5 +1,6 @@
 #include "net/listener.h"
 
+#include <poll.h>
 #include <unistd.h>
 
 #include <boost/asio/io_context.hpp>
@@ -66,6 +67,11 @@ class Listener::State : public std::enable_shared_from_this<State> {
   asio::steady_timer retry_timer_;
   std::function<void(const AcceptedSocket&)> on_accepted_;
 };
+
+bool is_abandoned(const AcceptedSocket& socket) {
+  pollfd request{.fd = socket.descriptor, .events = POLLRDHUP};
+  return ::poll(&request, 1, 0) > 0;
+}
 
 Listener::Listener(EventLoop& loop, const Endpoint& endpoint,
                    std::function<void(const AcceptedSocket&)> on_accepted) {

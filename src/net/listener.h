@@ -19,6 +19,8 @@ struct AcceptedSocket {
 };
 
 void close_socket(const AcceptedSocket& socket);
+// True if the other side closed or reset the connection while it waited to be accepted.
+bool is_abandoned(const AcceptedSocket& socket);
 
 // Accepts TCP connections until it is destroyed. Belongs to the thread of `loop`.
 class Listener {

@@ -139,6 +139,8 @@ TimePoint PeerNetwork::run_timers(TimePoint now) {
 }
 
 void PeerNetwork::accept_connection(const AcceptedSocket& socket) {
+  // A paused process finds thousands of these, whose handshakes would delay the live attempts.
+  if (is_abandoned(socket)) return close_socket(socket);
   if (unauthenticated_.size() == max_unauthenticated_count) {
     reject_connection(unauthenticated_.front(), "too many connections are unauthenticated");
   }

@@ -232,7 +232,10 @@ void Leader::sweep_timeouts() {
     if (is_reachable == ((reachable_sites_ & txn::get_site_bit(site)) != 0)) continue;
     reachable_sites_ ^= txn::get_site_bit(site);
     tuner_.set_site_reachable(site, is_reachable);
-    if (is_reachable) delivery_.expedite_site(site);
+    if (is_reachable) {
+      delivery_.expedite_site(site);
+      participant_.expedite_site(site);
+    }
     resources_.environment.log_event(
         fmt::format("site {} is {}", site, is_reachable ? "reachable" : "unreachable"));
   }

@@ -309,6 +309,14 @@ void Participant::sweep_timeouts() {
   rounds_.sweep_timeouts();
 }
 
+void Participant::expedite_site(SiteId home_site) {
+  for (const auto& [id, branch] : branches_) {
+    if (get_home_site(id) == home_site && branch->state == State::prepared) {
+      branch->next_inquiry_time = context_.now;
+    }
+  }
+}
+
 void Participant::expire_lease(Branch& branch) {
   if (branch.state != State::prepared) {
     return on_round_aborted(branch, make_lost_locks_error(context_.site));
