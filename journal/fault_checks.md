@@ -1,0 +1,83 @@
+# Checking the promises with real processes
+
+The checker was written from the promises and the manual, by a model that wrote none of the server.
+
+## The workload
+
+**Registers or lists.** With registers the order of writes must be inferred, and the search is
+exponential. With lists of unique elements, one final read gives that order, and the check is a
+topological sort. A missing row is an empty list, so a phantom is an ordinary read-write edge from a
+scan. Lists would grow without bound, so the active groups move each second; a tenth of the
+transactions revisit older ones, to read what was written before an outage.
+
+**Reservations** commute, so lists cannot exercise them. Each sale also appends to a ledger at another
+site. That makes a sale with an unknown outcome observable, and lets an audit compare a stock with its
+ledger. Stocks only fall, so a refusal is false unless the sales that began before it explain it.
+
+**One clock.** Stale reads need real-time order, so one machine records all history clients, and only
+the booking load is spread over the sites.
+
+**Who is excused.** Inferring node failures from closed connections would excuse a server that crashed
+by itself. The injector records each fault and its nodes instead.
+
+About 45% of the history's transactions abort, mostly on lock timeouts. That was left as it is: a fifth
+of them have returned rows by then, which is what the check of aborted readers needs.
+
+## What the checks found
+
+| Finding | Found by | Cause and fix |
+|---|---|---|
+| **Missing rows.** A node led its site and answered that a table did not exist. | Truncating RocksDB's `MANIFEST` | RocksDB treats that as a torn write, and opens an older state. The checkpoint file now holds RocksDB's sequence number, and a lower one is corruption. |
+| **Wrong status.** `pg_xact_status` said "in progress" after the commit was acknowledged, twice in 7,000 answers. | The first recorded history | A follower applies the record and answers its client before a leader with a slower disk has applied it. The leader now answers after applying it. |
+| **Unknown outcomes in a rolling restart** | The history during graceful stops | 57P01 was sent right behind the previous answer, where libpq takes it for a notice. The next batch saw only a closed connection. 57P01 is now that batch's answer. |
+| **In doubt after a graceful stop** | A commit that waited for a lock | The leader handed over with the transaction still prepared elsewhere, and its client lost the connection. It is now canceled or aborted first. |
+| **No warning before forced recovery** | Reading the promise | The loss was logged only afterwards. A blocked node now logs the missing nodes and the end of its log. |
+| Raw bytes in an error message | Damaging `identity` | It was reported as another node's directory. It is now reported as corrupt. |
+| **Resolution took 1.3 to 2.1 s** after a 15 s pause | Separate machines | The kernel accepts connections for a paused process. On resuming, it ran a TLS handshake for every abandoned attempt, and peers reconnected up to 1.3 s late. It now closes those unread, and participants inquire as soon as a site is reachable: 0.5 to 0.8 s. The two changes were measured only together. |
+
+**A fix that failed.** An ingested file takes no sequence number unless it overlaps others. Holding a
+RocksDB snapshot during the ingestion forces one, but a unit test then saw the ingested file vanish,
+apparently compacted at once. That would write every bulk load twice. A tombstone for the empty key,
+written only when the number did not rise, replaced it.
+
+## Found and not fixed
+
+- **Cold rows.** With 40 million rows a site, on machines that kept about 480 MB of page cache, the rate
+  fell from 12,000/s to between 5,000 and 8,000/s as other nodes took over, and stayed there. Each leader
+  read 10 MB/s from disk on its replica thread. With 400,000 rows in use it stayed at 12,500/s.
+- **Any failover slows every site.** The cluster's rate halves for two seconds, because closed-loop
+  clients pile up on the one site.
+- **Until a site is declared unreachable**, 2 s after it falls silent, bookings that wait for it hold
+  locks at the other sites. Bookings limited to those run at a fifth to a third of their rate meanwhile.
+
+## Histories
+
+| Cluster | Faults | Transactions: committed, aborted, unknown | Bookings | Anomalies |
+|---|---|---|---|---|
+| One machine, 3 sites | 11 | 4,331, 4,707, 30 | 32,996 | 2 `wrong_status` |
+| Separate machines, 40 million rows a site | 11 | 24,613, 19,838, 41 | 1,503,148 | 0 |
+| Separate machines, 400,000 rows in use | 11 | 28,660, 21,870, 39 | 2,380,195 | 0 |
+| One machine, 8 sites | 20 | 21,708, 20,960, 111 | 1,464,177 | 0 |
+
+Two of the simulation's defects were planted in the real server, on 3 sites. `uncertain_reservation`
+gave 7 `oversold` stocks in 12 s. `release_at_vote` went unnoticed in 12 s, and gave a `partial_read`
+and a cycle in 70 s with twice the clients. So the short run in CI can miss a narrow race.
+
+The first version of `tools/measure_faults` listed the nodes before each probe, which added over a
+second to its figures on a loaded machine.
+
+## Review of the Raft test disk
+
+After two seeds timed out, the test disk of `tests/unit/raft` gained group commit. The contract allows
+it, and the timeouts were the old disk's fault. But the tests were **not as strict as before**: fewer
+writes are unsynced at a crash, and the extra random draw gave each seed a different schedule.
+
+| Planted defect | Failing seeds of 500, before | With group commit |
+|---|---|---|
+| An entry counts as durable before its sync | 65 | 46 |
+| The leader counts its own unsynced entries | 4 | 0 |
+| A recovering node votes | 13 | 19 |
+| Figure 8 | 0 | 0 |
+
+The scripted cases catch all four with either disk. Group commit now applies only to the final liveness
+check. The faults run on the old disk, and the same seeds fail as before.
