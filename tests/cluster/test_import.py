@@ -87,6 +87,7 @@ def test_options_settle_ambiguous_files(importer):
     (b'1,3,R,"1,234",', "line 5, column price: .*--decimal-mark"),
     (b"1,3,R,1,01/02/2026", "line 5, column departs_on: .*--date-order"),
     (b"1,3,R,1,2026-02-30", "line 5, column departs_on: "),
+    (b"1,3,R,NaN,", "line 5, column price: numeric NaN"),
     (b"1,3,R,-1,", "line 5: .*check constraint"),
     (b"1,1,R,1,", "line 5: duplicate key"),
     (b"1,3,R", "line 5, column price: the record ends"),
