@@ -118,7 +118,8 @@ SCRIPTS = {
                   "SET TIME ZONE DEFAULT", "SELECT '2027-07-01 12:00+02'::timestamptz"],
     "savepoints": [
         "SAVEPOINT a", "BEGIN; SAVEPOINT a; DELETE FROM stock; ROLLBACK TO a", "COMMIT",
-        "BEGIN; SAVEPOINT a; INSERT INTO stock VALUES (2, 9); ROLLBACK TO a",
+        "BEGIN; SAVEPOINT a; DELETE FROM stock; ROLLBACK TO a", take_at(1) + SYNC, READ_TABLE,
+        "ROLLBACK", "BEGIN; SAVEPOINT a; INSERT INTO stock VALUES (2, 9); ROLLBACK TO a",
         take_at(3) + SYNC, "ROLLBACK TO a", take_at(1) + SYNC,
         "SAVEPOINT b; SELECT count(*) FROM stock; ROLLBACK TO b; RELEASE b; RELEASE a", "COMMIT",
         "BEGIN; RELEASE a", "ROLLBACK"],
