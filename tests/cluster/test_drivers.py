@@ -65,6 +65,30 @@ def test_psycopg_types(cluster, placeholder, is_binary):
     assert row == tuple(TYPED_VALUES.values())
 
 
+@pytest.mark.parametrize("placeholder", ["%t", "%b"])
+def test_psycopg_array_parameters(cluster, table, placeholder):
+    with cluster.connect() as connection:
+        for name, value in TYPED_VALUES.items():
+            sql = f"SELECT {placeholder}::{name} = ANY({placeholder}::{name}[])"
+            expected = None if value is None else True
+            assert connection.execute(sql, [value, [None, value]]).fetchone() == (expected,)
+        select = f"SELECT site FROM {table} WHERE site = ANY({placeholder}) ORDER BY 1"
+        for sites, expected in ([3, 1, 3, 9], [(1,), (3,)]), ([], []), (None, []):
+            assert connection.execute(select, [sites]).fetchall() == expected
+        for sql, array in (select, [[1], [2]]), (f"SELECT {placeholder}", [1]):
+            with pytest.raises(psycopg.errors.FeatureNotSupported):
+                connection.execute(sql, [array])
+
+
+def test_array_parameter_locks_only_its_keys_in_one_round(cluster, table):
+    with cluster.connect() as connection:
+        plan = connection.execute(
+            f"EXPLAIN DELETE FROM {table} WHERE site = ANY(%s) AND id = ANY(%s)", [[2, 3], [1, 5]])
+        assert [line.strip() for line, in plan][1:] == [
+            f"Delete from {table} using {table}_pkey: sites 2,3; 4 keys; exclusive lock",
+            "WAN rounds from site 1, commit included: 1"]
+
+
 def test_psycopg_nested_transaction_and_host_list(cluster, table):
     ports = [cluster.get_connection_parameters(1, node)["port"] for node in (2, 3)]
     with cluster.connect(host="127.0.0.1,127.0.0.1", port=",".join(map(str, ports)),
@@ -108,6 +132,9 @@ def test_asyncpg(cluster, table):
             casts = [f"${number}::{name}" for number, name in enumerate(TYPED_VALUES, 1)]
             row = await pool.fetchrow("SELECT " + ", ".join(casts), *TYPED_VALUES.values())
             assert tuple(row) == tuple(TYPED_VALUES.values())
+            for name, value in TYPED_VALUES.items():
+                is_found = await pool.fetchval(f"SELECT $1::{name} = ANY($2)", value, [value])
+                assert is_found is (None if value is None else True)
             async with pool.acquire() as connection:
                 await connection.copy_records_to_table(table, records=[(3, 2, 0), (3, 3, None)])
                 await connection.executemany(f"INSERT INTO {table} VALUES (3, $1, 0)", [[4], [5]])

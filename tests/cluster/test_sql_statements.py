@@ -82,7 +82,7 @@ def comparison(private_cluster, postgresql, table_name):
 
 
 @pytest.mark.parametrize("is_simple", [True, False], ids=["simple", "extended"])
-@pytest.mark.parametrize("name", ["select", "join", "write", "ddl", "routine"])
+@pytest.mark.parametrize("name", ["select", "join", "write", "ddl", "routine", "array"])
 def test_script_has_the_results_of_postgresql(comparison, name, is_simple):
     comparison.run_script(f"{name}.sql", is_simple)
     comparison.assert_no_differences()
@@ -90,6 +90,8 @@ def test_script_has_the_results_of_postgresql(comparison, name, is_simple):
 
 @pytest.mark.parametrize("statement", [
     "SELECT * FROM slots WHERE site = $1 AND id IN ($2, $3) AND route LIKE $4 LIMIT $5 OFFSET $6",
+    "SELECT * FROM slots WHERE id = ANY($1) AND route <> ALL($2) AND $3 = ANY($4::bigint[])",
+    "SELECT * FROM slots WHERE $1::integer[] IS NULL OR site = ANY($1)",
     "SELECT $1, $2::numeric(5,2), $3 + 1, $4 || 'a', coalesce($5, 1.5), NOT $6",
     "SELECT * FROM slots WHERE departs_at BETWEEN $1 AND $1 + interval '1 day' AND price > $2",
     "SELECT * FROM slots WHERE (site, id) > ($1, $2) AND CASE WHEN $3 THEN route ELSE $4 END = $5",

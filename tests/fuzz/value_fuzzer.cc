@@ -23,7 +23,7 @@ Value consume_input_value(FuzzedDataProvider& input, TypeId type, const Environm
 }
 
 void check_output(const Value& value, TypeId type, const Environment& environment) {
-  if (value.is_null()) return;
+  if (value.is_null() || Type(type).is_array()) return;
   format_text(value, type, environment.time_zone);
   std::string bytes;
   append_binary(bytes, value, type);

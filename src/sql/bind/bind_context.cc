@@ -101,4 +101,12 @@ Type bind_type(const PgQuery__TypeName& type_name) {
   return make_type(*id, modifiers);
 }
 
+TypeId bind_array_type(const PgQuery__TypeName& type_name) {
+  if (get_object_name({type_name.names, type_name.n_names}) == "oid") return TypeId::oid_array;
+  refuse_if(type_name.n_typmods != 0, "an array type with a length or precision");
+  PgQuery__TypeName element_name = type_name;
+  element_name.n_array_bounds = 0;
+  return get_array_type(bind_type(element_name).id);
+}
+
 }  // namespace interlock::sql

@@ -35,6 +35,7 @@ struct RootVisitor {
               select.limit.offset);
   }
   void operator()(BoundValues& values) const { visit_all(values.rows); }
+  void operator()(BoundArrayElements& elements) const { visit_all(elements.array); }
   void operator()(BoundInsert& insert) const { visit_all(insert.templates, insert.definition); }
   void operator()(BoundModification& write) const {
     visit_all(write.correlated.subqueries, write.conditions, write.definition);

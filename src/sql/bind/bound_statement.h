@@ -107,6 +107,11 @@ struct BoundValues {
   std::vector<std::vector<Expression>> rows;
 };
 
+// One row for each element of `array`, or one NULL if it is NULL.
+struct BoundArrayElements {
+  Expression array;
+};
+
 // How INSERT computes one row of its table.
 struct RowTemplate {
   std::vector<Expression> columns;
@@ -147,8 +152,8 @@ struct BoundRoutineCall {
 
 struct BoundStatement {
   std::vector<Subquery> subqueries;  // Independent of each other.
-  std::variant<BoundSelect, BoundValues, BoundInsert, BoundModification, BoundSessionCall,
-               BoundRoutineCall>
+  std::variant<BoundSelect, BoundValues, BoundArrayElements, BoundInsert, BoundModification,
+               BoundSessionCall, BoundRoutineCall>
       body;
   std::vector<ResultColumn> columns;
 };

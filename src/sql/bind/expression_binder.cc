@@ -106,8 +106,11 @@ Expression ExpressionBinder::bind_node(const Node& node) {
       return bind_constant(*node.a_const);
     case PG_QUERY__NODE__NODE_COLUMN_REF:
       return bind_column(*node.column_ref);
-    case PG_QUERY__NODE__NODE_PARAM_REF:
-      return bind_parameter(std::int64_t{node.param_ref->number} - 1);
+    case PG_QUERY__NODE__NODE_PARAM_REF: {
+      Expression parameter = bind_array_or_scalar(node);
+      refuse_if(parameter.type.is_array(), "an array outside = ANY, <> ALL and IS NULL");
+      return parameter;
+    }
     case PG_QUERY__NODE__NODE_A_EXPR:
       return bind_operator(*node.a_expr);
     case PG_QUERY__NODE__NODE_BOOL_EXPR:
@@ -115,7 +118,7 @@ Expression ExpressionBinder::bind_node(const Node& node) {
     case PG_QUERY__NODE__NODE_BOOLEAN_TEST:
       return bind_boolean_test(*node.boolean_test);
     case PG_QUERY__NODE__NODE_NULL_TEST: {
-      Expression test = make_is_null(bind_expression(*node.null_test->arg));
+      Expression test = make_is_null(bind_array_or_scalar(*node.null_test->arg));
       if (node.null_test->nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NULL) return test;
       return make_not(std::move(test));
     }

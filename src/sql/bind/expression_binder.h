@@ -70,6 +70,13 @@ class ExpressionBinder {
   Expression bind_between(const PgQuery__AExpr& expression);
   Expression compare_rows(std::string_view name, NodeList left, NodeList right);
 
+  // In array_binding.cc.
+  Expression bind_array_test(const Node& operand, const Node& array);
+  // `array` is ARRAY[...], or a cast of it.
+  std::vector<Expression> bind_array_items(const Node& array);
+  // Unlike bind_expression(), accepts an array parameter and a cast to an array type.
+  Expression bind_array_or_scalar(const Node& node);
+
   // In call_binding.cc.
   Expression bind_call(const PgQuery__FuncCall& call);
   Expression bind_aggregate(std::string_view name, const PgQuery__FuncCall& call);

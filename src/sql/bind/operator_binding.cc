@@ -40,12 +40,8 @@ Expression ExpressionBinder::bind_operator(const PgQuery__AExpr& expression) {
     case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY:
     case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ALL: {
       const bool is_all = expression.kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP_ALL;
-      refuse_if(name != (is_all ? "<>" : "=") ||
-                    right.node_case != PG_QUERY__NODE__NODE_A_ARRAY_EXPR ||
-                    right.a_array_expr->n_elements == 0,
-                "ANY or ALL over an array, other than = ANY (ARRAY[...]),");
-      return negate_if(is_all, bind_in_list(left, {right.a_array_expr->elements,
-                                                   right.a_array_expr->n_elements}));
+      refuse_if(name != (is_all ? "<>" : "="), "ANY or ALL, other than = ANY and <> ALL,");
+      return negate_if(is_all, bind_array_test(left, right));
     }
     case PG_QUERY__A__EXPR__KIND__AEXPR_BETWEEN:
     case PG_QUERY__A__EXPR__KIND__AEXPR_NOT_BETWEEN:

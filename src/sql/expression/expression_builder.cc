@@ -113,7 +113,7 @@ std::optional<Value> cast_constant(const Expression& constant, Type type, CastCo
   const bool is_literal = constant.type.id == TypeId::unknown;
   // Two environments cannot prove that a conversion between local time and UTC is constant.
   if (!is_literal && !constant.value.is_null() && constant.type.id != type.id &&
-      constant.type.id == TypeId::timestamptz) {
+      (constant.type.id == TypeId::timestamptz || constant.type.id == TypeId::timestamptz_array)) {
     return std::nullopt;
   }
   try {
@@ -231,6 +231,10 @@ Expression make_call(std::string_view name, std::vector<Expression> arguments) {
       }
     }
   }
+  if (name == "date" && arguments.size() == 1 &&
+      can_cast(arguments[0].type.id, TypeId::date, CastContext::explicit_cast)) {
+    return make_cast(std::move(arguments[0]), TypeId::date, CastContext::explicit_cast);
+  }
   if (!arguments.empty()) {
     if (name == "concat") return make_concat(std::move(arguments));
     if (name == "greatest" || name == "least") {
@@ -249,7 +253,7 @@ Expression make_call(std::string_view name, Expression left, Expression right) {
 }
 
 bool is_builtin_function(std::string_view name) {
-  return name == "concat" || !get_overloads(name).empty();
+  return name == "concat" || name == "date" || !get_overloads(name).empty();
 }
 
 Expression make_and(std::vector<Expression> operands) {

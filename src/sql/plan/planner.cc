@@ -15,6 +15,9 @@ struct BodyPlanner {
     return plan_select(std::move(select), column_count);
   }
   PlanPointer operator()(BoundValues& values) const { return plan_values(std::move(values)); }
+  PlanPointer operator()(BoundArrayElements& elements) const {
+    return plan_array_elements(std::move(elements));
+  }
   PlanPointer operator()(BoundInsert& insert) const { return plan_insert(std::move(insert)); }
   PlanPointer operator()(BoundModification& write) const {
     return plan_modification(std::move(write));

@@ -4,6 +4,7 @@
 
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/nodes.h"
+#include "sql/types/array_format.h"
 
 namespace interlock::sql {
 namespace {
@@ -101,6 +102,20 @@ PlanPointer plan_values(BoundValues values) {
     }
     return rows;
   });
+}
+
+PlanPointer plan_array_elements(BoundArrayElements elements) {
+  return std::make_unique<LocalSource>(
+      [elements = std::move(elements)](const Execution& execution) {
+        const Value array = execution.evaluate(elements.array);
+        if (array.is_null()) return Rows(1, Row(1));
+        Rows rows;
+        visit_elements(array, [&](Value element) {
+          rows.emplace_back().push_back(std::move(element));
+          execution.budget.add_row(rows.back());
+        });
+        return rows;
+      });
 }
 
 PlanPointer plan_series(BoundSeries series) {

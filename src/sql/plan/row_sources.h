@@ -9,6 +9,7 @@
 namespace interlock::sql {
 
 PlanPointer plan_values(BoundValues values);
+PlanPointer plan_array_elements(BoundArrayElements elements);
 PlanPointer plan_series(BoundSeries series);
 PlanPointer plan_virtual_table(const VirtualTable& table);
 PlanPointer plan_session_call(BoundSessionCall call);

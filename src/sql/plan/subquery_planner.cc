@@ -58,9 +58,10 @@ bool is_value_list_test(const Expression& node, std::uint32_t slot) {
 void substitute_value_list(BoundStatement& statement, std::uint32_t slot,
                            const std::vector<Row>& rows, Environment& environment) {
   if (rows.size() > max_value_list_size) {
-    throw_error(error_code::program_limit_exceeded,
-                "subquery of IN returned {} distinct values, which exceeds max_value_list_size={}",
-                rows.size(), max_value_list_size);
+    throw_error(
+        error_code::program_limit_exceeded,
+        "an array or IN subquery has {} distinct values, which exceeds max_value_list_size={}",
+        rows.size(), max_value_list_size);
   }
   visit_expressions(statement, [&](Expression& expression) {
     rewrite_nodes(expression, [&](Expression& node) {

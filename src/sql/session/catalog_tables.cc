@@ -194,8 +194,12 @@ Task<Rows> read_databases(Session& session, const VirtualTable&) {
 Task<Rows> read_types(Session&, const VirtualTable&) {
   Rows rows;
   for (const TypeInfo& type : get_type_infos()) {
+    const bool is_array = type.category == TypeCategory::array;
+    const bool has_array = !is_array && type.id != TypeId::unknown;
     add_row(rows, Type(type.id).get_oid(), type.catalog_name, catalog_namespace_oid, type.size, "b",
-            std::string(1, static_cast<char>(type.category)), 0);
+            std::string(1, static_cast<char>(type.category)),
+            has_array ? Type(get_array_type(type.id)).get_oid() : 0,
+            is_array ? Type(type.element).get_oid() : 0);
   }
   co_return rows;
 }
@@ -262,7 +266,7 @@ std::vector<VirtualTableDefinition> define_catalog_tables() {
        pg_catalog, read_for_each_table<list_table_names>},
       {{"pg_type",
         {{"oid", oid}, {"typname", text}, {"typnamespace", oid}, {"typlen", smallint},
-         {"typtype", text}, {"typcategory", text}, {"typarray", oid}}},
+         {"typtype", text}, {"typcategory", text}, {"typarray", oid}, {"typelem", oid}}},
        pg_catalog, read_types},
   };
   // clang-format on

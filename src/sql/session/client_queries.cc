@@ -132,6 +132,13 @@ constexpr std::string_view empty_query_prefixes[] = {
     "SELECT c.oid::pg_catalog.regclass, c.relkind, inhdetachpending,",
 };
 
+// asyncpg asks for the element type of each array type that it meets.
+constexpr std::string_view type_tree_query_prefix = "WITH RECURSIVE typeinfo_tree(";
+constexpr std::string_view type_tree_query =
+    "SELECT oid, 'pg_catalog' AS ns, typname AS name, typtype AS kind, typelem AS elemtype, "
+    "',' AS elemdelim, NULL AS basetype, NULL AS range_subtype, NULL AS attrtypoids, "
+    "NULL AS attrnames FROM pg_type WHERE oid = ANY ($1::oid[])";
+
 // Replaces each run of white space outside string literals by one space.
 std::string collapse_white_space(std::string_view query) {
   std::string collapsed;
@@ -191,6 +198,7 @@ std::optional<std::string> translate_client_query(std::string_view query) {
   for (const std::string_view prefix : empty_query_prefixes) {
     if (text.starts_with(prefix)) return "SELECT NULL WHERE false";
   }
+  if (text.starts_with(type_tree_query_prefix)) return std::string(type_tree_query);
   for (const Translation& translation : get_translations()) {
     if (!text.starts_with(translation.prefix)) continue;
     absl::StrReplaceAll(translation.replacements, &text);

@@ -9,6 +9,7 @@
 
 #include "base/big_endian.h"
 #include "base/error.h"
+#include "sql/types/array_format.h"
 #include "sql/types/cast.h"
 #include "sql/types/datetime.h"
 #include "sql/types/text_format.h"
@@ -23,11 +24,6 @@ constexpr std::uint64_t numeric_negative_sign = 0x4000;
 
 constexpr std::int64_t binary_infinite_future_date = std::numeric_limits<std::int32_t>::max();
 constexpr std::int64_t binary_infinite_past_date = std::numeric_limits<std::int32_t>::min();
-
-[[noreturn]] void throw_invalid_binary(TypeId type) {
-  throw_error(error_code::invalid_binary_representation, "incorrect binary data format for type {}",
-              format_type(type));
-}
 
 Numeric parse_numeric(std::string_view bytes) {
   const auto get_field = [&](std::size_t index) {
@@ -99,13 +95,23 @@ Value parse_value(std::string_view bytes, TypeId type) {
                                  load_signed_big_endian(bytes.substr(0, 8))));
     case TypeId::uuid:
       return Value(std::string(bytes));
-    default:
+    case TypeId::text:
+    case TypeId::varchar:
+    case TypeId::character:
+    case TypeId::unknown:
       validate_utf8(bytes);
       return Value(std::string(bytes));
+    default:
+      return parse_binary_array(bytes, type);
   }
 }
 
 }  // namespace
+
+void throw_invalid_binary(TypeId type) {
+  throw_error(error_code::invalid_binary_representation, "incorrect binary data format for type {}",
+              format_type(type));
+}
 
 Value parse_binary(std::string_view bytes, Type type) {
   const std::int16_t size = get_type_info(type.id).size;

@@ -11,6 +11,7 @@ namespace interlock::sql {
 
 // Validates UTF-8 and applies the modifier of `type` as an assignment does. Throws Error.
 Value parse_binary(std::string_view bytes, Type type);
+[[noreturn]] void throw_invalid_binary(TypeId type);
 
 // `value` must not be NULL.
 void append_binary(std::string& output, const Value& value, Type type);

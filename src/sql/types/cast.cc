@@ -6,7 +6,9 @@
 #include <limits>
 
 #include "base/error.h"
+#include "sql/types/array_format.h"
 #include "sql/types/datetime.h"
+#include "sql/types/row_encoding.h"
 #include "sql/types/text_format.h"
 #include "sql/types/time_unit.h"
 #include "sql/types/utf8.h"
@@ -42,6 +44,10 @@ int get_rank(TypeId id) {
 std::optional<CastContext> find_required_context(TypeId from, TypeId to) {
   if (from == to || from == TypeId::unknown) return CastContext::implicit;
   if (to == TypeId::unknown) return std::nullopt;
+  if (Type(from).is_array()) {
+    if (!Type(to).is_array()) return std::nullopt;
+    return find_required_context(get_element_type(from), get_element_type(to));
+  }
   if (get_category(from) == get_category(to)) {
     return get_rank(from) <= get_rank(to) ? CastContext::implicit : CastContext::assignment;
   }
@@ -81,6 +87,15 @@ std::int64_t cast_datetime(std::int64_t value, TypeId from, TypeId to, const Tim
   return to == TypeId::timestamptz ? convert_to_utc(value, time_zone) : value;
 }
 
+Value cast_array(const Value& array, TypeId from, TypeId to, const Environment& environment) {
+  std::string elements;
+  visit_elements(array, [&](const Value& element) {
+    append_value(elements, cast_value(element, get_element_type(from), get_element_type(to),
+                                      CastContext::explicit_cast, environment));
+  });
+  return Value(std::move(elements));
+}
+
 Value convert_value(const Value& value, TypeId from, TypeId to, const Environment& environment) {
   if (from == to || (is_string(from) && is_string(to))) return value;
   if (is_string(from)) return parse_text(value.get_string(), to, environment);
@@ -101,6 +116,7 @@ Value convert_value(const Value& value, TypeId from, TypeId to, const Environmen
     case TypeId::timestamptz:
       return Value(cast_datetime(value.get_integer(), from, to, environment.time_zone));
     default:
+      if (Type(to).is_array()) return cast_array(value, from, to, environment);
       if (from == TypeId::boolean) return Value(std::string(value.is_true() ? "true" : "false"));
       return Value(format_text(value, from, environment.time_zone));
   }

@@ -10,6 +10,7 @@
 
 #include "base/ascii.h"
 #include "base/error.h"
+#include "sql/types/array_format.h"
 #include "sql/types/cast.h"
 #include "sql/types/datetime_text.h"
 #include "sql/types/interval_text.h"
@@ -91,8 +92,13 @@ std::optional<Value> parse_value(std::string_view text, Type full_type,
           trimmed, find_interval_field(full_type.get_field_mask()).value_or(TimeUnit::second)));
     case TypeId::uuid:
       return to_value(parse_uuid(text));
-    default:
+    case TypeId::text:
+    case TypeId::varchar:
+    case TypeId::character:
+    case TypeId::unknown:
       return Value(std::string(text));
+    default:
+      return parse_text_array(text, type, environment);
   }
 }
 

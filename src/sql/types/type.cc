@@ -16,6 +16,11 @@ constexpr int max_string_length = 10485760;
 constexpr int max_numeric_precision = 1000;
 constexpr int max_timestamp_precision = 6;
 
+constexpr TypeInfo describe_array(TypeId id, std::string_view name, std::string_view catalog_name,
+                                  TypeId element) {
+  return {id, name, catalog_name, -1, TypeCategory::array, element};
+}
+
 constexpr auto type_infos = std::to_array<TypeInfo>({
     {TypeId::boolean, "boolean", "bool", 1, TypeCategory::boolean},
     {TypeId::bigint, "bigint", "int8", 8, TypeCategory::number},
@@ -32,6 +37,24 @@ constexpr auto type_infos = std::to_array<TypeInfo>({
     {TypeId::interval, "interval", "interval", 16, TypeCategory::timespan},
     {TypeId::numeric, "numeric", "numeric", -1, TypeCategory::number},
     {TypeId::uuid, "uuid", "uuid", 16, TypeCategory::user_defined},
+    describe_array(TypeId::boolean_array, "boolean[]", "_bool", TypeId::boolean),
+    describe_array(TypeId::bigint_array, "bigint[]", "_int8", TypeId::bigint),
+    describe_array(TypeId::smallint_array, "smallint[]", "_int2", TypeId::smallint),
+    describe_array(TypeId::integer_array, "integer[]", "_int4", TypeId::integer),
+    describe_array(TypeId::text_array, "text[]", "_text", TypeId::text),
+    describe_array(TypeId::double_precision_array, "double precision[]", "_float8",
+                   TypeId::double_precision),
+    describe_array(TypeId::character_array, "character[]", "_bpchar", TypeId::character),
+    describe_array(TypeId::varchar_array, "character varying[]", "_varchar", TypeId::varchar),
+    describe_array(TypeId::date_array, "date[]", "_date", TypeId::date),
+    describe_array(TypeId::timestamp_array, "timestamp without time zone[]", "_timestamp",
+                   TypeId::timestamp),
+    describe_array(TypeId::timestamptz_array, "timestamp with time zone[]", "_timestamptz",
+                   TypeId::timestamptz),
+    describe_array(TypeId::interval_array, "interval[]", "_interval", TypeId::interval),
+    describe_array(TypeId::numeric_array, "numeric[]", "_numeric", TypeId::numeric),
+    describe_array(TypeId::uuid_array, "uuid[]", "_uuid", TypeId::uuid),
+    describe_array(TypeId::oid_array, "oid[]", "_oid", TypeId::integer),
 });
 
 void check_modifier(std::string_view description, int value, int min, int max) {
@@ -43,12 +66,22 @@ void check_modifier(std::string_view description, int value, int min, int max) {
 
 }  // namespace
 
+bool Type::is_array() const { return get_type_info(id).category == TypeCategory::array; }
+
 std::span<const TypeInfo> get_type_infos() { return type_infos; }
 
 const TypeInfo& get_type_info(TypeId id) {
   const auto* info = std::ranges::find(type_infos, id, &TypeInfo::id);
   CHECK(info != type_infos.end());
   return *info;
+}
+
+TypeId get_element_type(TypeId array) { return get_type_info(array).element; }
+
+TypeId get_array_type(TypeId element) {
+  const auto* info = std::ranges::find(type_infos, element, &TypeInfo::element);
+  CHECK(info != type_infos.end() && info->category == TypeCategory::array);
+  return info->id;
 }
 
 std::optional<TypeId> find_type_by_oid(std::uint32_t oid) {
@@ -59,6 +92,7 @@ std::optional<TypeId> find_type_by_oid(std::uint32_t oid) {
 std::optional<TypeId> find_type_by_name(std::string_view name) {
   if (name == "xid" || name == "xid8") return TypeId::bigint;
   for (const TypeInfo& info : type_infos) {
+    if (info.category == TypeCategory::array) continue;
     if (info.name == name || info.catalog_name == name) return info.id;
   }
   return std::nullopt;

@@ -25,10 +25,28 @@ enum class TypeId : std::uint32_t {
   interval = 1186,
   numeric = 1700,
   uuid = 2950,
+
+  // See array_format.h.
+  boolean_array = 1000,
+  smallint_array = 1005,
+  integer_array = 1007,
+  text_array = 1009,
+  character_array = 1014,
+  varchar_array = 1015,
+  bigint_array = 1016,
+  double_precision_array = 1022,
+  timestamp_array = 1115,
+  date_array = 1182,
+  timestamptz_array = 1185,
+  interval_array = 1187,
+  numeric_array = 1231,
+  uuid_array = 2951,
+  oid_array = 1028,  // For the catalog queries of drivers. Its elements are integers.
 };
 
 // PostgreSQL's typcategory.
 enum class TypeCategory : char {
+  array = 'A',
   boolean = 'B',
   datetime = 'D',
   number = 'N',
@@ -49,6 +67,7 @@ struct Type {
   bool is_integer() const {
     return id == TypeId::smallint || id == TypeId::integer || id == TypeId::bigint;
   }
+  bool is_array() const;
 
   // These require has_modifier().
   int get_max_length() const { return modifier - 4; }         // varchar(n), char(n)
@@ -68,12 +87,16 @@ struct TypeInfo {
   std::string_view catalog_name;  // pg_type.typname, such as "int8".
   std::int16_t size;              // pg_type.typlen.
   TypeCategory category;
+  TypeId element = TypeId::unknown;  // Of an array.
 };
 
 std::span<const TypeInfo> get_type_infos();
 const TypeInfo& get_type_info(TypeId id);
+TypeId get_element_type(TypeId array);
+// `element` is neither unknown nor an array.
+TypeId get_array_type(TypeId element);
 std::optional<TypeId> find_type_by_oid(std::uint32_t oid);
-// Accepts SQL names and catalog names. xid and xid8 stand for bigint.
+// Accepts the SQL names and catalog names of scalar types. xid and xid8 stand for bigint.
 std::optional<TypeId> find_type_by_name(std::string_view name);
 
 // Returns `id` with the `modifiers` written in parentheses after its name. Throws Error.

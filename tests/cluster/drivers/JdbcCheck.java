@@ -55,6 +55,16 @@ public class JdbcCheck {
     }
   }
 
+  static void checkArrays(Connection connection) throws SQLException {
+    PreparedStatement statement = connection.prepareStatement("SELECT 7 = ANY(?), 'b' = ANY(?)");
+    statement.setObject(1, new long[] {3, 7});
+    statement.setArray(2, connection.createArrayOf("varchar", new String[] {"a", "b,c"}));
+    ResultSet rows = statement.executeQuery();
+    rows.next();
+    expectEqual(true, rows.getBoolean(1));
+    expectEqual(false, rows.getBoolean(2));
+  }
+
   static void checkTransactions(Connection connection, String table) throws SQLException {
     connection.setAutoCommit(false);
     connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
@@ -97,6 +107,7 @@ public class JdbcCheck {
     try (Connection connection = connect(arguments[0])) {
       expectEqual(true, connection.isValid(30));
       checkTypes(connection);
+      checkArrays(connection);
       checkTransactions(connection, arguments[1]);
       checkSchemaChange(connection, arguments[1]);
       Statement slow = connection.createStatement();

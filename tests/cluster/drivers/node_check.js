@@ -10,6 +10,11 @@ async function checkDriver(table) {
     [7, time, '12.50', null]);
   assert.deepStrictEqual(typed.rows, [{ count: 7, time, price: '12.50', note: null }]);
 
+  const listed = await pool.query(
+    `SELECT site FROM ${table} WHERE site = ANY($1) AND $2 = ANY($3) ORDER BY 1`,
+    [[3, null, 1], 'a"b', ['c,d', 'a"b']]);
+  assert.deepStrictEqual(listed.rows, [{ site: 1 }, { site: 3 }]);
+
   const take = (site, amount) =>
     `UPDATE ${table} SET amount = amount - ${amount} WHERE site = ${site} AND id = 1;`;
   const bookings = Array.from({ length: 10 }, async () => {

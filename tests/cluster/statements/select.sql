@@ -6,6 +6,8 @@ SELECT date '2027-01-31' + interval '1 month', timestamp '2027-01-01 10:00', '1 
 SELECT coalesce(NULL, 2), nullif(1, 1), greatest(1, 2.5), CASE WHEN true THEN 1 END, abs(-1)::text, (SELECT 1 AS x);
 SELECT CASE 2 WHEN 1 THEN 'a' WHEN 2 THEN 'b' ELSE 'c' END, 'a' IS NULL, NULL IS NOT NULL;
 SELECT NULL IS TRUE, NULL IS NOT FALSE, true IS UNKNOWN, false IS FALSE, 1 IS DISTINCT FROM NULL, 1 IS NOT DISTINCT FROM 1;
+SELECT date(departs_at), count(*), date('2027-01-08') FROM slots GROUP BY date(departs_at);
+SELECT date(1);
 SELECT 'abc' LIKE 'a%', 'abc' NOT ILIKE 'A_C', 2 NOT BETWEEN 1 AND 3, 1 = ANY (ARRAY[1, 2]), 1 <> ALL (ARRAY[2, NULL]);
 SELECT current_date = now()::date, current_timestamp = now(), extract(year FROM date '2027-03-01');
 SELECT 'a' /* ; */ -- 'x'
