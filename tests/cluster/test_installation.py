@@ -16,6 +16,7 @@ def run_program(*command, **options):
 def check_installation(prefix):
     assert "ExecStart=" in (prefix / "lib/systemd/system/interlock.service").read_text()
     assert (prefix / "share/doc/interlock/docs/operations.md").is_file()
+    assert (prefix / "share/doc/interlock/examples/README.md").is_file()
     with reserve_ports(compute_port_count(2, 1)) as port:
         output = run_program("bin/interlock", "demo", "--sites=2", "--nodes-per-site=1",
                              f"--base-port={port}", "--clients=5", "--seconds=2", cwd=prefix,
