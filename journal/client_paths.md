@@ -81,6 +81,10 @@ bounded size, with a large record split over several.
 
 ## Not done
 
+- On an idle machine, short reads from 64 clients reach 15 to 45% of PostgreSQL's rate. For point reads the CPU
+  per read is the same, so one thread, probably the replica thread, is the limit. That was not profiled.
+- `index_range_10000` with 8 clients has the worst ratio, and twice its lone CPU cost. The suspects are the
+  row cache's single mutex and 10,000 row locks for each query on the replica thread.
 - CREATE INDEX runs one transaction of 5,000 rows at a time, with a lock for each entry. A remote site thus
   indexes 5,000 rows per round trip. Concurrent chunks would fix that. Dropping the entry locks is unsafe: a
   prepared chunk can lose its leased read locks, and would then commit entries of rows that have changed.
