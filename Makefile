@@ -5,7 +5,7 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { jobs = int($$2 / 15728
 TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 PYTHON := /usr/bin/python3
 CXX_FILES = $(shell find src tests -name '*.cc' -o -name '*.h')
-PYTHON_COMMANDS := $(wildcard tools/benchmark*) tools/check_history tools/measure_faults
+PYTHON_COMMANDS := $(shell grep -rlx '.!/usr/bin/python3' tools --exclude='*.py')
 PYTHON_TOOLS = $(shell find tools -name '*.py') $(PYTHON_COMMANDS)
 
 .PHONY: build demo test lint package configure

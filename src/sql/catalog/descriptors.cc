@@ -117,6 +117,8 @@ Table decode_table(std::string_view row) {
               .fixed_site = encoded.fixed_site()};
   for (const auto& column : encoded.columns()) table.columns.push_back(decode_column(column));
   for (const auto& index : encoded.indexes()) table.indexes.push_back(decode_index(index));
+  // A descriptor may lack is_primary on the index that holds the rows.
+  if (!table.indexes.empty()) table.indexes[0].is_primary = table.indexes[0].is_constraint;
   for (const auto& check : encoded.checks()) {
     table.checks.push_back({check.name(), decode_expression(check.condition()), check.text()});
   }
