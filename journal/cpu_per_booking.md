@@ -45,6 +45,17 @@ jobs of 12 keys spent 16% of all CPU in the workers' wake-ups, against 12% in Ro
 asks for it only while uncached reads take over 15% of a thread, jobs hold up to 48 keys, and the cache's
 mutex spins before it sleeps.
 
+## Growth
+
+8 sites on separate machines, full size, no contention: 43,434 commits/s at 1,200 clients a site, and 39,655
+at 2,400. The target was 50,000. The first leader's replica thread was 93% busy and its other threads idle; sites
+ranged from 4,173 to 6,202/s with their machines' speed, and the slowest holds back the others.
+
+Already off that thread: parsing, encoding of parts, uncached reads, log writes, flushes and scans. Still on it,
+by share of a local profile at 4,500 bookings/s a site: system calls and wake-ups 22%, the transaction layer 14%,
+protobuf 12%, the row cache 10%, the lock table 9%. No one of them closes the gap. The next step is to move the
+peer sockets with TLS, and the application of log entries, to threads of their own.
+
 ## Not tried
 
 - Sending the second follower larger, rarer batches would save a third of the syncs, and would make every
