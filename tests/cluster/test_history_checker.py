@@ -47,8 +47,9 @@ def make_unknown_write(**fields):
                             **fields)
 
 
-def make_bookings(stored_count, credit_spent=70, failed_count=0):
-    return [BookingRun(NODE, 0, 9, 5, failed_count, "aborted" if failed_count else ""),
+def make_bookings(stored_count, credit_spent=70, failed_count=0,
+                  error_message="ERROR:  the outcome of transaction 7 is unknown"):
+    return [BookingRun(NODE, 0, 9, 5, failed_count, error_message if failed_count else ""),
             make_final_state(booking_totals=[stored_count, 12, 70, credit_spent, 12, 12])]
 
 
@@ -142,6 +143,8 @@ INCORRECT_HISTORIES = [
     ({"non_retryable_error"}, [make_transaction(1, outcome="aborted", error_code="XX000"),
                                NODE_FAULT, make_final_state()]),
     ({"non_retryable_error"}, make_bookings(5, failed_count=1)),
+    ({"non_retryable_error"}, [
+        *make_bookings(5, failed_count=1, error_message="ERROR:  duplicate key"), NODE_FAULT]),
     ({"leftover"}, [make_final_state(leftovers=["site 1 has a lock"])]),
     ({"lost_write"}, make_bookings(4)),
     ({"aborted_write"}, make_bookings(6)),

@@ -2,6 +2,7 @@
 import argparse
 import contextlib
 import itertools
+import re
 import signal
 import subprocess
 import tempfile
@@ -71,21 +72,24 @@ class BookingLoad:
             log_prefix = script.with_name(f"site{site}-{node_index}-{attempt}")
             start_time = get_time()
             with tempfile.TemporaryFile("w+") as errors:
+                # The default seed is the time: processes that start together can draw the same ids.
                 process = subprocess.Popen(
                     ["pgbench", "-n", "-M", "prepared", *workload.build_connection_flags(endpoint),
                      "-c", str(client_count), "-T", str(MAX_RUN_SECONDS), "-f", script,
                      f"--max-tries={self.max_tries}", "-D", f"home={site}", "-D", "key_offset=1",
-                     "--log", f"--log-prefix={log_prefix}", CONNECTION_OPTIONS],
+                     "--random-seed=rand", "--log", f"--log-prefix={log_prefix}",
+                     CONNECTION_OPTIONS],
                     stdout=subprocess.DEVNULL, stderr=errors)
                 while process.poll() is None and not stop_event.wait(0.1):
                     pass
                 process.send_signal(signal.SIGALRM)  # As at the end of -T: finish, then exit.
                 process.wait(ANSWER_TIMEOUT_SECONDS)
                 errors.seek(0)
-                messages = [line for line in errors if "client" in line and "aborted" in line]
+                messages = {re.sub(r"client \d+", "client", line) for line in errors
+                            if "client" in line and "aborted" in line}
             failed_count = client_count if messages else 0
             runs.append((BookingRun(endpoint, start_time, get_time(), 0, failed_count,
-                                    "".join(messages[:1])), log_prefix))
+                                    "".join(sorted(messages))), log_prefix))
             if stop_event.wait(0.1):
                 break
         return runs

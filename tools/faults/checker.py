@@ -1,5 +1,6 @@
 """Checks a whole history against the promises of docs/guarantees.md."""
 import collections
+import re
 from collections.abc import Iterator
 from typing import Any
 
@@ -11,6 +12,9 @@ from faults.isolation import Anomaly, IsolationChecker
 
 MAX_ANSWER_SECONDS = 30
 NODE_FAILURE_CODES = (*UNKNOWN_OUTCOME_CODES, "57P01", "57014")
+# pgbench prints no SQLSTATE. This matches a server error other than 40003, 57P01 and 57014.
+UNEXPECTED_BOOKING_ERROR = re.compile(
+    r"ERROR: +(?! |the outcome of transaction|terminating connection|canceling statement)")
 
 
 class Checker:
@@ -91,8 +95,9 @@ class Checker:
         if not self._booking_runs:
             return
         for run in self._booking_runs:
-            if run.error_message and not self._has_fault(run.endpoint, run.start_time,
-                                                         run.end_time):
+            is_excused = (self._has_fault(run.endpoint, run.start_time, run.end_time)
+                          and not UNEXPECTED_BOOKING_ERROR.search(run.error_message))
+            if run.error_message and not is_excused:
                 yield "non_retryable_error", str(run)
         stored, legs, price, credit, slots, trips = self._final_state.booking_totals
         acknowledged = sum(run.acknowledged_count for run in self._booking_runs)

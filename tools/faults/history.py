@@ -100,7 +100,7 @@ class BookingRun:
     end_time: float
     acknowledged_count: int
     failed_client_count: int  # Each leaves at most one booking with an unknown outcome.
-    error_message: str
+    error_message: str  # One line for each distinct error that ended a client.
 
 
 @dataclass
