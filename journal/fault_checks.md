@@ -45,6 +45,7 @@ written only when the number did not rise, replaced it.
 - **Cold rows.** With 40 million rows a site, on machines that kept about 480 MB of page cache, the rate
   fell from 12,000/s to between 5,000 and 8,000/s as other nodes took over, and stayed there. Each leader
   read 10 MB/s from disk on its replica thread. With 400,000 rows in use it stayed at 12,500/s.
+  The [repeated check](#the-repeated-check) no longer saw this, with prefetching but also more memory.
 - **Any failover slows every site.** The cluster's rate halves for two seconds, because closed-loop
   clients pile up on the one site.
 - **Until a site is declared unreachable**, 2 s after it falls silent, bookings that wait for it hold
@@ -81,3 +82,46 @@ writes are unsynced at a crash, and the extra random draw gave each seed a diffe
 
 The scripted cases catch all four with either disk. Group commit now applies only to the final liveness
 check. The faults run on the old disk, and the same seeds fail as before.
+
+A third reader compared the result with the original disk (0e7c51b), by reading only. While faults are
+injected it is identical: one operation a step, no extra random draw, and the same seeds, probabilities
+and timeouts. So every safety check is as strict as the original. The final liveness check has no
+crashes, and is weaker in one respect: a backlog drains faster, so its 20 s timeout no longer bounds
+recovery on a disk that syncs one write at a time. `LogStore` excludes such a disk.
+
+## The repeated check
+
+A model that wrote neither the server nor the checker repeated the check on a47730e, with default
+settings and 300 booking clients a site. Every test and anomaly that `docs/guarantees.md` names exists.
+The NULL of `pg_xact_status()` for old ids had a test, but was missing from that page.
+
+| Cluster | Faults | Transactions: committed, aborted, unknown | Bookings | Anomalies |
+|---|---|---|---|---|
+| Separate machines, 40 million rows a site | 11 | 29,280, 21,219, 50 | 2,579,506 | 1 `non_retryable_error` |
+| The same, with the load generator corrected | 11 | 29,568, 21,251, 44 | 2,635,315 | 0 |
+
+The faults on separate machines were a leader that was killed, paused, isolated or stopped; a site that
+was paused or cut off, in both directions and in one; a cut between two sites; and power loss of a
+leader, a site and all 24 servers. The slowest answer from a node without a fault took 3.6 s.
+
+**The anomaly was the load generator's.** Before any fault, all 100 clients of one pgbench got 23505 on
+`bookings_pkey`. pgbench seeds its generator with the time in microseconds, and a site's three processes
+start together. On those machines, 681 of 2,400 such triples shared a seed, and so would draw the same
+booking ids. The first run's seeds were not logged, but its counts fit: at another site, two processes
+that both got 23505 went on at the rates of about 99 clients and of 1. They now use `--random-seed=rand`.
+
+**It exposed a gap in the checker**, which reported one of those three processes. It excused any error of
+a pgbench whose node had a fault during the process's life, and saw only the first error. It now sees
+every distinct error, and excuses only those of a node failure. It reports all three in the first history.
+
+**Work during an outage** is not judged by the checker, so it was counted from both histories. From 3 s
+into each of the four site outages, 63 to 67% of the transactions limited to reachable sites committed,
+against 61% without a fault. None that needed the site committed. A site that was cut off committed
+109 of 119 local transactions. The booking load needs every site and retries without end, so it stops.
+
+**The rate after failovers** stayed between 12,000 and 15,000/s, against 14,000 to 15,000/s before the
+first. These servers had 16 or 32 GiB, so the runs do not separate prefetching from the page cache.
+
+**One miss.** A paused leader's site committed nothing for 1.01 s, against a target of 1 s, although its
+successor was elected after 0.5 s. The other run had a gap of 0.71 s, followed at once by one of 0.33 s.
+The cause of the second half was not investigated.
