@@ -45,6 +45,16 @@ jobs of 12 keys spent 16% of all CPU in the workers' wake-ups, against 12% in Ro
 asks for it only while uncached reads take over 15% of a thread, jobs hold up to 48 keys, and the cache's
 mutex spins before it sleeps.
 
+## Result
+
+649 to 747 us at full size and 300 clients a site, and 1,049 us at a steady 12,000/s, where batches are smaller
+and that machine was slower. The target is missed. In the second case the profile was: replica threads 54% (17
+in the kernel, mostly waking other threads), gateways 18%, prefetch threads 14%, log writers 13%. Turns of 2 ms
+with Raft batches of 4 ms would save about a fifth, and cost 5% of the throughput, which is the main figure.
+
+Without contention the rate is 20,310/s against a target of 20,400. The 3 ms Raft batch, at the vote and again at
+the commit, is most of the difference from the limit. A shorter one costs CPU, and was not measured on an idle machine.
+
 ## Growth
 
 8 sites on separate machines, full size, no contention: 43,434 commits/s at 1,200 clients a site, and 39,655
