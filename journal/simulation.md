@@ -46,7 +46,9 @@ aimed fault together with the dedicated clients did.
 Seeds 1 to 100,000 passed on commit acb040e: 418 simulated hours, 10.6 million commits, 690,000
 crashes, 73,000 old or empty disks and 21,000 snapshots. That took 136 minutes of CPU.
 
-Other checks later found defects that this run had passed over:
+The same seeds passed again on a47730e, the last change to the server in 0.1.0.
+
+Other checks found defects that the first run had passed over:
 
 - `pg_xact_status()` said "in progress" after an acknowledged commit. The checker accepted that
   answer at any time. It now refuses it once the client has its acknowledgement.
