@@ -99,6 +99,7 @@ The NULL of `pg_xact_status()` for old ids had a test, but was missing from that
 |---|---|---|---|---|
 | Separate machines, 40 million rows a site | 11 | 29,280, 21,219, 50 | 2,579,506 | 1 `non_retryable_error` |
 | The same, with the load generator corrected | 11 | 29,568, 21,251, 44 | 2,635,315 | 0 |
+| One machine, 8 sites, 400,000 rows a site, with empty and old disks | 20 | 22,681, 20,011, 102 | 1,523,213 | 0 |
 
 The faults on separate machines were a leader that was killed, paused, isolated or stopped; a site that
 was paused or cut off, in both directions and in one; a cut between two sites; and power loss of a
