@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -25,6 +26,14 @@ class TransactionView : public WorkMeter {
  public:
   // Returns false if `key` is absent. Sees the writes of the running operation.
   virtual bool read_row(std::string_view key, Access access, std::string& row) = 0;
+  // As read_row() for each of `keys` in order. Visits those that are present, and locks no key after
+  // the one that ends the visit. `visitor` must not write.
+  virtual void read_rows(std::span<const std::string_view> keys, Access access, RowVisitor visitor) {
+    std::string row;
+    for (const std::string_view key : keys) {
+      if (read_row(key, access, row) && !visitor(key, row)) return;
+    }
+  }
   // Locks all of `range`. `visitor` may read, but must not write.
   virtual void scan_rows(const KeyRange& range, Access access, ScanOrder order,
                          RowVisitor visitor) = 0;

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -18,6 +19,9 @@ enum class ScanOrder { ascending, descending };
 
 // Returns false to end the scan. The views are valid during the call.
 using RowVisitor = absl::FunctionRef<bool(std::string_view key, std::string_view row)>;
+// As RowVisitor. `row` is nullopt if `key` is absent.
+using LookupVisitor =
+    absl::FunctionRef<bool(std::string_view key, std::optional<std::string_view> row)>;
 using PartitionVisitor =
     absl::FunctionRef<void(std::size_t partition, std::string_view key, std::string_view row)>;
 
@@ -29,6 +33,14 @@ class RowReader {
 
   // Returns false if `key` is absent.
   virtual bool read_row(std::string_view key, std::string& row) const = 0;
+  // As read_row() for each of `keys` in order, but it may overlap their memory accesses.
+  virtual void read_rows(std::span<const std::string_view> keys, LookupVisitor visitor) const {
+    std::string row;
+    for (const std::string_view key : keys) {
+      const bool is_present = read_row(key, row);
+      if (!visitor(key, is_present ? std::optional<std::string_view>(row) : std::nullopt)) return;
+    }
+  }
   // True if `key` is not cached, and such reads currently take too long for the replica thread. A
   // read_row() on another thread caches it. Only a hint; called on the replica thread.
   virtual bool needs_prefetch(std::string_view /*key*/) const { return false; }

@@ -63,11 +63,24 @@ class View final : public kv::TransactionView {
       return true;
     }
     const bool is_present = read_committed_row(key, row);
-    if (!is_locked) note_unlocked_read(key, is_present ? &row : nullptr);
+    if (!is_locked) {
+      note_unlocked_read(key, is_present ? std::optional<std::string_view>(row) : std::nullopt);
+    }
     if (!is_present) return false;
     auto [first, last] = workspace_.writes.get_reservations().equal_range(key);
     for (; first != last; ++first) apply_reservation(first->second, executor_, row);
     return true;
+  }
+
+  void read_rows(std::span<const std::string_view> keys, kv::Access access,
+                 kv::RowVisitor visitor) override {
+    if (inline_rows_ != nullptr || !run_.writes.empty() || !workspace_.writes.empty()) {
+      return TransactionView::read_rows(keys, access, visitor);
+    }
+    store_.read_rows(keys, [&](std::string_view key, std::optional<std::string_view> row) {
+      if (!require_key_lock(key, access)) note_unlocked_read(key, row);
+      return !row || visitor(key, *row);
+    });
   }
 
   void scan_rows(const kv::KeyRange& range, kv::Access access, kv::ScanOrder order,
@@ -154,13 +167,11 @@ class View final : public kv::TransactionView {
     return true;
   }
 
-  // `row` is null if the key is absent.
-  void note_unlocked_read(std::string_view key, const std::string* row) {
-    unlocked_read_bytes_ += sizeof(UnlockedRead) + key.size() + (row != nullptr ? row->size() : 0);
+  void note_unlocked_read(std::string_view key, std::optional<std::string_view> row) {
+    unlocked_read_bytes_ += sizeof(UnlockedRead) + key.size() + row.value_or("").size();
     if (unlocked_read_bytes_ > max_unlocked_read_bytes) run_.can_be_validated = false;
     if (!run_.can_be_validated) return;
-    run_.unlocked_reads.push_back(
-        {std::string(key), row != nullptr ? std::optional(*row) : std::nullopt});
+    run_.unlocked_reads.push_back({std::string(key), std::optional<std::string>(row)});
   }
 
   void request_worker() {

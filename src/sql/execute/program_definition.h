@@ -67,6 +67,12 @@ struct ProgramDefinition {
   std::vector<Expression> series_columns;
 };
 
+// True if the program's scan ends once the result has Arguments::limit rows.
+inline bool ends_at_limit(const ProgramDefinition& definition) {
+  return definition.kind == ProgramKind::select && !definition.is_aggregate &&
+         definition.sort_keys.empty();
+}
+
 // Calls `visitor` with the root of each expression.
 void visit_expressions(ProgramDefinition& definition, absl::FunctionRef<void(Expression&)> visitor);
 

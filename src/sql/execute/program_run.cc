@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "sql/catalog/keys.h"
 #include "sql/types/row_encoding.h"
 
 namespace interlock::sql {
@@ -12,6 +13,40 @@ namespace {
 // The gateway decodes a value of one byte into about 40. It cannot refuse a result itself, because
 // the round that returns it may have committed.
 constexpr std::uint64_t max_result_value_count = 8'000'000;
+// The rows of this many index entries are read together.
+constexpr std::uint64_t max_batch_size = 64;
+
+// The primary keys of index entries, in one buffer.
+class KeyBatch {
+ public:
+  explicit KeyBatch(KeySpace key_space) : key_space_(key_space) {}
+
+  void add_key(std::string_view entry_value) {
+    bytes_.append(make_key_prefix(key_space_)).append(entry_value);
+    end_offsets_.push_back(bytes_.size());
+  }
+  // The views are valid until the next change.
+  std::vector<std::string_view> get_keys() const {
+    std::vector<std::string_view> keys;
+    keys.reserve(size());
+    std::size_t offset = 0;
+    for (const std::size_t end_offset : end_offsets_) {
+      keys.emplace_back(bytes_.data() + offset, end_offset - offset);
+      offset = end_offset;
+    }
+    return keys;
+  }
+  std::size_t size() const { return end_offsets_.size(); }
+  void clear() {
+    bytes_.clear();
+    end_offsets_.clear();
+  }
+
+ private:
+  KeySpace key_space_;
+  std::string bytes_;
+  std::vector<std::size_t> end_offsets_;
+};
 
 void check_result_size(const proto::OperationResult& result, std::size_t column_count) {
   check_byte_count(result.data().size(), "the statement's result");
@@ -49,12 +84,21 @@ void ProgramRun::visit_rows(kv::RowVisitor visitor) {
       definition.is_descending ? kv::ScanOrder::descending : kv::ScanOrder::ascending;
 
   bool should_continue = true;
-  std::string row;
+  const auto visit_row = [&](std::string_view key, std::string_view row) {
+    return should_continue = visitor(key, row);
+  };
+  KeyBatch primary_keys(table.get_primary_key().key_space);
+  // A row can be absent only in a run that lacks a lock, and is discarded.
+  const auto visit_batch = [&] {
+    view.read_rows(primary_keys.get_keys(), access, visit_row);
+    primary_keys.clear();
+  };
   const auto visit_entry = [&](std::string_view key, std::string_view value) {
-    if (definition.index_position == 0) return should_continue = visitor(key, value);
-    const std::string primary_key = get_primary_key_of_entry(table, value);
-    // The row can be absent only in a run that lacks a lock, and is discarded.
-    if (view.read_row(primary_key, access, row)) should_continue = visitor(primary_key, row);
+    if (definition.index_position == 0) return visit_row(key, value);
+    primary_keys.add_key(value);
+    const std::uint64_t remaining_count =
+        ends_at_limit(definition) ? arguments.limit - result.row_count() : no_row_limit;
+    if (primary_keys.size() >= std::min(remaining_count, max_batch_size)) visit_batch();
     return should_continue;
   };
 
@@ -69,6 +113,7 @@ void ProgramRun::visit_rows(kv::RowVisitor visitor) {
       visit_entry(span.begin, value);
     }
   }
+  if (primary_keys.size() > 0) visit_batch();
 }
 
 void ProgramRun::add_result_row(std::span<const Value> table_row) {

@@ -4,15 +4,16 @@
 
 namespace interlock::storage {
 
-LookupResult BatchLayer::find_row(const HashedKey& key, std::string& row) {
-  const SortedRun& run = *get_run();
-  const auto write = std::ranges::lower_bound(run.writes, key.key, std::less(), &kv::Write::key);
-  if (write == run.writes.end() || write->key != key.key) {
-    return run.is_in_erased_range(key.key) ? LookupResult::absent : LookupResult::unknown;
+void BatchLayer::find_rows(std::span<Lookup> lookups) {
+  for (Lookup& lookup : lookups) {
+    if (lookup.is_resolved) continue;
+    const SortedRun& run = *get_run();
+    const std::string_view key = lookup.key.key;
+    const auto write = std::ranges::lower_bound(run.writes, key, std::less(), &kv::Write::key);
+    const bool is_written = write != run.writes.end() && write->key == key;
+    lookup.is_resolved = is_written || run.is_in_erased_range(key);
+    if (is_written && write->kind == kv::WriteKind::put) lookup.row = write->value;
   }
-  if (write->kind == kv::WriteKind::erase) return LookupResult::absent;
-  row.assign(write->value);
-  return LookupResult::present;
 }
 
 void BatchLayer::collect_runs(RunList& runs) {

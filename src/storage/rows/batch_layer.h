@@ -15,7 +15,7 @@ class BatchLayer final : public Layer {
  public:
   explicit BatchLayer(std::string batch) : batch_(std::move(batch)) {}
 
-  LookupResult find_row(const HashedKey& key, std::string& row) override;
+  void find_rows(std::span<Lookup> lookups) override;
   void collect_runs(RunList& runs) override;
   void merge_runs() override {}
   void begin_flush(RunList& runs) override { collect_runs(runs); }

@@ -2,14 +2,13 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <string>
+#include <optional>
+#include <span>
 #include <string_view>
 
 #include "storage/rows/sorted_run.h"
 
 namespace interlock::storage {
-
-enum class LookupResult { unknown, present, absent };
 
 // A key with its hash, which one lookup computes once for all layers.
 struct HashedKey {
@@ -19,14 +18,23 @@ struct HashedKey {
   std::uint32_t hash;
 };
 
+// The search for one key through the layers.
+struct Lookup {
+  explicit Lookup(std::string_view bytes) : key(bytes) {}
+
+  HashedKey key;
+  bool is_resolved = false;
+  std::optional<std::string_view> row;  // Points into the layer. nullopt if the key is absent.
+};
+
 // Writes held in memory above RocksDB. A newer layer hides older ones. Thread-safe, except where a
 // subclass says otherwise.
 class Layer {
  public:
   virtual ~Layer() = default;
 
-  // Sets `row` if the result is `present`.
-  virtual LookupResult find_row(const HashedKey& key, std::string& row) = 0;
+  // Resolves those of `lookups` that are unresolved and whose keys this layer knows.
+  virtual void find_rows(std::span<Lookup> lookups) = 0;
 
   // Appends the unflushed writes to `runs`, and sorts those that are not yet sorted.
   virtual void collect_runs(RunList& runs) = 0;

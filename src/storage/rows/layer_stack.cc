@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <shared_mutex>
 #include <utility>
 
 #include "storage/rows/batch_layer.h"
@@ -29,6 +30,10 @@ constexpr std::size_t merge_interval_bytes = std::size_t{1} << 20;
 constexpr std::size_t max_unscheduled_bytes = std::size_t{16} << 20;
 constexpr std::size_t max_unscheduled_layer_count = 12;
 
+std::size_t get_byte_count(const Lookup& lookup) {
+  return lookup.key.key.size() + lookup.row.value_or("").size();
+}
+
 }  // namespace
 
 RunList Version::collect_runs() const {
@@ -48,42 +53,69 @@ LayerStack::LayerStack(std::shared_ptr<Database> database, std::size_t memory_by
       version_(std::make_shared<Version>(Version{std::move(database), {active_buffer_}})) {}
 
 bool LayerStack::read_row(std::string_view key, std::string& row) {
-  const HashedKey hashed_key(key);
-  std::unique_lock lock(mutex_);
-  LookupResult result = active_buffer_->find_row(hashed_key, row);
-  if (result != LookupResult::unknown) return result == LookupResult::present;
+  bool is_present = false;
+  read_rows({&key, 1}, [&](std::string_view, std::optional<std::string_view> found_row) {
+    is_present = found_row.has_value();
+    if (is_present) row = *found_row;
+    return true;
+  });
+  return is_present;
+}
+
+void LayerStack::read_rows(std::span<const std::string_view> keys, kv::LookupVisitor visitor) {
+  absl::InlinedVector<Lookup, 1> lookups(keys.begin(), keys.end());
+  std::shared_lock lock(mutex_);
   const std::shared_ptr<const Version> version = version_;
+  active_buffer_->find_rows(lookups);
   lock.unlock();
 
-  const auto start_time = ReadLoadMeter::Clock::now();
-  for (const auto& layer : version->layers | std::views::drop(1)) {
-    result = layer->find_row(hashed_key, row);
-    if (result != LookupResult::unknown) break;
+  absl::InlinedVector<Lookup, 1> misses;
+  for (const Lookup& lookup : lookups) {
+    if (!lookup.is_resolved) misses.push_back(lookup);
   }
-  const bool is_present = result == LookupResult::unknown ? version->database->read_row(key, row)
-                                                          : result == LookupResult::present;
-  read_load_.record_read(start_time);
+  const auto start_time =
+      misses.empty() ? ReadLoadMeter::Clock::time_point() : ReadLoadMeter::Clock::now();
+  if (!misses.empty()) {
+    for (const auto& layer : version->layers | std::views::drop(1)) layer->find_rows(misses);
+  }
 
-  const std::size_t cached_bytes = key.size() + (is_present ? row.size() : 0);
-  lock.lock();
-  // While the active buffer is the same, it has every write made since the first lookup.
-  if (version->layers.front() == active_buffer_ && cached_bytes <= max_cached_row_bytes) {
-    if (cached_bytes > active_buffer_->get_free_bytes()) {
-      push_layers(nullptr);
-    } else {
-      active_buffer_->cache_row(hashed_key,
-                                is_present ? std::optional<std::string_view>(row) : std::nullopt);
+  absl::InlinedVector<std::string, 1> stored_rows(misses.size());
+  std::size_t miss_count = 0;
+  std::size_t cached_count = 0;  // The first of `misses` become those to cache.
+  for (const Lookup& lookup : lookups) {
+    if (lookup.is_resolved) {
+      if (!visitor(lookup.key.key, lookup.row)) break;
+      continue;
     }
+    Lookup miss = misses[miss_count++];
+    std::string& row = stored_rows[cached_count];
+    if (!miss.is_resolved && version->database->read_row(miss.key.key, row)) miss.row = row;
+    const bool is_cached = get_byte_count(miss) <= max_cached_row_bytes;
+    if (is_cached) misses[cached_count++] = miss;
+    if (!visitor(miss.key.key, miss.row)) break;
+    if (!is_cached) std::string().swap(row);
   }
-  return is_present;
+  if (miss_count == 0) return;
+  read_load_.record_read(start_time);
+  cache_rows(*version, std::span(misses).first(cached_count));
+}
+
+void LayerStack::cache_rows(const Version& version, std::span<const Lookup> lookups) {
+  const std::lock_guard lock(mutex_);
+  // While the active buffer is the same, it has every write made since the lookups began.
+  if (version.layers.front() != active_buffer_) return;
+  for (const Lookup& lookup : lookups) {
+    if (get_byte_count(lookup) > active_buffer_->get_free_bytes()) return push_layers(nullptr);
+    active_buffer_->cache_row(lookup.key, lookup.row);
+  }
 }
 
 bool LayerStack::needs_prefetch(std::string_view key) {
   if (!read_load_.is_high()) return false;
-  const HashedKey hashed_key(key);
-  thread_local std::string row;
-  const std::lock_guard lock(mutex_);
-  return active_buffer_->find_row(hashed_key, row) == LookupResult::unknown;
+  Lookup lookup(key);
+  const std::shared_lock lock(mutex_);
+  active_buffer_->find_rows({&lookup, 1});
+  return !lookup.is_resolved;
 }
 
 void LayerStack::apply_writes(std::string batch) {
@@ -112,7 +144,7 @@ void LayerStack::apply_writes(std::string batch) {
 
 bool LayerStack::is_overloaded() const {
   std::size_t backlog_bytes = 0;
-  const std::lock_guard lock(mutex_);
+  const std::shared_lock lock(mutex_);
   for (const auto& layer : version_->layers | std::views::drop(1)) {
     backlog_bytes += layer->get_unflushed_bytes();
   }
@@ -120,7 +152,7 @@ bool LayerStack::is_overloaded() const {
 }
 
 std::shared_ptr<const Version> LayerStack::get_version() const {
-  const std::lock_guard lock(mutex_);
+  const std::shared_lock lock(mutex_);
   return version_;
 }
 

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -36,6 +37,7 @@ class LayerStack {
              WorkerThread& flush_thread);
 
   bool read_row(std::string_view key, std::string& row);
+  void read_rows(std::span<const std::string_view> keys, kv::LookupVisitor visitor);
   bool needs_prefetch(std::string_view key);
   void apply_writes(std::string batch);
   bool is_overloaded() const;
@@ -52,6 +54,8 @@ class LayerStack {
   std::shared_ptr<Database> replace_database(std::shared_ptr<Database> database);
 
  private:
+  // Adds `lookups` to the active buffer. They missed that buffer of `version`.
+  void cache_rows(const Version& version, std::span<const Lookup> lookups);
   // Seals the active buffer and starts another above `batch_layer`, if that is not null. Requires
   // mutex_.
   void push_layers(std::shared_ptr<Layer> batch_layer);

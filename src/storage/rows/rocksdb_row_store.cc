@@ -84,6 +84,10 @@ class RocksdbRowStore final : public kv::RowStore {
     return layers_.read_row(key, row);
   }
 
+  void read_rows(std::span<const std::string_view> keys, kv::LookupVisitor visitor) const override {
+    layers_.read_rows(keys, visitor);
+  }
+
   bool needs_prefetch(std::string_view key) const override { return layers_.needs_prefetch(key); }
 
   void scan_rows(const kv::KeyRange& range, kv::ScanOrder order,

@@ -79,13 +79,33 @@ std::uint32_t WriteBuffer::copy_to_cache(std::string_view bytes) {
   return cache_offset_;
 }
 
-LookupResult WriteBuffer::find_row(const HashedKey& key, std::string& row) {
-  const Shard& shard = get_shard(key);
-  const auto slot = shard.find(key);
-  if (slot == shard.end()) return LookupResult::unknown;
-  if (slot->row_size == absent_row_size) return LookupResult::absent;
-  row.assign(arena_.get() + slot->row_offset, slot->row_size);
-  return LookupResult::present;
+void WriteBuffer::find_rows(std::span<Lookup> lookups) {
+  if (lookups.size() > 1) prefetch_rows(lookups);
+  for (Lookup& lookup : lookups) {
+    if (lookup.is_resolved) continue;
+    const Shard& shard = get_shard(lookup.key);
+    const auto slot = shard.find(lookup.key);
+    if (slot == shard.end()) continue;
+    lookup.is_resolved = true;
+    if (slot->row_size != absent_row_size) {
+      lookup.row.emplace(arena_.get() + slot->row_offset, slot->row_size);
+    }
+  }
+}
+
+// A lookup misses the CPU caches in the index and then in the arena. Each pass overlaps one kind.
+void WriteBuffer::prefetch_rows(std::span<const Lookup> lookups) {
+  for (const Lookup& lookup : lookups) {
+    if (!lookup.is_resolved) get_shard(lookup.key).prefetch(lookup.key);
+  }
+  for (const Lookup& lookup : lookups) {
+    if (lookup.is_resolved) continue;
+    const Shard& shard = get_shard(lookup.key);
+    const auto slot = shard.find(AnyKeyWithHash{lookup.key.hash});
+    if (slot == shard.end()) continue;
+    __builtin_prefetch(arena_.get() + slot->key_offset);
+    __builtin_prefetch(arena_.get() + slot->row_offset);
+  }
 }
 
 void WriteBuffer::collect_runs(RunList& runs) {

@@ -21,7 +21,7 @@ namespace interlock::storage {
 // grow down from the end. Bytes never change once written, so runs can point to them without a
 // lock. A write costs a copy and a hash insertion; sorting waits for a scan or the flush thread.
 //
-// The caller excludes append_batch() and cache_row() from each other and from find_row().
+// The caller excludes append_batch() and cache_row() from each other and from find_rows().
 class WriteBuffer final : public Layer {
  public:
   explicit WriteBuffer(std::size_t capacity);
@@ -34,7 +34,7 @@ class WriteBuffer final : public Layer {
   // key and the row must fit.
   void cache_row(const HashedKey& key, std::optional<std::string_view> row);
 
-  LookupResult find_row(const HashedKey& key, std::string& row) override;
+  void find_rows(std::span<Lookup> lookups) override;
   void collect_runs(RunList& runs) override;
   void merge_runs() override;
   void begin_flush(RunList& runs) override;
@@ -53,6 +53,9 @@ class WriteBuffer final : public Layer {
     mutable std::uint32_t row_offset;
     mutable std::uint32_t row_size;
   };
+  struct AnyKeyWithHash {
+    std::uint32_t hash;
+  };
   struct SlotHash {
     using is_transparent = void;
     std::size_t operator()(const auto& slot_or_key) const { return slot_or_key.hash; }
@@ -63,6 +66,7 @@ class WriteBuffer final : public Layer {
       return slot.hash == key.hash &&
              std::string_view(arena + slot.key_offset, slot.key_size) == key.key;
     }
+    bool operator()(const Slot& slot, AnyKeyWithHash key) const { return slot.hash == key.hash; }
     bool operator()(const Slot& left, const Slot& right) const {
       return left.key_offset == right.key_offset && left.key_size == right.key_size;
     }
@@ -74,6 +78,7 @@ class WriteBuffer final : public Layer {
   static constexpr int shard_bits = 6;
 
   Shard& get_shard(const HashedKey& key) { return shards_[key.hash >> (32 - shard_bits)]; }
+  void prefetch_rows(std::span<const Lookup> lookups);
   std::uint32_t copy_to_cache(std::string_view bytes);
   void sort_new_writes();
 
