@@ -84,8 +84,9 @@ void Leader::receive_site_message(SiteId source, proto::SiteMessage message, boo
   if (is_new_leader) {
     send_heartbeat(source);
     delivery_.expedite_site(source);
-    next_sweep_time_ = context_.now;
+    participant_.expedite_site(source);
   }
+  if (is_new_leader || context_.is_suspected(source)) next_sweep_time_ = context_.now;
   dispatch_message(source, message);
 }
 
@@ -111,6 +112,9 @@ void Leader::dispatch_message(SiteId source, proto::SiteMessage& message) {
     coordinator_.receive_lease_reply(source, reply);
   }
   for (const proto::Inquiry& inquiry : message.inquiries()) receive_inquiry(source, inquiry);
+  for (const std::uint64_t id : message.blocking_ids()) {
+    coordinator_.abort_if_stalled(TransactionId{id});
+  }
   for (const proto::RemoteCall& call : message.calls()) receive_call(source, call);
   for (const proto::TunerMessage& tuner_message : message.tuner_messages()) {
     tuner_.receive_message(context_.now, source, tuner_message);
@@ -227,11 +231,14 @@ void Leader::run_pending_work() {
 
 void Leader::sweep_timeouts() {
   next_sweep_time_ = context_.now + txn::sweep_interval;
+  update_suspected_sites();
   for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+    // Even an empty message keeps `site` from suspecting this one.
+    if (site != context_.site) context_.outbox.get_message(site);
     const bool is_reachable = context_.is_reachable(site);
+    tuner_.set_site_reachable(site, is_reachable && !context_.is_suspected(site));
     if (is_reachable == ((reachable_sites_ & txn::get_site_bit(site)) != 0)) continue;
     reachable_sites_ ^= txn::get_site_bit(site);
-    tuner_.set_site_reachable(site, is_reachable);
     if (is_reachable) {
       delivery_.expedite_site(site);
       participant_.expedite_site(site);
@@ -244,6 +251,22 @@ void Leader::sweep_timeouts() {
   participant_.sweep_timeouts();
   backup_.sweep_timeouts();
   if (coordinator_.needs_new_term()) resources_.raft_log.transfer_leadership();
+}
+
+// Also brings the next sweep forward to the time at which another site would become suspected.
+void Leader::update_suspected_sites() {
+  context_.suspected_sites = 0;
+  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+    if (site == context_.site || !context_.is_reachable(site)) continue;
+    const TimePoint suspicion_time = context_.directory.get_last_heard_time(site) +
+                                     txn::suspicion_timeout +
+                                     context_.round_trip_times.get_estimate(site);
+    if (context_.now >= suspicion_time) {
+      context_.suspected_sites |= txn::get_site_bit(site);
+    } else {
+      next_sweep_time_ = std::min(next_sweep_time_, suspicion_time);
+    }
+  }
 }
 
 void Leader::advance_tuner() {

@@ -60,6 +60,7 @@ class Leader {
   void receive_inquiry(SiteId source, const proto::Inquiry& inquiry);
   void receive_call(SiteId source, const proto::RemoteCall& call);
   void sweep_timeouts();
+  void update_suspected_sites();
   void advance_tuner();
   void send_heartbeat(SiteId site);
   void send_to_node(NodeAddress destination, StreamKind stream_kind, proto::SiteMessage message);

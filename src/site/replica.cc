@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "base/random.h"
 #include "site/leader.h"
@@ -53,8 +54,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
       raft_log_->receive(source.node, std::move(*message.mutable_raft()));
     } else if (message.has_gateway_reply()) {
       send_to_local_gateway(std::move(*message.mutable_gateway_reply()));
-    } else if (leader_ && message.gateway_request().gateway().node() == source.node) {
-      leader_->receive_gateway_request(std::move(*message.mutable_gateway_request()));
+    } else if (message.gateway_request().gateway().node() == source.node) {
+      receive_forwarded_request(std::move(*message.mutable_gateway_request()));
     }
   }
 
@@ -120,17 +121,27 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
         row_store_, executor_,    directory_, std::bind_front(&ReplicaImpl::send_to_gateway, this)};
     leader_ = std::make_unique<Leader>(resources, term, random_.draw_bits());
     announce_term(term);
+    for (proto::GatewayRequest& request : std::exchange(early_requests_, {})) {
+      leader_->receive_gateway_request(std::move(request));
+    }
   }
 
   void on_leadership_lost() override { leader_.reset(); }
 
   void on_leader_changed(NodeId leader, Term term) override {
     leader_node_ = leader;
+    early_requests_.clear();
     if (leader != 0 && leader != options_.address.node) announce_term(term);
   }
 
   void on_leadership_confirmed(std::uint64_t sequence) override {
     if (leader_) leader_->on_leadership_confirmed(sequence);
+  }
+
+  // Followers hear of an election before its winner has applied the earlier terms' entries.
+  void receive_forwarded_request(proto::GatewayRequest request) {
+    if (leader_) return leader_->receive_gateway_request(std::move(request));
+    if (leader_node_ == options_.address.node) early_requests_.push_back(std::move(request));
   }
 
   void receive_site_message(NodeAddress source, proto::SiteMessage message) {
@@ -207,6 +218,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   const std::unique_ptr<raft::ReplicatedLog> raft_log_;
   std::unique_ptr<Leader> leader_;
   NodeId leader_node_ = 0;
+  std::vector<proto::GatewayRequest> early_requests_;  // From the election until leader_ exists.
   absl::btree_map<std::uint32_t, std::uint32_t> gateway_incarnations_;  // By gateway index.
 
   std::function<void()> on_stopped_;

@@ -144,9 +144,32 @@ void Coordinator::admit_transactions() {
     Transaction* transaction = find_transaction(admission_queue_.front());
     admission_queue_.pop_front();
     if (transaction == nullptr) continue;
+    if (needs_suspected_site(*transaction)) {
+      postponed_ids_.push_back(transaction->id);
+      continue;
+    }
     transaction->serial = next_serial_++;
     running_serials_.insert(transaction->serial);
     start_round(*transaction);
+  }
+}
+
+bool Coordinator::needs_suspected_site(const Transaction& transaction) const {
+  return context_.suspected_sites != 0 &&
+         std::ranges::any_of(transaction.request.parts(), [this](const proto::EncodedPart& part) {
+           return context_.is_suspected(part.site());
+         });
+}
+
+void Coordinator::abort_if_stalled(TransactionId id) {
+  Transaction* transaction = find_transaction(id);
+  if (transaction == nullptr || transaction->phase != Phase::executing) return;
+  for (const SiteState& site : transaction->sites) {
+    if (!site.is_reply_pending || !context_.is_suspected(site.site)) continue;
+    return abort_transaction(
+        *transaction,
+        kv::encode_error(make_site_error(
+            site.site, "does not answer, and another transaction waits for this one's locks")));
   }
 }
 
@@ -449,6 +472,8 @@ std::optional<Error> Coordinator::find_abort_cause(const Transaction& transactio
 }
 
 void Coordinator::sweep_timeouts() {
+  admission_queue_.insert(admission_queue_.begin(), postponed_ids_.begin(), postponed_ids_.end());
+  postponed_ids_.clear();
   absl::erase_if(gateway_heard_times_, [&](const auto& entry) {
     return context_.now - entry.second >= progress_timeout;
   });

@@ -12,6 +12,7 @@
 #include <optional>
 #include <tuple>
 #include <utility>
+#include <vector>
 
 #include "base/error.h"
 #include "proto/gateway.pb.h"
@@ -52,7 +53,11 @@ class Coordinator {
   // is confirmed and any commit record of `id` is applied. An id that has not started never will.
   void resolve_status(TransactionId id, std::function<void(proto::TransactionStatus)> on_status);
 
-  // Starts the queued transactions unless admission is stopped.
+  // Aborts `id`, which blocks another transaction, if it waits for a reply from a suspected site.
+  void abort_if_stalled(TransactionId id);
+
+  // Starts the queued transactions unless admission is stopped. Those that need a suspected site
+  // wait for the next sweep, without locks.
   void admit_transactions();
   // Starts the home parts that were deferred until now. Call it at get_next_deadline().
   void start_due_home_parts();
@@ -118,6 +123,7 @@ class Coordinator {
                               const proto::StatusRequest& request);
   void abandon_transaction(TransactionId id);
 
+  bool needs_suspected_site(const Transaction& transaction) const;
   void start_round(Transaction& transaction);
   std::optional<Error> enlist_sites(Transaction& transaction);
   void schedule_home_part(Transaction& transaction, Duration longest_round_trip);
@@ -143,6 +149,7 @@ class Coordinator {
   IdAllocator ids_;
   absl::btree_map<TransactionId, std::unique_ptr<Transaction>> transactions_;
   std::deque<TransactionId> admission_queue_;
+  std::vector<TransactionId> postponed_ids_;  // They need a suspected site.
   std::optional<TimePoint> stop_deadline_;
   absl::btree_set<std::pair<TimePoint, TransactionId>> deferred_home_parts_;  // By start time.
   std::uint64_t next_serial_ = 1;

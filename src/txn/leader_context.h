@@ -28,9 +28,14 @@ struct LeaderContext {
   RoundTripTimes round_trip_times;
   TimePoint now;  // The start of the current event.
   LogicalClock clock;
+  // The sites that have been silent for their suspicion timeout, but are still reachable.
+  SiteMask suspected_sites = 0;
 
   LogicalTime read_clock() const { return clock.read_time(now); }
   bool is_reachable(SiteId other_site) const { return directory.is_reachable(other_site, now); }
+  bool is_suspected(SiteId other_site) const {
+    return is_valid_site(other_site) && (suspected_sites & get_site_bit(other_site)) != 0;
+  }
   bool is_valid_site(SiteId other_site) const {
     return other_site >= 1 && other_site <= directory.get_site_count();
   }

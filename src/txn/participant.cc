@@ -311,9 +311,7 @@ void Participant::sweep_timeouts() {
 
 void Participant::expedite_site(SiteId home_site) {
   for (const auto& [id, branch] : branches_) {
-    if (get_home_site(id) == home_site && branch->state == State::prepared) {
-      branch->next_inquiry_time = context_.now;
-    }
+    if (get_home_site(id) == home_site) branch->next_inquiry_time = context_.now;
   }
 }
 

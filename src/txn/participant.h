@@ -48,7 +48,7 @@ class Participant final : private RoundExecutor::Listener {
   TimePoint get_next_deadline() const { return rounds_.get_next_deadline(); }
   // Expires leases and inquires about overdue decisions. Call it every sweep_interval.
   void sweep_timeouts();
-  // Makes the inquiries about the prepared transactions of `home_site` due.
+  // Makes the inquiries about the transactions of `home_site` due.
   void expedite_site(SiteId home_site);
 
   const RoundExecutor& get_round_executor() const { return rounds_; }

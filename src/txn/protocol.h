@@ -34,6 +34,9 @@ inline constexpr Duration sweep_interval = 100ms;
 inline constexpr Duration heartbeat_interval = 250ms;
 // A site or gateway that has been silent for this long is treated as unreachable.
 inline constexpr Duration silence_timeout = 2s;
+// A site is suspected once it has been silent for this long plus its round trip. That outlasts the
+// gap between two sweeps' messages and TCP's retransmission of a lost packet.
+inline constexpr Duration suspicion_timeout = 400ms;
 
 // Nothing is retransmitted but decisions. Instead, the sender of a round probes the receiver once
 // the reply is overdue, and aborts if no answer has shown progress for `progress_timeout`.

@@ -241,7 +241,7 @@ void RoundExecutor::begin_wait(Branch& branch) {
   round.wait = {context_.now, std::min(timeout, round.deadline - context_.now), held_count};
   wait_deadlines_.emplace(context_.now + round.wait->timeout, branch.id);
   statistics_.record_wait(get_next_request(round).key);
-  if (has_unreachable_site_) abort_if_blocked_by_in_doubt(branch);
+  if (has_silent_site_) handle_stalled_holders(branch);
 }
 
 void RoundExecutor::end_wait(Branch& branch) {
@@ -270,12 +270,20 @@ void RoundExecutor::expire_wait(Branch& branch) {
   listener_.on_round_aborted(branch, error);
 }
 
-// The wait would last until the holder's site is reachable, and would block the queue behind it.
-void RoundExecutor::abort_if_blocked_by_in_doubt(Branch& branch) {
+// A wait for an in-doubt holder would last until its site is reachable, and would block the queue
+// behind it. While that site is only suspected, a waiter without locks stays, to outlast a
+// failover. Any other holder may itself wait for the suspected site, so its coordinator is told.
+void RoundExecutor::handle_stalled_holders(Branch& branch) {
   for (const TransactionId holder : lock_table_.get_blocking_holders(branch.id)) {
     const SiteId home_site = get_home_site(holder);
-    if (context_.is_reachable(home_site)) continue;
+    const bool is_suspected = context_.is_suspected(home_site);
+    if (context_.is_reachable(home_site) && !is_suspected) {
+      if (context_.suspected_sites == 0) continue;
+      context_.outbox.get_message(home_site).add_blocking_ids(to_integer(holder));
+      continue;
+    }
     if (find_branch(branches_, holder)->state != Branch::State::prepared) continue;
+    if (is_suspected && branch.round->wait->held_lock_count == 0) continue;
     const kv::KeyDescription key = describe_key(get_next_request(*branch.round).key);
     return listener_.on_round_aborted(
         branch,
@@ -322,14 +330,14 @@ TimePoint RoundExecutor::get_next_deadline() const {
 }
 
 void RoundExecutor::sweep_timeouts() {
-  has_unreachable_site_ = false;
+  has_silent_site_ = context_.suspected_sites != 0;
   for (SiteId site = 1; context_.is_valid_site(site); ++site) {
-    has_unreachable_site_ = has_unreachable_site_ || !context_.is_reachable(site);
+    has_silent_site_ = has_silent_site_ || !context_.is_reachable(site);
   }
-  if (has_unreachable_site_) {
+  if (has_silent_site_) {
     for (const auto& [deadline, id] : std::vector(wait_deadlines_.begin(), wait_deadlines_.end())) {
       Branch* branch = find_branch(branches_, id);
-      if (branch != nullptr && branch->round->wait) abort_if_blocked_by_in_doubt(*branch);
+      if (branch != nullptr && branch->round->wait) handle_stalled_holders(*branch);
     }
   }
   for (const TransactionId id : std::exchange(delayed_bulk_ids_, {})) {

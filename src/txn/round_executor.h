@@ -47,7 +47,7 @@ class RoundExecutor {
   // Resumes unblocked waiters and expires overdue ones.
   void run_pending_work();
   TimePoint get_next_deadline() const;
-  // Aborts the waiters of in-doubt transactions, and resumes delayed bulk operations.
+  // Handles the waits for transactions of silent sites, and resumes delayed bulk operations.
   void sweep_timeouts();
 
   // Does not count the locks on table versions.
@@ -73,7 +73,7 @@ class RoundExecutor {
   void begin_wait(Branch& branch);
   void end_wait(Branch& branch);
   void expire_wait(Branch& branch);
-  void abort_if_blocked_by_in_doubt(Branch& branch);
+  void handle_stalled_holders(Branch& branch);
   TransactionId get_blocker(TransactionId waiter) const;
 
   LeaderContext& context_;
@@ -90,7 +90,7 @@ class RoundExecutor {
   absl::btree_set<std::pair<TimePoint, TransactionId>> wait_deadlines_;
   std::vector<TransactionId> delayed_bulk_ids_;
   kv::Work turn_budget_ = max_inline_work_per_turn;
-  bool has_unreachable_site_ = false;
+  bool has_silent_site_ = false;  // One that is suspected or unreachable.
   ContentionStatistics statistics_;
 };
 

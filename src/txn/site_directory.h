@@ -22,6 +22,7 @@ class SiteDirectory {
   NodeId get_leader(SiteId site) const { return sites_[site].leader; }
   Term get_term(SiteId site) const { return sites_[site].term; }
 
+  TimePoint get_last_heard_time(SiteId site) const { return sites_[site].last_heard_time; }
   // True if nothing has arrived from `site` for silence_timeout.
   bool is_silent(SiteId site, TimePoint now) const;
   // True if messages travel in both directions.

@@ -6,6 +6,10 @@ target_link_libraries(simulation_main PUBLIC interlock_simulation)
 add_executable(simulate)
 target_link_libraries(simulate PRIVATE simulation_main)
 
+add_executable(simulate_bookings bookings/main.cc)
+target_compile_options(simulate_bookings PRIVATE ${INTERLOCK_WARNINGS})
+target_link_libraries(simulate_bookings PRIVATE interlock_simulation)
+
 add_test(NAME simulation COMMAND simulate --seeds 1:2000)
 # Two processes have different address layouts, and therefore different hash table orders.
 add_test(NAME simulation_is_reproducible

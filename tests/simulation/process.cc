@@ -133,7 +133,8 @@ void Process::send_gateway_reply(proto::GatewayReply reply) {
 
 void Process::run_in_background(txn::WorkKind /*kind*/, std::function<void()> work,
                                 std::function<void()> on_done) {
-  const Duration max_delay = context_.random.draw_chance(0.05) ? 300ms : 2ms;
+  const bool is_slow = context_.random.draw_chance(scenario_.slow_worker_probability);
+  const Duration max_delay = is_slow ? 300ms : 2ms;
   const Duration delay = context_.draw_duration(10us, max_delay);
   schedule_task(delay, std::move(work));
   schedule_task(delay + context_.draw_duration(10us, max_delay), std::move(on_done));

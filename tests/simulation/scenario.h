@@ -42,6 +42,7 @@ struct Scenario {
   Duration min_round_trip{};
   Duration max_round_trip{};
   Duration max_disk_latency{};
+  double slow_worker_probability = 0.05;  // The chance that background work takes up to 300 ms.
   raft::Options raft;
   tuner::TunerOptions tuner;
 

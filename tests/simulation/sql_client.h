@@ -48,6 +48,8 @@ class SqlClient {
   Task<> connect();
   void disconnect();
   bool is_connected() const { return socket_ != nullptr; }
+  // Returns the node of the last connection.
+  const Node* get_node() const { return node_; }
   bool uses_extended_protocol() const { return uses_extended_protocol_; }
   // Returns the time of the last connection's node, less what it lost to pauses and a slow clock.
   TimePoint get_node_time() const;

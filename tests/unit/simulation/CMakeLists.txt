@@ -1,1 +1,1 @@
-interlock_add_test(history interlock_simulation)
+interlock_add_test(simulation_cases interlock_simulation)

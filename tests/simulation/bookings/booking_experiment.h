@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+// The load and the faults of tools/measure_faults, in virtual time. See docs/simulation.md.
+namespace interlock::simulation {
+
+// Each affects the last site, except `stall_links`.
+enum class BookingFault {
+  none,
+  isolate_site,
+  pause_leader,
+  // Every link between sites holds its messages for 200 to 400 ms, as TCP does after a lost packet.
+  stall_links,
+};
+
+struct BookingOptions {
+  std::uint64_t seed = 1;
+  BookingFault fault = BookingFault::none;
+  SiteId site_count = 8;
+  int clients_per_site = 40;  // There are 10 wagons for each, as in the `booking` workload.
+  Duration min_round_trip = 80ms;
+  Duration warmup_duration = 3s;
+  Duration fault_duration = 5s;
+  Duration mean_stall_interval = 10s;  // Of each link.
+};
+
+struct BookingRecord {
+  // The times of the commits, from the start of the fault, in order. With `isolate_site` they are
+  // those of the clients that avoid the last site, and with `pause_leader` those of the last site.
+  std::vector<Duration> commit_times;
+  std::map<std::string, int> abort_counts;  // By SQLSTATE, for the same clients during the fault.
+
+  // Returns the commits per second in [start_time, end_time).
+  double compute_rate(Duration start_time, Duration end_time) const;
+  // Returns the longest time without a commit after the start of the fault.
+  Duration find_longest_gap() const;
+};
+
+BookingRecord run_bookings(const BookingOptions& options);
+
+}  // namespace interlock::simulation

@@ -1,0 +1,72 @@
+#include "simulation/scripted_cluster.h"
+
+#include <utility>
+
+#include "simulation/transaction_client.h"
+
+namespace interlock::simulation {
+namespace {
+
+Task<> store_response(Task<Response> query, std::optional<Response>& response) {
+  response = co_await query;
+}
+
+}  // namespace
+
+ScriptedCluster::ScriptedCluster(std::uint64_t seed, SiteId site_count, Duration min_round_trip)
+    : context_(seed, TraceLevel::none),
+      scenario_{.node_counts = std::vector<NodeId>(site_count, 3),
+                .min_round_trip = min_round_trip,
+                .max_round_trip = min_round_trip * 3 / 2,
+                .max_disk_latency = 2ms,
+                .slow_worker_probability = 0},
+      cluster_(context_, scenario_) {
+  while (!cluster_.has_converged()) context_.loop.run_for(100ms);
+  context_.loop.run_for(1s);  // The leaders exchange heartbeats.
+  add_client(1);
+}
+
+SqlClient& ScriptedCluster::add_client(SiteId site) {
+  return clients_.emplace_back(context_, cluster_, site, fmt::format("client {}", clients_.size()));
+}
+
+const std::optional<Response>& ScriptedCluster::start_query(SqlClient& client, std::string text) {
+  start_task(store_response(client.execute_query(std::move(text)), responses_.emplace_back()));
+  return responses_.back();
+}
+
+Response ScriptedCluster::run_query(SqlClient& client, std::string text) {
+  const std::optional<Response>& response = start_query(client, std::move(text));
+  while (!response) context_.loop.run_for(1ms);
+  return *response;
+}
+
+void ScriptedCluster::run_setup(const std::string& text) {
+  Response response;
+  do {
+    response = run_query(clients_.front(), text);
+  } while (is_retryable_abort(response));
+  if (!response.is_success()) {
+    throw Violation("unexpected error: \"{}\" received {}", text, response.error_message);
+  }
+}
+
+void ScriptedCluster::add_link_fault(SiteId source, SiteId destination, const LinkFault& fault,
+                                     Duration duration) {
+  for (const Node* sender : cluster_.get_site_nodes(source)) {
+    for (const Node* receiver : cluster_.get_site_nodes(destination)) {
+      cluster_.get_network().add_fault({sender->machine.address, receiver->machine.address}, fault,
+                                       duration);
+    }
+  }
+}
+
+void ScriptedCluster::isolate_site(SiteId site, Duration duration) {
+  for (SiteId other_site = 1; other_site <= get_site_count(); ++other_site) {
+    if (other_site == site) continue;
+    add_link_fault(site, other_site, {.loss_probability = 1}, duration);
+    add_link_fault(other_site, site, {.loss_probability = 1}, duration);
+  }
+}
+
+}  // namespace interlock::simulation

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <optional>
+#include <string>
+
+#include "simulation/sql_client.h"
+
+namespace interlock::simulation {
+
+// A healthy cluster with sites of 3 nodes and default settings, for faults that the caller chooses.
+class ScriptedCluster {
+ public:
+  // Returns once every node serves. Round trips are 1 to 1.5 times `min_round_trip`.
+  ScriptedCluster(std::uint64_t seed, SiteId site_count, Duration min_round_trip = 80ms);
+
+  Context& get_context() { return context_; }
+  Cluster& get_cluster() { return cluster_; }
+  SiteId get_site_count() const { return scenario_.get_site_count(); }
+
+  SqlClient& add_client(SiteId site);
+  void start_task(Task<> task) { tasks_.emplace_back(std::move(task)).start(); }
+  // Sends `text`, and returns at once. The answer is stored in the result when it arrives.
+  const std::optional<Response>& start_query(SqlClient& client, std::string text);
+  // Advances time until `client` has the answer to `text`.
+  Response run_query(SqlClient& client, std::string text);
+  // Runs `text` at site 1, with retries. Throws Violation after any other error.
+  void run_setup(const std::string& text);
+
+  // Applies `fault` to the links from the nodes of `source` to those of `destination`.
+  void add_link_fault(SiteId source, SiteId destination, const LinkFault& fault, Duration duration);
+  void isolate_site(SiteId site, Duration duration);
+
+ private:
+  Context context_;
+  const Scenario scenario_;
+  Cluster cluster_;
+  std::list<SqlClient> clients_;
+  std::list<std::optional<Response>> responses_;
+  std::list<Task<>> tasks_;
+};
+
+}  // namespace interlock::simulation
