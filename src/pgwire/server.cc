@@ -11,6 +11,7 @@
 #include "pgwire/scram.h"
 #include "pgwire/startup.h"
 #include "sql/session/engine.h"
+#include "sql/session/user_watcher.h"
 
 namespace interlock::pgwire {
 namespace {
@@ -25,7 +26,10 @@ class GatewayServer final : public Server, private sql::EngineEnvironment {
  public:
   GatewayServer(ServerOptions options, kv::TransactionService& transactions,
                 ServerEnvironment& environment)
-      : options_(std::move(options)), environment_(environment), engine_(transactions, *this) {
+      : options_(std::move(options)),
+        environment_(environment),
+        engine_(transactions, *this),
+        user_watcher_(engine_) {
     engine_.database_name = options_.database_name;
     engine_.administrator_name = options_.administrator_name;
   }
@@ -48,6 +52,7 @@ class GatewayServer final : public Server, private sql::EngineEnvironment {
   void unregister_connection(CancelKey key) { connections_.erase(key.process_id); }
 
   sql::Engine& get_engine() { return engine_; }
+  sql::UserWatcher& get_user_watcher() { return user_watcher_; }
   StartupContext make_startup_context(const ConnectionOptions& options) {
     return {options_, options, environment_, engine_};
   }
@@ -72,6 +77,7 @@ class GatewayServer final : public Server, private sql::EngineEnvironment {
   ServerOptions options_;
   ServerEnvironment& environment_;
   sql::Engine engine_;
+  sql::UserWatcher user_watcher_;
   absl::flat_hash_map<std::uint32_t, ClientConnection*> connections_;
   std::uint32_t last_sequence_ = 0;
 };
@@ -86,7 +92,10 @@ class ClientConnection final : public Connection {
         task_(run_connection()) {
     task_.start();
   }
-  ~ClientConnection() override { server_.unregister_connection(key_); }
+  ~ClientConnection() override {
+    server_.get_user_watcher().remove_watch(watch_id_);
+    server_.unregister_connection(key_);
+  }
 
   void receive_bytes(std::string_view bytes) override {
     if (!task_.is_done()) stream_.receive_bytes(bytes);
@@ -113,10 +122,24 @@ class ClientConnection final : public Connection {
   }
 
   void start_shutdown_timer(Duration timeout) {
-    shutdown_timer_ = server_.get_engine().start_timer(timeout, [this] {
-      if (processor_) processor_->get_session().cancel_statement();
-      stream_.interrupt(make_shutdown_error());
-    });
+    shutdown_timer_ = server_.get_engine().start_timer(
+        timeout, [this] { interrupt_session(make_shutdown_error()); });
+  }
+
+  void interrupt_session(Error fatal_error) {
+    if (processor_) processor_->get_session().cancel_statement();
+    stream_.interrupt(std::move(fatal_error));
+  }
+
+  void watch_user(const Login& login) {
+    if (login.user_name == server_.get_engine().administrator_name) return;
+    watch_id_ = server_.get_user_watcher().add_watch(
+        login.user_name, login.user_id, [this, name = login.user_name] {
+          dropped_user_error_ =
+              Error(error_code::invalid_authorization_specification,
+                    fmt::format("terminating connection because role \"{}\" was dropped", name));
+          interrupt_session(*dropped_user_error_);
+        });
   }
 
   // A client ignores an error that arrives with its previous answer, and would take the closed
@@ -127,6 +150,8 @@ class ClientConnection final : public Connection {
       co_await start_session();
       co_await stream_.read_batch();
       while (!is_shutting_down_ || is_in_transaction()) {
+        // A batch that was already buffered is read without an interruption.
+        if (dropped_user_error_) throw ConnectionEnd{dropped_user_error_};
         co_await processor_->process_batch();
         if (stream_.is_output_full()) co_await stream_.drain_output();
         if (is_shutting_down_ && !is_in_transaction()) start_shutdown_timer(idle_shutdown_timeout);
@@ -155,6 +180,7 @@ class ClientConnection final : public Connection {
     const StartupContext context = server_.make_startup_context(options_);
     Task<Login> startup = run_startup(stream_, context);
     Login login = co_await startup;
+    watch_user(login);
     processor_ = std::make_unique<CommandProcessor>(stream_, server_.get_engine(), std::move(login),
                                                     key_.process_id);
     MessageWriter(stream_.get_output(), Backend::backend_key_data)
@@ -170,6 +196,8 @@ class ClientConnection final : public Connection {
   std::unique_ptr<CommandProcessor> processor_;
   bool is_shutting_down_ = false;
   sql::TimerQueue::Timer shutdown_timer_;
+  std::uint64_t watch_id_ = 0;
+  std::optional<Error> dropped_user_error_;
   Task<> task_;  // Last, because its frames refer to the other members.
 };
 

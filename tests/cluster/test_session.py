@@ -1,4 +1,5 @@
 """Users, cancellation, settings, transaction ids and system views, through psycopg."""
+import contextlib
 import threading
 
 import psycopg
@@ -70,12 +71,38 @@ def test_user_changes_apply_at_every_site(cluster, user):
         cluster.connect(2, user=user, password=password)
 
 
+def wait_for_termination(connection):
+    def is_closed():
+        with contextlib.suppress(psycopg.OperationalError):
+            connection.execute("SELECT 1")
+        return connection.closed
+    wait_until(is_closed)
+
+
 def test_session_of_dropped_user_gains_nothing_from_new_user_with_its_name(cluster, user):
     with cluster.connect(2, user=user, password="secret") as connection:
         cluster.execute(f"DROP USER {user}; CREATE USER {user} SUPERUSER PASSWORD 'new'")
         for sql in [f"ALTER USER {user} PASSWORD 'old'", "SELECT interlock_reset_timeouts()"]:
-            with pytest.raises(errors.InsufficientPrivilege):
+            with pytest.raises((errors.InsufficientPrivilege, psycopg.OperationalError)) as error:
                 connection.execute(sql)
+            assert error.value.sqlstate == "42501" or connection.closed
+        wait_for_termination(connection)
+    cluster.connect(user=user, password="new").close()
+
+
+def test_dropping_a_user_ends_its_sessions_and_frees_their_locks(cluster, user, table):
+    cluster.execute(f"CREATE USER other_{user} PASSWORD 'secret'")
+    with (cluster.connect(2, user=f"other_{user}", password="secret") as other,
+          cluster.connect(2, user=user, password="secret") as idle,
+          cluster.connect(3, user=user, password="secret") as holder):
+        holder.execute(f"BEGIN; UPDATE {table} SET amount = 1")
+        cluster.execute(f"DROP USER {user}")
+        other.execute("SET lock_timeout = '15s'")
+        assert other.execute(f"SELECT sum(amount) FROM {table}").fetchone() == (0,)
+        with pytest.raises(psycopg.OperationalError, match=f'role "{user}" was dropped'):
+            holder.execute("COMMIT")
+        wait_for_termination(idle)
+        assert other.execute("SELECT 1").fetchone() == (1,)
 
 
 def test_password_that_normalizes_to_nothing_is_used_unchanged(cluster, user):
