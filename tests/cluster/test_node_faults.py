@@ -3,12 +3,13 @@ import itertools
 import shutil
 import time
 
+import psycopg
 import pytest
 
 from fault_support import (check_history, connect_to_node, execute_with_retries, get_node, read_log,
                            wait_for_commits)
 from faults.injector import FAULTS, Injector
-from local_cluster import wait_until
+from local_cluster import get_endpoint, wait_until
 
 # Longer than the timeouts after which a site is unreachable and its leases expire.
 FAULT_SECONDS = 4
@@ -103,6 +104,27 @@ def test_empty_and_old_disks_wait_for_the_node_that_has_the_write(create_cluster
         assert time.monotonic() - start_time < 30
     injector.run_command("restart", intact)
     assert execute_with_retries(cluster, "SELECT id FROM items ORDER BY id") == [["1"], ["2"]]
+
+
+def test_recovering_node_answers_nothing_from_its_own_users_or_tables(create_cluster):
+    cluster = create_cluster(site_count=1)
+    injector = Injector(cluster)
+    execute_with_retries(cluster, "CREATE USER former PASSWORD 'secret'; CREATE TABLE dropped (n int)")
+    with injector.restart_node(injector.get_follower(1)):
+        *others, lagging = cluster.get_nodes(1)
+    injector.run_command("kill", lagging)
+    execute_with_retries(cluster, "DROP USER former; DROP TABLE dropped; CREATE TABLE created (n int)")
+    injector.run_command("kill", *others)
+    injector.run_command("restart", lagging)
+    assert_recovery_is_blocked(cluster, lagging, others)
+
+    host, port = get_endpoint(lagging).rsplit(":", 1)
+    with pytest.raises(psycopg.OperationalError, match="could not read the list of users"):
+        psycopg.connect(host=host, port=port, dbname="interlock", user="former", password="secret")
+    with connect_to_node(cluster, lagging) as connection:
+        for sql in ("SELECT * FROM created", "SELECT tablename FROM pg_tables"):
+            answer = connection.execute_batch([sql])
+            assert (answer.results, answer.error_code) == ([], "40001"), sql
 
 
 def test_forced_recovery_reports_what_it_loses(create_cluster):
