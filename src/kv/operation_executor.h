@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "kv/key_range.h"
 #include "kv/row_store.h"
@@ -26,9 +27,10 @@ class TransactionView : public WorkMeter {
  public:
   // Returns false if `key` is absent. Sees the writes of the running operation.
   virtual bool read_row(std::string_view key, Access access, std::string& row) = 0;
-  // As read_row() for each of `keys` in order. Visits those that are present, and locks no key after
-  // the one that ends the visit. `visitor` must not write.
-  virtual void read_rows(std::span<const std::string_view> keys, Access access, RowVisitor visitor) {
+  // As read_row() for each of `keys` in order. Visits those that are present, and locks no key
+  // after the one that ends the visit. `visitor` must not write.
+  virtual void read_rows(std::span<const std::string_view> keys, Access access,
+                         RowVisitor visitor) {
     std::string row;
     for (const std::string_view key : keys) {
       if (read_row(key, access, row) && !visitor(key, row)) return;
@@ -74,6 +76,13 @@ class OperationExecutor {
   virtual std::optional<std::int64_t> get_counter(std::string_view row,
                                                   std::uint32_t column) const = 0;
   virtual void add_to_counter(std::string& row, std::uint32_t column, std::int64_t delta) const = 0;
+
+  // Returns the keys of `writes`, a write batch, whose rows in `rows` stay valid for operations
+  // until the batch is applied, even if its transaction has already committed.
+  virtual std::vector<std::string> list_additive_keys(std::string_view /*writes*/,
+                                                      const RowReader& /*rows*/) const {
+    return {};
+  }
 
   // For error messages and views. Accepts any key or range bound. Called for every lock timeout.
   virtual KeyDescription describe_key(std::string_view key, const RowReader& rows) = 0;

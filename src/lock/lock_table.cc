@@ -123,6 +123,19 @@ class LockTable::Implementation {
     return grant_waiters(changed_entries);
   }
 
+  std::vector<Wakeup> downgrade_lock(TransactionId id, std::string_view key) {
+    Transaction* transaction = find_transaction(id);
+    if (!transaction) return {};
+    for (LockEntry* entry : transaction->held_entries) {
+      if (entry->is_range || entry->get_key() != key) continue;
+      if (!std::exchange(entry->holders.at(id).modes[LockMode::exclusive], false)) break;
+      --entry->holder_counts[LockMode::exclusive];
+      add_holder(*entry, {id, LockMode::shared, true}, *transaction);
+      return grant_waiters({entry});
+    }
+    return {};
+  }
+
   std::vector<Wakeup> cancel_wait(TransactionId id) {
     Transaction* transaction = find_transaction(id);
     if (!transaction || !transaction->waiting_entry) return {};
@@ -335,6 +348,10 @@ std::vector<Wakeup> LockTable::release_locks(TransactionId transaction, bool is_
 
 std::vector<Wakeup> LockTable::release_unlogged_locks(TransactionId transaction) {
   return implementation_->release_unlogged_locks(transaction);
+}
+
+std::vector<Wakeup> LockTable::downgrade_lock(TransactionId transaction, std::string_view key) {
+  return implementation_->downgrade_lock(transaction, key);
 }
 
 std::vector<Wakeup> LockTable::cancel_wait(TransactionId transaction) {

@@ -81,6 +81,9 @@ class LockTable {
   // The transaction must not be waiting.
   [[nodiscard]] std::vector<Wakeup> release_unlogged_locks(TransactionId transaction);
 
+  // Turns the transaction's exclusive lock on the single `key`, if any, into a logged shared lock.
+  [[nodiscard]] std::vector<Wakeup> downgrade_lock(TransactionId transaction, std::string_view key);
+
   // Removes the transaction's waiting request, if any. It keeps the locks that it holds.
   [[nodiscard]] std::vector<Wakeup> cancel_wait(TransactionId transaction);
 

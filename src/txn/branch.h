@@ -70,6 +70,7 @@ struct Branch {
 
   LogicalTime lease = 0;  // The largest that was promised.
   bool has_lost_locks = false;
+  bool has_downgraded_locks = false;
   TimePoint reply_arrival_time;  // When the last reply has surely been transferred.
   TimePoint prepare_time;
   TimePoint next_inquiry_time;

@@ -298,6 +298,9 @@ void Participant::sweep_timeouts() {
   for (const auto& [id, branch] : branches_) {
     const SiteId home_site = get_home_site(id);
     if (home_site == context_.site || branch->state == State::decided) continue;
+    if (context_.is_suspected(home_site) || !context_.is_reachable(home_site)) {
+      downgrade_additive_locks(*branch);
+    }
     if (!branch->has_lost_locks && context_.read_clock() > branch->lease &&
         context_.directory.is_silent(home_site, context_.now)) {
       expired_branches.push_back(branch.get());
@@ -312,6 +315,19 @@ void Participant::sweep_timeouts() {
 void Participant::expedite_site(SiteId home_site) {
   for (const auto& [id, branch] : branches_) {
     if (get_home_site(id) == home_site) branch->next_inquiry_time = context_.now;
+  }
+}
+
+// Lets statements use the old version of a table whose additive change is in doubt. Each operation
+// checks the version after it has its locks, so none sees a row of the new version. The shared lock
+// that remains excludes other changes.
+void Participant::downgrade_additive_locks(Branch& branch) {
+  if (branch.state != State::prepared || branch.has_downgraded_locks) return;
+  const SealedWrites* sealed = context_.log.find_prepared_writes(branch.id);
+  if (sealed == nullptr) return;  // Its prepare record is not applied yet.
+  branch.has_downgraded_locks = true;
+  for (const std::string& key : executor_.list_additive_keys(sealed->writes, rows_.get_store())) {
+    rounds_.add_wakeups(lock_table_.downgrade_lock(branch.id, key));
   }
 }
 

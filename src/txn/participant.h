@@ -73,6 +73,7 @@ class Participant final : private RoundExecutor::Listener {
   std::string commit_reservations(const SealedWrites& sealed);
   void end_branch(Branch& branch, bool is_committed);
 
+  void downgrade_additive_locks(Branch& branch);
   void expire_lease(Branch& branch);
   void send_inquiry(Branch& branch);
 

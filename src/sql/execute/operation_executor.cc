@@ -8,6 +8,7 @@
 #include "base/big_endian.h"
 #include "base/error.h"
 #include "proto/program.pb.h"
+#include "sql/catalog/additive_change.h"
 #include "sql/catalog/keys.h"
 #include "sql/execute/key_description.h"
 #include "sql/execute/program_run.h"
@@ -71,6 +72,11 @@ class Executor final : public kv::OperationExecutor {
 
   void add_to_counter(std::string& row, std::uint32_t column, std::int64_t delta) const override {
     add_to_row_counter(row, column, delta);
+  }
+
+  std::vector<std::string> list_additive_keys(std::string_view writes,
+                                              const kv::RowReader& rows) const override {
+    return list_additive_table_keys(writes, rows);
   }
 
   kv::KeyDescription describe_key(std::string_view key, const kv::RowReader& rows) override {

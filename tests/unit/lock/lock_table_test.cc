@@ -62,6 +62,17 @@ class LockTableTest : public ::testing::Test {
   }};
 };
 
+TEST_F(LockTableTest, DowngradedLockAdmitsReadersAndOutlastsTheLease) {
+  ASSERT_EQ(lock_key(t1, "a", exclusive), granted);
+  ASSERT_EQ(lock_key(t2, "a", shared), waiting);
+  ASSERT_EQ(lock_key(t3, "a", exclusive), waiting);
+  EXPECT_THAT(table.downgrade_lock(t1, make_key("b")), IsEmpty());
+  EXPECT_THAT(table.downgrade_lock(t1, make_key("a")), ElementsAre(Wakeup{t2, granted}));
+  EXPECT_THAT(abort_transaction(t2), IsEmpty());
+  EXPECT_THAT(table.release_unlogged_locks(t1), IsEmpty());
+  EXPECT_THAT(abort_transaction(t1), ElementsAre(Wakeup{t3, granted}));
+}
+
 TEST_F(LockTableTest, QueuesAreFifo) {
   EXPECT_EQ(lock_key(t1, "a", shared), granted);
   EXPECT_EQ(lock_key(t2, "a", exclusive), waiting);
