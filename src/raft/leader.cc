@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <tuple>
 #include <utility>
 
 namespace interlock::raft {
@@ -63,14 +64,35 @@ bool Leader::has_entries_to_flush() const {
   return node_.log.get_flushed_index() < node_.log.get_last_index() && !transfer_;
 }
 
+bool Leader::is_timed_batch_acknowledged() const {
+  return node_.commit_index >= timed_batch_.last_index &&
+         get_confirmed_sequence() >= timed_batch_.sequence;
+}
+
+// Prefers the followers that have acknowledged most, so one that is slow or down loses its rank.
+bool Leader::is_needed_for_majority(const Replicator& replicator) const {
+  const auto get_progress = [](const Replicator& ranked) {
+    return std::tuple(ranked.get_counted_index(), ranked.get_counted_sequence(),
+                      ranked.get_follower());
+  };
+  return 1 + std::ranges::count_if(replicators_,
+                                   [&](const auto& other) {
+                                     return get_progress(*other) > get_progress(replicator);
+                                   }) <
+         node_.get_majority_count();
+}
+
 TimePoint Leader::get_next_deadline() const {
   TimePoint deadline = TimePoint::max();
   if (has_entries_to_flush() || requested_sequence_ > required_sequence_) {
     deadline = next_batch_time_;
   }
   if (transfer_) deadline = std::min(deadline, transfer_->request_time);
+  if (node_.now < timed_batch_.deadline && !is_timed_batch_acknowledged()) {
+    deadline = std::min(deadline, timed_batch_.deadline);
+  }
   for (const auto& replicator : replicators_) {
-    deadline = std::min(deadline, replicator->get_heartbeat_deadline());
+    deadline = std::min(deadline, replicator->get_next_deadline());
   }
   return deadline;
 }
@@ -163,7 +185,14 @@ void Leader::send_messages() {
     required_sequence_ = requested_sequence_;
     counters_.sequence = std::max(counters_.sequence, required_sequence_);
   }
-  for (const auto& replicator : replicators_) replicator->send_messages(required_sequence_);
+  if (is_timed_batch_acknowledged()) {
+    timed_batch_ = {node_.log.get_flushed_index(), required_sequence_,
+                    node_.now + node_.options.acknowledgement_timeout};
+  }
+  const bool needs_all = transfer_ || node_.now >= timed_batch_.deadline;
+  for (const auto& replicator : replicators_) {
+    replicator->send_messages(required_sequence_, needs_all || is_needed_for_majority(*replicator));
+  }
 }
 
 }  // namespace interlock::raft

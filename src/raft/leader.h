@@ -50,11 +50,20 @@ class Leader {
     TimePoint request_time;
   };
 
+  // The batch whose acknowledgement by a majority is being timed.
+  struct TimedBatch {
+    LogIndex last_index = 0;
+    std::uint64_t sequence = 0;
+    TimePoint deadline;
+  };
+
   using CountGetter = std::uint64_t (Replicator::*)() const;
 
   std::unique_ptr<Replicator>& get_replicator(NodeId follower);
   std::uint64_t get_majority_value(std::uint64_t own_value, CountGetter get_value) const;
   bool has_entries_to_flush() const;
+  bool is_timed_batch_acknowledged() const;
+  bool is_needed_for_majority(const Replicator& replicator) const;
   void admit_incarnation(NodeId follower, Incarnation incarnation);
   void advance_transfer();
 
@@ -67,6 +76,7 @@ class Leader {
   std::uint64_t required_sequence_ = 0;  // The latest requested sequence that has been started.
   TimePoint start_time_;
   TimePoint next_batch_time_;
+  TimedBatch timed_batch_;
   LogIndex observed_durable_index_ = 0;
   TimePoint disk_progress_time_;  // When the disk last advanced, or held every committed entry.
   std::optional<Transfer> transfer_;

@@ -43,6 +43,8 @@ class Driver final : public ReplicatedLog {
     inbox_.clear();
     consensus_.advance();
     notify_leader_change();
+    // A commit waits for a follower's write, which can overlap with applying earlier entries.
+    if (consensus_.get_role() != Role::leader) node_.log.flush();
     if (can_apply_entries()) applier_.apply_entries();
     notify_leadership_progress();
     consensus_.flush();

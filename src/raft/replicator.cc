@@ -45,7 +45,11 @@ LogIndex Replicator::get_retained_index() const {
   return snapshot_ ? snapshot_->get_snapshot_index() : received_index_;
 }
 
-TimePoint Replicator::get_heartbeat_deadline() const { return heartbeat_deadline_; }
+TimePoint Replicator::get_next_deadline() const {
+  const bool is_deferring =
+      sent_index_ < node_.log.get_flushed_index() && node_.now < deferral_deadline_;
+  return is_deferring ? std::min(heartbeat_deadline_, deferral_deadline_) : heartbeat_deadline_;
+}
 
 void Replicator::receive_response(const proto::RaftMessage& message) {
   response_time_ = node_.now;
@@ -112,7 +116,8 @@ void Replicator::start_snapshot() {
       fmt::format("sending a snapshot at index={} to node={}", index, follower_));
 }
 
-void Replicator::send_messages(std::uint64_t required_sequence) {
+void Replicator::send_messages(std::uint64_t required_sequence, bool is_needed) {
+  const bool is_deferred = !is_needed && !is_recovering_ && node_.now < deferral_deadline_;
   if (!is_responsive()) {
     if (snapshot_) sent_index_ = received_index_;
     snapshot_.reset();
@@ -134,12 +139,12 @@ void Replicator::send_messages(std::uint64_t required_sequence) {
       send_message(create_probe(), received_index_ < last_bulk_index_);
       probe_deadline_ = node_.now + node_.options.retransmission_timeout;
     }
-    while (!is_probing_ && send_entries()) {
+    while (!is_deferred && !is_probing_ && send_entries()) {
     }
   }
 
   if (node_.now >= heartbeat_deadline_ ||
-      sent_sequence_ < std::max(required_sequence, counters_.stall_sequence) ||
+      sent_sequence_ < std::max(is_deferred ? 0 : required_sequence, counters_.stall_sequence) ||
       sent_admission_index_ < get_confirmed_admission_index()) {
     proto::RaftMessage message;
     message.mutable_heartbeat();
@@ -202,6 +207,9 @@ void Replicator::send_message(proto::RaftMessage message, bool is_bulk) {
     sent_sequence_ = state.sequence();
     sent_admission_index_ = state.admission_index();
     heartbeat_deadline_ = node_.now + node_.options.heartbeat_interval;
+  }
+  if (sent_index_ == node_.log.get_flushed_index()) {
+    deferral_deadline_ = node_.now + node_.options.deferred_batch_interval;
   }
   node_.send_message(follower_, std::move(message), is_bulk);
 }

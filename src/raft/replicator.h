@@ -51,12 +51,13 @@ class Replicator {
   bool supports_quorum() const;
   // Returns the index after which the follower needs entries.
   LogIndex get_retained_index() const;
-  TimePoint get_heartbeat_deadline() const;
+  TimePoint get_next_deadline() const;
 
   void receive_response(const proto::RaftMessage& message);
   // Sends flushed entries, snapshot chunks and a heartbeat, as far as each is due. The follower
-  // gets a message if it has not had one with at least `required_sequence`.
-  void send_messages(std::uint64_t required_sequence);
+  // gets a message if it has not had one with at least `required_sequence`. Unless `is_needed`, a
+  // follower that is up to date waits for Options::deferred_batch_interval.
+  void send_messages(std::uint64_t required_sequence, bool is_needed);
 
  private:
   struct InflightMessage {
@@ -97,6 +98,7 @@ class Replicator {
   TimePoint response_time_;
   TimePoint heartbeat_deadline_;
   TimePoint probe_deadline_;
+  TimePoint deferral_deadline_;  // A deferred_batch_interval after it was sent every entry.
 };
 
 }  // namespace interlock::raft

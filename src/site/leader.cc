@@ -224,7 +224,7 @@ void Leader::run_pending_work() {
     coordinator_.admit_transactions();
     coordinator_.start_due_home_parts();
     participant_.run_pending_work();
-  } while (context_.outbox.take_messages(txn::get_site_bit(context_.site), dispatch));
+  } while (context_.outbox.take_messages(txn::get_site_bit(context_.site), context_.now, dispatch));
   advance_tuner();
   log_.propose_records();
 }
@@ -297,13 +297,14 @@ void Leader::send_heartbeat(SiteId site) {
 }
 
 void Leader::send_messages() {
-  context_.outbox.take_messages(
-      ~txn::get_site_bit(context_.site), [this](SiteId site, auto message, bool is_bulk) {
-        const NodeId leader = context_.directory.get_leader(site);
-        if (leader == 0) return;
-        send_to_node({site, leader}, is_bulk ? StreamKind::bulk : StreamKind::control,
-                     std::move(message));
-      });
+  context_.outbox.take_messages(~txn::get_site_bit(context_.site), context_.now,
+                                [this](SiteId site, auto message, bool is_bulk) {
+                                  const NodeId leader = context_.directory.get_leader(site);
+                                  if (leader == 0) return;
+                                  send_to_node({site, leader},
+                                               is_bulk ? StreamKind::bulk : StreamKind::control,
+                                               std::move(message));
+                                });
 }
 
 void Leader::send_to_node(NodeAddress destination, StreamKind stream_kind,
@@ -322,11 +323,11 @@ void Leader::stamp_message(proto::SiteMessage& message) const {
 }
 
 TimePoint Leader::get_next_deadline() const {
-  if (log_.has_unproposed_records() || context_.outbox.has_due_messages()) return context_.now;
-  return std::max(
-      context_.now,
-      std::min({next_sweep_time_, next_heartbeat_time_, coordinator_.get_next_deadline(),
-                participant_.get_next_deadline(), tuner_.get_next_deadline()}));
+  if (log_.has_unproposed_records()) return context_.now;
+  return std::max(context_.now,
+                  std::min({next_sweep_time_, next_heartbeat_time_,
+                            coordinator_.get_next_deadline(), participant_.get_next_deadline(),
+                            tuner_.get_next_deadline(), context_.outbox.get_next_deadline()}));
 }
 
 }  // namespace interlock::site

@@ -16,6 +16,9 @@ using tuner::AttemptOutcome;
 constexpr Duration lease_renewal_margin = 1s;
 // Deferred home parts start together at multiples of this, to save wake-ups of the thread.
 constexpr Duration home_part_granularity = 2ms;
+// A round waits for its farthest site, so a request to a nearer one can wait this long to share a
+// message. Under load each site gets one with every Raft batch.
+constexpr Duration max_request_delay = 4ms;
 constexpr std::size_t latency_sample_count = 2048;
 
 auto get_gateway_key(const proto::GatewayAddress& gateway) {
@@ -188,16 +191,21 @@ void Coordinator::start_round(Transaction& transaction) {
     if (site.part_index >= 0) site.lock_count += round.parts(site.part_index).lock_count();
     transaction.lock_count += site.lock_count;
   }
-  std::optional<Duration> longest_round_trip;
+  absl::InlinedVector<SiteState*, 8> remote_sites;
+  Duration longest_round_trip{};
   for (SiteState& site : transaction.sites) {
     const bool must_prepare = round.commit() && site.has_writes;
     if (site.site == context_.site || (site.part_index < 0 && !must_prepare)) continue;
-    send_execute(transaction, site);
+    remote_sites.push_back(&site);
     longest_round_trip =
-        std::max(longest_round_trip, {context_.round_trip_times.get_estimate(site.site)});
+        std::max(longest_round_trip, context_.round_trip_times.get_estimate(site.site));
   }
-  if (longest_round_trip) ++transaction.remote_round_count;
-  schedule_home_part(transaction, longest_round_trip.value_or(Duration{}));
+  for (SiteState* site : remote_sites) {
+    const Duration slack = longest_round_trip - context_.round_trip_times.get_estimate(site->site);
+    send_execute(transaction, *site, std::min(slack / 2, max_request_delay));
+  }
+  if (!remote_sites.empty()) ++transaction.remote_round_count;
+  schedule_home_part(transaction, longest_round_trip);
   try_finish_round(transaction);
 }
 
@@ -252,7 +260,7 @@ std::optional<Error> Coordinator::enlist_sites(Transaction& transaction) {
   return std::nullopt;
 }
 
-void Coordinator::send_execute(Transaction& transaction, SiteState& site) {
+void Coordinator::send_execute(Transaction& transaction, SiteState& site, Duration max_delay) {
   proto::RoundRequest& round = transaction.request;
   const std::size_t byte_count =
       site.part_index >= 0 ? round.parts(site.part_index).part().size() : 0;
@@ -261,7 +269,8 @@ void Coordinator::send_execute(Transaction& transaction, SiteState& site) {
   site.next_probe_time = context_.now + probe_delay;
   site.progress_deadline = site.request_arrival_time + progress_timeout;
 
-  proto::Execute& execute = *context_.outbox.get_message(site.site, byte_count).add_executes();
+  proto::Execute& execute =
+      *context_.outbox.get_message(site.site, byte_count, context_.now + max_delay).add_executes();
   execute.set_transaction_id(to_integer(transaction.id));
   execute.set_serial(transaction.serial);
   execute.set_round_number(++site.round_number);

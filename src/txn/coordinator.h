@@ -127,7 +127,8 @@ class Coordinator {
   void start_round(Transaction& transaction);
   std::optional<Error> enlist_sites(Transaction& transaction);
   void schedule_home_part(Transaction& transaction, Duration longest_round_trip);
-  void send_execute(Transaction& transaction, SiteState& site);
+  // The request may wait for `max_delay` to share a message with others.
+  void send_execute(Transaction& transaction, SiteState& site, Duration max_delay = {});
   void send_lease_request(const Transaction& transaction, SiteState& site);
   void try_finish_round(Transaction& transaction);
   bool check_leases(Transaction& transaction);

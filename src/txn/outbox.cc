@@ -1,16 +1,15 @@
 #include "txn/outbox.h"
 
-#include <bit>
-
 namespace interlock::txn {
 
 bool Outbox::take_messages(
-    SiteMask sites, absl::FunctionRef<void(SiteId, proto::SiteMessage, bool is_bulk)> consume) {
-  SiteMask taken_sites = due_sites_ & sites;
-  bool has_taken = taken_sites != 0;
-  due_sites_ &= ~sites;
-  for (; taken_sites != 0; taken_sites &= taken_sites - 1) {
-    const SiteId site = std::countr_zero(taken_sites);
+    SiteMask sites, TimePoint now,
+    absl::FunctionRef<void(SiteId, proto::SiteMessage, bool is_bulk)> consume) {
+  bool has_taken = false;
+  for (SiteId site = 1; site < messages_.size(); ++site) {
+    if ((sites & get_site_bit(site)) == 0 || send_times_[site] > now) continue;
+    send_times_[site] = TimePoint::max();
+    has_taken = true;
     consume(site, std::exchange(messages_[site], {}), false);
   }
   if (bulk_messages_.empty()) return has_taken;

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <deque>
 #include <utility>
@@ -16,29 +17,31 @@ namespace interlock::txn {
 // Collects what a leader has for each site, its own included, into one message.
 class Outbox {
  public:
-  explicit Outbox(SiteId site_count) : messages_(site_count + 1) {}
+  explicit Outbox(SiteId site_count)
+      : messages_(site_count + 1), send_times_(site_count + 1, TimePoint::max()) {}
 
   // Returns the message to add to. A body of more than max_control_bytes gets its own message.
-  proto::SiteMessage& get_message(SiteId site, std::size_t byte_count = 0) {
+  // A `send_time` in the future lets the body wait until then for another that is due earlier.
+  proto::SiteMessage& get_message(SiteId site, std::size_t byte_count = 0,
+                                  TimePoint send_time = TimePoint::min()) {
     if (byte_count > max_control_bytes) {
       return bulk_messages_.emplace_back(site, proto::SiteMessage()).second;
     }
-    due_sites_ |= get_site_bit(site);
+    send_times_[site] = std::min(send_times_[site], send_time);
     return messages_[site];
   }
 
-  // As get_message(), for a body that can wait for the next message or heartbeat.
-  proto::SiteMessage& get_deferred_message(SiteId site) { return messages_[site]; }
-
   // Moves out each message that is due at one of `sites`. Returns false if there was none.
-  bool take_messages(SiteMask sites,
+  bool take_messages(SiteMask sites, TimePoint now,
                      absl::FunctionRef<void(SiteId, proto::SiteMessage, bool is_bulk)> consume);
 
-  bool has_due_messages() const { return due_sites_ != 0 || !bulk_messages_.empty(); }
+  TimePoint get_next_deadline() const {
+    return bulk_messages_.empty() ? std::ranges::min(send_times_) : TimePoint::min();
+  }
 
  private:
   std::vector<proto::SiteMessage> messages_;  // By SiteId.
-  SiteMask due_sites_ = 0;
+  std::vector<TimePoint> send_times_;         // By SiteId.
   std::deque<std::pair<SiteId, proto::SiteMessage>> bulk_messages_;
 };
 

@@ -254,7 +254,9 @@ void Participant::decide_prepared(Branch& branch, bool is_committed) {
 }
 
 void Participant::acknowledge_commit(TransactionId id) {
-  context_.outbox.get_deferred_message(get_home_site(id)).add_acknowledged_ids(to_integer(id));
+  // It waits for the next message or heartbeat.
+  context_.outbox.get_message(get_home_site(id), 0, TimePoint::max())
+      .add_acknowledged_ids(to_integer(id));
 }
 
 // Returns the reserved rows after their deltas, as a write batch for the next record.

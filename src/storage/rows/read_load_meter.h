@@ -28,7 +28,7 @@ class ReadLoadMeter {
 
  private:
   static constexpr Clock::duration window_duration = std::chrono::milliseconds(100);
-  static constexpr int threshold_percent = 15;
+  static constexpr int threshold_percent = 35;
 
   std::atomic<Clock::time_point> window_start_;
   std::atomic<Clock::rep> busy_ticks_ = 0;

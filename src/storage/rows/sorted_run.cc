@@ -1,9 +1,44 @@
 #include "storage/rows/sorted_run.h"
 
+#include <endian.h>
+
 #include <algorithm>
+#include <array>
 #include <functional>
+#include <tuple>
 
 namespace interlock::storage {
+namespace {
+
+// Returns the last write of each key, in key order. It compares copies of the first 24 bytes, which
+// decide most comparisons without a cache miss on the key.
+std::vector<kv::Write> sort_last_writes(const std::vector<kv::Write>& writes) {
+  struct SortKey {
+    std::array<std::uint64_t, 3> prefix;
+    const kv::Write* write;
+  };
+  std::vector<SortKey> keys;
+  keys.reserve(writes.size());
+  for (const kv::Write& write : writes) {
+    std::array<std::uint64_t, 3> prefix{};
+    write.key.copy(reinterpret_cast<char*>(prefix.data()), sizeof(prefix));
+    keys.push_back({{be64toh(prefix[0]), be64toh(prefix[1]), be64toh(prefix[2])}, &write});
+  }
+  std::ranges::sort(keys, [](const SortKey& left, const SortKey& right) {
+    if (left.prefix != right.prefix) return left.prefix < right.prefix;
+    return std::tie(left.write->key, right.write) < std::tie(right.write->key, left.write);
+  });
+  const auto duplicates = std::ranges::unique(keys, [](const SortKey& left, const SortKey& right) {
+    return left.prefix == right.prefix && left.write->key == right.write->key;
+  });
+  keys.erase(duplicates.begin(), duplicates.end());
+  std::vector<kv::Write> sorted;
+  sorted.reserve(keys.size());
+  for (const SortKey& key : keys) sorted.push_back(*key.write);
+  return sorted;
+}
+
+}  // namespace
 
 bool SortedRun::is_in_erased_range(std::string_view key) const {
   return std::ranges::any_of(erased_ranges,
@@ -25,14 +60,7 @@ std::shared_ptr<const SortedRun> sort_batch(std::string_view batch) {
   if (std::ranges::adjacent_find(writes, std::greater_equal(), &kv::Write::key) == writes.end()) {
     return run;  // Bulk loads arrive sorted.
   }
-  std::ranges::stable_sort(writes, std::less(), &kv::Write::key);
-  const auto first_kept = std::unique(writes.rbegin(), writes.rend(),
-                                      [](const kv::Write& left, const kv::Write& right) {
-                                        return left.key == right.key;
-                                      })
-                              .base();
-  writes.erase(writes.begin(), first_kept);
-  writes.shrink_to_fit();
+  writes = sort_last_writes(writes);
   return run;
 }
 
