@@ -34,7 +34,7 @@ void add_to_tree(KeySpace& space, LockEntry& entry) {
   if (space.has_tree) {
     space.tree.insert(entry.get_interval(), &entry);
   } else if (entry.is_range) {
-    for (const auto& [bounds, other] : space.entries) {
+    for (const auto& other : space.entries) {
       space.tree.insert(other->get_interval(), other.get());
     }
     space.has_tree = true;
@@ -49,13 +49,13 @@ LockEntry& EntryIndex::find_or_create_entry(std::string_view key, std::string_vi
     end_key = {};
   }
   KeySpace& space = key_spaces_[get_key_space_prefix(key)];
-  if (const auto found = space.entries.find({key, end_key}); found != space.entries.end()) {
-    return *found->second;
-  }
+  const KeySpace::Target target{key, end_key, absl::HashOf(key, end_key)};
+  const std::size_t earlier_count = space.entries.size();
+  LockEntry& entry = **space.entries.lazy_emplace(target, [&](const auto& construct) {
+    construct(std::make_unique<LockEntry>(space, key, end_key, target.hash));
+  });
+  if (space.entries.size() == earlier_count) return entry;
 
-  auto owner = std::make_unique<LockEntry>(space, key, end_key);
-  LockEntry& entry = *owner;
-  space.entries.emplace(std::pair(entry.get_key(), entry.get_end_key()), std::move(owner));
   if (entry.is_range) {
     CHECK(key < end_key);
     CHECK(is_within_key_space(key, end_key));
@@ -74,7 +74,7 @@ void EntryIndex::erase_if_unused(LockEntry& entry) {
   }
   if (space.has_tree) space.tree.erase(entry.get_interval());
   space.range_count -= entry.is_range;
-  space.entries.erase(space.entries.find({entry.get_key(), entry.get_end_key()}));
+  space.entries.erase(KeySpace::Target{entry.get_key(), entry.get_end_key(), entry.hash});
 }
 
 }  // namespace interlock::lock

@@ -1,9 +1,10 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <cstddef>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -16,8 +17,25 @@ namespace interlock::lock {
 
 // The entries of one table or index.
 struct KeySpace {
-  absl::flat_hash_map<std::pair<std::string_view, std::string_view>, std::unique_ptr<LockEntry>>
-      entries;  // By key and end key.
+  struct Target {
+    std::string_view key;
+    std::string_view end_key;
+    std::size_t hash;
+  };
+  struct EntryHash {
+    using is_transparent = void;
+    std::size_t operator()(const Target& target) const { return target.hash; }
+    std::size_t operator()(const std::unique_ptr<LockEntry>& entry) const { return entry->hash; }
+  };
+  struct EntryEqual : std::equal_to<std::unique_ptr<LockEntry>> {
+    using is_transparent = void;
+    using equal_to::operator();
+    bool operator()(const std::unique_ptr<LockEntry>& entry, const Target& target) const {
+      return entry->get_key() == target.key && entry->get_end_key() == target.end_key;
+    }
+  };
+
+  absl::flat_hash_set<std::unique_ptr<LockEntry>, EntryHash, EntryEqual> entries;
   std::size_t range_count = 0;
   // Only ranges need the keys in order, so the tree is built for the first range. After the last,
   // it is kept for as many insertions as it would take to build it again.

@@ -17,7 +17,7 @@ Claims add_changes(Claims claims, const proto::Reservation& reservation) {
   return claims;
 }
 
-void count_bound(absl::btree_map<absl::int128, int>& bounds, absl::int128 value, int sign) {
+void count_bound(auto& bounds, absl::int128 value, int sign) {
   const auto position = bounds.try_emplace(value, 0).first;
   position->second += sign;
   if (position->second == 0) bounds.erase(position);

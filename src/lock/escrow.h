@@ -1,9 +1,10 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/numeric/int128.h>
 
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
 
 #include "lock/lock_table.h"
@@ -23,7 +24,7 @@ struct Claim {
 
 using Claims = absl::InlinedVector<Claim, 1>;
 
-// The outstanding reservations of one key. Each operation takes time logarithmic in the number of
+// The outstanding reservations of one key. Each operation takes time linear in the number of
 // distinct conditions, which is usually one, however many transactions hold reservations.
 class Escrow {
  public:
@@ -38,7 +39,7 @@ class Escrow {
 
  private:
   // A multiset: the number of claims for each value.
-  using Bounds = absl::btree_map<absl::int128, int>;
+  using Bounds = boost::container::small_flat_map<absl::int128, int, 1>;
 
   struct Counter {
     std::uint32_t column = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <array>
 #include <cstdint>
@@ -9,6 +10,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "lock/escrow.h"
 #include "lock/interval_tree.h"
@@ -50,6 +52,41 @@ struct Holder {
   std::unique_ptr<Claims> claims;  // Set with the reservation mode.
 };
 
+// Most entries have one holder, which needs no allocation here.
+class HolderMap {
+ public:
+  bool empty() const { return !first_ && others_.empty(); }
+
+  const Holder* find(TransactionId id) const {
+    if (first_ && first_id_ == id) return &*first_;
+    const auto position = others_.find(id);
+    return position == others_.end() ? nullptr : &position->second;
+  }
+  Holder* find(TransactionId id) { return const_cast<Holder*>(std::as_const(*this).find(id)); }
+
+  // `id` must be absent.
+  Holder& insert(TransactionId id) {
+    if (first_) return others_[id];
+    first_id_ = id;
+    return first_.emplace();
+  }
+
+  void erase(TransactionId id) {
+    if (first_ && first_id_ == id) return first_.reset();
+    others_.erase(id);
+  }
+
+  void visit_holders(absl::FunctionRef<void(TransactionId, const Holder&)> visit) const {
+    if (first_) visit(first_id_, *first_);
+    for (const auto& [id, holder] : others_) visit(id, holder);
+  }
+
+ private:
+  TransactionId first_id_{};
+  std::optional<Holder> first_;
+  absl::flat_hash_map<TransactionId, Holder> others_;
+};
+
 struct Waiter {
   TransactionId transaction{};
   LockMode mode = LockMode::shared;
@@ -66,8 +103,9 @@ struct LockEntry {
   using Interval = IntervalTree<LockEntry*>::Interval;
 
   // An empty `end_key` makes the entry of a single key.
-  LockEntry(KeySpace& space, std::string_view key, std::string_view end_key)
-      : key_space(space), key_size(key.size()), is_range(!end_key.empty()) {
+  LockEntry(KeySpace& space, std::string_view key, std::string_view end_key,
+            std::size_t bounds_hash)
+      : key_space(space), hash(bounds_hash), key_size(key.size()), is_range(!end_key.empty()) {
     bounds.reserve(key.size() + end_key.size() + 1);
     bounds.append(key).append(is_range ? end_key : std::string_view("\0", 1));
   }
@@ -79,18 +117,14 @@ struct LockEntry {
   // The interval of a single key ends at its successor, the key followed by a zero byte.
   Interval get_interval() const { return {get_key(), is_range ? get_end_key() : bounds}; }
 
-  const Holder* find_holder(TransactionId transaction) const {
-    const auto position = holders.find(transaction);
-    return position == holders.end() ? nullptr : &position->second;
-  }
-
   KeySpace& key_space;
+  std::size_t hash;    // Of the key and the end key.
   std::string bounds;  // The key, followed by the end key or a zero byte.
   std::size_t key_size;
   bool is_range;
   bool is_marked = false;  // Scratch space for visiting each entry once.
 
-  absl::flat_hash_map<TransactionId, Holder> holders;
+  HolderMap holders;
   ByMode<int> holder_counts;
   std::list<Waiter> waiters;  // In order of sequence.
   ByMode<int> waiter_counts;

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "lock/entry_index.h"
 
 namespace interlock::lock {
@@ -28,7 +29,7 @@ bool is_empty_range(const LockRequest& request) {
 bool has_conflicting_holder(const LockEntry& entry, const Waiter& request) {
   const int conflict_count = entry.holder_counts.count_conflicts(request.mode);
   if (conflict_count == 0) return false;
-  const Holder* own = entry.find_holder(request.transaction);
+  const Holder* own = entry.holders.find(request.transaction);
   return !own || conflict_count > own->modes.count_conflicts(request.mode);
 }
 
@@ -36,7 +37,7 @@ bool has_conflicting_holder(const LockEntry& entry, const Waiter& request) {
 bool is_upgrade_cycle(const LockEntry& entry, const Holder& holder, const Waiter& request) {
   for (const Waiter& other : entry.waiters) {
     if (other.sequence != 0) break;
-    const Holder* other_holder = entry.find_holder(other.transaction);
+    const Holder* other_holder = entry.holders.find(other.transaction);
     if (other_holder && holder.modes.count_conflicts(other.mode) > 0 &&
         other_holder->modes.count_conflicts(request.mode) > 0) {
       return true;
@@ -60,12 +61,12 @@ class LockTable::Implementation {
     Transaction& transaction = transactions_[request.transaction];
     CHECK(!transaction.waiting_entry);
     LockEntry& entry = index_.find_or_create_entry(key, end_key);
-    const bool is_upgrade = entry.holders.contains(request.transaction);
+    const bool is_upgrade = entry.holders.find(request.transaction) != nullptr;
     request.sequence = is_upgrade ? 0 : ++last_sequence_;
 
     LockStatus status = try_grant(entry, request, transaction);
     if (status == LockStatus::waiting && is_upgrade &&
-        is_upgrade_cycle(entry, *entry.find_holder(request.transaction), request)) {
+        is_upgrade_cycle(entry, *entry.holders.find(request.transaction), request)) {
       status = LockStatus::deadlock;
     }
     if (status == LockStatus::waiting) {
@@ -92,9 +93,11 @@ class LockTable::Implementation {
     total_lock_count_ -= entries.size();
     LockEntry* waiting_entry = transaction.waiting_entry;
     if (waiting_entry) {
-      if (!waiting_entry->holders.contains(id)) entries.push_back(waiting_entry);
+      if (!waiting_entry->holders.find(id)) entries.push_back(waiting_entry);
       dequeue_waiter(transaction);
     }
+    // The entries were last used a round trip ago. Requesting them together overlaps the misses.
+    for (const LockEntry* entry : entries) prefetch_object(*entry);
     for (LockEntry* entry : entries) remove_holder(*entry, id, is_committed);
     return grant_waiters(entries);
   }
@@ -106,7 +109,7 @@ class LockTable::Implementation {
     EntryList changed_entries;
     EntryList kept_entries;
     for (LockEntry* entry : transaction->held_entries) {
-      Holder& holder = entry->holders.at(id);
+      Holder& holder = *entry->holders.find(id);
       if (holder.modes[LockMode::shared] && !holder.is_logged) {
         holder.modes[LockMode::shared] = false;
         --entry->holder_counts[LockMode::shared];
@@ -168,7 +171,7 @@ class LockTable::Implementation {
  private:
   static bool holds_overlapping_lock(const LockEntry& entry, TransactionId id,
                                      const Transaction& transaction) {
-    if (entry.key_space.range_count == 0) return entry.holders.contains(id);
+    if (entry.key_space.range_count == 0) return entry.holders.find(id) != nullptr;
     // Recent locks are the most likely to be near the entry.
     return std::any_of(
         transaction.held_entries.rbegin(), transaction.held_entries.rend(),
@@ -178,7 +181,7 @@ class LockTable::Implementation {
   static bool holds_exclusive_lock(LockEntry& entry, TransactionId id) {
     return has_overlapping_entry(entry, [id](const LockEntry& other) {
       if (other.holder_counts[LockMode::exclusive] == 0) return false;
-      const Holder* holder = other.find_holder(id);
+      const Holder* holder = other.holders.find(id);
       return holder && holder->modes[LockMode::exclusive];
     });
   }
@@ -200,7 +203,7 @@ class LockTable::Implementation {
 
   LockStatus try_reserve(LockEntry& entry, const Waiter& request, Transaction& transaction) {
     if (!entry.escrow) entry.escrow = std::make_unique<Escrow>();
-    const Holder* holder = entry.find_holder(request.transaction);
+    const Holder* holder = entry.holders.find(request.transaction);
     Claims claims = holder && holder->claims ? *holder->claims : Claims();
     const LockStatus status =
         entry.escrow->reserve_changes(claims, *request.reservation, read_counter_);
@@ -213,12 +216,12 @@ class LockTable::Implementation {
   }
 
   Holder& add_holder(LockEntry& entry, const Waiter& request, Transaction& transaction) {
-    const auto [position, is_new] = entry.holders.try_emplace(request.transaction);
-    if (is_new) {
+    Holder* existing = entry.holders.find(request.transaction);
+    if (!existing) {
       transaction.held_entries.push_back(&entry);
       ++total_lock_count_;
     }
-    Holder& holder = position->second;
+    Holder& holder = existing ? *existing : entry.holders.insert(request.transaction);
     if (!std::exchange(holder.modes[request.mode], true)) ++entry.holder_counts[request.mode];
     holder.is_logged |= request.is_logged;
     if (request.reservation && !holder.claims) holder.claims = std::make_unique<Claims>();
@@ -226,16 +229,15 @@ class LockTable::Implementation {
   }
 
   static void remove_holder(LockEntry& entry, TransactionId id, bool is_committed) {
-    const auto position = entry.holders.find(id);
-    if (position == entry.holders.end()) return;
-    const Holder& holder = position->second;
-    for (const LockMode mode : lock_modes) entry.holder_counts[mode] -= holder.modes[mode];
+    const Holder* holder = entry.holders.find(id);
+    if (!holder) return;
+    for (const LockMode mode : lock_modes) entry.holder_counts[mode] -= holder->modes[mode];
     if (entry.holder_counts[LockMode::reservation] == 0) {
       entry.escrow.reset();  // From now on a writer may change the committed values.
-    } else if (holder.claims) {
-      entry.escrow->release_claims(*holder.claims, is_committed);
+    } else if (holder->claims) {
+      entry.escrow->release_claims(*holder->claims, is_committed);
     }
-    entry.holders.erase(position);
+    entry.holders.erase(id);
   }
 
   static void enqueue_waiter(LockEntry& entry, Waiter request, Transaction& transaction) {
@@ -364,9 +366,9 @@ std::vector<TransactionId> LockTable::get_blocking_holders(TransactionId waiter)
   if (!transaction || !transaction->waiting_entry) return blockers;
   const auto collect_holders = [&](const LockEntry& entry, LockMode mode) {
     if (entry.holder_counts.count_conflicts(mode) == 0) return;
-    for (const auto& [id, holder] : entry.holders) {
+    entry.holders.visit_holders([&](TransactionId id, const Holder& holder) {
       if (id != waiter && holder.modes.count_conflicts(mode) > 0) blockers.push_back(id);
-    }
+    });
   };
   const LockMode mode = transaction->waiter->mode;
   visit_overlapping_entries(*transaction->waiting_entry,
@@ -407,7 +409,7 @@ std::vector<LockRequest> LockTable::get_held_locks(TransactionId id) const {
   if (!transaction) return locks;
   locks.reserve(transaction->held_entries.size());
   for (const LockEntry* entry : transaction->held_entries) {
-    const Holder& holder = *entry->find_holder(id);
+    const Holder& holder = *entry->holders.find(id);
     for (const LockMode mode : lock_modes) {
       const bool is_shared = mode == LockMode::shared;
       if (!holder.modes[mode] || (is_shared && holder.modes[LockMode::exclusive])) continue;

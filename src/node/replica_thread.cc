@@ -115,7 +115,7 @@ void ReplicaThread::send_gateway_reply(proto::GatewayReply reply) {
 void ReplicaThread::run_in_background(txn::WorkKind kind, std::function<void()> work,
                                       std::function<void()> on_done) {
   WorkerPool& pool = kind == txn::WorkKind::prefetch ? prefetch_workers_ : workers_;
-  pool.post([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
+  pool.add_task([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
     work();
     // What `work` captured is destroyed on the replica thread too.
     loop_.post([work = std::move(work), on_done = std::move(on_done)] { on_done(); });
@@ -137,6 +137,8 @@ void ReplicaThread::receive_message(NodeAddress source, std::string_view payload
 
 TimePoint ReplicaThread::finish_turn() {
   replica_->process_pending_work();
+  workers_.start_tasks();
+  prefetch_workers_.start_tasks();
   for (auto& channel : reply_channels_) channel.flush_messages();
   const TimePoint now = get_time();
   const TimePoint network_deadline = network_.run_timers(now);

@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/defer.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <cstring>
@@ -34,6 +35,11 @@ WorkerPool::WorkerPool(std::size_t thread_count)
 
 WorkerPool::~WorkerPool() = default;
 
-void WorkerPool::post(std::function<void()> work) { boost::asio::post(*pool_, std::move(work)); }
+void WorkerPool::start_tasks() {
+  if (added_tasks_.empty()) return;
+  boost::asio::post(*pool_, [&pool = *pool_, tasks = std::exchange(added_tasks_, {})]() mutable {
+    for (std::function<void()>& task : tasks) boost::asio::defer(pool, std::move(task));
+  });
+}
 
 }  // namespace interlock::node

@@ -5,6 +5,8 @@
 #include <functional>
 #include <memory>
 #include <thread>
+#include <utility>
+#include <vector>
 
 namespace boost::asio {
 class thread_pool;  // NOLINT(readability-identifier-naming)
@@ -19,17 +21,20 @@ std::jthread start_thread(const char* name, std::function<void()> body);
 // Returns a seed from a secure source. Thread-safe.
 std::uint64_t generate_seed();
 
-// Runs functions on a fixed number of threads. Thread-safe. The destructor waits for the running
-// functions and discards the queued ones.
+// Runs functions on a fixed number of threads. Its methods belong to one thread. The destructor
+// waits for the running functions and discards the queued ones.
 class WorkerPool {
  public:
   explicit WorkerPool(std::size_t thread_count);
   ~WorkerPool();
 
-  void post(std::function<void()> work);
+  void add_task(std::function<void()> task) { added_tasks_.push_back(std::move(task)); }
+  // Starts the added tasks with one wake-up. Each worker wakes the next while tasks remain.
+  void start_tasks();
 
  private:
   std::unique_ptr<boost::asio::thread_pool> pool_;
+  std::vector<std::function<void()>> added_tasks_;
 };
 
 }  // namespace interlock::node

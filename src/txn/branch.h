@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/prefetch.h"
 #include "base/time.h"
 #include "lock/lock_table.h"
 #include "proto/site.pb.h"
@@ -80,7 +81,9 @@ using BranchMap = absl::btree_map<TransactionId, std::unique_ptr<Branch>>;
 
 inline Branch* find_branch(const BranchMap& branches, TransactionId id) {
   const auto found = branches.find(id);
-  return found == branches.end() ? nullptr : found->second.get();
+  if (found == branches.end()) return nullptr;
+  prefetch_object(*found->second);
+  return found->second.get();
 }
 
 }  // namespace interlock::txn

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "kv/error_conversion.h"
 #include "txn/errors.h"
 
@@ -48,7 +49,9 @@ Coordinator::Coordinator(LeaderContext& context, Participant& home_participant,
 
 Coordinator::Transaction* Coordinator::find_transaction(TransactionId id) const {
   const auto found = transactions_.find(id);
-  return found == transactions_.end() ? nullptr : found->second.get();
+  if (found == transactions_.end()) return nullptr;
+  prefetch_object(*found->second);
+  return found->second.get();
 }
 
 void Coordinator::receive_gateway_request(proto::GatewayRequest request) {

@@ -21,6 +21,7 @@ using lock::LockStatus;
 // Spreads timeouts, so that both sides of a cycle rarely abort.
 constexpr double timeout_jitter = 0.25;
 constexpr std::size_t max_reused_part_bytes = 4096;
+constexpr std::size_t max_spare_part_count = 64;
 
 const proto::Operation& get_next_operation(const RoundProgress& round) {
   return round.part->operations(round.result.results_size());
@@ -55,7 +56,9 @@ RoundExecutor::RoundExecutor(LeaderContext& context, const BranchMap& branches,
 void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
   RoundProgress& round = branch.round.emplace();
   round.deadline = context_.now + Duration(request.remaining_us());
-  round.part = spare_part_ ? std::move(spare_part_) : std::make_shared<proto::Part>();
+  if (spare_parts_.empty()) spare_parts_.push_back(std::make_shared<proto::Part>());
+  round.part = std::move(spare_parts_.back());
+  spare_parts_.pop_back();
   const std::string encoded_part = std::move(*request.mutable_part());
   round.request = std::move(request);
   if (!round.part->ParseFromString(encoded_part)) {
@@ -84,7 +87,9 @@ void RoundExecutor::continue_round(Branch& branch) {
     return change_writes_on_worker(branch, &WriteBuffer::encode_writes);
   }
   // A worker's copy of the pointer may outlive its run, but is not used after it.
-  if (round.is_part_reusable) spare_part_ = std::move(round.part);
+  if (round.is_part_reusable && spare_parts_.size() < max_spare_part_count) {
+    spare_parts_.push_back(std::move(round.part));
+  }
   round.part.reset();
   listener_.on_round_finished(branch);
 }

@@ -85,7 +85,7 @@ class RoundExecutor {
   RowPrefetcher prefetcher_;
 
   // The last finished part. Parsing into it reuses allocations that are still in the CPU caches.
-  std::shared_ptr<proto::Part> spare_part_;
+  std::vector<std::shared_ptr<proto::Part>> spare_parts_;
   std::deque<lock::Wakeup> wakeups_;
   absl::btree_set<std::pair<TimePoint, TransactionId>> wait_deadlines_;
   std::vector<TransactionId> delayed_bulk_ids_;
