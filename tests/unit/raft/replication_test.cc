@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <map>
 #include <string>
 
 #include "unit/raft/test_site.h"
@@ -31,6 +32,54 @@ TEST(Replication, BatchCostsTwoMessagesForEachFollower) {
   EXPECT_EQ(leader.get_applied_count(), 101);
   EXPECT_EQ(leader.get_confirmed_count(), 1);
   EXPECT_EQ(message_count, 4);
+}
+
+// Proposes an entry every 2 ms for 400 ms, and returns the count of appends to each node.
+std::map<NodeId, int> count_appends_under_load(TestSite& site) {
+  std::map<NodeId, int> append_counts;
+  site.filter = [&](const Envelope& envelope) {
+    if (envelope.message.has_append_request()) ++append_counts[envelope.destination];
+    return true;
+  };
+  for (int count = 0; count < 200; ++count) {
+    site.get_process(site.find_leader()).propose("payload");
+    site.run_for(2ms);
+  }
+  site.heal_network();
+  return append_counts;
+}
+
+TEST(Replication, FollowerOutsideTheMajorityGetsFewerBatches) {
+  TestSite site(3);
+  site.has_group_commit = true;
+  site.disk_step_probability = 1;
+  site.wait_for_convergence();
+  std::map<NodeId, int> append_counts = count_appends_under_load(site);
+  EXPECT_GE(append_counts[2] + append_counts[3], 200);
+  EXPECT_LE(append_counts[2] + append_counts[3], 250);
+  site.run_for(site.options.deferred_batch_interval + 10ms);
+  EXPECT_EQ(site.get_status(2).last_index, site.get_status(1).last_index);
+  EXPECT_EQ(site.get_status(3).last_index, site.get_status(1).last_index);
+}
+
+TEST(Replication, DeferredFollowerReplacesOneThatStopsAnswering) {
+  for (const NodeId paused_node : {2, 3}) {
+    TestSite site(3);
+    site.has_group_commit = true;
+    site.disk_step_probability = 1;
+    TestProcess& leader = site.get_process(site.wait_for_convergence());
+    count_appends_under_load(site);
+    site.get_process(paused_node).is_paused = true;
+    const LogIndex first_index = leader.propose("payload");
+    leader.request_confirmation();
+    site.run_for(site.options.acknowledgement_timeout + 10ms);
+    EXPECT_EQ(site.get_status(1).commit_index, first_index);
+    EXPECT_EQ(leader.get_confirmed_count(), 1);
+
+    const LogIndex second_index = leader.propose("payload");
+    site.run_for(site.options.acknowledgement_timeout - 1ms);
+    EXPECT_EQ(site.get_status(1).commit_index, second_index);
+  }
 }
 
 TEST(Replication, LeaderSendsBeforeItsOwnWriteIsDurable) {
