@@ -131,7 +131,7 @@ class LockTable::Implementation {
     if (!transaction) return {};
     for (LockEntry* entry : transaction->held_entries) {
       if (entry->is_range || entry->get_key() != key) continue;
-      if (!std::exchange(entry->holders.at(id).modes[LockMode::exclusive], false)) break;
+      if (!std::exchange(entry->holders.find(id)->modes[LockMode::exclusive], false)) break;
       --entry->holder_counts[LockMode::exclusive];
       add_holder(*entry, {id, LockMode::shared, true}, *transaction);
       return grant_waiters({entry});
