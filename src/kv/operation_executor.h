@@ -39,6 +39,11 @@ class TransactionView : public WorkMeter {
   // Locks all of `range`. `visitor` may read, but must not write.
   virtual void scan_rows(const KeyRange& range, Access access, ScanOrder order,
                          RowVisitor visitor) = 0;
+  // As scan_rows(), but if `visitor` ends the scan, the keys after that one need no lock.
+  virtual void scan_leading_rows(const KeyRange& range, Access access, ScanOrder order,
+                                 RowVisitor visitor) {
+    scan_rows(range, access, order, visitor);
+  }
   // As RowReader::scan_partitions(), under a shared lock. `visitor` must not use the view.
   virtual void scan_partitions(const KeyRange& range, std::size_t partition_count,
                                PartitionVisitor visitor) = 0;

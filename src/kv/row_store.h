@@ -12,6 +12,7 @@
 
 #include "base/ids.h"
 #include "kv/key_range.h"
+#include "kv/write_tracker.h"
 
 namespace interlock::kv {
 
@@ -49,6 +50,8 @@ class RowReader {
   // an exception from `visitor`.
   virtual void scan_partitions(const KeyRange& range, std::size_t partition_count,
                                PartitionVisitor visitor) const = 0;
+  // Returns null if the store does not track its writes.
+  virtual const WriteTracker* get_write_tracker() const { return nullptr; }
 };
 
 // The position in the Raft log from which replay resumes, and the state machine's memory there.

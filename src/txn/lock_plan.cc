@@ -81,6 +81,10 @@ void plan_missing_locks(Branch& branch, std::vector<proto::Lock> locks) {
   branch.round->steps.clear();
   add_owned_steps(branch, std::move(locks));
   order_steps(*branch.round);
+  // An index range precedes its rows, as if it had been declared. Otherwise two consumers of a
+  // queue could each hold one of them.
+  std::ranges::stable_partition(branch.round->steps,
+                                [](const LockStep& step) { return !step.request.end_key.empty(); });
 }
 
 }  // namespace interlock::txn

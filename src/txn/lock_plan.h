@@ -11,7 +11,7 @@ namespace interlock::txn {
 // then rows in key order, so that two single-round transactions cannot deadlock within a site.
 void plan_declared_locks(Branch& branch);
 
-// Sets the steps of `branch.round` to `locks`, in key order.
+// Sets the steps of `branch.round` to `locks`: the ranges, then the single keys, each in key order.
 void plan_missing_locks(Branch& branch, std::vector<proto::Lock> locks);
 
 }  // namespace interlock::txn

@@ -1,5 +1,6 @@
 #include "txn/operation_run.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -13,8 +14,14 @@ namespace {
 
 constexpr kv::Work max_inline_work_per_run = std::chrono::milliseconds(2);
 constexpr kv::Work row_read_work = std::chrono::microseconds(10);  // If the row is not cached.
-// Bounds what are_reads_current() costs the replica thread. A larger run is repeated instead.
+// Bounds what are_reads_current() costs the replica thread.
 constexpr std::size_t max_unlocked_read_bytes = std::size_t{256} << 10;
+
+// True if `store` has had no write, since `run` began, to a key space that it read without a lock.
+bool are_key_spaces_unchanged(const OperationRun& run, const kv::RowReader& store) {
+  return run.initial_batch_count && !store.get_write_tracker()->has_later_write(
+                                        run.unlocked_key_spaces, *run.initial_batch_count);
+}
 
 class View final : public kv::TransactionView {
  public:
@@ -31,12 +38,23 @@ class View final : public kv::TransactionView {
 
   OperationRun run_operation(const proto::Operation& operation) {
     reservation_key_ = operation.reservation().key();
+    if (const auto* tracker = inline_rows_ == nullptr ? store_.get_write_tracker() : nullptr) {
+      run_.initial_batch_count = tracker->get_batch_count();
+    }
     try {
       run_.result = executor_.execute_operation(operation, *this);
     } catch (Error& error) {
       run_.error = std::move(error);
     } catch (const std::exception& exception) {
       run_.error = Error(error_code::internal_error, exception.what());
+    }
+    if (workspace_.locks.size() + run_.missing_locks.size() > max_row_lock_count) {
+      escalate_locks(run_.missing_locks);  // Saves the replica thread this work.
+    }
+    // If the validation failed, the replica thread would have to free large writes.
+    if (!run_.unlocked_reads &&
+        (run_.writes.is_large() || !are_key_spaces_unchanged(run_, store_))) {
+      run_.can_be_validated = false;
     }
     // Frees the rows of a discarded run on this thread.
     if (run_.error || (!run_.missing_locks.empty() && !run_.can_be_validated)) run_.writes = {};
@@ -85,37 +103,31 @@ class View final : public kv::TransactionView {
 
   void scan_rows(const kv::KeyRange& range, kv::Access access, kv::ScanOrder order,
                  kv::RowVisitor visitor) override {
-    if (!begin_scan(range, access)) return;
-    const bool is_ascending = order == kv::ScanOrder::ascending;
-    kv::KeyRange unvisited = range;  // As far as the transaction's own keys are concerned.
-    std::optional<std::string_view> own_key = find_own_key(unvisited, order);
-    std::string own_row;
-    const auto visit_own_key = [&] {
-      const std::string_view key = *own_key;
-      if (is_ascending) {
-        unvisited.begin.assign(key).push_back('\0');
-      } else {
-        unvisited.end = key;
-      }
-      own_key = find_own_key(unvisited, order);
-      return !read_row(key, kv::Access::shared, own_row) || visitor(key, own_row);
-    };
+    if (begin_scan(range, access) && merge_scan(range, order, visitor)) empty_store_range_ = range;
+  }
 
-    bool is_range_empty = true;
-    bool should_continue = true;
-    store_.scan_rows(range, order, [&](std::string_view key, std::string_view row) {
-      check_not_aborted();
-      is_range_empty = false;
-      while (own_key && (is_ascending ? *own_key <= key : *own_key >= key)) {
-        const bool replaces_row = *own_key == key;
-        should_continue = visit_own_key();
-        if (replaces_row || !should_continue) return should_continue;
+  // Scans first, because only that shows which keys need the lock.
+  void scan_leading_rows(const kv::KeyRange& range, kv::Access access, kv::ScanOrder order,
+                         kv::RowVisitor visitor) override {
+    if (inline_rows_ != nullptr || range.begin >= range.end) {
+      return scan_rows(range, access, order, visitor);
+    }
+    kv::KeyRange visited = range;
+    // An error depends on the visited rows too.
+    const absl::Cleanup require_lock = [&] {
+      if (require_range_lock(visited, access)) return;
+      run_.unlocked_key_spaces |= kv::WriteTracker::get_slot_mask(range.begin);
+      run_.unlocked_reads.reset();
+    };
+    merge_scan(range, order, [&](std::string_view key, std::string_view row) {
+      if (visitor(key, row)) return true;
+      if (order == kv::ScanOrder::ascending) {
+        visited.end.assign(key).push_back('\0');
+      } else {
+        visited.begin = key;
       }
-      should_continue = visitor(key, row);
-      return should_continue;
+      return false;
     });
-    if (is_range_empty) empty_store_range_ = range;
-    while (should_continue && own_key) should_continue = visit_own_key();
   }
 
   void scan_partitions(const kv::KeyRange& range, std::size_t partition_count,
@@ -156,6 +168,40 @@ class View final : public kv::TransactionView {
   void drop_range(const kv::KeyRange& range) override { run_.writes.drop_range(range); }
 
  private:
+  // Visits the store's rows under the transaction's writes. Returns true if the store has none.
+  bool merge_scan(const kv::KeyRange& range, kv::ScanOrder order, kv::RowVisitor visitor) {
+    const bool is_ascending = order == kv::ScanOrder::ascending;
+    kv::KeyRange unvisited = range;  // As far as the transaction's own keys are concerned.
+    std::optional<std::string_view> own_key = find_own_key(unvisited, order);
+    std::string own_row;
+    const auto visit_own_key = [&] {
+      const std::string_view key = *own_key;
+      if (is_ascending) {
+        unvisited.begin.assign(key).push_back('\0');
+      } else {
+        unvisited.end = key;
+      }
+      own_key = find_own_key(unvisited, order);
+      return !read_row(key, kv::Access::shared, own_row) || visitor(key, own_row);
+    };
+
+    bool is_range_empty = true;
+    bool should_continue = true;
+    store_.scan_rows(range, order, [&](std::string_view key, std::string_view row) {
+      check_not_aborted();
+      is_range_empty = false;
+      while (own_key && (is_ascending ? *own_key <= key : *own_key >= key)) {
+        const bool replaces_row = *own_key == key;
+        should_continue = visit_own_key();
+        if (replaces_row || !should_continue) return should_continue;
+      }
+      should_continue = visitor(key, row);
+      return should_continue;
+    });
+    while (should_continue && own_key) should_continue = visit_own_key();
+    return is_range_empty;
+  }
+
   bool read_committed_row(std::string_view key, std::string& row) {
     if (inline_rows_ == nullptr)
       return !empty_store_range_.contains(key) && store_.read_row(key, row);
@@ -168,10 +214,11 @@ class View final : public kv::TransactionView {
   }
 
   void note_unlocked_read(std::string_view key, std::optional<std::string_view> row) {
+    run_.unlocked_key_spaces |= kv::WriteTracker::get_slot_mask(key);
     unlocked_read_bytes_ += sizeof(UnlockedRead) + key.size() + row.value_or("").size();
-    if (unlocked_read_bytes_ > max_unlocked_read_bytes) run_.can_be_validated = false;
-    if (!run_.can_be_validated) return;
-    run_.unlocked_reads.push_back({std::string(key), std::optional<std::string>(row)});
+    if (unlocked_read_bytes_ > max_unlocked_read_bytes) run_.unlocked_reads.reset();
+    if (!run_.unlocked_reads) return;
+    run_.unlocked_reads->push_back({std::string(key), std::optional<std::string>(row)});
   }
 
   void request_worker() {
@@ -234,8 +281,14 @@ class View final : public kv::TransactionView {
   bool begin_scan(const kv::KeyRange& range, kv::Access access) {
     if (range.begin >= range.end) return false;
     if (inline_rows_ != nullptr) request_worker();
-    if (workspace_.locks.covers_range(range.begin, range.end, access)) return !run_.needs_worker;
+    if (require_range_lock(range, access)) return !run_.needs_worker;
     run_.can_be_validated = false;
+    return false;
+  }
+
+  // Returns false if the lock is missing.
+  bool require_range_lock(const kv::KeyRange& range, kv::Access access) {
+    if (workspace_.locks.covers_range(range.begin, range.end, access)) return true;
     proto::Lock& lock = run_.missing_locks.emplace_back();
     lock.set_key(range.begin);
     lock.set_end_key(range.end);
@@ -263,11 +316,15 @@ class View final : public kv::TransactionView {
 
 }  // namespace
 
-bool are_reads_current(const OperationRun& run, const CommittedRows& rows) {
+bool are_reads_current(const OperationRun& run, const HeldLocks& locks, const CommittedRows& rows) {
+  if (run.unlocked_key_spaces == 0) return true;
+  if (are_key_spaces_unchanged(run, rows.get_store()) && !rows.has_unapplied_writes(locks))
+    return true;
   std::string row;
-  return std::ranges::all_of(run.unlocked_reads, [&](const UnlockedRead& read) {
-    return rows.read_row(read.key, row) ? read.row == row : !read.row.has_value();
-  });
+  return run.unlocked_reads &&
+         std::ranges::all_of(*run.unlocked_reads, [&](const UnlockedRead& read) {
+           return rows.read_row(read.key, row) ? read.row == row : !read.row.has_value();
+         });
 }
 
 OperationRun run_operation_inline(const proto::Operation& operation, const Workspace& workspace,

@@ -34,13 +34,17 @@ struct OperationRun {
   bool needs_worker = false;  // On the replica thread, it began a scan or exceeded its budget.
   // If true, the run also stands once `missing_locks` are held, provided that are_reads_current().
   bool can_be_validated = true;
-  std::vector<UnlockedRead> unlocked_reads;
+  // nullopt after an unlocked scan, or if the rows are too large to compare on the replica thread.
+  std::optional<std::vector<UnlockedRead>> unlocked_reads{std::in_place};
+  kv::WriteTracker::SlotMask unlocked_key_spaces = 0;  // Those of all unlocked reads and scans.
+  std::optional<std::uint64_t> initial_batch_count;    // Of the store's WriteTracker, on a worker.
   std::optional<Error> error;
   proto::OperationResult result;
   WriteBuffer writes;
 };
 
-bool are_reads_current(const OperationRun& run, const CommittedRows& rows);
+// True if what `run` read without locks is unchanged. `locks` now include its missing locks.
+bool are_reads_current(const OperationRun& run, const HeldLocks& locks, const CommittedRows& rows);
 
 // The work that all inline runs may do in one turn of the replica thread. It is far below the
 // election timeout, so no statement can cost a leader its leadership.

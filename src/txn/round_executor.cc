@@ -151,7 +151,8 @@ bool RoundExecutor::run_next_operation(Branch& branch) {
     round.result.add_results()->set_row_count(1);
     return true;
   }
-  if (const auto run = std::move(round.unvalidated_run); run && are_reads_current(*run, rows_)) {
+  if (const auto run = std::move(round.unvalidated_run);
+      run && are_reads_current(*run, branch.workspace->locks, rows_)) {
     return accept_run(branch, std::move(*run));
   }
   if (!operation.is_bulk()) {

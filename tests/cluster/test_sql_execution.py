@@ -97,6 +97,14 @@ def test_function_runs_in_one_round_and_follows_its_replacement(cluster, table):
      "INSERT INTO {t} VALUES (2, 500)"),
     ("SELECT * FROM {t} WHERE code < 30", "INSERT INTO {t} VALUES (2, 500, 30)",
      "UPDATE {t} SET code = 5 WHERE site = 3 AND id = 50"),
+    ("SELECT * FROM {t} WHERE site = 2 ORDER BY id LIMIT 3", "DELETE FROM {t} WHERE id = 4",
+     "INSERT INTO {t} VALUES (2, 0)"),
+    ("SELECT * FROM {t} WHERE site = 2 AND id % 10 = 5 ORDER BY id DESC LIMIT 1 OFFSET 1",
+     "DELETE FROM {t} WHERE id = 84", "DELETE FROM {t} WHERE id = 85"),
+    ("SELECT * FROM {t} WHERE site = 2 ORDER BY code LIMIT 3", "DELETE FROM {t} WHERE id = 4",
+     "INSERT INTO {t} VALUES (2, 500, 25)"),
+    ("SELECT * FROM {t} WHERE site = 2 AND id > 98 LIMIT 3", "DELETE FROM {t} WHERE id = 98",
+     "INSERT INTO {t} VALUES (2, 500)"),
     ("UPDATE {t} SET stock = stock - 1 WHERE id = 1",
      "UPDATE {t} SET stock = stock - 2 WHERE id = 1",
      "SELECT stock FROM {t} WHERE site = 3 AND id = 1"),
@@ -108,6 +116,58 @@ def test_statement_locks_only_what_it_needs(cluster, table, holder, compatible, 
         second.execute(compatible.format(t=table))
         with pytest.raises(psycopg.errors.DeadlockDetected):
             second.execute(conflicting.format(t=table))
+
+
+@pytest.mark.parametrize("order_column", ["id", "code"])
+def test_queue_consumers_take_each_row_once_and_never_deadlock(cluster, table, order_column):
+    def consume_rows(_):
+        ids = []
+        with cluster.connect(autocommit=False) as connection:
+            connection.execute("SET lock_timeout = '20s'")
+            while row := connection.execute(f"SELECT id FROM {table} WHERE site = 1 ORDER BY "
+                                            f"{order_column} LIMIT 1 FOR UPDATE").fetchone():
+                connection.execute(f"DELETE FROM {table} WHERE site = 1 AND id = %s", row)
+                connection.commit()
+                ids += row
+        return ids
+
+    with ThreadPoolExecutor(6) as executor:
+        consumed_ids = [key for ids in executor.map(consume_rows, range(6)) for key in ids]
+    assert sorted(consumed_ids) == list(range(1, 101))
+
+
+def test_appends_after_the_last_row_never_repeat_a_value(cluster, table):
+    """Each transaction reads with LIMIT the range into which the others insert."""
+    def append_rows(client):
+        with cluster.connect(autocommit=False) as connection:
+            key = 1000 * client
+            while key < 1000 * client + 20:
+                try:
+                    code, = connection.execute(f"SELECT code FROM {table} WHERE site = 1 "
+                                               "ORDER BY code DESC LIMIT 1").fetchone()
+                    connection.execute(f"INSERT INTO {table} VALUES (1, {key}, {code + 1})")
+                    connection.commit()
+                    key += 1
+                except RETRYABLE_ERRORS:
+                    connection.rollback()
+
+    with ThreadPoolExecutor(3) as executor:
+        list(executor.map(append_rows, [1, 2, 3]))
+    assert (cluster.execute(f"SELECT code FROM {table} WHERE code > 1000 ORDER BY code")
+            == [(code,) for code in range(1001, 1061)])
+
+
+def test_unique_index_built_online_finds_a_duplicate_in_concurrent_chunks(cluster, table):
+    cluster.execute(f"INSERT INTO {table} SELECT 2, n, n * 10 FROM generate_series(101, 60000) n")
+    cluster.execute(f"UPDATE {table} SET code = 120000 WHERE site = 2 AND id = 22000")
+    statement = f"CREATE UNIQUE INDEX ON {table} (site, code)"
+    with pytest.raises(psycopg.errors.UniqueViolation, match="120000"):
+        cluster.execute(statement)
+    cluster.execute(f"UPDATE {table} SET code = 1 WHERE site = 2 AND id = 22000")
+    cluster.execute(f"DROP INDEX {table}_code")
+    cluster.execute(statement)
+    assert (cluster.execute(f"SELECT count(*) FROM {table} WHERE site = 2 AND code > 0")
+            == [(60000,)])
 
 
 def test_row_must_name_an_existing_site(cluster, table):

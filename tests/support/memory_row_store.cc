@@ -73,7 +73,9 @@ class MemoryRowStore::Writer final : public kv::SnapshotWriter {
   void install(std::function<void()> on_installed) override {
     store_.queue_.add_operation(
         [&store = store_, contents = decode_contents(encoded_)] {
+          store.write_tracker_.record_write_to_all_key_spaces();
           store.current_ = store.disk_ = contents;
+          store.write_tracker_.finish_batch();
           ++store.installed_snapshot_count_;
         },
         lifetime_.bind_callback(std::move(on_installed)));
@@ -118,14 +120,17 @@ void MemoryRowStore::scan_partitions(const kv::KeyRange& range, std::size_t part
 void MemoryRowStore::apply_writes(std::string batch) {
   RowMap& rows = current_.rows;
   kv::visit_writes(batch, [&](const kv::Write& write) {
+    write_tracker_.record_write(write.key);
     if (write.kind == kv::WriteKind::put) {
       rows.insert_or_assign(std::string(write.key), write.value);
     } else if (write.kind == kv::WriteKind::erase) {
       rows.erase(std::string(write.key));
     } else if (write.key < write.value) {
       rows.erase(rows.lower_bound(write.key), rows.lower_bound(write.value));
+      write_tracker_.record_write_to_all_key_spaces();
     }
   });
+  write_tracker_.finish_batch();
 }
 
 void MemoryRowStore::save_checkpoint(kv::Checkpoint checkpoint, std::function<void()> on_durable) {

@@ -32,6 +32,7 @@ class MemoryRowStore final : public kv::RowStore {
                  kv::RowVisitor visitor) const override;
   void scan_partitions(const kv::KeyRange& range, std::size_t partition_count,
                        kv::PartitionVisitor visitor) const override;
+  const kv::WriteTracker* get_write_tracker() const override { return &write_tracker_; }
 
   void apply_writes(std::string batch) override;
   bool is_overloaded() const override { return false; }
@@ -53,6 +54,7 @@ class MemoryRowStore final : public kv::RowStore {
   const DiskEnvironment& environment_;
   DiskQueue queue_;
   RowContents current_;
+  kv::WriteTracker write_tracker_;
   std::size_t installed_snapshot_count_ = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <exception>
+#include <numeric>
 
 #include "sql/execute/program.h"
 #include "sql/expression/expression_builder.h"
@@ -10,6 +11,8 @@ namespace interlock::sql {
 namespace {
 
 constexpr std::uint64_t online_chunk_row_count = 5000;  // Below lock escalation.
+// A chunk takes a site's replica thread about 8 ms, so more would delay other transactions.
+constexpr std::int64_t concurrent_chunk_count = 8;
 constexpr std::uint32_t max_retry_count = 20;
 
 // Runs each round as its own transaction, and retries it after an abort.
@@ -18,14 +21,36 @@ class SideTransactionRunner final : public RoundRunner {
   explicit SideTransactionRunner(StatementContext& session) : session_(session) {}
 
   Task<OperationResults> run_operations(SiteOperations operations, Continuation) override {
-    for (std::uint32_t retry_count = 0;; ++retry_count) {
-      try {
-        SiteOperations attempt = operations;
-        co_return co_await session_.run_side_transaction(std::move(attempt), retry_count);
-      } catch (const Error& error) {
-        if (!error.is_retryable() || retry_count == max_retry_count) throw;
+    std::vector<SiteOperations> rounds;
+    rounds.push_back(std::move(operations));
+    std::vector<OperationResults> results = co_await run_concurrent_rounds(std::move(rounds));
+    co_return std::move(results.front());
+  }
+
+  Task<std::vector<OperationResults>> run_concurrent_rounds(std::vector<SiteOperations> rounds) {
+    std::vector<OperationResults> results(rounds.size());
+    std::vector<std::size_t> pending_indexes(rounds.size());
+    std::iota(pending_indexes.begin(), pending_indexes.end(), 0);
+    for (std::uint32_t retry_count = 0; !pending_indexes.empty(); ++retry_count) {
+      const std::vector<std::size_t> indexes = std::exchange(pending_indexes, {});
+      std::vector<SiteOperations> attempts;
+      attempts.reserve(indexes.size());
+      for (const std::size_t index : indexes) attempts.push_back(rounds[index]);
+      SideResults outcomes =
+          co_await session_.run_side_transactions(std::move(attempts), retry_count);
+      auto outcome = outcomes.begin();
+      for (const std::size_t index : indexes) {
+        if (outcome->has_value()) {
+          results[index] = std::move(**outcome);
+        } else if (outcome->error().is_retryable() && retry_count < max_retry_count) {
+          pending_indexes.push_back(index);
+        } else {
+          throw outcome->error();
+        }
+        ++outcome;
       }
     }
+    co_return results;
   }
 
  private:
@@ -35,6 +60,7 @@ class SideTransactionRunner final : public RoundRunner {
 struct SiteSpan {
   SiteId site = 0;
   KeySpan span;
+  bool is_chunk = false;  // It had about online_chunk_row_count rows when it was split off.
 };
 
 // Returns the span of all rows at each site that has rows of `table`.
@@ -87,23 +113,23 @@ std::shared_ptr<const Table> get_indexed_table(const Catalog& catalog, KeySpace 
               "the index was dropped, or its table truncated, while it was being built");
 }
 
-// Runs one round of a backfill, and advances or removes each of `spans`.
-Task<> backfill_chunk(SchemaContext& context, RoundRunner& runner, KeySpace key_space,
-                      std::uint64_t row_count, std::vector<SiteSpan>& spans) {
-  const std::shared_ptr<const Table> table = get_indexed_table(context.get_catalog(), key_space);
-  const Program program(table, {.kind = ProgramKind::backfill,
-                                .index_position = find_index_position(*table, key_space)});
-  SiteOperations operations =
-      build_operations(program, spans, row_count, context.get_session().get_environment());
-  const OperationResults results =
-      co_await runner.run_operations(std::move(operations), Continuation::more_rounds);
-  std::vector<SiteSpan> remainders;
+Program make_backfill_program(const Catalog& catalog, KeySpace key_space) {
+  const std::shared_ptr<const Table> table = get_indexed_table(catalog, key_space);
+  return {
+      table,
+      {.kind = ProgramKind::backfill, .index_position = find_index_position(*table, key_space)}};
+}
+
+// Appends what the backfill of `spans` that returned `results` has left.
+void append_remainders(std::span<const SiteSpan> spans, const OperationResults& results,
+                       std::vector<SiteSpan>& remainders) {
   for (std::size_t index = 0; index < spans.size(); ++index) {
-    if (auto remainder = get_backfill_remainder(spans[index].span, results[index])) {
-      remainders.push_back({spans[index].site, std::move(*remainder)});
+    const SiteSpan& visited = spans[index];
+    for (KeySpan& span : get_backfill_remainders(visited.span, results[index])) {
+      const bool is_chunk = visited.is_chunk || span.end != visited.span.end;
+      remainders.push_back({visited.site, std::move(span), is_chunk});
     }
   }
-  spans = std::move(remainders);
 }
 
 // The steps of an online index build. Other DDL may commit between any two of them.
@@ -127,7 +153,7 @@ class OnlineIndexBuild {
     std::exception_ptr failure;
     try {
       co_await run_step(&OnlineIndexBuild::validate_existing_rows);
-      while (!spans_.empty()) co_await run_step(&OnlineIndexBuild::backfill_next_chunk);
+      while (!spans_.empty()) co_await run_step(&OnlineIndexBuild::backfill_next_chunks);
       co_await run_step(&OnlineIndexBuild::publish_index);
       co_return;
     } catch (const Error&) {
@@ -163,8 +189,40 @@ class OnlineIndexBuild {
     return validate_rows(context_, runner_, edit_);
   }
 
-  Task<> backfill_next_chunk() {
-    return backfill_chunk(context_, runner_, key_space_, online_chunk_row_count, spans_);
+  // Each transaction takes one span of each site. The last span of a site also yields the bounds of
+  // the next chunks. A chunk can be repeated, so a failure leaves `spans_` unchanged.
+  Task<> backfill_next_chunks() {
+    const Program program = make_backfill_program(context_.get_catalog(), key_space_);
+    StatementContext& session = context_.get_session();
+    std::vector<std::vector<SiteSpan>> round_spans;
+    std::vector<SiteOperations> rounds;
+    std::vector<SiteSpan> remainders;
+    std::vector<std::size_t> span_counts(session.get_site_count() + 1);  // By site.
+    for (const SiteSpan& span : spans_) {
+      const std::size_t index = span_counts[span.site]++;
+      if (index >= concurrent_chunk_count) {
+        remainders.push_back(span);
+        continue;
+      }
+      if (index == rounds.size()) {
+        rounds.emplace_back();
+        round_spans.emplace_back();
+      }
+      Arguments arguments{.spans = {&span.span, 1}};
+      if (!span.is_chunk) {
+        arguments.series.last = concurrent_chunk_count - 1;
+        arguments.limit = online_chunk_row_count;
+      }
+      round_spans[index].push_back(span);
+      rounds[index].push_back({span.site});
+      program.build_operation(arguments, session.get_environment(), rounds[index].back().operation);
+    }
+    const std::vector<OperationResults> results =
+        co_await runner_.run_concurrent_rounds(std::move(rounds));
+    for (std::size_t index = 0; index < results.size(); ++index) {
+      append_remainders(round_spans[index], results[index], remainders);
+    }
+    spans_ = std::move(remainders);
   }
 
   Task<> publish_index() {
@@ -211,8 +269,14 @@ Task<> apply_table_edit(SchemaContext& context, TableEdit edit) {
   co_await validate_rows(context, session, edit);
   for (const KeySpace key_space : edit.added_indexes) {
     std::vector<SiteSpan> spans = get_row_spans(edit.table, session.get_site_count());
-    while (!spans.empty())
-      co_await backfill_chunk(context, session, key_space, no_row_limit, spans);
+    const Program program = make_backfill_program(context.get_catalog(), key_space);
+    while (!spans.empty()) {
+      SiteOperations operations =
+          build_operations(program, spans, no_row_limit, session.get_environment());
+      const OperationResults results =
+          co_await session.run_operations(std::move(operations), Continuation::more_rounds);
+      append_remainders(std::exchange(spans, {}), results, spans);
+    }
   }
 }
 

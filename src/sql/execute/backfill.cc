@@ -3,19 +3,35 @@
 #include "sql/catalog/catalog.h"
 #include "sql/execute/program_run.h"
 #include "sql/execute/table_writer.h"
+#include "sql/types/row_encoding.h"
 
 namespace interlock::sql {
 namespace {
 
 constexpr std::size_t max_chunk_bytes = std::size_t{8} << 20;
 
+// Replaces the result's key by a list of the keys that begin the following chunks.
+void split_remainder(ProgramRun& run, const std::string& end) {
+  std::string key = run.result.data();
+  std::string list(1, split_key_list_tag);
+  append_bytes(list, key);
+  for (std::uint64_t count = run.arguments.series.count_numbers(); count > 0; --count) {
+    key = run.view.find_split_key({key, end}, run.arguments.limit);
+    if (key == end) break;
+    append_bytes(list, key);
+  }
+  run.result.set_data(std::move(list));
+}
+
 }  // namespace
 
-// The result's data is the key at which the next chunk starts, or empty after the last.
 void run_backfill(ProgramRun& run) {
   const KeySpan& span = run.arguments.spans.at(0);
   // Only the chunk is locked, so writers elsewhere in the table continue.
-  const std::string end = run.view.find_split_key({span.begin, span.end}, run.arguments.limit);
+  const std::string end =
+      run.arguments.limit == no_row_limit
+          ? span.end
+          : run.view.find_split_key({span.begin, span.end}, run.arguments.limit);
   if (end != span.end) run.result.set_data(end);
 
   std::vector<KeyValue> chunk;
@@ -39,6 +55,11 @@ void run_backfill(ProgramRun& run) {
     if (!writer.add_index_entry(index, key, row)) writer.throw_unique_violation(index, row, true);
   }
   run.result.set_row_count(chunk.size());
+  // A run that lacks its range lock has no rows. Wide rows make the search too long.
+  if (end != span.end && !chunk.empty() && byte_count <= max_chunk_bytes &&
+      run.arguments.series.count_numbers() > 0) {
+    split_remainder(run, span.end);
+  }
 }
 
 }  // namespace interlock::sql

@@ -22,6 +22,11 @@ enum class Opcode : char {
   read_catalog_unlocked = 6,
 };
 
+// The result of a backfill is empty, or the key at which its remainder starts, or this tag and a
+// list of keys that split the remainder. No key starts with it. Release 0.1.0 never requests or
+// sends a list.
+inline constexpr char split_key_list_tag = '\xff';
+
 struct DecodedArguments {
   Environment environment;
   Row parameters;

@@ -111,10 +111,15 @@ void Program::build_operation(const Arguments& arguments, Environment& environme
       return;
     operation.clear_reservation();
   }
-  // A backfill locks only the keys of its chunk, which the site finds.
-  if (definition_.kind == ProgramKind::backfill) return;
-  const bool is_exclusive = definition_.kind != ProgramKind::select || definition_.is_for_update;
-  for (const KeySpan& span : spans) add_lock(operation, span, is_exclusive);
+  const bool is_backfill = definition_.kind == ProgramKind::backfill;
+  // Only the site can find how much of a range a limit leaves to be locked.
+  const bool is_limited =
+      is_backfill ? arguments.limit != no_row_limit : ends_at_limit(definition_, arguments.limit);
+  const bool is_exclusive =
+      (definition_.kind != ProgramKind::select && !is_backfill) || definition_.is_for_update;
+  for (const KeySpan& span : spans) {
+    if (span.is_point() || !is_limited) add_lock(operation, span, is_exclusive);
+  }
   if (!insert_span) declare_row_locks(arguments.rows, operation);
 }
 
@@ -165,10 +170,18 @@ void decode_result_rows(const proto::OperationResult& result, std::vector<Row>& 
     consume_row(data, rows.emplace_back());
 }
 
-std::optional<KeySpan> get_backfill_remainder(const KeySpan& span,
-                                              const proto::OperationResult& result) {
-  if (result.data().empty()) return std::nullopt;
-  return KeySpan{result.data(), span.end};
+std::vector<KeySpan> get_backfill_remainders(const KeySpan& span,
+                                             const proto::OperationResult& result) {
+  std::string_view data = result.data();
+  if (data.empty()) return {};
+  if (!data.starts_with(split_key_list_tag)) return {{result.data(), span.end}};
+  std::vector<KeySpan> remainders;
+  for (data.remove_prefix(1); !data.empty();) {
+    const std::string key(consume_bytes(data));
+    if (!remainders.empty()) remainders.back().end = key;
+    remainders.push_back({key, span.end});
+  }
+  return remainders;
 }
 
 }  // namespace interlock::sql

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <limits>
 #include <memory>
 #include <optional>
 #include <span>
@@ -28,8 +27,6 @@ struct Series {
   std::int64_t last = 0;
   std::int64_t step = 1;
 };
-
-inline constexpr std::uint64_t no_row_limit = std::numeric_limits<std::uint64_t>::max();
 
 // The inputs of one run of a program at one site.
 struct Arguments {
@@ -81,8 +78,10 @@ class Program {
 // number of rows affected, and there are output rows only with RETURNING.
 void decode_result_rows(const proto::OperationResult& result, std::vector<Row>& rows);
 
-// Returns the part of `span` that a backfill has yet to visit, or nullopt if it has finished.
-std::optional<KeySpan> get_backfill_remainder(const KeySpan& span,
-                                              const proto::OperationResult& result);
+// Returns the parts of `span` that a backfill has yet to visit, in key order. Each but the last is
+// a chunk of about Arguments::limit rows, and there are at most as many of those as
+// Arguments::series has numbers.
+std::vector<KeySpan> get_backfill_remainders(const KeySpan& span,
+                                             const proto::OperationResult& result);
 
 }  // namespace interlock::sql

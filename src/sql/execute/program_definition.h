@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <optional>
 #include <string>
 #include <vector>
@@ -24,7 +25,7 @@ enum class ProgramKind : std::uint8_t {
   // Inserts `series_columns` for each number of Arguments::series.
   insert_series = 4,
   // Adds the first Arguments::limit rows of one span of the primary key to the index at
-  // `index_position`. See get_backfill_remainder().
+  // `index_position`. See get_backfill_remainders().
   backfill = 5,
 };
 
@@ -67,10 +68,12 @@ struct ProgramDefinition {
   std::vector<Expression> series_columns;
 };
 
-// True if the program's scan ends once the result has Arguments::limit rows.
-inline bool ends_at_limit(const ProgramDefinition& definition) {
-  return definition.kind == ProgramKind::select && !definition.is_aggregate &&
-         definition.sort_keys.empty();
+inline constexpr std::uint64_t no_row_limit = std::numeric_limits<std::uint64_t>::max();
+
+// True if the program's scan ends once the result has `limit` rows.
+inline bool ends_at_limit(const ProgramDefinition& definition, std::uint64_t limit) {
+  return limit != no_row_limit && definition.kind == ProgramKind::select &&
+         !definition.is_aggregate && definition.sort_keys.empty();
 }
 
 // Calls `visitor` with the root of each expression.

@@ -83,6 +83,8 @@ void ProgramRun::visit_rows(kv::RowVisitor visitor) {
   const auto order =
       definition.is_descending ? kv::ScanOrder::descending : kv::ScanOrder::ascending;
 
+  const bool has_limit = ends_at_limit(definition, arguments.limit);
+
   bool should_continue = true;
   const auto visit_row = [&](std::string_view key, std::string_view row) {
     return should_continue = visitor(key, row);
@@ -97,7 +99,7 @@ void ProgramRun::visit_rows(kv::RowVisitor visitor) {
     if (definition.index_position == 0) return visit_row(key, value);
     primary_keys.add_key(value);
     const std::uint64_t remaining_count =
-        ends_at_limit(definition) ? arguments.limit - result.row_count() : no_row_limit;
+        has_limit ? arguments.limit - result.row_count() : no_row_limit;
     if (primary_keys.size() >= std::min(remaining_count, max_batch_size)) visit_batch();
     return should_continue;
   };
@@ -107,10 +109,12 @@ void ProgramRun::visit_rows(kv::RowVisitor visitor) {
   for (std::size_t index = 0; index < span_count && should_continue; ++index) {
     const KeySpan& span =
         arguments.spans[definition.is_descending ? span_count - 1 - index : index];
-    if (!span.is_point()) {
+    if (span.is_point()) {
+      if (view.read_row(span.begin, access, value)) visit_entry(span.begin, value);
+    } else if (has_limit) {
+      view.scan_leading_rows({span.begin, span.end}, access, order, visit_entry);
+    } else {
       view.scan_rows({span.begin, span.end}, access, order, visit_entry);
-    } else if (view.read_row(span.begin, access, value)) {
-      visit_entry(span.begin, value);
     }
   }
   if (primary_keys.size() > 0) visit_batch();

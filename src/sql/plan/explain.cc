@@ -18,8 +18,11 @@ class DryRunContext final : public ForwardingContext {
     trace_.end_round(continuation);
     co_return OperationResults(operations.size());
   }
-  Task<OperationResults> run_side_transaction(SiteOperations operations, std::uint32_t) override {
-    co_return OperationResults(operations.size());
+  Task<SideResults> run_side_transactions(std::vector<SiteOperations> rounds,
+                                          std::uint32_t) override {
+    SideResults results;
+    for (const SiteOperations& round : rounds) results.emplace_back(OperationResults(round.size()));
+    co_return results;
   }
   Task<Value> call_session_function(const SessionFunction&, Row) override { co_return Value(); }
   Task<std::vector<Row>> read_virtual_table(const VirtualTable&) override {

@@ -27,9 +27,9 @@ class ForwardingContext : public StatementContext {
     parent_.set_transaction_catalog(std::move(catalog));
   }
   bool is_whole_transaction() const override { return parent_.is_whole_transaction(); }
-  Task<OperationResults> run_side_transaction(SiteOperations operations,
-                                              std::uint32_t retry_count) override {
-    return parent_.run_side_transaction(std::move(operations), retry_count);
+  Task<SideResults> run_side_transactions(std::vector<SiteOperations> rounds,
+                                          std::uint32_t retry_count) override {
+    return parent_.run_side_transactions(std::move(rounds), retry_count);
   }
   IdentityCache& get_identity_cache() override { return parent_.get_identity_cache(); }
   PlanTrace* get_plan_trace() override { return parent_.get_plan_trace(); }

@@ -28,12 +28,12 @@ Task<std::vector<std::int64_t>> IdentityCache::take_values(StatementContext& con
   while (values.size() < count) {
     if (blocks_[key].empty()) {
       const auto size = static_cast<std::int64_t>(std::max(count - values.size(), min_block_size));
-      SiteOperations operations;
-      operations.push_back(
+      std::vector<SiteOperations> rounds(1);
+      rounds.front().push_back(
           {site, make_increment_operation(make_sequence_key(table.id, column), size)});
-      const OperationResults results =
-          co_await context.run_side_transaction(std::move(operations), 0);
-      const auto end = static_cast<std::int64_t>(results.front().row_count());
+      const SideResults results = co_await context.run_side_transactions(std::move(rounds), 0);
+      if (!results.front().has_value()) throw results.front().error();
+      const auto end = static_cast<std::int64_t>(results.front()->front().row_count());
       blocks_[key].push_back({end - size, end});
     }
     std::vector<Block>& blocks = blocks_[key];

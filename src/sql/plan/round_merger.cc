@@ -60,10 +60,9 @@ class RoundMerger final : public ForwardingContext {
   Task<std::vector<Row>> read_virtual_table(const VirtualTable& table) override {
     return forward_call(ForwardingContext::read_virtual_table(table));
   }
-  Task<OperationResults> run_side_transaction(SiteOperations operations,
-                                              std::uint32_t retry_count) override {
-    return forward_call(
-        ForwardingContext::run_side_transaction(std::move(operations), retry_count));
+  Task<SideResults> run_side_transactions(std::vector<SiteOperations> rounds,
+                                          std::uint32_t retry_count) override {
+    return forward_call(ForwardingContext::run_side_transactions(std::move(rounds), retry_count));
   }
 
  private:

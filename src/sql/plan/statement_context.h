@@ -25,6 +25,7 @@ struct SiteOperation {
 
 using SiteOperations = std::vector<SiteOperation>;
 using OperationResults = std::vector<proto::OperationResult>;
+using SideResults = std::vector<Result<OperationResults>>;  // One for each transaction.
 
 // What a statement does once the results of a round arrive.
 enum class Continuation {
@@ -68,10 +69,11 @@ class StatementContext : public RoundRunner {
   // True if this statement is all of its transaction: no BEGIN, and no other statement in its
   // batch. Such a statement may use side transactions only, and then has no deadline.
   virtual bool is_whole_transaction() const = 0;
-  // As run_operations(), but in a new transaction that commits with this round. Always throws Error
-  // on failure, leaving the statement's own transaction intact. `retry_count` selects the backoff.
-  virtual Task<OperationResults> run_side_transaction(SiteOperations operations,
-                                                      std::uint32_t retry_count) = 0;
+  // As run_operations() for each of `rounds`, but concurrently, and each in a new transaction that
+  // commits with that round. A failure leaves the statement's own transaction intact. Throws Error
+  // if the statement is canceled. `retry_count` selects the backoff.
+  virtual Task<SideResults> run_side_transactions(std::vector<SiteOperations> rounds,
+                                                  std::uint32_t retry_count) = 0;
 
   // Returns the gateway thread's cache (sql/plan/identity_cache.h).
   virtual IdentityCache& get_identity_cache() = 0;

@@ -124,10 +124,10 @@ void PendingStatement::set_transaction_catalog(std::shared_ptr<const Catalog> ca
   session_.set_transaction_catalog(std::move(catalog));
 }
 
-Task<OperationResults> PendingStatement::run_side_transaction(SiteOperations operations,
-                                                              std::uint32_t retry_count) {
+Task<SideResults> PendingStatement::run_side_transactions(std::vector<SiteOperations> rounds,
+                                                          std::uint32_t retry_count) {
   return run_in_turn(
-      session_.get_scheduler().run_side_transaction(std::move(operations), retry_count));
+      session_.get_scheduler().run_side_transactions(std::move(rounds), retry_count));
 }
 
 IdentityCache& PendingStatement::get_identity_cache() {

@@ -53,8 +53,8 @@ class PendingStatement final : public StatementContext {
   Task<std::vector<Row>> read_virtual_table(const VirtualTable& table) override;
   void set_transaction_catalog(std::shared_ptr<const Catalog> catalog) override;
   bool is_whole_transaction() const override { return is_whole_transaction_; }
-  Task<OperationResults> run_side_transaction(SiteOperations operations,
-                                              std::uint32_t retry_count) override;
+  Task<SideResults> run_side_transactions(std::vector<SiteOperations> rounds,
+                                          std::uint32_t retry_count) override;
   IdentityCache& get_identity_cache() override;
 
   // Runs `task` in the scheduler's coroutine, once every earlier statement has ended.

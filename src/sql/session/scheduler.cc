@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "sql/session/future.h"
 #include "sql/session/session.h"
 
 namespace interlock::sql {
@@ -18,6 +17,10 @@ constexpr std::size_t max_pending_row_count = 1000;
 bool is_observation(const StatementDescription& description) {
   return description.returns_rows || description.command == "UPDATE" ||
          description.command == "DELETE";
+}
+
+bool is_canceled(const Result<proto::RoundResult>& result) {
+  return !result.has_value() && result.error().code == error_code::query_canceled;
 }
 
 }  // namespace
@@ -115,24 +118,23 @@ Task<> Scheduler::run_merged_round(bool should_commit) {
   }
 }
 
-Task<Result<proto::RoundResult>> Scheduler::run_round(kv::Transaction& transaction,
-                                                      proto::Round round) {
-  if (cancel_reason_) co_return *cancel_reason_;
+void Scheduler::start_round(kv::Transaction& transaction, proto::Round round,
+                            const Future<Result<proto::RoundResult>>& finished) {
+  if (cancel_reason_) return finished.get_resolver()(*cancel_reason_);
   round.set_lock_timeout_us(session_.get_settings().get_lock_timeout().count());
-  Future<Result<proto::RoundResult>> finished;
   transaction.run_round(std::move(round), finished.get_resolver());
-  interrupt_wait_ = [&transaction] { transaction.cancel(); };
-  Result<proto::RoundResult> result = co_await finished;
-  interrupt_wait_ = nullptr;
-  if (cancel_reason_ && !result.has_value() && result.error().code == error_code::query_canceled) {
-    co_return *cancel_reason_;
-  }
-  co_return result;
 }
 
 Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round) {
   has_sent_round_ = true;
-  return run_round(get_attempt(), std::move(round));
+  kv::Transaction& transaction = get_attempt();
+  Future<Result<proto::RoundResult>> finished;
+  start_round(transaction, std::move(round), finished);
+  interrupt_wait_ = [&transaction] { transaction.cancel(); };
+  Result<proto::RoundResult> result = co_await finished;
+  interrupt_wait_ = nullptr;
+  if (cancel_reason_ && is_canceled(result)) co_return *cancel_reason_;
+  co_return result;
 }
 
 kv::Transaction& Scheduler::get_attempt() {
@@ -214,26 +216,45 @@ Task<TransactionId> Scheduler::reveal_transaction_id() {
   co_return transaction_->get_id();
 }
 
-Task<OperationResults> Scheduler::run_side_transaction(SiteOperations operations,
-                                                       std::uint32_t retry_count) {
-  MergedRound merged;
-  const MergedRound::Range range = merged.add_operations(std::move(operations));
-  proto::Round round = merged.take_round();
-  round.set_commit(true);
-  const auto transaction = session_.get_engine().transactions.begin_transaction(retry_count);
-  Result<proto::RoundResult> result = co_await run_round(*transaction, std::move(round));
-  if (!result.has_value()) {
-    // A canceled statement may need further side transactions to undo the earlier ones.
-    if (result.error().code == error_code::query_canceled) cancel_reason_.reset();
-    throw result.error();
+Task<SideResults> Scheduler::run_side_transactions(std::vector<SiteOperations> rounds,
+                                                   std::uint32_t retry_count) {
+  struct SideTransaction {
+    MergedRound merged;
+    MergedRound::Range range;
+    Future<Result<proto::RoundResult>> finished;
+    std::unique_ptr<kv::Transaction> transaction;
+  };
+  std::deque<SideTransaction> running;
+  for (SiteOperations& operations : rounds) {
+    SideTransaction& side = running.emplace_back();
+    side.range = side.merged.add_operations(std::move(operations));
+    proto::Round round = side.merged.take_round();
+    round.set_commit(true);
+    side.transaction = session_.get_engine().transactions.begin_transaction(retry_count);
+    start_round(*side.transaction, std::move(round), side.finished);
   }
-  Result<OperationResults> results = merged.take_results(range, *result);
-  if (!results.has_value()) throw results.error();
-  // A schema change that is partly committed must not run again from its start.
-  if (statements_.back()->get_description().effect == StatementEffect::schema_change) {
-    can_restart_ = false;
+  interrupt_wait_ = [&running] {
+    for (const SideTransaction& side : running) side.transaction->cancel();
+  };
+  SideResults results;
+  std::optional<Error> cancellation;
+  for (; !running.empty(); running.pop_front()) {
+    SideTransaction& side = running.front();
+    Result<proto::RoundResult> result = co_await side.finished;
+    if (is_canceled(result)) cancellation = cancel_reason_.value_or(result.error());
+    results.push_back(result.has_value() ? side.merged.take_results(side.range, *result)
+                                         : std::move(result.error()));
+    // A schema change that is partly committed must not run again from its start.
+    if (results.back().has_value() &&
+        statements_.back()->get_description().effect == StatementEffect::schema_change) {
+      can_restart_ = false;
+    }
   }
-  co_return std::move(*results);
+  interrupt_wait_ = nullptr;
+  if (!cancellation) co_return results;
+  // A canceled statement may need further side transactions to undo the earlier ones.
+  cancel_reason_.reset();
+  throw *cancellation;
 }
 
 Task<> Scheduler::sleep_for(Duration duration) {

@@ -9,6 +9,7 @@
 
 #include "base/task.h"
 #include "kv/transaction_service.h"
+#include "sql/session/future.h"
 #include "sql/session/merged_round.h"
 #include "sql/session/pending_statement.h"
 #include "sql/session/timer_queue.h"
@@ -67,7 +68,8 @@ class Scheduler {
 
   // These are for a statement's turn (PendingStatement::run_in_turn()).
   Task<TransactionId> reveal_transaction_id();
-  Task<OperationResults> run_side_transaction(SiteOperations operations, std::uint32_t retry_count);
+  Task<SideResults> run_side_transactions(std::vector<SiteOperations> rounds,
+                                          std::uint32_t retry_count);
   Task<> sleep_for(Duration duration);
 
  private:
@@ -75,7 +77,8 @@ class Scheduler {
   bool has_unfinished_statement() const;
   Task<> serve_request(bool withholds_last_result);
   Task<> run_merged_round(bool should_commit);
-  Task<Result<proto::RoundResult>> run_round(kv::Transaction& transaction, proto::Round round);
+  void start_round(kv::Transaction& transaction, proto::Round round,
+                   const Future<Result<proto::RoundResult>>& finished);
   Task<Result<proto::RoundResult>> run_attempt_round(proto::Round round);
   kv::Transaction& get_attempt();
   void deliver_results(bool withholds_last_result);

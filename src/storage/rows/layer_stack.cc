@@ -132,11 +132,15 @@ void LayerStack::apply_writes(std::string batch) {
   if (is_large || erases_range) {
     // A dropped table's disk space is freed by the flush, so that must not wait for more writes.
     if (erases_range) unscheduled_bytes_ += max_unscheduled_bytes;
+    write_tracker_.record_write_to_all_key_spaces();
     push_layers(std::make_shared<BatchLayer>(std::move(batch)));
+    write_tracker_.finish_batch();
     return;
   }
   if (batch.size() > active_buffer_->get_free_bytes()) push_layers(nullptr);
+  for (const kv::Write& write : writes) write_tracker_.record_write(write.key);
   active_buffer_->append_batch(batch, writes);
+  write_tracker_.finish_batch();
   unmerged_bytes_ += batch.size();
   unsorted_bytes_ += batch.size();
   if (unsorted_bytes_ >= sort_interval_bytes) schedule_sort();
@@ -192,8 +196,10 @@ std::shared_ptr<Database> LayerStack::replace_database(std::shared_ptr<Database>
   std::shared_ptr<const Version> version =
       std::make_shared<Version>(Version{std::move(database), {buffer}});
   const std::lock_guard lock(mutex_);
+  write_tracker_.record_write_to_all_key_spaces();
   active_buffer_.swap(buffer);
   version_.swap(version);
+  write_tracker_.finish_batch();
   return version->database;
 }
 

@@ -41,6 +41,7 @@ class LayerStack {
   bool needs_prefetch(std::string_view key);
   void apply_writes(std::string batch);
   bool is_overloaded() const;
+  const kv::WriteTracker& get_write_tracker() const { return write_tracker_; }
 
   std::shared_ptr<const Version> get_version() const;
   // As get_version(). Every run costs a scan a binary search, so it also has the runs merged.
@@ -66,6 +67,7 @@ class LayerStack {
   WorkerThread& flush_thread_;
 
   ReadLoadMeter read_load_;
+  kv::WriteTracker write_tracker_;  // Written under mutex_.
 
   mutable SpinningMutex mutex_;
   // The following members, and the contents of *active_buffer_, are guarded by mutex_.

@@ -136,6 +136,10 @@ class RocksdbRowStore final : public kv::RowStore {
     for (std::future<void>& scan : scans) scan.get();
   }
 
+  const kv::WriteTracker* get_write_tracker() const override {
+    return &layers_.get_write_tracker();
+  }
+
   void apply_writes(std::string batch) override { layers_.apply_writes(std::move(batch)); }
   bool is_overloaded() const override { return layers_.is_overloaded(); }
   kv::Checkpoint get_checkpoint() const override { return checkpoint_; }

@@ -7,8 +7,8 @@
 
 namespace interlock::storage {
 
-// A shared mutex that spins briefly before it sleeps. For critical sections that are much shorter than the
-// wake-up that a sleeping waiter would cost their owner.
+// A shared mutex that spins briefly before it sleeps. For critical sections that are much shorter
+// than the wake-up that a sleeping waiter would cost their owner.
 class SpinningMutex {
  public:
   SpinningMutex() = default;

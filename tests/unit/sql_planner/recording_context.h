@@ -47,10 +47,11 @@ class RecordingContext final : public StatementContext, public SystemObjects {
     co_await suspension_;
     co_return OperationResults(operations.size());
   }
-  Task<OperationResults> run_side_transaction(SiteOperations operations, std::uint32_t) override {
+  Task<SideResults> run_side_transactions(std::vector<SiteOperations> rounds,
+                                          std::uint32_t) override {
     check_may_continue();
     co_await suspension_;
-    co_return OperationResults(operations.size());
+    co_return SideResults(rounds.size(), OperationResults(rounds.front().size()));
   }
   Task<Value> call_session_function(const SessionFunction&, Row) override { co_return Value(); }
   Task<std::vector<Row>> read_virtual_table(const VirtualTable&) override {

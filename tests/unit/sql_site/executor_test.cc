@@ -62,8 +62,10 @@ class ExecutorTest : public testing::Test, protected TestSite {
   }
 
   std::optional<KeySpan> backfill_chunk(const KeySpan& span) {
-    return get_backfill_remainder(
+    const std::vector<KeySpan> remainders = get_backfill_remainders(
         span, run_on_span({.kind = ProgramKind::backfill, .index_position = 1}, span, 2));
+    EXPECT_LE(remainders.size(), 1);
+    return remainders.empty() ? std::nullopt : std::optional(remainders.front());
   }
 
   void finish_backfill(std::optional<KeySpan> span) {
@@ -171,6 +173,25 @@ TEST_F(ExecutorTest, IndexReflectsWritesDuringItsBackfill) {
   EXPECT_EQ(select_ids(make_full_span(1), 1), "0 1 3");
   EXPECT_EQ(select_ids(*make_key_span(table.indexes[1], {}, KeyBound{Value(std::string("b"))}), 1),
             "1");
+}
+
+TEST_F(ExecutorTest, BackfillSplitsItsRemainderIntoAdjacentChunks) {
+  for (int id = 4; id <= 9; ++id) insert_rows({make_slot(id, "a", 1)});
+  add_route_index(false);
+  const KeySpan span = make_full_span();
+  const auto split_span = [&](std::int64_t chunk_count) {
+    const proto::Operation operation =
+        build_operation({.kind = ProgramKind::backfill, .index_position = 1},
+                        {.spans = {&span, 1}, .series = {1, chunk_count}, .limit = 2});
+    return get_backfill_remainders(span, executor->execute_operation(operation, view));
+  };
+  const auto get_key = [&](int id) { return make_point(id).begin; };
+  EXPECT_EQ(split_span(1),
+            (std::vector<KeySpan>{{get_key(3), get_key(5)}, {get_key(5), span.end}}));
+  EXPECT_EQ(split_span(7), (std::vector<KeySpan>{{get_key(3), get_key(5)},
+                                                 {get_key(5), get_key(7)},
+                                                 {get_key(7), get_key(9)},
+                                                 {get_key(9), span.end}}));
 }
 
 TEST_F(ExecutorTest, UniqueIndexAllowsOnlyNullTwice) {

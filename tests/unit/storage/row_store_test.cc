@@ -97,7 +97,26 @@ TEST_F(RowStoreTest, MatchesModel) {
         kv::append_write(batch, {kv::WriteKind::put, key, expected[key]});
       }
     }
+    const kv::WriteTracker& tracker = *store->get_write_tracker();
+    const std::uint64_t batch_count = tracker.get_batch_count();
     store->apply_writes(batch);
+    kv::visit_writes(batch, [&](const kv::Write& write) {
+      ASSERT_TRUE(tracker.has_later_write(kv::WriteTracker::get_slot_mask(write.key), batch_count));
+    });
+    ASSERT_FALSE(tracker.has_later_write(UINT64_MAX, tracker.get_batch_count()));
+
+    std::vector<std::string> keys(8);
+    for (std::string& key : keys) key = make_key(random.draw_below(key_count));
+    const std::size_t read_count = 1 + random.draw_below(keys.size());
+    std::size_t visit_count = 0;
+    store->read_rows(
+        std::vector<std::string_view>(keys.begin(), keys.end()), [&](auto key, auto row) {
+          const auto found = expected.find(keys[visit_count]);
+          EXPECT_EQ(key, keys[visit_count]);
+          EXPECT_TRUE(found == expected.end() ? !row : row == found->second) << "step=" << step;
+          return ++visit_count < read_count;
+        });
+    ASSERT_EQ(visit_count, read_count);
 
     for (int read = 0; read < 10; ++read) {
       const std::string key = make_key(random.draw_below(key_count));

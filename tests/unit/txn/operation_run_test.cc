@@ -36,6 +36,7 @@ class OperationRunTest : public testing::Test, public kv::RowReader, public kv::
     }
   }
   void scan_partitions(const kv::KeyRange&, std::size_t, kv::PartitionVisitor) const override {}
+  const kv::WriteTracker* get_write_tracker() const override { return &write_tracker; }
 
   proto::OperationResult execute_operation(const proto::Operation&,
                                            TransactionView& view) override {
@@ -53,6 +54,33 @@ class OperationRunTest : public testing::Test, public kv::RowReader, public kv::
   }
   OperationRun run_on_worker() { return run_operation_on_store({}, workspace, *this, *this); }
 
+  void acquire_missing_locks(const OperationRun& run) {
+    for (const proto::Lock& lock : run.missing_locks) {
+      workspace.locks.add_lock(lock.key(), lock.end_key(), Access::shared);
+    }
+  }
+  void apply_write(const std::string& key, const std::string& row) {
+    write_tracker.record_write(key);
+    stored_rows[key] = row;
+    write_tracker.finish_batch();
+  }
+  // Returns the missing lock of a scan of [a, z) that ends at `last_key`, or "".
+  std::string find_leading_lock(kv::ScanOrder order, std::string_view last_key) {
+    body = [&](TransactionView& view) {
+      view.scan_leading_rows({"a", "z"}, Access::shared, order,
+                             [&](std::string_view key, auto row) {
+                               if (row == "error")
+                                 throw Error(error_code::internal_error, "the row is invalid");
+                               return key != last_key;
+                             });
+    };
+    const OperationRun run = run_on_worker();
+    return run.missing_locks.empty()
+               ? ""
+               : run.missing_locks[0].key() + "-" + run.missing_locks[0].end_key();
+  }
+
+  kv::WriteTracker write_tracker;
   std::map<std::string, std::string, std::less<>> stored_rows = {
       {"b", "1"}, {"d", "2"}, {"f", "3"}};
   CommittedRows committed_rows{*this};
@@ -69,7 +97,8 @@ TEST_F(OperationRunTest, UnlockedReadsAreCurrentUntilTheirRowsChange) {
   const OperationRun run = run_on_worker();
   ASSERT_EQ(run.missing_locks.size(), 2);
   ASSERT_TRUE(run.can_be_validated);
-  EXPECT_TRUE(are_reads_current(run, committed_rows));
+  acquire_missing_locks(run);
+  EXPECT_TRUE(are_reads_current(run, workspace.locks, committed_rows));
 
   for (const kv::Write& write :
        {kv::Write{kv::WriteKind::put, "a", ""}, kv::Write{kv::WriteKind::put, "b", "changed"},
@@ -78,7 +107,8 @@ TEST_F(OperationRunTest, UnlockedReadsAreCurrentUntilTheirRowsChange) {
     kv::append_write(batch, write);
     CommittedRows changed_rows(*this);
     changed_rows.add_writes(batch, 1);
-    EXPECT_FALSE(are_reads_current(run, changed_rows)) << write.key << "=" << write.value;
+    EXPECT_FALSE(are_reads_current(run, workspace.locks, changed_rows))
+        << write.key << "=" << write.value;
   }
 }
 
@@ -90,10 +120,59 @@ TEST_F(OperationRunTest, RunThatSkippedAScanIsRepeated) {
   EXPECT_FALSE(run_on_worker().can_be_validated);
 }
 
-TEST_F(OperationRunTest, RunWithLargeUnlockedReadsIsRepeated) {
+TEST_F(OperationRunTest, RunWithLargeUnlockedReadsIsRepeatedAfterAWriteToItsKeySpace) {
   stored_rows["b"].resize(1 << 20);
   body = [&](TransactionView& view) { view.read_row("b", Access::shared, row_buffer); };
-  EXPECT_FALSE(run_on_worker().can_be_validated);
+  EXPECT_FALSE(run_inline().can_be_validated);
+  const OperationRun run = run_on_worker();
+  ASSERT_TRUE(run.can_be_validated);
+  acquire_missing_locks(run);
+  apply_write("d", "in another key space");
+  EXPECT_TRUE(are_reads_current(run, workspace.locks, committed_rows));
+  apply_write("b", "changed");
+  EXPECT_FALSE(are_reads_current(run, workspace.locks, committed_rows));
+}
+
+TEST_F(OperationRunTest, BatchOfReadsLocksAbsentKeysAndNoneAfterItsEnd) {
+  body = [](TransactionView& view) {
+    view.read_rows(std::vector<std::string_view>{"d", "a", "b", "f"}, Access::shared,
+                   [](std::string_view key, auto) { return key != "b"; });
+  };
+  std::string locked_keys;
+  for (const proto::Lock& lock : run_on_worker().missing_locks) locked_keys += lock.key();
+  EXPECT_EQ(locked_keys, "dab");
+}
+
+TEST_F(OperationRunTest, LeadingScanLocksOnlyTheKeysThatItPassed) {
+  using namespace std::string_literals;
+  EXPECT_EQ(find_leading_lock(kv::ScanOrder::ascending, "d"), "a-d\0"s);
+  EXPECT_EQ(find_leading_lock(kv::ScanOrder::descending, "d"), "d-z");
+  EXPECT_EQ(find_leading_lock(kv::ScanOrder::ascending, "absent"), "a-z");
+  workspace.locks.add_lock("a", "e", Access::shared);
+  EXPECT_EQ(find_leading_lock(kv::ScanOrder::ascending, "d"), "");
+  EXPECT_EQ(find_leading_lock(kv::ScanOrder::ascending, "f"), "a-f\0"s);
+  stored_rows["f"] = "error";
+  EXPECT_EQ(find_leading_lock(kv::ScanOrder::ascending, "f"), "a-z");
+}
+
+TEST_F(OperationRunTest, LeadingScanIsRepeatedAfterAPhantom) {
+  body = [](TransactionView& view) {
+    view.scan_leading_rows({"keyspace", "keyspace9"}, Access::shared, kv::ScanOrder::ascending,
+                           [](auto, auto) { return false; });
+  };
+  apply_write("keyspace5", "");
+  const OperationRun run = run_on_worker();
+  ASSERT_TRUE(run.can_be_validated);
+  acquire_missing_locks(run);
+  EXPECT_TRUE(are_reads_current(run, workspace.locks, committed_rows));
+
+  std::string batch;
+  kv::append_write(batch, {kv::WriteKind::put, "keyspace1", ""});
+  committed_rows.add_writes(batch, 1);
+  EXPECT_FALSE(are_reads_current(run, workspace.locks, committed_rows));
+  apply_write("keyspace1", "");
+  committed_rows.remove_applied_writes(1);
+  EXPECT_FALSE(are_reads_current(run, workspace.locks, committed_rows));
 }
 
 TEST_F(OperationRunTest, CostlyRunMovesToAWorkerBeforeItDoesTheWork) {
