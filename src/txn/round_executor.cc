@@ -74,6 +74,7 @@ void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
 void RoundExecutor::stop_round(Branch& branch) {
   if (!branch.round) return;
   end_wait(branch);
+  yielded_ids_.erase(branch.id);
   if (branch.workspace) branch.workspace->is_aborted = true;
   branch.round.reset();
 }
@@ -97,6 +98,13 @@ void RoundExecutor::continue_round(Branch& branch) {
 bool RoundExecutor::acquire_locks(Branch& branch) {
   RoundProgress& round = *branch.round;
   while (round.next_step < round.steps.size()) {
+    if (round.steps.size() > max_bulk_lock_count_per_turn) {
+      if (turn_lock_budget_ == 0) {
+        yielded_ids_.insert(branch.id);
+        return false;
+      }
+      --turn_lock_budget_;
+    }
     const LockStep& step = round.steps[round.next_step];
     const LockStatus status =
         step.request.mode == LockMode::reservation
@@ -316,7 +324,12 @@ void RoundExecutor::add_wakeups(const std::vector<lock::Wakeup>& wakeups) {
 void RoundExecutor::run_pending_work() {
   prefetcher_.start_job();
   turn_budget_ = max_inline_work_per_turn;
-  while (get_next_deadline() <= context_.now) {
+  turn_lock_budget_ = max_bulk_lock_count_per_turn;
+  while (turn_lock_budget_ > 0 && !yielded_ids_.empty()) {
+    const TransactionId id = yielded_ids_.extract(yielded_ids_.begin()).value();
+    continue_round(*find_branch(branches_, id));
+  }
+  while (get_next_wait_deadline() <= context_.now) {
     if (wakeups_.empty()) {
       expire_wait(*find_branch(branches_, wait_deadlines_.begin()->second));
       continue;
@@ -331,6 +344,10 @@ void RoundExecutor::run_pending_work() {
 }
 
 TimePoint RoundExecutor::get_next_deadline() const {
+  return yielded_ids_.empty() ? get_next_wait_deadline() : TimePoint::min();
+}
+
+TimePoint RoundExecutor::get_next_wait_deadline() const {
   if (!wakeups_.empty()) return TimePoint::min();
   return wait_deadlines_.empty() ? TimePoint::max() : wait_deadlines_.begin()->first;
 }

@@ -21,6 +21,10 @@
 
 namespace interlock::txn {
 
+// Rounds with more locks than this share this many in each turn, so they delay others by about 1
+// ms.
+inline constexpr std::size_t max_bulk_lock_count_per_turn = 512;
+
 // Executes a participant's rounds: acquires their locks, enforces lock-wait timeouts, and runs
 // their operations in order.
 class RoundExecutor {
@@ -44,7 +48,7 @@ class RoundExecutor {
 
   // Queues the waiters that a release has unblocked, for run_pending_work().
   void add_wakeups(const std::vector<lock::Wakeup>& wakeups);
-  // Resumes unblocked waiters and expires overdue ones.
+  // Resumes large rounds and unblocked waiters, and expires overdue waiters.
   void run_pending_work();
   TimePoint get_next_deadline() const;
   // Handles the waits for transactions of silent sites, and resumes delayed bulk operations.
@@ -70,6 +74,7 @@ class RoundExecutor {
   // Runs `change` on a worker thread, then continues the round.
   void change_writes_on_worker(Branch& branch, std::function<void(WriteBuffer&)> change);
 
+  TimePoint get_next_wait_deadline() const;
   void begin_wait(Branch& branch);
   void end_wait(Branch& branch);
   void expire_wait(Branch& branch);
@@ -90,6 +95,9 @@ class RoundExecutor {
   absl::btree_set<std::pair<TimePoint, TransactionId>> wait_deadlines_;
   std::vector<TransactionId> delayed_bulk_ids_;
   kv::Work turn_budget_ = max_inline_work_per_turn;
+  // Large rounds that have locks left to take in a later turn. The oldest continues first.
+  absl::btree_set<TransactionId> yielded_ids_;
+  std::size_t turn_lock_budget_ = max_bulk_lock_count_per_turn;
   bool has_silent_site_ = false;  // One that is suspected or unreachable.
   ContentionStatistics statistics_;
 };
