@@ -79,6 +79,7 @@ rocksdb::Options make_options(const std::filesystem::path& path, std::size_t blo
   table.format_version = 5;
   table.checksum = rocksdb::kXXH3;
   table.block_size = 4096;
+  table.index_block_restart_interval = 16;  // A smaller index takes fewer CPU cache misses.
   table.block_cache = rocksdb::NewLRUCache(block_cache_bytes, /*num_shard_bits=*/3);
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
 
