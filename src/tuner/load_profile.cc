@@ -2,12 +2,15 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+#include <utility>
 
 namespace interlock::tuner {
 namespace {
 
-constexpr double max_similar_ratio = 1.5;
 constexpr double max_timeouts_per_commit = 20;
+// Starving transactions raise the mean retry count themselves, so without a bound they never age.
+constexpr double max_mean_retry_count = 6;
 constexpr double ageing_rate = 0.4;
 constexpr double max_ageing_exponent = 10;
 
@@ -17,44 +20,39 @@ constexpr double commits_per_window = 2000;
 constexpr double min_measure_seconds = 1;
 constexpr double max_measure_seconds = 2;
 
-struct Totals {
-  void add_report(const proto::TrialReport& report) {
-    for (const proto::WindowCounts* window : {&report.with_change(), &report.with_opposite()}) {
-      commits += static_cast<double>(window->commits());
-      lock_timeouts += static_cast<double>(window->lock_timeouts());
-      committed_rounds += static_cast<double>(window->committed_rounds());
-      in_flight_seconds += window->in_flight_seconds();
-    }
-  }
-
-  double commits = 0;
-  double lock_timeouts = 0;
-  double committed_rounds = 0;
-  double in_flight_seconds = 0;
-};
-
 std::uint64_t to_microseconds(double seconds) { return static_cast<std::uint64_t>(seconds * 1e6); }
 
 }  // namespace
 
 void LoadProfile::record_trial(const proto::TrialPlan& plan, const TrialReports& reports,
                                SiteId site) {
-  Totals own;
-  own.add_report(reports.at(site));
+  const ReportTotals own(reports.at(site));
   if (own.commits > 0) rounds_per_commit_ = own.committed_rounds / own.commits;
+  timeouts_per_commit_ = std::midpoint(
+      timeouts_per_commit_, std::min(own.get_timeouts_per_commit(), max_timeouts_per_commit));
+  const double mean_retry_count =
+      std::exchange(retry_count_sum_, 0) / std::max(std::exchange(retried_attempt_count_, 0), 1.0);
+  mean_retry_count_ =
+      std::midpoint(mean_retry_count_, std::min(mean_retry_count, max_mean_retry_count));
 
-  Totals all;
-  for (const auto& [source, report] : reports) all.add_report(report);
-  const double timeouts_per_commit =
-      std::min(own.lock_timeouts / (own.commits + 1), max_timeouts_per_commit);
-  timeouts_per_commit_ = (timeouts_per_commit_ + timeouts_per_commit) / 2;
-  latency_seconds_ = all.in_flight_seconds / (all.commits + 1);
+  ReportTotals all;
+  double weighted_latency = 0;
+  for (const auto& [source, report] : reports) {
+    const ReportTotals totals(report);
+    weighted_latency += totals.in_flight_seconds * totals.get_seconds_per_commit();
+    all.add_report(report);
+  }
+  latency_seconds_ = all.in_flight_seconds > 0 ? weighted_latency / all.in_flight_seconds : 0;
   commit_rate_ = (all.commits + 1) / (2e-6 * static_cast<double>(plan.measure_us()));
 }
 
+void LoadProfile::record_retry(std::uint32_t retry_count) {
+  retry_count_sum_ += retry_count;
+  ++retried_attempt_count_;
+}
+
 bool LoadProfile::is_similar(double rounds_per_commit) const {
-  if (rounds_per_commit == 0 || rounds_per_commit_ == 0) return true;
-  return std::abs(std::log(rounds_per_commit / rounds_per_commit_)) < std::log(max_similar_ratio);
+  return have_similar_transactions(rounds_per_commit, rounds_per_commit_);
 }
 
 Duration LoadProfile::get_retry_backoff(Duration round_trip_time) const {
@@ -63,7 +61,9 @@ Duration LoadProfile::get_retry_backoff(Duration round_trip_time) const {
 }
 
 double LoadProfile::get_ageing_factor(std::uint32_t retry_count) const {
-  const double age = retry_count / (1 + timeouts_per_commit_);
+  // The two estimates agree if all attempts are equally likely to time out. If only those that need
+  // a hot row do, the first is far too low and would age that row's whole queue.
+  const double age = retry_count / std::max(1 + timeouts_per_commit_, mean_retry_count_);
   return std::exp(std::clamp(ageing_rate * (age - 1), 0.0, max_ageing_exponent));
 }
 

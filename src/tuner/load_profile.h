@@ -5,7 +5,7 @@
 
 #include "base/time.h"
 #include "proto/tuner.pb.h"
-#include "tuner/trial_score.h"
+#include "tuner/report_totals.h"
 
 namespace interlock::tuner {
 
@@ -13,6 +13,8 @@ namespace interlock::tuner {
 class LoadProfile {
  public:
   void record_trial(const proto::TrialPlan& plan, const TrialReports& reports, SiteId site);
+  // Call for each attempt whose `retry_count` is at least 1.
+  void record_retry(std::uint32_t retry_count);
 
   // Of this site's transactions. 0 until one has committed.
   double get_rounds_per_commit() const { return rounds_per_commit_; }
@@ -32,7 +34,12 @@ class LoadProfile {
  private:
   double rounds_per_commit_ = 0;
   double timeouts_per_commit_ = 0;
-  // Of all sites together.
+  double mean_retry_count_ = 0;  // Of the attempts that are retries.
+  // Since the last valid trial.
+  double retry_count_sum_ = 0;
+  double retried_attempt_count_ = 0;
+  // Of all sites together. The latency is weighted by transactions in flight, not by commits, so
+  // that the windows also suit sites with long transactions.
   std::optional<double> latency_seconds_;
   double commit_rate_ = 5000;
 };

@@ -38,15 +38,15 @@ constexpr double max_reversing_step = 0.7;  // The optimum is between the last t
 // the level may go further than this distance.
 constexpr double max_lengthening_distance = 0.45;
 
+double draw_sign(Random& random) { return random.draw_chance(0.5) ? 1 : -1; }
+
+}  // namespace
+
 Change make_level_change(double distance) {
   Change change;
   change.set_distance(distance);
   return change;
 }
-
-double draw_sign(Random& random) { return random.draw_chance(0.5) ? 1 : -1; }
-
-}  // namespace
 
 LocalSearch::LocalSearch() { distances_.fill(initial_distance); }
 

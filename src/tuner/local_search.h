@@ -14,6 +14,8 @@ struct Gain {
   double noise = 0;  // The standard error of `value`.
 };
 
+proto::TableChange make_level_change(double distance);
+
 // Chooses the changes to try, and how far to follow each. It cycles through the shapes, and stays
 // with one for as long as the same direction clearly wins.
 //

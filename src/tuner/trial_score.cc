@@ -14,15 +14,23 @@ constexpr double prior_commit_count = 2;
 constexpr double solo_fairness_exponent = 6;
 constexpr double joint_fairness_exponent = 2;
 constexpr double max_slowdown = 1.5;
+// Sites with equal load differ by up to this factor from noise and from their round trips.
+constexpr double tolerated_slowdown = 1.1;
 
-double get_in_flight_seconds(const proto::TrialReport& report) {
-  return report.with_change().in_flight_seconds() + report.with_opposite().in_flight_seconds();
+bool is_similar(const proto::TrialReport& first, const proto::TrialReport& second) {
+  return have_similar_transactions(first.rounds_per_commit(), second.rounds_per_commit());
 }
 
-double get_round_count(const proto::TrialReport& report) {
-  return static_cast<double>(report.with_change().committed_rounds() +
-                             report.with_opposite().committed_rounds()) +
-         prior_commit_count;
+// Only similar sites are compared. A round of a one-batch transaction carries all its lock waits,
+// so equal time per round would favour it over a transaction with one row per round.
+double compute_slowdown(const TrialReports& reports, const proto::TrialReport& report) {
+  ReportTotals peers;
+  for (const auto& [source, other] : reports) {
+    if (is_similar(report, other)) peers.add_report(other);
+  }
+  if (peers.in_flight_seconds <= 0) return 1;
+  return std::clamp(ReportTotals(report).get_seconds_per_round() / peers.get_seconds_per_round(),
+                    1 / max_slowdown, max_slowdown);
 }
 
 Gain compute_gain(const proto::TrialReport& report) {
@@ -39,22 +47,12 @@ Gain compute_gain(const proto::TrialReport& report) {
 }  // namespace
 
 TrialScore compute_score(const TrialReports& reports, SiteId site) {
-  double in_flight_seconds = 0;
-  double round_count = 0;
-  double commit_count = 0;
-  double timeout_count = 0;
-  for (const auto& [source, report] : reports) {
-    in_flight_seconds += get_in_flight_seconds(report);
-    round_count += get_round_count(report);
-    for (const proto::WindowCounts* window : {&report.with_change(), &report.with_opposite()}) {
-      commit_count += static_cast<double>(window->commits());
-      timeout_count += static_cast<double>(window->lock_timeouts());
-    }
-  }
+  ReportTotals all;
+  for (const auto& [source, report] : reports) all.add_report(report);
   const proto::TrialReport& own_report = reports.at(site);
   TrialScore score{.own = compute_gain(own_report)};
-  score.timeouts_per_commit = timeout_count / (commit_count + 1);
-  if (in_flight_seconds <= 0) return score;
+  score.timeouts_per_commit = all.get_timeouts_per_commit();
+  if (all.in_flight_seconds <= 0) return score;
 
   const double fairness_exponent =
       own_report.is_joint() ? joint_fairness_exponent : solo_fairness_exponent;
@@ -63,10 +61,8 @@ TrialScore compute_score(const TrialReports& reports, SiteId site) {
   double weighted_gain = 0;
   double weighted_variance = 0;
   for (const auto& [source, report] : reports) {
-    const double seconds = get_in_flight_seconds(report);
-    const double slowdown = seconds / get_round_count(report) / (in_flight_seconds / round_count);
-    const double weight =
-        seconds * std::pow(std::clamp(slowdown, 1 / max_slowdown, max_slowdown), fairness_exponent);
+    const double weight = ReportTotals(report).in_flight_seconds *
+                          std::pow(compute_slowdown(reports, report), fairness_exponent);
     const Gain gain = compute_gain(report);
     weighted_gain += weight * gain.value;
     weighted_variance += std::pow(weight * gain.noise, 2);
@@ -77,6 +73,22 @@ TrialScore compute_score(const TrialReports& reports, SiteId site) {
   score.neighbour_gain = own_weight > 0 ? weighted_gain / own_weight - score.own.value : 0;
   score.total = {weighted_gain / changed_weight, std::sqrt(weighted_variance) / changed_weight};
   return score;
+}
+
+double compute_disadvantage(const TrialReports& reports, SiteId site) {
+  const proto::TrialReport& own_report = reports.at(site);
+  ReportTotals peers;
+  for (const auto& [source, report] : reports) {
+    // Matching a selfish or pinned site's timeouts would cost every site.
+    if (!report.timeouts_ms().empty() && is_similar(own_report, report)) peers.add_report(report);
+  }
+  if (peers.in_flight_seconds <= 0) return 0;
+  const ReportTotals own(own_report);
+  const double slowdown =
+      std::min(own.get_seconds_per_round() / peers.get_seconds_per_round(), max_slowdown);
+  const double attempt_ratio =
+      (1 + own.get_timeouts_per_commit()) / (1 + peers.get_timeouts_per_commit());
+  return std::log(std::max(1.0, std::min(slowdown / tolerated_slowdown, attempt_ratio)));
 }
 
 std::string_view get_verdict(const TrialScore& score, Gain decisive_gain) {

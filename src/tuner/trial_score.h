@@ -1,15 +1,13 @@
 #pragma once
 
-#include <map>
 #include <string_view>
 
 #include "base/ids.h"
 #include "proto/tuner.pb.h"
 #include "tuner/local_search.h"
+#include "tuner/report_totals.h"
 
 namespace interlock::tuner {
-
-using TrialReports = std::map<SiteId, proto::TrialReport>;
 
 // A site's gain is the change in the logarithm of its commits per second of in-flight time. For
 // clients in a closed loop that is its throughput; at a fixed offered rate, its inverse latency.
@@ -24,8 +22,13 @@ struct TrialScore {
 };
 
 // Scores a trial for `site`, whose report must be among `reports`. A site weighs in proportion to
-// its transactions in flight, and more if they are slower than the others' per round.
+// its transactions in flight, and more if they are slower per round than similar sites'.
 TrialScore compute_score(const TrialReports& reports, SiteId site);
+
+// Returns how far `site` is behind the similar cooperating sites because of lock timeouts, as a
+// difference of logarithms. It is 0 unless the site is clearly slower and also needs more attempts
+// per commit: longer timeouts do not help a site that is slow from distance or think time.
+double compute_disadvantage(const TrialReports& reports, SiteId site);
 
 // Returns "accepted", "accepted as helpful", "rejected" or "rejected as selfish". `decisive_gain`
 // is the gain on which the site acts.

@@ -26,6 +26,9 @@ constexpr double min_timeouts_per_commit = 0.001;
 constexpr double light_timeouts_per_commit = 0.05;
 constexpr double default_table_weight = 0.25;
 constexpr double peer_table_weight = 0.04;
+// Solo trials alone are too rare and too noisy to keep a hub's table above its peers', so each
+// trial also raises a site's level by this share of its disadvantage.
+constexpr double disadvantage_weight = 0.5;
 constexpr std::size_t max_history_size = 256;
 
 TimeoutsMs make_initial_table(const TunerOptions& options) {
@@ -69,6 +72,7 @@ Tuner::Tuner(const TunerOptions& options, SiteId site, SiteId site_count,
 }
 
 void Tuner::record_attempt_start(TimePoint now, std::uint32_t retry_count) {
+  if (retry_count > 0) profile_.record_retry(retry_count);
   meter_.record_start(now, retry_count > 0 ? get_retry_backoff() : 0us);
 }
 
@@ -270,6 +274,11 @@ void Tuner::learn_from_trial() {
   }
   last_applied_trial_ = trial.plan.number();
   table_ = get_search_space().apply_change(table_, trial.change, multiple);
+  if (is_cooperating()) {
+    const double disadvantage = compute_disadvantage(schedule_.get_reports(), site_);
+    table_ = get_search_space().apply_change(table_, make_level_change(disadvantage),
+                                             disadvantage_weight);
+  }
   if (is_contention_light_) {
     table_ = get_search_space().approach_median(table_, {&default_table, 1}, default_table_weight);
   }

@@ -37,7 +37,8 @@ def search_best(settings: str, policies: list[str], options: Options) -> float:
     policy = max(zip(runs, policies), key=lambda pair: get_rate(pair[0]))[1]
     runs = run_seeds(f"{STATIC} {settings} {policy}", options)
     rate = statistics.mean(map(get_rate, runs))
-    print(f"{settings}: best is {policy}: {rate:.0f}/s, p99 {runs[0].summary['p99']:.0f} ms")
+    print(f"{settings}: best is {policy}: {rate:.0f}/s, p99 {runs[0].summary['p99']:.0f} ms, "
+          f"site 1 {statistics.mean(run.summary['site1'] for run in runs):.0f}/s")
     return rate
 
 
@@ -48,7 +49,8 @@ def search_best_table(settings: str, options: Options) -> float:
 
 
 def measure_convergence(options: Options) -> None:
-    for workload in ("workload=contended", "workload=interactive"):
+    for workload in ("workload=contended", "workload=interactive",
+                     "workload=interactive common_pool=2000"):
         fixed = search_best(workload, [f"timeout_ms={ms}" for ms in (50, 75, 100, 150, 200, 300)],
                             options)
         best = search_best_table(workload, options)

@@ -49,6 +49,14 @@ Setters bind_site_settings(SiteScenario& site) {
       {"timeout_ms", bind_number(site.policy.timeout_ms)},
       {"growth", bind_number(site.policy.growth)},
       {"first_timeout_ms", bind_number(site.policy.first_timeout_ms)},
+      {"entry_factors",
+       [&site](const std::string& text) {
+         site.policy.entry_factors.clear();
+         std::istringstream stream(text);
+         for (std::string factor; std::getline(stream, factor, ',');) {
+           site.policy.entry_factors.push_back(std::stod(factor));
+         }
+       }},
       {"ageing", bind_number(site.policy.ageing)},
       {"backoff_ms", bind_number(site.policy.backoff_ms)},
       {"admission_limit", bind_number(site.admission_limit)},
@@ -93,6 +101,7 @@ Setters bind_settings(Scenario& scenario) {
       {"customers", bind_number(scenario.customer_pool)},
       {"slots", bind_number(scenario.slot_pool)},
       {"wagons", bind_number(scenario.wagon_pool)},
+      {"common_pool", bind_number(scenario.common_pool)},
       {"skew", bind_number(scenario.skew)},
       {"hub_share", bind_number(scenario.hub_share)},
       {"rtt_scale", bind_number(scenario.rtt_scale)},

@@ -19,8 +19,9 @@ enum class GrantOrder { fifo, oldest, most_locks, most_retries, home };
 struct StaticPolicy {
   double timeout_ms = 0;  // 0 leaves the site to its tuner.
   double growth = 1;
-  double first_timeout_ms = 0;  // If not 0, entry 0.
-  double ageing = 0;            // The timeouts grow by this share with each retry.
+  double first_timeout_ms = 0;        // If not 0, entry 0.
+  std::vector<double> entry_factors;  // Multiply the entries, from entry 0 on.
+  double ageing = 0;                  // The timeouts grow by this share with each retry.
   double backoff_ms = 30;
 };
 
@@ -48,6 +49,9 @@ struct Scenario {
   double customer_pool = 300;
   double slot_pool = 850;
   double wagon_pool = 850;
+  // If not 0, every row is drawn from one table of this many rows, so that a booking's first row
+  // can conflict with another's last.
+  double common_pool = 0;
   double skew = 1;             // A row's rank is pool * uniform^skew.
   double hub_share = 0;        // The share of remote rows that live at site 1.
   double rtt_scale = 1;        // Of round trips from 80 to 120 ms.

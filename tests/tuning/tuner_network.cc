@@ -30,6 +30,10 @@ tuner::TimeoutTable TunerNetwork::get_timeouts(int site, std::uint32_t retry_cou
     timeout = from_milliseconds(std::min(timeout_ms, 25000.0));
     timeout_ms *= policy.growth;
   }
+  for (std::size_t index = 0; index < std::min(table.size(), policy.entry_factors.size());
+       ++index) {
+    table[index] = from_milliseconds(to_milliseconds(table[index]) * policy.entry_factors[index]);
+  }
   if (policy.first_timeout_ms > 0) table[0] = from_milliseconds(policy.first_timeout_ms);
   return table;
 }

@@ -65,6 +65,25 @@ TEST(TuningTest, LightLoadDoesNotLengthenTheTable) {
   for (const SiteSample& sample : result.samples.back()) EXPECT_LT(sample.timeouts[5], 1s);
 }
 
+TEST(TuningTest, HotRowsKeepTheirThroughputWithoutStarvation) {
+  const std::string settings = "workload=hot_rows seconds=130 warmup=60";
+  const SimulationResult tuned = simulate(settings);
+  EXPECT_GT(tuned.get_commit_rate(60, 130),
+            0.93 * simulate(settings + " mode=off").get_commit_rate(60, 130));
+  EXPECT_LT(tuned.get_latency_ms(1), 30'000);
+}
+
+TEST(TuningTest, HubSiteKeepsItsShare) {
+  const SimulationResult result = simulate("hub_share=0.4 seconds=100");
+  EXPECT_GT(result.get_commit_rate(40, 100, 0), 0.8 * result.get_commit_rate(40, 100) / 8);
+}
+
+TEST(TuningTest, ShortTimeoutsCollapseIfAllRowsShareOneTable) {
+  const std::string settings = "workload=interactive common_pool=2000 timeout_ms=1";
+  EXPECT_LT(measure_static_rate(settings + " backoff_ms=0"),
+            0.5 * measure_static_rate(settings + " timeout_ms=150"));
+}
+
 TEST(TuningTest, LateHomePartRaisesBookingThroughput) {
   const std::string settings = "workload=booking clients=300 mode=off seconds=6";
   EXPECT_GT(simulate(settings).get_commit_rate(2, 6),

@@ -24,6 +24,10 @@ Booking draw_booking(const Scenario& scenario, int home_site, Random& random) {
     RowAccess& row = booking.rows.emplace_back();
     row.site = draw_site(scenario, home_site, random);
     if (pool == 0) return;
+    if (scenario.common_pool > 0) {
+      table = 1;
+      pool = scenario.common_pool;
+    }
     const double rank = pool * std::pow(random.draw_uniform(), scenario.skew);
     row.key = table << 28 | static_cast<std::uint32_t>(rank);
   };
