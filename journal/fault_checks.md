@@ -126,3 +126,13 @@ first. These servers had 16 or 32 GiB, so the runs do not separate prefetching f
 **One miss.** A paused leader's site committed nothing for 1.01 s, against a target of 1 s, although its
 successor was elected after 0.5 s. The other run had a gap of 0.71 s, followed at once by one of 0.33 s.
 The cause of the second half was not investigated.
+
+## ThreadSanitizer
+
+The server was built with `clang++-19 -fsanitize=thread -O1`, and ran 175 cluster tests: bookings, node and
+site faults, backups, imports, sessions, connections and costly statements. One failed, by reaching the 25 s
+deadline in a deliberately endless match.
+
+There were 85 reports. Both accesses of each are calls from RocksDB to `memcmp`, `delete`, `close` and the
+like. Debian's RocksDB is not instrumented, so the tool cannot see its reference counts or the guards of its
+static variables. No report has an access in the server's own code. A misuse of RocksDB's API could hide among them.

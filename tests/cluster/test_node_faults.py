@@ -109,11 +109,13 @@ def test_empty_and_old_disks_wait_for_the_node_that_has_the_write(create_cluster
 def test_recovering_node_answers_nothing_from_its_own_users_or_tables(create_cluster):
     cluster = create_cluster(site_count=1)
     injector = Injector(cluster)
-    execute_with_retries(cluster, "CREATE USER former PASSWORD 'secret'; CREATE TABLE dropped (n int)")
+    execute_with_retries(cluster, "CREATE USER former PASSWORD 'secret'")
+    execute_with_retries(cluster, "CREATE TABLE dropped (id integer)")
     with injector.restart_node(injector.get_follower(1)):
         *others, lagging = cluster.get_nodes(1)
     injector.run_command("kill", lagging)
-    execute_with_retries(cluster, "DROP USER former; DROP TABLE dropped; CREATE TABLE created (n int)")
+    for sql in ("DROP USER former", "DROP TABLE dropped", "CREATE TABLE created (id integer)"):
+        execute_with_retries(cluster, sql)
     injector.run_command("kill", *others)
     injector.run_command("restart", lagging)
     assert_recovery_is_blocked(cluster, lagging, others)
