@@ -79,15 +79,104 @@ bounded size, with a large record split over several.
 - `gen_random_uuid()` is SHA-256 of a secret session key and the old generator's output. A site cannot read
   a random source, because every run of an operation must produce the same keys.
 
+## Index scans, LIMIT and index builds
+
+These figures are from 6 cores of a machine whose other cores were busy, with the clients on the same 6.
+Each change alternated with its parent, and each cell lists the runs in order. The row cache warms up
+from one run to the next.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| Batches of 64 lookups under a shared lock | `index_range_10000`, 8 clients, queries/s | 22, 19, 19 | 141, 184, 192 |
+| | The same, CPU ms | 179, 190, 190 | 30, 22, 22 |
+| | `index_range_10000`, 1 client, CPU ms | 101, 83, 66 | 62, 46, 39 |
+| | `index_lookup_10`, 64 clients, CPU µs | 470, 395, 405 | 346, 307, 388 |
+| | `booking_pipeline`, 64 clients, CPU µs, five runs | 365 to 410 | 364 to 428 |
+| Validation by key space | `index_range_10000`, 8 clients, queries/s | 178, 218, 198 | 277, 294, 289 |
+| | The same, CPU ms | 24, 20, 22 | 15, 14, 15 |
+| | `index_lookup_10`, 64 clients, CPU µs | 349, 407, 285 | 309, 333, 458 |
+| | `booking_pipeline`, 64 clients, CPU µs, five runs | 364 to 428 | 339 to 431 |
+| LIMIT locks what it passed | `first_10_from_key`, 64 clients, queries/s | 9,650, 8,430, 8,840 | 11,300, 10,300, 9,840 |
+| | The same, CPU µs | 210, 233, 213 | 201, 204, 239 |
+| Eight concurrent chunks | `create_index_1000000`, s | 5.6, 5.9, 5.6 | 2.8, 3.3, 3.5 |
+| | The same at a site 100 ms away, s | 26.2, 26.1, 26.8 | 5.9, 5.8, 6.1 |
+| | p99 of point updates at that site, ms | 16, 16, 17 | 122, 125, 146 |
+| 512 locks a turn | p99 of those updates, ms | 63, 73, 71 | 36, 34, 54 |
+| | Their median, ms | 3.6, 3.2, 3.8 | 4.8, 4.7, 5.1 |
+| | The remote build, s | 5.3, 5.4, 5.6 | 5.3, 5.5, 5.6 |
+
+Validation, LIMIT and concurrent chunks were one commit, and each case exercises mainly one of them. Cheaper
+lock table entries arrived before the last change, which explains its lower starting point.
+
+### The row cache's mutex
+
+With 8 clients, 45% of `index_range_10000` was in the mutex and its wake-ups. The other suspect, 10,000 row
+locks on the replica thread, was wrong: that thread had 2%, because the locks escalate. A lookup also misses
+the CPU caches three times in sequence, so a batch prefetches the index and then the arena. Layers return
+views, so nothing is copied under the lock and a batch of wide rows takes no more memory than one.
+
+One lock for each of the 64 shards was rejected unbuilt: every lookup would still write a shared cache line.
+
+### LIMIT, and validation by key space
+
+| Option | Verdict |
+|---|---|
+| Lock the whole range, and shrink the lock after the scan | Still waits for every writer beyond the limit, and queues others behind it. Not built |
+| Scan on the replica thread, where nothing can change before the lock | Moves about 50 µs a query to the thread that limits throughput. Not built |
+| Scan on a worker without the lock, lock the keys passed, then validate | Chosen |
+
+A range cannot be validated by reading its rows again. So the store remembers the last batch that wrote each
+key space, and the run stands if its key spaces have no later batch and no proposed write lies under its locks.
+The same test spares a large index scan its second run. The cost: on a table that is written during the scan, a
+query with LIMIT runs twice, and a large index scan still does. The benchmark's table has no writers, so it
+shows the best case.
+
+Missing locks are taken ranges first. In key order, two consumers of a queue could hold the index range and
+the next row, one each.
+
+### Index builds
+
+The entry locks stay, so the leader's replica thread is the limit at the home site. The last chunk of each wave
+returns the bounds of the next eight. Larger chunks were rejected unbuilt: past 10,000 locks a chunk would lock
+the whole index, and block the table's writers for a round trip.
+
+Eight chunks took their 40,000 locks in one turn, so large rounds now share 512 locks a turn, oldest first. What
+remains of the p99 is probably the release and application of several chunks in one Raft batch. A sliding
+window would shorten the build further, but would keep the replica thread fully busy.
+
+### RocksDB's blocks
+
+`storage_benchmark DIRECTORY 20000000 400000`, all variants at the same time, three times. µs of CPU on the
+caller for a leader's booking, sorted:
+
+| Variant | µs | Kept |
+|---|---|---|
+| Start | 49.5, 52.7, 55.3 | |
+| `index_block_restart_interval = 16` | 45.6, 48.4, 51.9 | yes |
+| That, and `block_restart_interval = 8` | 45.7, 52.0, 57.2 | no |
+| That, and a hash index in each data block | 46.0, 54.5, 58.6 | no |
+
+Debian builds both RocksDB libraries with assertions and test hooks. The hooks alone are 2% of this benchmark.
+A build with `NDEBUG` was not measured.
+
+### No gain
+
+Five alternations each, and both were reverted:
+
+- Sorting the missing locks on the worker: `create_index_1000000` took 2.6 to 3.1 s before and 1.9 to 3.2 s
+  after, with medians within 1%.
+- Encoding text keys without `push_back`, and reserving the values of a COPY chunk: `copy_from_300000_keyless`
+  ran at 0.95 to 1.54 a second before and 0.87 to 1.23 after.
+
 ## Not done
 
-- On an idle machine, short reads from 64 clients reach 15 to 45% of PostgreSQL's rate. For point reads the CPU
-  per read is the same, so one thread, probably the replica thread, is the limit. That was not profiled.
-- `index_range_10000` with 8 clients has the worst ratio, and twice its lone CPU cost. The suspects are the
-  row cache's single mutex and 10,000 row locks for each query on the replica thread.
-- CREATE INDEX runs one transaction of 5,000 rows at a time, with a lock for each entry. A remote site thus
-  indexes 5,000 rows per round trip. Concurrent chunks would fix that. Dropping the entry locks is unsafe: a
-  prepared chunk can lose its leased read locks, and would then commit entries of rows that have changed.
+- Point and short range reads from 64 clients have a flat profile. The kernel takes 45%, mostly to wake the gateway, replica and
+  worker threads and a follower, and no function of the server takes 2%. Only fewer hops would help.
+- COPY parses a chunk, builds its rows and runs it in sequence, and then commits: 370 and 140 ms for 300,000 rows
+  without a key. Parsing during the previous round would save an estimated 70 ms. PostgreSQL maintains no index
+  for such a table, while here it has a hidden key and three replicas.
+- Dropping the entry locks of CREATE INDEX is unsafe: a prepared chunk can lose its leased read locks, and would
+  then commit entries of rows that have changed.
 - A lone read waits for a confirmation of leadership, four more thread wake-ups than its two hops through the
   gateway. The batch interval is no longer the cause. Only a leader lease would remove the round, and that
   would make safety depend on clocks.

@@ -52,6 +52,15 @@ TEST(LockPlan, OrdersKeysAndAvoidsUpgrades) {
   EXPECT_THAT(describe_steps(branch), ElementsAre("vS", "aS", "bX", "cX", "dR", "dR"));
 }
 
+TEST(LockPlan, MissingRangePrecedesMissingKeys) {
+  std::vector<proto::Lock> locks = {make_lock("b", true), make_lock("c", true),
+                                    make_lock("a", true)};
+  locks[1].set_end_key("d");
+  Branch branch = make_branch({});
+  plan_missing_locks(branch, locks);
+  EXPECT_THAT(describe_steps(branch), ElementsAre("cX", "aX", "bX"));
+}
+
 TEST(LockPlan, EscalatesToOneRangeForEachKeySpace) {
   std::vector<proto::Lock> locks = {make_lock("space__2a", false)};
   for (std::size_t index = 0; index < max_row_lock_count; ++index) {
