@@ -180,3 +180,6 @@ Five alternations each, and both were reverted:
 - A lone read waits for a confirmation of leadership, four more thread wake-ups than its two hops through the
   gateway. The batch interval is no longer the cause. Only a leader lease would remove the round, and that
   would make safety depend on clocks.
+- A lone short scan now has the worst ratio, about 0.2: the hop to a worker and back adds roughly 250 µs to a
+  point read's 430. Scanning on the replica thread while it is idle would remove that, but needs a bound on
+  skipped tombstones, on disk reads and on the sorting of new writes.
