@@ -91,8 +91,8 @@ workloads swaps the results:
 | Model, changed to three tables | 830 | | 1,019 | 1,118 | 1.10 |
 | This simulation, three tables | 849 | 902 | 1,020 | 1,120 | 1.10 |
 
-An earlier attempt removed the customers' conflicts (732/s at 1 ms), which keeps the first row harmless and so
-ruled nothing out. With one pool, a client that spins on a busy row keeps retaking its earlier rows, and those
+The customers table had been ruled out wrongly: removing its conflicts (732/s at 1 ms) keeps the first row
+harmless, so it shows nothing. With one pool, a client that spins on a busy row keeps retaking its earlier rows, and those
 abort transactions that are about to finish. The remaining difference in depth, 93 against 266, is not the local
 hop or the retry pause (the model gives 127 to 158 in a shorter run with either changed) and was not pursued.
 The demonstration runs the reference workload as specified, so it stays as it is.
