@@ -42,9 +42,9 @@ class RowReader {
       if (!visitor(key, is_present ? std::optional<std::string_view>(row) : std::nullopt)) return;
     }
   }
-  // True if `key` is not cached, and such reads currently take too long for the replica thread. A
-  // read_row() on another thread caches it. Only a hint; called on the replica thread.
-  virtual bool needs_prefetch(std::string_view /*key*/) const { return false; }
+  // True if reads of uncached rows currently take too long for the replica thread. A read on
+  // another thread caches its row. Only a hint; called on the replica thread.
+  virtual bool needs_prefetch() const { return false; }
   virtual void scan_rows(const KeyRange& range, ScanOrder order, RowVisitor visitor) const = 0;
   // Visits `range` as at most `partition_count` partitions, which may run concurrently. Rethrows
   // an exception from `visitor`.

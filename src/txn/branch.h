@@ -36,7 +36,7 @@ struct LockWait {
 // The state of a round that is being executed.
 struct RoundProgress {
   proto::Execute request;             // Without its part.
-  std::shared_ptr<proto::Part> part;  // Shared with a worker thread. Null once it has run.
+  std::shared_ptr<proto::Part> part;  // Shared with a worker thread. Null unless it is running.
   bool is_part_reusable = false;
   TimePoint deadline;
   std::vector<proto::Lock> owned_locks;  // Those of `steps` that `part` does not declare.

@@ -21,7 +21,6 @@ using lock::LockStatus;
 // Spreads timeouts, so that both sides of a cycle rarely abort.
 constexpr double timeout_jitter = 0.25;
 constexpr std::size_t max_reused_part_bytes = 4096;
-constexpr std::size_t max_spare_part_count = 64;
 
 const proto::Operation& get_next_operation(const RoundProgress& round) {
   return round.part->operations(round.result.results_size());
@@ -48,27 +47,31 @@ RoundExecutor::RoundExecutor(LeaderContext& context, const BranchMap& branches,
       executor_(executor),
       listener_(listener),
       prefetcher_(context, rows.get_store(),
-                  [this](TransactionId id) {
-                    if (Branch* branch = find_branch(branches_, id)) continue_round(*branch);
+                  [this](TransactionId id, std::string_view encoded_part) {
+                    if (Branch* branch = find_branch(branches_, id))
+                      start_part(*branch, encoded_part);
                   }),
       statistics_(context.site) {}
 
 void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
   RoundProgress& round = branch.round.emplace();
   round.deadline = context_.now + Duration(request.remaining_us());
-  if (spare_parts_.empty()) spare_parts_.push_back(std::make_shared<proto::Part>());
-  round.part = std::move(spare_parts_.back());
-  spare_parts_.pop_back();
   const std::string encoded_part = std::move(*request.mutable_part());
   round.request = std::move(request);
-  if (!round.part->ParseFromString(encoded_part)) {
+  if (!prefetcher_.add_round(branch.id, encoded_part)) start_part(branch, encoded_part);
+}
+
+void RoundExecutor::start_part(Branch& branch, std::string_view encoded_part) {
+  RoundProgress& round = *branch.round;
+  round.part = spare_part_ ? std::move(spare_part_) : std::make_shared<proto::Part>();
+  if (!round.part->ParseFromArray(encoded_part.data(), static_cast<int>(encoded_part.size()))) {
     return listener_.on_round_aborted(
         branch, Error(error_code::protocol_violation, "a round's part is malformed"));
   }
   round.is_part_reusable = encoded_part.size() <= max_reused_part_bytes;
   round.is_reserved.resize(round.part->operations_size());
   plan_declared_locks(branch);
-  if (!prefetcher_.add_round(branch)) continue_round(branch);
+  continue_round(branch);
 }
 
 void RoundExecutor::stop_round(Branch& branch) {
@@ -88,9 +91,7 @@ void RoundExecutor::continue_round(Branch& branch) {
     return change_writes_on_worker(branch, &WriteBuffer::encode_writes);
   }
   // A worker's copy of the pointer may outlive its run, but is not used after it.
-  if (round.is_part_reusable && spare_parts_.size() < max_spare_part_count) {
-    spare_parts_.push_back(std::move(round.part));
-  }
+  if (round.is_part_reusable) spare_part_ = std::move(round.part);
   round.part.reset();
   listener_.on_round_finished(branch);
 }

@@ -62,6 +62,7 @@ class RoundExecutor {
   proto::TextTable get_lock_wait_rows() const;
 
  private:
+  void start_part(Branch& branch, std::string_view encoded_part);
   void continue_round(Branch& branch);
   // These return false if the round must not continue now: it waits, or it has been aborted.
   bool acquire_locks(Branch& branch);
@@ -90,7 +91,7 @@ class RoundExecutor {
   RowPrefetcher prefetcher_;
 
   // The last finished part. Parsing into it reuses allocations that are still in the CPU caches.
-  std::vector<std::shared_ptr<proto::Part>> spare_parts_;
+  std::shared_ptr<proto::Part> spare_part_;
   std::deque<lock::Wakeup> wakeups_;
   absl::btree_set<std::pair<TimePoint, TransactionId>> wait_deadlines_;
   std::vector<TransactionId> delayed_bulk_ids_;

@@ -1,33 +1,33 @@
 #pragma once
 
 #include <functional>
-#include <string>
-#include <vector>
+#include <memory>
+#include <string_view>
 
-#include "base/ids.h"
 #include "kv/row_store.h"
-#include "txn/branch.h"
 #include "txn/leader_context.h"
 
 namespace interlock::txn {
 
-// Brings a round's uncached rows into the store's cache on other threads, before it takes any lock.
+// Brings the rows of rounds into the store's cache on other threads, before they take any lock.
 class RowPrefetcher {
  public:
-  RowPrefetcher(LeaderContext& context, const kv::RowReader& store,
-                std::function<void(TransactionId)> on_prefetched);
+  using Callback = std::function<void(TransactionId, std::string_view encoded_part)>;
 
-  // Returns false if the round's lock steps need no prefetch. Otherwise `on_prefetched` follows.
-  bool add_round(const Branch& branch);
+  RowPrefetcher(LeaderContext& context, const kv::RowReader& store, Callback on_prefetched);
+
+  // Returns false if the round should run without a prefetch. Otherwise `on_prefetched` follows.
+  bool add_round(TransactionId id, std::string_view encoded_part);
   // Starts the reads that are queued. Rounds share a job, which saves thread wake-ups.
   void start_job();
 
  private:
+  struct Job;
+
   LeaderContext& context_;
   const kv::RowReader& store_;
-  const std::function<void(TransactionId)> on_prefetched_;
-  std::vector<std::string> keys_;
-  std::vector<TransactionId> ids_;
+  const Callback on_prefetched_;
+  std::shared_ptr<Job> queued_job_;
 };
 
 }  // namespace interlock::txn

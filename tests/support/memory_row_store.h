@@ -26,8 +26,8 @@ class MemoryRowStore final : public kv::RowStore {
       : disk_(disk), environment_(environment), queue_(environment), current_(disk) {}
 
   bool read_row(std::string_view key, std::string& row) const override;
-  // True for some keys, so that tests take both paths.
-  bool needs_prefetch(std::string_view key) const override { return key.back() % 4 == 0; }
+  // True for some calls, so that tests take both paths.
+  bool needs_prefetch() const override { return ++prefetch_query_count_ % 3 == 0; }
   void scan_rows(const kv::KeyRange& range, kv::ScanOrder order,
                  kv::RowVisitor visitor) const override;
   void scan_partitions(const kv::KeyRange& range, std::size_t partition_count,
@@ -56,6 +56,7 @@ class MemoryRowStore final : public kv::RowStore {
   RowContents current_;
   kv::WriteTracker write_tracker_;
   std::size_t installed_snapshot_count_ = 0;
+  mutable std::size_t prefetch_query_count_ = 0;
 };
 
 }  // namespace interlock::support

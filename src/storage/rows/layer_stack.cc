@@ -110,14 +110,6 @@ void LayerStack::cache_rows(const Version& version, std::span<const Lookup> look
   }
 }
 
-bool LayerStack::needs_prefetch(std::string_view key) {
-  if (!read_load_.is_high()) return false;
-  Lookup lookup(key);
-  const std::shared_lock lock(mutex_);
-  active_buffer_->find_rows({&lookup, 1});
-  return !lookup.is_resolved;
-}
-
 void LayerStack::apply_writes(std::string batch) {
   absl::InlinedVector<kv::Write, 32> writes;
   const bool is_large = batch.size() > max_hashed_batch_bytes;

@@ -38,7 +38,7 @@ class LayerStack {
 
   bool read_row(std::string_view key, std::string& row);
   void read_rows(std::span<const std::string_view> keys, kv::LookupVisitor visitor);
-  bool needs_prefetch(std::string_view key);
+  bool needs_prefetch() const { return read_load_.is_high(); }
   void apply_writes(std::string batch);
   bool is_overloaded() const;
   const kv::WriteTracker& get_write_tracker() const { return write_tracker_; }

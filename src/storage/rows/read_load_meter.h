@@ -24,7 +24,10 @@ class ReadLoadMeter {
     is_high_ = 100 * busy_ticks > threshold_percent * elapsed.count();
   }
 
-  bool is_high() const { return is_high_; }
+  // Only an uncached read ends a window, so an old window means that there has been none.
+  bool is_high() const {
+    return is_high_ && Clock::now() - window_start_.load() < 2 * window_duration;
+  }
 
  private:
   static constexpr Clock::duration window_duration = std::chrono::milliseconds(100);

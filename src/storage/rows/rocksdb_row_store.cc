@@ -88,7 +88,7 @@ class RocksdbRowStore final : public kv::RowStore {
     layers_.read_rows(keys, visitor);
   }
 
-  bool needs_prefetch(std::string_view key) const override { return layers_.needs_prefetch(key); }
+  bool needs_prefetch() const override { return layers_.needs_prefetch(); }
 
   void scan_rows(const kv::KeyRange& range, kv::ScanOrder order,
                  kv::RowVisitor visitor) const override {
