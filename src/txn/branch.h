@@ -64,7 +64,7 @@ struct Branch {
   std::uint64_t serial = 0;  // 0 if it was restored from the log.
   State state = State::executing;
   std::uint32_t round_number = 0;
-  std::optional<RoundProgress> round;
+  std::unique_ptr<RoundProgress> round;
   std::shared_ptr<Workspace> workspace;  // Null once the writes are sealed.
   SealedWrites home_writes;  // At the home site, after the last round. Other sites log theirs.
   absl::InlinedVector<std::string, 4> version_keys;

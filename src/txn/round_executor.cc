@@ -54,7 +54,8 @@ RoundExecutor::RoundExecutor(LeaderContext& context, const BranchMap& branches,
       statistics_(context.site) {}
 
 void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
-  RoundProgress& round = branch.round.emplace();
+  branch.round = std::make_unique<RoundProgress>();
+  RoundProgress& round = *branch.round;
   round.deadline = context_.now + Duration(request.remaining_us());
   const std::string encoded_part = std::move(*request.mutable_part());
   round.request = std::move(request);

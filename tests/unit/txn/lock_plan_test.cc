@@ -20,7 +20,8 @@ proto::Lock make_lock(const std::string& key, bool is_exclusive) {
 Branch make_branch(const proto::Part& part) {
   Branch branch;
   branch.workspace = std::make_shared<Workspace>();
-  branch.round.emplace().part = std::make_shared<proto::Part>(part);
+  branch.round = std::make_unique<RoundProgress>();
+  branch.round->part = std::make_shared<proto::Part>(part);
   return branch;
 }
 
