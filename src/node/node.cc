@@ -11,11 +11,11 @@
 #include "storage/data_directory.h"
 
 // By default jemalloc returns a block of 8 MiB or more to the kernel at once. Each copy of a large
-// commit then faults in new pages on the replica thread, which outlasted the election timeout.
-// See journal/client_paths.md. Huge pages save 3 to 10% of the CPU time, most of which goes to
-// cache and TLB misses; see journal/cpu_per_booking.md.
+// commit then faults in new pages on the replica thread, which outlasted the election timeout
+// (journal/client_paths.md). Huge pages save 3 to 10% of the CPU time, and few arenas bound the
+// memory that they waste (journal/cpu_per_booking.md).
 extern "C" {
-const char* malloc_conf = "oversize_threshold:0,thp:always,metadata_thp:auto";
+const char* malloc_conf = "oversize_threshold:0,thp:always,metadata_thp:auto,narenas:4";
 }
 
 namespace interlock::node {
