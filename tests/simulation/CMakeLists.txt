@@ -11,6 +11,7 @@ target_compile_options(simulate_bookings PRIVATE ${INTERLOCK_WARNINGS})
 target_link_libraries(simulate_bookings PRIVATE interlock_simulation)
 
 add_test(NAME simulation COMMAND simulate --seeds 1:2000)
+add_test(NAME simulation_with_limit_clients COMMAND simulate --limit-clients --seeds 1:500)
 # Two processes have different address layouts, and therefore different hash table orders.
 add_test(NAME simulation_is_reproducible
          COMMAND bash -c "set -e; first=$($0 --seeds 1:20 --trace); test \"$first\" = \"$($0 --seeds 1:20 --trace)\""

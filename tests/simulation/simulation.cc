@@ -2,20 +2,24 @@
 
 #include <algorithm>
 #include <deque>
+#include <iterator>
 #include <utility>
 #include <vector>
 
 #include "simulation/availability_probe.h"
 #include "simulation/fault_injector.h"
+#include "simulation/limit_client.h"
 #include "simulation/schema_client.h"
 #include "simulation/transaction_client.h"
 
 namespace interlock::simulation {
 namespace {
 
+constexpr std::size_t limit_clients_per_site = 2;
+
 class Simulation {
  public:
-  explicit Simulation(Context& context)
+  Simulation(Context& context, bool has_limit_clients)
       : context_(context),
         scenario_(draw_scenario(context.random)),
         cluster_(context, scenario_),
@@ -34,6 +38,10 @@ class Simulation {
         clients_.emplace_back(context, scenario_, cluster_, workload_, site,
                               fmt::format("client {}.{}", site, index));
       }
+      for (std::size_t index = 1; has_limit_clients && index <= limit_clients_per_site; ++index) {
+        limit_clients_.emplace_back(context, scenario_, cluster_, site,
+                                    fmt::format("limit client {}.{}", site, index));
+      }
     }
   }
 
@@ -48,6 +56,7 @@ class Simulation {
     start_task(audit_writer_.run_audit(end_time, /*is_writer=*/true));
     start_task(auditor_.run_audit(end_time, /*is_writer=*/false));
     for (TransactionClient& client : clients_) start_task(client.run_transactions(end_time));
+    for (LimitClient& client : limit_clients_) start_task(client.run_transactions(end_time));
     for (SqlClient& client : probe_clients_) {
       start_task(probe_availability(context_, scenario_, cluster_, client, end_time));
     }
@@ -98,7 +107,11 @@ class Simulation {
   }
 
   Task<> create_schema() {
-    const std::vector<std::string> statements = workload_.get_setup_statements();
+    std::vector<std::string> statements = workload_.get_setup_statements();
+    if (!limit_clients_.empty()) {
+      std::ranges::move(LimitClient::get_setup_statements(scenario_.get_site_count()),
+                        std::back_inserter(statements));
+    }
     for (auto statement = statements.begin(); statement != statements.end();) {
       const Response response = co_await administrator_.execute_query(*statement);
       if (response.is_success()) {
@@ -135,16 +148,18 @@ class Simulation {
   SchemaClient schema_client_;
   std::deque<SqlClient> probe_clients_;
   std::deque<TransactionClient> clients_;
+  std::deque<LimitClient> limit_clients_;
   std::vector<Task<>> tasks_;
 };
 
 }  // namespace
 
-SimulationResult run_simulation(std::uint64_t seed, TraceLevel trace_level) {
+SimulationResult run_simulation(std::uint64_t seed, TraceLevel trace_level,
+                                bool has_limit_clients) {
   Context context(seed, trace_level);
   SimulationResult result;
   try {
-    Simulation(context).run_phases();
+    Simulation(context, has_limit_clients).run_phases();
   } catch (const Violation& violation) {
     result.violation = violation.what();
   } catch (const std::exception& failure) {

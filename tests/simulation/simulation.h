@@ -14,6 +14,7 @@ struct SimulationResult {
 };
 
 // Runs the cluster, clients and faults that `seed` determines, and checks every promise.
-SimulationResult run_simulation(std::uint64_t seed, TraceLevel trace_level);
+// `has_limit_clients` adds LimitClients, which makes it a different run.
+SimulationResult run_simulation(std::uint64_t seed, TraceLevel trace_level, bool has_limit_clients);
 
 }  // namespace interlock::simulation
