@@ -14,7 +14,8 @@ table at every site.
 An old-version UPDATE would drop the new column of a row that has one. It cannot meet such a row, because the
 version is checked after the row's lock is granted. An old-version write does not maintain a new index, but the
 backfill locks its range, and so waits for that write. A transaction that also writes rows is excluded: what it
-wrote may depend on the new definition.
+wrote may depend on the new definition. The first test for that, on one site's writes, was wrong; see
+`design_review.md`.
 
 ## Dropped users
 

@@ -59,3 +59,32 @@ key, and any allowed `DROP NOT NULL` and was listed as `UNIQUE`. Indexes now rec
 
 - Binary `COPY TO` frames a row much as `DataRow` does, in separate code.
 - Only tests call `LockTable::get_held_locks` and `get_waiting_request`.
+
+## Second round: replication, transactions and locks
+
+An independent reading of the changes since 19adfda to `raft`, `txn`, `site`, `lock`, `node` and `pgwire`.
+
+**One serializability defect.** A participant downgraded the lock of an in-doubt additive change if the
+prepared writes *at its own site* were all in the catalog. It could not see the transaction's reads, or its
+writes at other sites. One transaction added a column with default 7, set the default to 8 and stored
+`count(*)` at another site. A later `INSERT` then got 7, as if it came first, but was not counted, as if it came
+second. Now the gateway marks a change that is all of its transaction, and only that is downgraded.
+
+- The marker is the erasure of a catalog key that never has a row. It is in the prepare record, so it survives
+  a failover, and 0.1.0 applies it as any other write. A change from a 0.1.0 gateway blocks, as before.
+- A flag from the coordinator would not do: it does not know what an operation reads.
+- The cost: `BEGIN; ALTER TABLE ... ADD COLUMN ...; COMMIT` blocks its table while in doubt.
+
+**Read, with no defect found.**
+
+- The downgrade: the catalog version stays locked exclusively, so no other change reads a stale descriptor.
+  A backfill waits for old-version row locks and reservations, and publishing waits for their version locks.
+  A worker that reads the new descriptor fails as stale. A second downgrade does nothing.
+- The deferred follower: commits and confirmations still count only acknowledgements.
+- Delayed requests: an abort in the same message is handled first, and the duplicate filter refuses the request.
+- Suspicion: 0.1.0 sends heartbeats every 250 ms, within the timeout, and ignores `blocking_ids`.
+- The prefetcher, yielded rounds, `HolderMap`, the entry index, `WorkerPool` and `UserWatcher`: lifetimes and threads.
+
+**Edits to tests.** `tools/measure_faults` gained a minimum. The dropped-user test accepts a closed connection,
+which is now the documented behaviour, and also checks that the new user's password is unchanged. The random
+simulation keeps its share of slow workers. `docs/guarantees.md` still lists 68 to 78% against the new 90% target.

@@ -31,10 +31,10 @@ bool is_additive_change(const Table& original, Table changed) {
 std::vector<std::string> list_additive_table_keys(std::string_view writes,
                                                   const kv::RowReader& rows) {
   std::vector<std::string> keys;
-  bool is_catalog_only = true;
+  bool is_standalone = false;
   kv::visit_writes(writes, [&](const kv::Write& write) {
     const std::optional<CatalogRowKind> kind = get_catalog_row_kind(write.key);
-    is_catalog_only = is_catalog_only && kind.has_value();
+    is_standalone = is_standalone || kind == CatalogRowKind::standalone_marker;
     std::string row;
     if (kind != CatalogRowKind::table || write.kind != kv::WriteKind::put ||
         !rows.read_row(write.key, row)) {
@@ -45,7 +45,7 @@ std::vector<std::string> list_additive_table_keys(std::string_view writes,
     keys.emplace_back(write.key);
     keys.push_back(make_table_version_key(original.id));
   });
-  if (!is_catalog_only) keys.clear();
+  if (!is_standalone) keys.clear();
   return keys;
 }
 

@@ -12,7 +12,8 @@ namespace interlock::sql {
 // changes only in ways that a statement on the old version cannot violate:
 //  - it appends columns that have a valid value in rows without them;
 //  - it adds indexes that a later transaction backfills, or publishes such indexes.
-// Returns nothing if `writes` touches any key outside the catalog.
+// Returns nothing unless `writes` has the standalone marker. A statement on the old version is
+// serialized before the change, which is wrong if the change's transaction also read or wrote rows.
 std::vector<std::string> list_additive_table_keys(std::string_view writes,
                                                   const kv::RowReader& rows);
 

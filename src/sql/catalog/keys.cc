@@ -58,6 +58,10 @@ std::string_view get_catalog_key_suffix(std::string_view key) {
 
 std::string make_catalog_version_key() { return make_catalog_key(CatalogRowKind::catalog_version); }
 
+std::string make_standalone_marker_key() {
+  return make_catalog_key(CatalogRowKind::standalone_marker);
+}
+
 std::string make_table_key(std::uint64_t table_id) {
   return make_catalog_key(CatalogRowKind::table, encode_table_id(table_id));
 }

@@ -19,6 +19,7 @@ kv::KeyRange get_key_range(KeySpace key_space);
 enum class CatalogRowKind : char {
   catalog_version = 'c',
   routine = 'f',
+  standalone_marker = 's',
   table = 't',
   user = 'u',
   table_version = 'v',
@@ -34,6 +35,9 @@ std::optional<CatalogRowKind> get_catalog_row_kind(std::string_view key);
 std::string_view get_catalog_key_suffix(std::string_view key);
 
 std::string make_catalog_version_key();
+// Never has a row. A schema change that is all of its transaction erases it, which records that
+// fact in the prepared writes of every site.
+std::string make_standalone_marker_key();
 std::string make_table_key(std::uint64_t table_id);
 std::string make_table_version_key(std::uint64_t table_id);
 std::string make_routine_key(std::string_view name);

@@ -30,6 +30,7 @@ bool SchemaContext::check_new_relation(std::string_view name, bool allows_existi
 
 Task<> SchemaContext::apply_change(RoundRunner& runner, CatalogChange change) {
   change.version = draw_id();
+  if (session_.is_whole_transaction()) change.writes[make_standalone_marker_key()] = std::nullopt;
   const proto::Operation operation = make_catalog_change_operation(catalog_->get_version(), change);
   SiteOperations operations;
   for (SiteId site = 1; site <= session_.get_site_count(); ++site) {

@@ -115,6 +115,20 @@ TEST_F(InDoubtSchemaTest, StatementThatWaitedForALockChecksTheVersionAgain) {
               ElementsAre(Row{"NULL", "5"}));
 }
 
+// The change did not count the later row, so that row must not precede it and have the old default.
+TEST_F(InDoubtSchemaTest, StatementCannotBothPrecedeAndFollowAChangeThatReadsRows) {
+  leave_in_doubt({"BEGIN", "ALTER TABLE items ADD COLUMN added integer DEFAULT 7",
+                  "ALTER TABLE items ALTER added SET DEFAULT 8",
+                  "INSERT INTO items SELECT 3, 1, count(*) FROM items", "COMMIT"});
+  run_for(3s);  // Its shared locks expire.
+  const std::string insert = "INSERT INTO items VALUES (1, 2, 30) ON CONFLICT DO NOTHING";
+  run_query(insert);
+  run_for(outage_duration);
+  fetch_rows(insert);
+  EXPECT_THAT(fetch_rows("SELECT amount FROM items WHERE site = 3"), ElementsAre(Row{"2"}));
+  EXPECT_THAT(fetch_rows("SELECT added FROM items WHERE id = 2"), ElementsAre(Row{"8"}));
+}
+
 TEST_F(InDoubtSchemaTest, StatementsContinueAtTheStartOfAnIndexBuild) {
   leave_in_doubt({"CREATE INDEX ON items (amount)"});
   change_rows();
@@ -150,7 +164,9 @@ INSTANTIATE_TEST_SUITE_P(
                     Statements{"TRUNCATE items"},
                     Statements{"BEGIN", "CREATE INDEX ON items (amount)", "COMMIT"},
                     Statements{"BEGIN", "ALTER TABLE items ADD COLUMN added integer",
-                               "UPDATE items SET added = 1", "COMMIT"}));
+                               "UPDATE items SET added = 1", "COMMIT"},
+                    Statements{"BEGIN", "ALTER TABLE items ADD COLUMN added integer",
+                               "UPDATE items SET added = 1 WHERE site = 2", "COMMIT"}));
 
 }  // namespace
 }  // namespace interlock::simulation
