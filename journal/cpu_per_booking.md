@@ -45,29 +45,79 @@ jobs of 12 keys spent 16% of all CPU in the workers' wake-ups, against 12% in Ro
 asks for it only while uncached reads take over 15% of a thread, jobs hold up to 48 keys, and the cache's
 mutex spins before it sleeps.
 
-## Result
+## Result of 0.1.0
 
 649 to 747 us at full size and 300 clients a site, and 1,049 us at a steady 12,000/s, where batches are smaller
-and that machine was slower. The target is missed. In the second case the profile was: replica threads 54% (17
-in the kernel, mostly waking other threads), gateways 18%, prefetch threads 14%, log writers 13%. Turns of 2 ms
-with Raft batches of 4 ms would save about a fifth, and cost 5% of the throughput, which is the main figure.
+and that machine was slower. In the second case the profile was: replica threads 54% (17 in the kernel, mostly
+waking other threads), gateways 18%, prefetch threads 14%, log writers 13%. Without contention the rate was
+20,310/s against a target of 20,400.
 
-Without contention the rate is 20,310/s against a target of 20,400. The 3 ms Raft batch, at the vote and again at
-the commit, is most of the difference from the limit. A shorter one costs CPU, and was not measured on an idle machine.
+On separate machines, at full size and without contention: 43,434 commits/s at 1,200 clients a site, and 39,655
+at 2,400, against a target of 50,000. The leaders' replica threads were saturated.
+
+## Fewer syncs, messages and cache misses
+
+Unless stated: 3 sites of 3 nodes with 10 million rows and 280 clients each, on four 8-core machines, alternating,
+8 to 16 runs of each version. Two copies of one binary differed by 1% in the mean and 8% in single runs.
+
+| Change | Mean CPU a booking | Kept |
+|---|---|---|
+| The follower that the majority does not need gets a batch every 40 ms; a follower starts its write before it applies; requests to nearer sites wait up to 4 ms for another message; prefetch from 35% of a thread, not 15%; flushes sort by a copied key prefix. These were not timed apart | 819 to 710 us | yes |
+| A lock entry holds its first holder and its bounds inline; one wake-up a turn for each worker pool; prefetch instructions for branches and lock entries | 696 to 692 us: within the noise | yes: the lock table's share of the saturated leader fell from 17% to 14% |
+| Profile-guided and link-time optimization | 696 to 676 us | no: it doubles the build |
+| Larger thread caches in jemalloc | 692 to 692 us | no |
+| Huge pages for the heap | 717 to 696 us; 571 to 513 us on saturated leaders | yes, with 4 arenas: an idle node takes 57 MiB, against 38 before and 106 with an arena for each thread |
+| Prefetch instructions for portals and statements at the gateway, and OpenSSL's released buffers | 713 to 705 us: within the noise | no |
+
+The first two rows on 8 sites, 32 cores and 10 million rows a site, three alternations:
+
+| | Before | After |
+|---|---|---|
+| `booking`, commits/s | 16,283, 16,307, 16,428 | 16,460, 16,348, 16,381 |
+| CPU, us | 720, 652, 650 | 592, 611, 565 |
+| CPU with turns of 1 ms, which cost 1.3% of the rate | | 535, 506, 536 |
+| No contention, commits/s | 19,870, 20,161, 20,377 | 20,122, 20,344, 20,362 |
+| CPU, us | 716, 661, 603 | 539, 513, 484 |
+| Commits/s with Raft batches of 2 ms | | 20,309, 20,442, 20,093 |
+
+Deferring a follower had been rejected untried, because each commit would wait for one particular disk. A timeout
+of 10 ms, after which the leader sends to all, bounds that, and p99 did not move.
+
+Wrong guess: threads that run for a fraction of a millisecond seemed to be limited by instruction misses.
+Profile-guided optimization would then have gained far more than 3%. The misses are on data: a dependent load
+costs 200 ns here even within 16 MiB. The earlier verdict on huge pages came from three noisy runs.
+
+`O_DIRECT` with `O_DSYNC` made a log write 30 to 50% cheaper in a microbenchmark, about 3% of the total. It was not
+adopted: frames are aligned to 512 bytes, which disks with 4 KiB sectors refuse, and some file systems refuse the flag.
 
 ## Growth
 
-8 sites on separate machines, full size, no contention: 43,434 commits/s at 1,200 clients a site, and 39,655
-at 2,400. The target was 50,000. The first leader's replica thread was 93% busy and its other threads idle; sites
-ranged from 4,173 to 6,202/s with their machines' speed, and the slowest holds back the others.
+8 sites on separate machines, full size, no contention, 1,000 to 1,300 clients a site. One run each, in this order.
+Every site's transactions visit the slowest leader, and a machine's speed changes from minute to minute.
 
-Already off that thread: parsing, encoding of parts, uncached reads, log writes, flushes and scans. Still on it,
-by share of a local profile at 4,500 bookings/s a site: system calls and wake-ups 22%, the transaction layer 14%,
-protobuf 12%, the row cache 10%, the lock table 9%. No one of them closes the gap. The next step is to move the
-peer sockets with TLS, and the application of log entries, to threads of their own.
+| Version | Commits/s |
+|---|---|
+| With the first two rows above | 38,282, 43,247 |
+| Turns end after 1 ms, or 3 ms, instead of 256 events; not kept | 31,048; 28,625 and 33,523 |
+| Without that, and with the slowest leader's machine replaced | 41,517 |
+| The same with huge pages and larger thread caches | 44,268, 45,219 |
+| The prefetching thread parses the parts; larger thread caches, no huge pages | 47,980 |
+| A branch's round state is a separate allocation; default allocator | 48,506 |
+| With huge pages | 51,074, 51,304 |
+| With 4 arenas | 50,884; 54,032 with 1,300 clients |
+
+Wrong guess: the plan was to move sockets and TLS to a thread of their own, because they took 22% of the replica
+thread in a local profile. At saturation messages are large, and system calls take 5%. The thread was waiting for
+memory. A round was parsed, waited some milliseconds for its rows, and had left the cache by then. Now the replica
+thread only passes the bytes on. When they return, it looks up all of the job's keys together, so that the misses
+overlap, and parses each part just before it runs.
+
+Shorter turns were meant to keep the sites from starving each other, since no replica thread showed more than 88%.
+The rest was steal time and interrupts, not idleness, and long turns are what makes a saturated thread efficient.
 
 ## Not tried
 
-- Sending the second follower larger, rarer batches would save a third of the syncs, and would make every
-  commit wait for one particular disk.
 - A flat wire format. Protobuf and allocation are about 15% of what is left.
+- Dividing a site's lock table among threads, which 100,000 commits/s would need.
+- Waking the paced replica thread for events within the site only. It would halve the turns when clients answer at
+  once, and save nothing when they arrive at random.
