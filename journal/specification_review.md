@@ -100,3 +100,36 @@ commits that without further access, and continues after undoing an INSERT.
 - There is no channel binding, so clients need `sslmode=verify-full` against an active attacker. That
   includes `--url` of the commands, where libpq's default applies.
 - Log frames assume that rewriting a page does not damage its unchanged sectors, as PostgreSQL does.
+
+## Review of LIMIT locks, run validation and concurrent backfill
+
+A second reviewer read the changes from 19adfda to 5d58b54 in `sql/{execute,plan,ddl}`, the scheduler,
+`kv`, `storage`, `tuner`, and the parts of `txn` that run operations. It found no defect.
+
+| Change | Checked by reading |
+|---|---|
+| LIMIT | The lock includes the last key in both directions. A batch of index entries never exceeds the remaining limit. An error locks the whole range. |
+| `WriteTracker` | The count is read before the run, and each batch is recorded before it is visible. Large batches and snapshots mark every slot. Proposed writes and reservations are found by `has_unapplied_writes()`. The version check precedes the validation. |
+| Batched lookups | The `Version` keeps every returned row alive. A cached row cannot replace a newer write. |
+| Backfill | The chunks are adjacent. A duplicate in two concurrent chunks fails the validation of the second. Table keys start with 0x02, never with the list's tag. A cancel completes no side transaction inside the call. |
+| 512 locks a turn | Every path that ends a round which waits for its turn removes it from `yielded_ids_`. |
+| Batch sort | Equal 24-byte prefixes fall back to the whole key, and the last write wins. |
+
+The simulation had no LIMIT, so `--limit-clients` adds it. It is a flag so that the existing seeds keep
+their runs. Seeds 1 to 2,000 passed, with 151,486 scans checked. All 11 earlier planted defects are still
+caught, and so are four new ones:
+
+| Planted defect | Failing seeds of 1 to 60 |
+|---|---|
+| `limit_last_key_unlocked` | 14 |
+| `limit_descending_bound` | 14 |
+| `limit_scan_not_validated` | 45 |
+| `limit_unapplied_writes` | 42 |
+
+A script, which is not committed, ran on two real one-node sites: first with 19adfda at one and 5d58b54 at
+the other, then with 5d58b54 at both. Each site's gateway built an index on 300,000 rows under concurrent
+writes. Counts and sums through each index equalled the table's, and 1,569 LIMIT scans that were repeated
+within their transaction returned the same rows.
+
+The simulation's tables are smaller than one backfill chunk, so concurrent chunks have no test under
+faults. This review did not run ThreadSanitizer.
