@@ -136,3 +136,60 @@ deadline in a deliberately endless match.
 There were 85 reports. Both accesses of each are calls from RocksDB to `memcmp`, `delete`, `close` and the
 like. Debian's RocksDB is not instrumented, so the tool cannot see its reference counts or the guards of its
 static variables. No report has an access in the server's own code. A misuse of RocksDB's API could hide among them.
+
+## The check of 0.2.0
+
+A model that wrote neither the server nor the checker repeated the check on 1edea64, with default settings.
+It took the promises from the design, the README, the changelog and `docs/guarantees.md`. Every test that
+the last of these names exists. No run was repeated.
+
+| Cluster | Faults | Transactions: committed, aborted, unknown | Bookings | Anomalies |
+|---|---|---|---|---|
+| One machine, 8 sites | 25 | 30,683, 28,003, 102 | 2,088,335 | 0 |
+| 3 sites, rolling upgrade from 19adfda, with graceful restarts only | 21 | 7,193, 9,193, 0 | 396,210 | 0 |
+| The same, with kills, pauses, partitions and empty disks while versions mix | 23 | 8,220, 12,694, 26 | 389,043 | 0 |
+| 3 sites, beside `LIMIT` scans and schema changes | 15 | 6,168, 10,328, 18 | 128,868 | 0 |
+| Separate machines, 40 million rows a site | 17 | 38,865, 28,163, 53 | 3,708,428 | 4 `non_retryable_error`; 0 on one clock |
+| The same: 8 failovers, 3 restarts and 3 rebuilds | 14 | 31,605, 21,530, 13 | 3,458,925 | 1 `non_retryable_error`; 0 on one clock |
+
+The first run on separate machines had the previous check's 11 faults, and 6 for the deferred follower:
+each follower of one site was paused and lost power, and a leader lost power together with its site's second
+node, and at another site with the third. Those pairs were stopped with SIGSTOP first, so that they failed
+at the same instant. The slowest answer from a node without a fault took 8.0 s.
+
+**The five anomalies were the fault injector's.** It took each fault's start time from the failing node's
+clock. Four connections closed 25 ms before the recorded start of a SIGKILL, and one got 57P01 42 ms before that of
+a SIGTERM. `SELECT now()` showed those two nodes 90 and 114 ms ahead of the recorder, drifting by 1.5 ms a
+minute. Both ends of every fault record were shifted by its node's measured offset, and the same histories
+then had no anomaly. The checker is unchanged, and no excused interval became longer.
+
+**The upgrade** replaced one node at a time. With one new node a site, and again with two, leaders were
+restarted or failed, so that both versions led each site and commits crossed versions. With graceful restarts only, no
+outcome was unknown, and the only errors were retryable aborts, sold-out stocks and the stopping node's 57P01.
+
+**`LIMIT` locks and additive schema changes** are outside the checker's workload, so a temporary client
+covered them. Each transaction read the end of a chain with `ORDER BY ... LIMIT`, in either direction and by
+primary key or index, and inserted a successor at a random distance. A phantom would fork the chain; 4,481 commits
+gave no fork. Another client sent `ADD COLUMN` and `CREATE INDEX` without pause until its site failed. Of 77 changes,
+6 aborted and 6 had an unknown outcome. Columns matched the reported outcomes at every site, and counts by the new columns
+matched the tables'. From 2.6 s into each of 12 site outages, all 1,272 inserts into the changing table at
+the other sites committed. The client did not record which changes were in doubt.
+
+**Work during an outage**, counted from the first history on separate machines: from 3 s into each of four
+site outages, 64 to 69% of the transactions limited to reachable sites committed, against 56% without a fault.
+None of the 1,004 that needed the site committed. A site that was cut off committed 35 of 37 local transactions.
+
+**One miss.** After a leader was killed, its site's booking clients committed nothing for 1.04 s. The successor
+was elected after 0.55 s, and the history's clients saw a gap of 0.73 s. The longest gap also flatters the
+other failovers: a few commits came after 0.6 to 0.8 s, and usually a second gap of 0.3 to 0.4 s followed, as
+in the previous check. Its cause is still not known.
+
+**Under load**, a killed follower served again 0.37, 0.38 and 0.56 s after its start. An empty node rebuilt 1.4 GB in
+20.3, 21.4 and 26.1 s, against 6.5 to 16.2 s for 0.1.0. The two versions were not run alternately on the same data.
+
+**One machine disappeared** by itself as the outage load started, with its logs, so the cause is not known.
+It was a follower; no other server's peak resident memory exceeded 851 MiB, of at least 16 GiB. No booking
+client reported an error, and an empty replacement served after 12 s without load.
+
+**Not covered:** that `DROP USER` ends connections, full or damaged disks, connection floods and forced
+recovery. Only their own tests check them.
