@@ -80,6 +80,10 @@ The first two rows on 8 sites, 32 cores and 10 million rows a site, three altern
 | CPU, us | 716, 661, 603 | 539, 513, 484 |
 | Commits/s with Raft batches of 2 ms | | 20,309, 20,442, 20,093 |
 
+With every change, four alternations without contention gave 16,816 (a starved host), 20,507, 20,416 and 20,232/s with
+Raft batches of 3 ms, and 18,955 (likewise), 20,048, 20,598 and 19,973/s with 2.5 ms. Shorter batches lengthened p99,
+probably because 24 nodes share one disk, so 3 ms stays. Both targets remain missed, CPU by about a tenth and the rate by 0.3%.
+
 Deferring a follower had been rejected untried, because each commit would wait for one particular disk. A timeout
 of 10 ms, after which the leader sends to all, bounds that, and p99 did not move.
 
@@ -105,6 +109,10 @@ Every site's transactions visit the slowest leader, and a machine's speed change
 | A branch's round state is a separate allocation; default allocator | 48,506 |
 | With huge pages | 51,074, 51,304 |
 | With 4 arenas | 50,884; 54,032 with 1,300 clients |
+| Release 0.2.0, 1,300 clients, five runs | A, 55,116, B, 50,973, 53,236 |
+
+The rates of runs A and B were cut from the output. A's worst 5 s were 54,138/s. B acknowledged 1,071,311 bookings with
+its warm-up, against 1,089,039 and 1,103,533 in the last two runs, so it may have been just below 50,000/s.
 
 Wrong guess: the plan was to move sockets and TLS to a thread of their own, because they took 22% of the replica
 thread in a local profile. At saturation messages are large, and system calls take 5%. The thread was waiting for

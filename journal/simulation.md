@@ -46,7 +46,8 @@ aimed fault together with the dedicated clients did.
 Seeds 1 to 100,000 passed on commit acb040e: 418 simulated hours, 10.6 million commits, 690,000
 crashes, 73,000 old or empty disks and 21,000 snapshots. That took 136 minutes of CPU.
 
-The same seeds passed again on a47730e, the last change to the server in 0.1.0.
+The same seeds passed again on a47730e, the last change to the server in 0.1.0, and on 1edea64, the last
+in 0.2.0. There, seeds 1 to 20,000 also passed with `--limit-clients`.
 
 Other checks found defects that the first run had passed over:
 
