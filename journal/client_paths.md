@@ -183,3 +183,17 @@ Five alternations each, and both were reverted:
 - A lone short scan now has the worst ratio, about 0.2: the hop to a worker and back adds roughly 250 µs to a
   point read's 430. Scanning on the replica thread while it is idle would remove that, but needs a bound on
   skipped tombstones, on disk reads and on the sorting of new writes.
+
+## The table of 0.2.0
+
+With one client, most ratios to PostgreSQL were lower than in the table of 0.1.0. The released version is no
+faster on the same machine, so the cause is probably the cost of a thread wake-up, of which a read needs several. Both versions alternately, in
+operations/s, where the first run of 0.1.0 was disturbed and PostgreSQL's rate halved too:
+
+| Case | 0.1.0 | 0.2.0 |
+|---|---|---|
+| `point_read`, 1 client | 744, 1,980, 2,000 | 2,020, 2,250, 1,870 |
+| `point_read`, 64 | 11,500, 37,600, 37,600 | 36,800, 39,300, 40,600 |
+| `range_read_10`, 1 | 396, 1,230, 992 | 1,080, 1,070, 1,060 |
+| `range_read_10`, 64 | 6,810, 17,200, 14,500 | 28,000, 25,000, 24,300 |
+| `copy_to_100`, 1 | 221, 353, 328 | 420, 472, 340 |
