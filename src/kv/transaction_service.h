@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/cluster_version.h"
 #include "base/error.h"
 #include "base/ids.h"
 #include "base/time.h"
@@ -57,6 +58,8 @@ class TransactionService {
 
   virtual SiteId get_home_site() const = 0;
   virtual SiteId get_site_count() const = 0;
+  // May be too low until a round or a call has completed, such as the first read of the catalog.
+  virtual ClusterVersion get_cluster_version() const = 0;
 };
 
 }  // namespace interlock::kv

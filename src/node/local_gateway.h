@@ -5,7 +5,7 @@
 #include "node/batch_channel.h"
 #include "node/node.h"
 #include "node/replica_thread.h"
-#include "txn/gateway.h"
+#include "txn/gateway/gateway.h"
 
 namespace interlock::node {
 

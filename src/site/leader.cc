@@ -49,6 +49,9 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
       backup_(context_, log_, resources.state, resources.row_store),
       call_handler_{
           resources.options.address.node, context_, coordinator_, participant_, tuner_, backup_} {
+  // A new cluster has no nodes of an earlier release to wait for.
+  if (resources.state.is_initial())
+    log_.activate_cluster_version(resources.options.supported_version);
   context_.clock.start_at(resources.state.get_clock_bound() + 1, context_.now);
   renew_clock_bound();
   for (const TransactionId id : resources.state.list_prepared_ids())
@@ -74,6 +77,7 @@ void Leader::renew_clock_bound() {
 
 void Leader::receive_site_message(SiteId source, proto::SiteMessage message, bool is_new_leader) {
   update_time();
+  log_.activate_cluster_version(decode_cluster_version(message.cluster_version()));
   context_.clock.move_past(message.clock(), context_.now);
   renew_clock_bound();
   backup_.mark_log(message.backup_id());
@@ -83,8 +87,8 @@ void Leader::receive_site_message(SiteId source, proto::SiteMessage message, boo
   }
   if (is_new_leader) {
     send_heartbeat(source);
-    delivery_.expedite_site(source);
-    participant_.expedite_site(source);
+    delivery_.schedule_resend(source);
+    participant_.schedule_inquiries(source);
   }
   if (is_new_leader || context_.is_suspected(source)) next_sweep_time_ = context_.now;
   dispatch_message(source, message);
@@ -138,7 +142,7 @@ void Leader::receive_inquiry(SiteId source, const proto::Inquiry& inquiry) {
   const auto send_decision = [this, source, id, forward_to](bool is_committed) {
     proto::Decision& decision = *context_.outbox.get_message(source).add_decisions();
     decision.set_transaction_id(to_integer(id));
-    decision.set_is_committed(is_committed);
+    decision.set_outcome(is_committed ? proto::OUTCOME_COMMIT : proto::OUTCOME_ABORT);
     decision.set_forward_to(forward_to);
   };
   if (home_site == context_.site) {
@@ -159,6 +163,7 @@ void Leader::receive_inquiry(SiteId source, const proto::Inquiry& inquiry) {
 
 void Leader::receive_gateway_request(proto::GatewayRequest request) {
   update_time();
+  log_.activate_cluster_version(decode_cluster_version(request.cluster_version()));
   if (!request.has_call()) return coordinator_.receive_gateway_request(std::move(request));
   const SiteId site = request.call().call().site();
   const bool is_reachable = context_.is_valid_site(site) && context_.is_reachable(site);
@@ -231,6 +236,7 @@ void Leader::run_pending_work() {
 
 void Leader::sweep_timeouts() {
   next_sweep_time_ = context_.now + txn::sweep_interval;
+  log_.activate_cluster_version(resources_.supported_versions.get_cluster_version());
   update_suspected_sites();
   for (SiteId site = 1; context_.is_valid_site(site); ++site) {
     // Even an empty message keeps `site` from suspecting this one.
@@ -240,8 +246,8 @@ void Leader::sweep_timeouts() {
     if (is_reachable == ((reachable_sites_ & txn::get_site_bit(site)) != 0)) continue;
     reachable_sites_ ^= txn::get_site_bit(site);
     if (is_reachable) {
-      delivery_.expedite_site(site);
-      participant_.expedite_site(site);
+      delivery_.schedule_resend(site);
+      participant_.schedule_inquiries(site);
     }
     resources_.environment.log_event(
         fmt::format("site {} is {}", site, is_reachable ? "reachable" : "unreachable"));
@@ -287,6 +293,8 @@ void Leader::advance_tuner() {
 void Leader::send_heartbeat(SiteId site) {
   proto::SiteMessage message;
   message.mutable_heartbeat()->set_heard_sites(context_.directory.get_heard_sites(context_.now));
+  message.mutable_heartbeat()->set_site_supported_version(
+      to_integer(resources_.supported_versions.get_site_version()));
   context_.round_trip_times.stamp_heartbeat(site, context_.now, *message.mutable_heartbeat());
   *context_.outbox.get_message(site).mutable_heartbeat() = message.heartbeat();
   for (NodeId node = 1; node <= resources_.options.node_counts[site - 1]; ++node) {
@@ -312,11 +320,13 @@ void Leader::send_to_node(NodeAddress destination, StreamKind stream_kind,
   stamp_message(message);
   proto::PeerMessage envelope;
   *envelope.mutable_site() = std::move(message);
+  envelope.set_supported_version(to_integer(resources_.options.supported_version));
   resources_.environment.send_message(destination, stream_kind, envelope);
 }
 
 void Leader::stamp_message(proto::SiteMessage& message) const {
   message.set_term(context_.term);
+  message.set_cluster_version(to_integer(log_.get_cluster_version()));
   message.set_clock(context_.read_clock());
   message.set_backup_id(backup_.get_marked_id());
   message.set_watermark(coordinator_.get_watermark());

@@ -11,11 +11,12 @@
 #include "site/replica.h"
 #include "site/replicated_state.h"
 #include "site/site_call_handler.h"
+#include "site/supported_versions.h"
 #include "tuner/tuner.h"
-#include "txn/commit_delivery.h"
-#include "txn/coordinator.h"
+#include "txn/coordinator/commit_delivery.h"
+#include "txn/coordinator/coordinator.h"
 #include "txn/leader_context.h"
-#include "txn/participant.h"
+#include "txn/participant/participant.h"
 
 namespace interlock::site {
 
@@ -28,6 +29,7 @@ struct LeaderResources {
   kv::RowStore& row_store;
   kv::OperationExecutor& executor;
   const txn::SiteDirectory& directory;
+  const SupportedVersions& supported_versions;
   txn::GatewaySender send_to_gateway;
 };
 
@@ -47,6 +49,8 @@ class Leader {
   void run_pending_work();
   void send_messages();
   TimePoint get_next_deadline() const;
+
+  ClusterVersion get_cluster_version() const { return log_.get_cluster_version(); }
 
   void stop_admission(TimePoint deadline) { coordinator_.stop_admission(deadline); }
   // True if no transaction of this site is running, and every commit has been acknowledged.

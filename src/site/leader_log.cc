@@ -6,7 +6,7 @@ namespace interlock::site {
 namespace {
 
 // A large record gets an entry of its own, so that its sorted rows reach the store as one batch.
-constexpr std::size_t max_batch_bytes = std::size_t{256} << 10;
+constexpr std::size_t max_entry_bytes = std::size_t{256} << 10;
 
 std::size_t estimate_size(const proto::Record& record) {
   return record.prepare().writes().size() + record.decision().counter_writes().size() +
@@ -17,9 +17,9 @@ std::size_t estimate_size(const proto::Record& record) {
 
 void LeaderLog::append_record(proto::Record record, std::function<void()> on_applied) {
   const std::size_t byte_count = estimate_size(record);
-  if (batch_bytes_ + byte_count > max_batch_bytes) propose_records();
-  batch_bytes_ += byte_count;
-  *batch_.add_records() = std::move(record);
+  if (entry_bytes_ + byte_count > max_entry_bytes) propose_records();
+  entry_bytes_ += byte_count;
+  *entry_.add_records() = std::move(record);
   apply_callbacks_.push_back(std::move(on_applied));
 }
 
@@ -28,12 +28,19 @@ void LeaderLog::confirm_leadership(std::function<void()> on_confirmed) {
                                        std::move(on_confirmed));
 }
 
+void LeaderLog::activate_cluster_version(ClusterVersion version) {
+  if (version <= cluster_version_) return;
+  propose_records();  // Earlier records keep the format in which they were built.
+  cluster_version_ = version;
+  append_barrier(nullptr);
+}
+
 void LeaderLog::propose_records() {
   if (!has_unproposed_records()) return;
-  batch_.set_format_version(record_format_version);
-  raft_log_.propose(batch_.SerializeAsString());
-  batch_.Clear();
-  batch_bytes_ = 0;
+  entry_.set_format_version(to_integer(cluster_version_));
+  raft_log_.propose(entry_.SerializeAsString());
+  entry_.Clear();
+  entry_bytes_ = 0;
 }
 
 void LeaderLog::complete_entry(LogIndex index, std::size_t record_count) {

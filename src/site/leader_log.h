@@ -17,19 +17,23 @@ class LeaderLog final : public txn::SiteLog {
  public:
   LeaderLog(raft::ReplicatedLog& raft_log, const ReplicatedState& state,
             const kv::RowStore& row_store)
-      : raft_log_(raft_log), state_(state), row_store_(row_store) {}
+      : raft_log_(raft_log),
+        state_(state),
+        row_store_(row_store),
+        cluster_version_(state.get_cluster_version()) {}
 
   void append_record(proto::Record record, std::function<void()> on_applied) override;
   std::uint64_t get_next_record_number() const override {
     return applied_count_ + apply_callbacks_.size() + 1;
   }
   void append_acknowledgement(TransactionId id) override {
-    batch_.add_acknowledged_ids(to_integer(id));
+    entry_.add_acknowledged_ids(to_integer(id));
   }
   void confirm_leadership(std::function<void()> on_confirmed) override;
   bool is_overloaded() const override {
     return raft_log_.is_overloaded() || row_store_.is_overloaded();
   }
+  ClusterVersion get_cluster_version() const override { return cluster_version_; }
   txn::LogicalTime get_clock_bound() const override { return state_.get_clock_bound(); }
   const txn::SealedWrites* find_prepared_writes(TransactionId id) const override {
     return state_.find_prepared_writes(id);
@@ -38,7 +42,10 @@ class LeaderLog final : public txn::SiteLog {
     return state_.get_logged_status(id);
   }
 
-  bool has_unproposed_records() const { return !batch_.records().empty(); }
+  // Does nothing unless `version` is newer than the current one. Every node must support it.
+  void activate_cluster_version(ClusterVersion version);
+
+  bool has_unproposed_records() const { return !entry_.records().empty(); }
   void propose_records();
 
   std::uint64_t get_applied_count() const { return applied_count_; }
@@ -51,8 +58,9 @@ class LeaderLog final : public txn::SiteLog {
   raft::ReplicatedLog& raft_log_;
   const ReplicatedState& state_;
   const kv::RowStore& row_store_;
-  proto::RecordBatch batch_;
-  std::size_t batch_bytes_ = 0;
+  ClusterVersion cluster_version_;
+  proto::EntryPayload entry_;
+  std::size_t entry_bytes_ = 0;
   std::uint64_t applied_count_ = 0;
   LogIndex applied_index_ = 0;
   std::deque<std::function<void()>> apply_callbacks_;  // One for each unapplied record.

@@ -1,6 +1,8 @@
 #include "site/replica.h"
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <optional>
@@ -37,6 +39,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
         random_(options.seed),
         state_(row_store),
         directory_(options.address.site, options.node_counts.size()),
+        supported_versions_(options.address, options.node_counts[options.address.site - 1],
+                            options.node_counts.size(), options.supported_version),
         raft_log_(raft::create_replicated_log(
             options.raft, {options.address.node, options.node_counts[options.address.site - 1]},
             random_.draw_bits(), log_store, row_store, *this,
@@ -48,9 +52,14 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
              [this](std::string_view message) { environment_.log_event(message); }})) {}
 
   void receive_message(NodeAddress source, proto::PeerMessage message) override {
+    const ClusterVersion supported_version = decode_cluster_version(message.supported_version());
     if (source.site != options_.address.site) {
-      if (message.has_site()) receive_site_message(source, std::move(*message.mutable_site()));
-    } else if (message.has_raft()) {
+      if (message.has_site())
+        receive_site_message(source, supported_version, std::move(*message.mutable_site()));
+      return;
+    }
+    supported_versions_.record_node_version(source.node, supported_version);
+    if (message.has_raft()) {
       raft_log_->receive(source.node, std::move(*message.mutable_raft()));
     } else if (message.has_gateway_reply()) {
       send_to_local_gateway(std::move(*message.mutable_gateway_reply()));
@@ -98,18 +107,24 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     const raft::Status status = raft_log_->get_status();
     const bool has_leader =
         status.leader == options_.address.node ? leader_ != nullptr : status.leader != 0;
-    return {status, has_leader && !status.is_recovering};
+    return {status, has_leader && !status.is_recovering, state_.get_cluster_version()};
   }
 
  private:
   void apply_entry(LogIndex index, std::string_view payload) override {
     google::protobuf::Arena arena(arena_block_.data(), arena_block_.size());
-    proto::RecordBatch& batch = *ReplicatedState::parse_batch(payload, arena);
-    state_.apply_batch(batch);
-    for (const proto::Record& record : batch.records()) {
+    proto::EntryPayload& entry = *ReplicatedState::parse_entry(payload, arena);
+    const ClusterVersion previous_version = state_.get_cluster_version();
+    state_.apply_entry(entry);
+    if (state_.get_cluster_version() != previous_version) {
+      environment_.log_event(
+          fmt::format("cluster version {} is active", to_integer(state_.get_cluster_version())));
+      send_to_local_gateways({});
+    }
+    for (const proto::Record& record : entry.records()) {
       if (record.has_commit()) send_commit_reply(record.commit());
     }
-    if (leader_) leader_->on_entry_applied(index, batch.records_size());
+    if (leader_) leader_->on_entry_applied(index, entry.records_size());
   }
 
   std::string serialize_state() override { return state_.serialize_state(); }
@@ -117,8 +132,9 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
 
   void on_leadership_acquired(Term term) override {
     const LeaderResources resources{
-        options_,   environment_, *raft_log_, state_,
-        row_store_, executor_,    directory_, std::bind_front(&ReplicaImpl::send_to_gateway, this)};
+        options_,   environment_,        *raft_log_,
+        state_,     row_store_,          executor_,
+        directory_, supported_versions_, std::bind_front(&ReplicaImpl::send_to_gateway, this)};
     leader_ = std::make_unique<Leader>(resources, term, random_.draw_bits());
     announce_term(term);
     for (proto::GatewayRequest& request : std::exchange(early_requests_, {})) {
@@ -144,13 +160,34 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     if (leader_node_ == options_.address.node) early_requests_.push_back(std::move(request));
   }
 
-  void receive_site_message(NodeAddress source, proto::SiteMessage message) {
+  void receive_site_message(NodeAddress source, ClusterVersion supported_version,
+                            proto::SiteMessage message) {
     using Sender = txn::SiteDirectory::Sender;
     if (source.site < 1 || source.site > directory_.get_site_count()) return;
+    // Either side would ignore fields that the other relies on, so the sites stay disconnected.
+    if (supported_version <
+            (leader_ ? leader_->get_cluster_version() : state_.get_cluster_version()) ||
+        decode_cluster_version(message.cluster_version()) > options_.supported_version) {
+      return report_incompatible_node(source, supported_version);
+    }
     const Sender sender = directory_.record_message(source, message, environment_.get_time());
-    if (leader_ && sender != Sender::deposed_leader) {
+    if (sender == Sender::deposed_leader) return;
+    if (message.has_heartbeat()) {
+      supported_versions_.record_site_version(
+          source.site, decode_cluster_version(message.heartbeat().site_supported_version()));
+    }
+    if (leader_) {
       leader_->receive_site_message(source.site, std::move(message), sender == Sender::new_leader);
     }
+  }
+
+  void report_incompatible_node(NodeAddress source, ClusterVersion supported_version) {
+    if (!incompatible_nodes_.insert(source).second) return;
+    environment_.log_event(
+        fmt::format("ignoring site {} node {}, which supports cluster version {} where this node "
+                    "supports {}: upgrade the older one",
+                    source.site, source.node, to_integer(supported_version),
+                    to_integer(options_.supported_version)));
   }
 
   // The gateway's own node replies too, so the client gets its result even if the leader fails.
@@ -164,18 +201,25 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   }
 
   void announce_term(Term term) {
+    proto::GatewayReply reply;
+    reply.set_leader_term(term);
+    send_to_local_gateways(reply);
+  }
+
+  void send_to_local_gateways(const proto::GatewayReply& reply) {
     for (const auto& [index, incarnation] : gateway_incarnations_) {
-      proto::GatewayReply reply;
-      reply.set_gateway_index(index);
-      reply.set_incarnation(incarnation);
-      reply.set_leader_term(term);
-      environment_.send_gateway_reply(std::move(reply));
+      proto::GatewayAddress gateway;
+      gateway.set_node(options_.address.node);
+      gateway.set_index(index);
+      gateway.set_incarnation(incarnation);
+      send_to_gateway(gateway, reply);
     }
   }
 
   void send_to_gateway(const proto::GatewayAddress& gateway, proto::GatewayReply reply) {
     reply.set_gateway_index(gateway.index());
     reply.set_incarnation(gateway.incarnation());
+    reply.set_cluster_version(to_integer(state_.get_cluster_version()));
     if (gateway.node() == options_.address.node) return send_to_local_gateway(std::move(reply));
     const StreamKind stream_kind = choose_stream_kind(
         reply.has_call() ? reply.ByteSizeLong() : txn::estimate_size(reply.round().results()));
@@ -192,7 +236,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     }
   }
 
-  void send_within_site(NodeId node, StreamKind stream_kind, const proto::PeerMessage& message) {
+  void send_within_site(NodeId node, StreamKind stream_kind, proto::PeerMessage& message) {
+    message.set_supported_version(to_integer(options_.supported_version));
     environment_.send_message({options_.address.site, node}, stream_kind, message);
   }
 
@@ -215,6 +260,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   ReplicatedState state_;
   std::vector<char> arena_block_ = std::vector<char>(arena_block_bytes);  // Reused for each entry.
   txn::SiteDirectory directory_;
+  SupportedVersions supported_versions_;
+  absl::btree_set<NodeAddress> incompatible_nodes_;  // Each is reported once.
   const std::unique_ptr<raft::ReplicatedLog> raft_log_;
   std::unique_ptr<Leader> leader_;
   NodeId leader_node_ = 0;

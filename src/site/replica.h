@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "base/ids.h"
 #include "base/time.h"
 #include "kv/operation_executor.h"
@@ -27,6 +28,8 @@ struct ReplicaOptions {
   std::vector<NodeId> node_counts;  // For each site, in site order.
   raft::Options raft;
   tuner::TunerOptions tuner;
+  // The simulation lowers it to model the nodes of an earlier release.
+  ClusterVersion supported_version = latest_cluster_version;
   std::uint64_t seed = 0;  // Must differ after every restart.
 };
 
@@ -50,6 +53,7 @@ class ReplicaEnvironment {
 struct ReplicaStatus {
   raft::Status raft;
   bool is_serving = false;  // The site has a known leader and this node has caught up.
+  ClusterVersion cluster_version = ClusterVersion::v0_2;
 };
 
 // One node's share of a site: Raft, the state machine and, while it leads, the coordinator, the

@@ -14,28 +14,38 @@ void parse_versioned(std::string_view bytes, std::string_view description, Messa
   if (!message.ParseFromArray(bytes.data(), bytes.size())) {
     throw_error(error_code::data_corrupted, "a {} is malformed", description);
   }
-  if (message.format_version() != record_format_version) {
+  if (message.format_version() < 1 ||
+      message.format_version() > to_integer(latest_cluster_version)) {
     throw_error(error_code::data_corrupted,
-                "a {} has format_version={}, but this build reads only {}", description,
-                message.format_version(), record_format_version);
+                "a {} has format_version={}, but this build reads only 1 to {}", description,
+                message.format_version(), to_integer(latest_cluster_version));
   }
 }
 
-void append_batch(std::string& writes, std::string& batch) {
+void append_writes(std::string& writes, std::string& write_batch) {
   if (writes.empty()) {
-    writes = std::move(batch);
+    writes = std::move(write_batch);
   } else {
-    writes += batch;
+    writes += write_batch;
   }
 }
 
 }  // namespace
 
-proto::RecordBatch* ReplicatedState::parse_batch(std::string_view payload,
-                                                 google::protobuf::Arena& arena) {
-  auto* batch = google::protobuf::Arena::CreateMessage<proto::RecordBatch>(&arena);
-  parse_versioned(payload, "log entry", *batch);
-  return batch;
+proto::EntryPayload* ReplicatedState::parse_entry(std::string_view payload,
+                                                  google::protobuf::Arena& arena) {
+  auto* entry = google::protobuf::Arena::CreateMessage<proto::EntryPayload>(&arena);
+  parse_versioned(payload, "log entry", *entry);
+  for (const proto::Record& record : entry->records()) {
+    if (record.body_case() != proto::Record::BODY_NOT_SET) continue;
+    // Skipping a record would make this replica diverge from those that know it.
+    if (entry->format_version() != to_integer(ClusterVersion::v0_2) || record.ByteSizeLong() != 0) {
+      throw_error(error_code::data_corrupted,
+                  "a log entry with format_version={} has a record that this build does not know",
+                  entry->format_version());
+    }
+  }
+  return entry;
 }
 
 std::vector<TransactionId> ReplicatedState::list_prepared_ids() const {
@@ -56,11 +66,12 @@ void ReplicatedState::add_prepared(proto::PrepareRecord& record) {
                                                        std::move(*record.mutable_locks())};
 }
 
-void ReplicatedState::apply_batch(proto::RecordBatch& batch) {
+void ReplicatedState::apply_entry(proto::EntryPayload& entry) {
+  cluster_version_ = std::max(cluster_version_, ClusterVersion{entry.format_version()});
   std::string writes;
-  for (proto::Record& record : *batch.mutable_records()) apply_record(record, writes);
+  for (proto::Record& record : *entry.mutable_records()) apply_record(record, writes);
   if (!writes.empty()) row_store_.apply_writes(std::move(writes));
-  for (const std::uint64_t id : batch.acknowledged_ids()) {
+  for (const std::uint64_t id : entry.acknowledged_ids()) {
     unacknowledged_commits_.erase(TransactionId{id});
   }
 }
@@ -75,8 +86,8 @@ void ReplicatedState::apply_record(proto::Record& record, std::string& writes) {
       const auto prepare = prepared_.find(TransactionId{decision.transaction_id()});
       CHECK(prepare != prepared_.end());
       if (decision.is_committed()) {
-        append_batch(writes, *decision.mutable_counter_writes());
-        append_batch(writes, prepare->second.writes);
+        append_writes(writes, *decision.mutable_counter_writes());
+        append_writes(writes, prepare->second.writes);
       }
       prepared_.erase(prepare);
       break;
@@ -84,7 +95,7 @@ void ReplicatedState::apply_record(proto::Record& record, std::string& writes) {
     case proto::Record::kCommit: {
       proto::CommitRecord& commit = *record.mutable_commit();
       const TransactionId id{commit.transaction_id()};
-      append_batch(writes, *commit.mutable_writes());
+      append_writes(writes, *commit.mutable_writes());
       outcomes_.record_commit(id);
       if (commit.prepared_sites() != 0) unacknowledged_commits_[id] = commit.prepared_sites();
       break;
@@ -98,6 +109,7 @@ void ReplicatedState::apply_record(proto::Record& record, std::string& writes) {
     case proto::Record::kBackupId:
       backup_id_ = record.backup_id();
       break;
+    case proto::Record::kBarrier:
     case proto::Record::BODY_NOT_SET:
       break;
   }
@@ -110,7 +122,7 @@ proto::TransactionStatus ReplicatedState::get_logged_status(TransactionId id) co
 
 std::string ReplicatedState::serialize_state() const {
   proto::SiteState state;
-  state.set_format_version(record_format_version);
+  state.set_format_version(to_integer(cluster_version_));
   for (const TransactionId id : list_prepared_ids()) {
     proto::PrepareRecord& record = *state.add_prepared();
     record.set_transaction_id(to_integer(id));
@@ -132,6 +144,7 @@ std::string ReplicatedState::serialize_state() const {
 void ReplicatedState::restore_state(std::string_view serialized) {
   proto::SiteState state;
   parse_versioned(serialized, "checkpoint", state);
+  cluster_version_ = ClusterVersion{state.format_version()};
   prepared_.clear();
   for (proto::PrepareRecord& record : *state.mutable_prepared()) add_prepared(record);
   unacknowledged_commits_.clear();

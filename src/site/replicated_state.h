@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "base/ids.h"
 #include "kv/row_store.h"
 #include "proto/records.pb.h"
@@ -17,19 +18,16 @@
 
 namespace interlock::site {
 
-// Of log entries and checkpoints; see docs/formats.md.
-inline constexpr std::uint32_t record_format_version = 1;
-
 // The state that a site's log builds, the same on every replica: the rows, and in memory whatever
 // a new leader needs to finish earlier transactions.
 class ReplicatedState {
  public:
   explicit ReplicatedState(kv::RowStore& row_store) : row_store_(row_store) {}
 
-  // Throws Error if `payload` is malformed or of another format version.
-  static proto::RecordBatch* parse_batch(std::string_view payload, google::protobuf::Arena& arena);
-  // Moves from the prepare records and the writes of `batch`.
-  void apply_batch(proto::RecordBatch& batch);
+  // Throws Error if `payload` is malformed, or has an unknown format version or record.
+  static proto::EntryPayload* parse_entry(std::string_view payload, google::protobuf::Arena& arena);
+  // Moves from the prepare records and the writes of `entry`.
+  void apply_entry(proto::EntryPayload& entry);
 
   std::string serialize_state() const;
   void restore_state(std::string_view serialized);
@@ -41,6 +39,9 @@ class ReplicatedState {
     return unacknowledged_commits_;
   }
   proto::TransactionStatus get_logged_status(TransactionId id) const;
+  ClusterVersion get_cluster_version() const { return cluster_version_; }
+  // True until the first record of a new site is applied.
+  bool is_initial() const { return clock_bound_ == 0; }
   txn::LogicalTime get_clock_bound() const { return clock_bound_; }
   std::uint64_t get_backup_id() const { return backup_id_; }
   const proto::TunerState& get_tuner_state() const { return tuner_state_; }
@@ -53,6 +54,7 @@ class ReplicatedState {
   absl::flat_hash_map<TransactionId, txn::SealedWrites> prepared_;
   absl::btree_map<TransactionId, txn::SiteMask> unacknowledged_commits_;
   OutcomeHistory outcomes_;
+  ClusterVersion cluster_version_ = ClusterVersion::v0_2;
   txn::LogicalTime clock_bound_ = 0;
   proto::TunerState tuner_state_;
   std::uint64_t backup_id_ = 0;

@@ -135,8 +135,8 @@ void SiteCallHandler::run_call(const proto::SiteCall& call, const Callback& on_r
     return on_result(std::move(*error));
   }
   // The tuner's new state is logged in this turn. The second barrier follows it.
-  context.log.append_record({}, [&log = context.log, on_result] {
-    log.append_record({}, [on_result] { on_result(proto::TextTable()); });
+  context.log.append_barrier([&log = context.log, on_result] {
+    log.append_barrier([on_result] { on_result(proto::TextTable()); });
   });
 }
 

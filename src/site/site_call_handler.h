@@ -6,9 +6,9 @@
 #include "proto/operation.pb.h"
 #include "site/backup_source.h"
 #include "tuner/tuner.h"
-#include "txn/coordinator.h"
+#include "txn/coordinator/coordinator.h"
 #include "txn/leader_context.h"
-#include "txn/participant.h"
+#include "txn/participant/participant.h"
 
 namespace interlock::site {
 

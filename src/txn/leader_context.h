@@ -31,6 +31,9 @@ struct LeaderContext {
   // The sites that have been silent for their suspicion timeout, but are still reachable.
   SiteMask suspected_sites = 0;
 
+  bool is_version_active(ClusterVersion version) const {
+    return log.get_cluster_version() >= version;
+  }
   LogicalTime read_clock() const { return clock.read_time(now); }
   bool is_reachable(SiteId other_site) const { return directory.is_reachable(other_site, now); }
   bool is_suspected(SiteId other_site) const {

@@ -12,7 +12,7 @@ SiteDirectory::Sender SiteDirectory::record_message(NodeAddress source,
   site.term = message.term();
   site.last_heard_time = now;
   if (message.has_heartbeat()) {
-    site.hears_own_site = (message.heartbeat().heard_sites() & get_site_bit(own_site_)) != 0;
+    site.is_outbound_link_up = (message.heartbeat().heard_sites() & get_site_bit(own_site_)) != 0;
   }
   return sender;
 }
@@ -23,7 +23,7 @@ bool SiteDirectory::is_silent(SiteId site, TimePoint now) const {
 }
 
 bool SiteDirectory::is_reachable(SiteId site, TimePoint now) const {
-  return site == own_site_ || (!is_silent(site, now) && sites_[site].hears_own_site);
+  return site == own_site_ || (!is_silent(site, now) && sites_[site].is_outbound_link_up);
 }
 
 SiteMask SiteDirectory::get_heard_sites(TimePoint now) const {

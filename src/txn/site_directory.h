@@ -36,7 +36,7 @@ class SiteDirectory {
     NodeId leader = 0;
     Term term = 0;
     TimePoint last_heard_time;
-    bool hears_own_site = false;
+    bool is_outbound_link_up = false;
   };
 
   SiteId own_site_;

@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <functional>
+#include <utility>
 
+#include "base/cluster_version.h"
 #include "base/ids.h"
 #include "proto/records.pb.h"
 #include "txn/protocol.h"
@@ -16,8 +18,14 @@ class SiteLog {
  public:
   virtual ~SiteLog() = default;
 
-  // Proposes `record`. Records are numbered and applied in order, so an empty one is a barrier.
+  // Proposes `record`. Records are numbered and applied in order.
   virtual void append_record(proto::Record record, std::function<void()> on_applied) = 0;
+  // Runs `on_applied` once every record proposed before this call is applied.
+  void append_barrier(std::function<void()> on_applied) {
+    proto::Record record;
+    record.mutable_barrier();
+    append_record(std::move(record), std::move(on_applied));
+  }
   virtual std::uint64_t get_next_record_number() const = 0;
   // Notes in some later entry that every participant has acknowledged the commit of `id`.
   virtual void append_acknowledgement(TransactionId id) = 0;
@@ -26,6 +34,8 @@ class SiteLog {
   // True while the log or the row store cannot keep up with bulk writes.
   virtual bool is_overloaded() const = 0;
 
+  // Includes an activation that is only proposed, which every later record follows in the log.
+  virtual ClusterVersion get_cluster_version() const = 0;
   virtual LogicalTime get_clock_bound() const = 0;
   // Returns null unless the prepare of `id` is applied and its decision is not.
   virtual const SealedWrites* find_prepared_writes(TransactionId id) const = 0;

@@ -36,8 +36,8 @@ std::string format_site_message(const proto::SiteMessage& message) {
                         reply.round_number(), reply.clock(), reply.lease(), reply.abort().code());
   }
   for (const auto& decision : message.decisions()) {
-    text += fmt::format(" decision({:x} committed={})", decision.transaction_id(),
-                        decision.is_committed());
+    text += fmt::format(" decision({:x} outcome={})", decision.transaction_id(),
+                        proto::Outcome_Name(decision.outcome()));
   }
   for (const auto& reply : message.lease_replies()) {
     text += fmt::format(" lease({:x} until={})", reply.transaction_id(), reply.lease());

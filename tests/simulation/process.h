@@ -10,7 +10,7 @@
 #include "simulation/machine.h"
 #include "simulation/network.h"
 #include "site/replica.h"
-#include "txn/gateway.h"
+#include "txn/gateway/gateway.h"
 
 namespace interlock::simulation {
 

@@ -25,6 +25,7 @@ class FakeTransactions final : public kv::TransactionService {
                  std::function<void(Result<proto::TextTable>)> on_result) override;
   SiteId get_home_site() const override { return 1; }
   SiteId get_site_count() const override { return 3; }
+  ClusterVersion get_cluster_version() const override { return latest_cluster_version; }
 
   // Answers rounds until none is outstanding.
   void run_until_idle();

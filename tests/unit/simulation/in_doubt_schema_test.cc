@@ -31,7 +31,7 @@ class InDoubtSchemaTest : public testing::Test {
     Network& network = cluster.get_cluster().get_network();
     network.set_send_observer([&](Network::Link link, const proto::PeerMessage& message) {
       for (const proto::Decision& decision : message.site().decisions()) {
-        if (link.first.site == 3 && decision.is_committed() &&
+        if (link.first.site == 3 && decision.outcome() == proto::OUTCOME_COMMIT &&
             committed_ids.insert(decision.transaction_id()).second &&
             std::ssize(committed_ids) == commit_number) {
           cluster.isolate_site(3, outage_duration);

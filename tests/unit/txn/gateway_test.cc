@@ -1,4 +1,4 @@
-#include "txn/gateway.h"
+#include "txn/gateway/gateway.h"
 
 #include <gtest/gtest.h>
 

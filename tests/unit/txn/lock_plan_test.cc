@@ -1,4 +1,4 @@
-#include "txn/lock_plan.h"
+#include "txn/participant/lock_plan.h"
 
 #include <gmock/gmock.h>
 

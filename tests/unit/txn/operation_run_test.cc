@@ -1,4 +1,4 @@
-#include "txn/operation_run.h"
+#include "txn/participant/operation_run.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

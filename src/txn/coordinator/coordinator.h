@@ -18,10 +18,10 @@
 #include "proto/gateway.pb.h"
 #include "proto/site.pb.h"
 #include "tuner/tuner.h"
-#include "txn/commit_delivery.h"
-#include "txn/id_allocator.h"
+#include "txn/coordinator/commit_delivery.h"
+#include "txn/coordinator/id_allocator.h"
 #include "txn/leader_context.h"
-#include "txn/participant.h"
+#include "txn/participant/participant.h"
 
 namespace interlock::txn {
 

@@ -1,4 +1,4 @@
-#include "txn/held_locks.h"
+#include "txn/participant/held_locks.h"
 
 #include <absl/container/btree_map.h>
 

@@ -1,4 +1,4 @@
-#include "txn/round_executor.h"
+#include "txn/participant/round_executor.h"
 
 #include <fmt/format.h>
 
@@ -10,7 +10,7 @@
 #include "kv/text_table.h"
 #include "kv/transaction_service.h"
 #include "txn/errors.h"
-#include "txn/lock_plan.h"
+#include "txn/participant/lock_plan.h"
 
 namespace interlock::txn {
 namespace {
@@ -193,7 +193,7 @@ void RoundExecutor::run_on_worker(Branch& branch) {
   }
   // An id never gets a second branch, and a branch that exists is still at this operation.
   if (rows_.has_unapplied_writes(branch.workspace->locks)) {
-    context_.log.append_record({}, [this, id = branch.id] {
+    context_.log.append_barrier([this, id = branch.id] {
       if (Branch* waiting = find_branch(branches_, id)) run_on_worker(*waiting);
     });
     return;

@@ -1,4 +1,4 @@
-#include "txn/round_encoding.h"
+#include "txn/gateway/round_encoding.h"
 
 #include "base/check.h"
 

@@ -1,4 +1,4 @@
-#include "txn/write_buffer.h"
+#include "txn/participant/write_buffer.h"
 
 #include <utility>
 

@@ -12,11 +12,11 @@
 #include "lock/lock_table.h"
 #include "proto/records.pb.h"
 #include "proto/site.pb.h"
-#include "txn/branch.h"
-#include "txn/committed_rows.h"
-#include "txn/duplicate_filter.h"
 #include "txn/leader_context.h"
-#include "txn/round_executor.h"
+#include "txn/participant/branch.h"
+#include "txn/participant/committed_rows.h"
+#include "txn/participant/duplicate_filter.h"
+#include "txn/participant/round_executor.h"
 
 namespace interlock::txn {
 
@@ -49,7 +49,7 @@ class Participant final : private RoundExecutor::Listener {
   // Expires leases and inquires about overdue decisions. Call it every sweep_interval.
   void sweep_timeouts();
   // Makes the inquiries about the transactions of `home_site` due.
-  void expedite_site(SiteId home_site);
+  void schedule_inquiries(SiteId home_site);
 
   const RoundExecutor& get_round_executor() const { return rounds_; }
   std::size_t get_lock_count() const { return lock_table_.get_total_lock_count(); }

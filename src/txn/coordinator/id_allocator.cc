@@ -1,4 +1,4 @@
-#include "txn/id_allocator.h"
+#include "txn/coordinator/id_allocator.h"
 
 #include "base/check.h"
 #include "kv/transaction_service.h"

@@ -8,9 +8,9 @@
 
 #include "base/error.h"
 #include "kv/operation_executor.h"
-#include "txn/committed_rows.h"
-#include "txn/held_locks.h"
-#include "txn/write_buffer.h"
+#include "txn/participant/committed_rows.h"
+#include "txn/participant/held_locks.h"
+#include "txn/participant/write_buffer.h"
 
 namespace interlock::txn {
 

@@ -9,7 +9,7 @@
 #include <string_view>
 
 #include "kv/row_store.h"
-#include "txn/held_locks.h"
+#include "txn/participant/held_locks.h"
 
 namespace interlock::txn {
 

@@ -1,4 +1,4 @@
-#include "txn/participant.h"
+#include "txn/participant/participant.h"
 
 #include <algorithm>
 #include <memory>
@@ -128,6 +128,7 @@ void Participant::send_abort_to_participants(const Branch& branch) {
     proto::Decision& decision = *context_.outbox.get_message(site).add_decisions();
     decision.set_transaction_id(to_integer(branch.id));
     decision.set_serial(branch.serial);
+    decision.set_outcome(proto::OUTCOME_ABORT);
   }
 }
 
@@ -192,7 +193,7 @@ LogicalTime Participant::extend_lease(Branch& branch) {
 
 void Participant::receive_lease_request(const proto::LeaseRequest& request) {
   if (context_.read_clock() <= context_.log.get_clock_bound()) return send_lease_reply(request);
-  context_.log.append_record({}, [this, request] { send_lease_reply(request); });
+  context_.log.append_barrier([this, request] { send_lease_reply(request); });
 }
 
 void Participant::send_lease_reply(const proto::LeaseRequest& request) {
@@ -211,17 +212,23 @@ void Participant::send_lease_reply(const proto::LeaseRequest& request) {
 
 void Participant::receive_decision(const proto::Decision& decision) {
   const TransactionId id{decision.transaction_id()};
+  const bool is_commit = decision.outcome() == proto::OUTCOME_COMMIT;
   Branch* branch = find_branch(branches_, id);
   if (branch == nullptr) {
     duplicate_filters_[get_home_site(id)].record_end(id, decision.serial());
     // A deposed leader may never have seen the prepare.
-    if (decision.is_committed()) {
+    if (is_commit) {
       context_.log.confirm_leadership([this, id] { acknowledge_commit(id); });
     }
   } else if (branch->state == State::prepared) {
-    decide_prepared(*branch, decision.is_committed());
+    CHECK(decision.outcome() != proto::OUTCOME_RELEASE);
+    decide_prepared(*branch, is_commit);
+  } else if (branch->state == State::committing) {
+    CHECK(is_commit);
+    end_branch(*branch, true);
   } else if (branch->state != State::decided) {
-    end_branch(*branch, branch->state == State::committing);
+    // It has not voted, so it has no writes in any commit.
+    end_branch(*branch, false);
   }
 }
 
@@ -314,7 +321,7 @@ void Participant::sweep_timeouts() {
   rounds_.sweep_timeouts();
 }
 
-void Participant::expedite_site(SiteId home_site) {
+void Participant::schedule_inquiries(SiteId home_site) {
   for (const auto& [id, branch] : branches_) {
     if (get_home_site(id) == home_site) branch->next_inquiry_time = context_.now;
   }

@@ -1,4 +1,4 @@
-#include "txn/row_prefetcher.h"
+#include "txn/participant/row_prefetcher.h"
 
 #include <optional>
 #include <string>

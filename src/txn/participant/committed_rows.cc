@@ -1,4 +1,4 @@
-#include "txn/committed_rows.h"
+#include "txn/participant/committed_rows.h"
 
 #include <algorithm>
 

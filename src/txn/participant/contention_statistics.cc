@@ -1,4 +1,4 @@
-#include "txn/contention_statistics.h"
+#include "txn/participant/contention_statistics.h"
 
 #include <algorithm>
 #include <ranges>

@@ -1,4 +1,4 @@
-#include "txn/gateway.h"
+#include "txn/gateway/gateway.h"
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
@@ -13,8 +13,8 @@
 #include "base/random.h"
 #include "kv/error_conversion.h"
 #include "txn/errors.h"
+#include "txn/gateway/round_encoding.h"
 #include "txn/protocol.h"
-#include "txn/round_encoding.h"
 
 namespace interlock::txn {
 namespace {
@@ -51,9 +51,11 @@ class GatewayImpl final : public Gateway {
 
   SiteId get_home_site() const override { return options_.address.site; }
   SiteId get_site_count() const override { return options_.site_count; }
+  ClusterVersion get_cluster_version() const override { return cluster_version_; }
 
   void receive_reply(proto::GatewayReply reply) override {
     if (reply.incarnation() != address_.incarnation()) return;
+    cluster_version_ = std::max(cluster_version_, decode_cluster_version(reply.cluster_version()));
     switch (reply.body_case()) {
       case proto::GatewayReply::kRound:
         return receive_round_reply(*reply.mutable_round());
@@ -156,6 +158,7 @@ class GatewayImpl final : public Gateway {
   proto::GatewayRequest make_request() const {
     proto::GatewayRequest request;
     *request.mutable_gateway() = address_;
+    request.set_cluster_version(to_integer(cluster_version_));
     return request;
   }
 
@@ -387,6 +390,7 @@ class GatewayImpl final : public Gateway {
   Random random_;
   proto::GatewayAddress address_;
   Term term_ = 0;
+  ClusterVersion cluster_version_ = ClusterVersion::v0_2;
   Duration mean_backoff_ = initial_backoff;
 
   TransactionId first_id_{};

@@ -15,7 +15,7 @@
 #include "base/time.h"
 #include "lock/lock_table.h"
 #include "proto/site.pb.h"
-#include "txn/operation_run.h"
+#include "txn/participant/operation_run.h"
 #include "txn/protocol.h"
 #include "txn/sealed_writes.h"
 

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "proto/operation.pb.h"
-#include "txn/branch.h"
+#include "txn/participant/branch.h"
 
 namespace interlock::txn {
 

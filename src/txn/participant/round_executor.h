@@ -13,11 +13,11 @@
 #include "base/error.h"
 #include "kv/operation_executor.h"
 #include "lock/lock_table.h"
-#include "txn/branch.h"
-#include "txn/committed_rows.h"
-#include "txn/contention_statistics.h"
 #include "txn/leader_context.h"
-#include "txn/row_prefetcher.h"
+#include "txn/participant/branch.h"
+#include "txn/participant/committed_rows.h"
+#include "txn/participant/contention_statistics.h"
+#include "txn/participant/row_prefetcher.h"
 
 namespace interlock::txn {
 

@@ -1,4 +1,4 @@
-#include "txn/commit_delivery.h"
+#include "txn/coordinator/commit_delivery.h"
 
 #include <bit>
 
@@ -14,7 +14,7 @@ void CommitDelivery::send_commit(TransactionId id, Delivery& delivery) {
     proto::Decision& decision =
         *context_.outbox.get_message(std::countr_zero(sites)).add_decisions();
     decision.set_transaction_id(to_integer(id));
-    decision.set_is_committed(true);
+    decision.set_outcome(proto::OUTCOME_COMMIT);
   }
 }
 
@@ -33,7 +33,7 @@ void CommitDelivery::sweep_timeouts() {
   }
 }
 
-void CommitDelivery::expedite_site(SiteId site) {
+void CommitDelivery::schedule_resend(SiteId site) {
   for (auto& [id, delivery] : deliveries_) {
     if ((delivery.pending_sites & get_site_bit(site)) != 0) delivery.resend_time = context_.now;
   }

@@ -1,4 +1,4 @@
-#include "txn/coordinator.h"
+#include "txn/coordinator/coordinator.h"
 
 #include <algorithm>
 #include <utility>
@@ -134,8 +134,7 @@ void Coordinator::resolve_status(TransactionId id,
     const Transaction* transaction = find_transaction(id);
     if (transaction != nullptr && transaction->phase == Phase::committing) {
       // A follower may have applied the record, and acknowledged the commit, before this node.
-      return context_.log.append_record({},
-                                        std::bind_front(on_status, proto::TRANSACTION_COMMITTED));
+      return context_.log.append_barrier(std::bind_front(on_status, proto::TRANSACTION_COMMITTED));
     }
     if (transaction != nullptr || ids_.is_future_id(id)) {
       return on_status(proto::TRANSACTION_PENDING);
@@ -378,7 +377,7 @@ bool Coordinator::check_leases(Transaction& transaction) {
   // The home site's lease is its bound, even if the transaction has no locks here: a later leader
   // may report it as aborted, and the participants then release it at that leader's clock.
   if (transaction.timestamp <= context_.log.get_clock_bound()) return is_within_leases;
-  context_.log.append_record({}, [this, id = transaction.id] {
+  context_.log.append_barrier([this, id = transaction.id] {
     if (Transaction* waiting = find_transaction(id)) try_finish_round(*waiting);
   });
   return false;
@@ -446,6 +445,14 @@ void Coordinator::end_transaction(Transaction& transaction, AttemptOutcome outco
     proto::Decision& decision = *context_.outbox.get_message(site.site).add_decisions();
     decision.set_transaction_id(to_integer(transaction.id));
     decision.set_serial(transaction.serial);
+    if (!is_committed) {
+      decision.set_outcome(proto::OUTCOME_ABORT);
+    } else if (site.has_writes) {
+      decision.set_outcome(proto::OUTCOME_COMMIT);
+    } else {
+      decision.set_outcome(context_.is_version_active(ClusterVersion::v0_3) ? proto::OUTCOME_RELEASE
+                                                                            : proto::OUTCOME_ABORT);
+    }
   }
   if (is_committed) {
     ++statistics_.commit_count;

@@ -1,4 +1,4 @@
-#include "txn/operation_run.h"
+#include "txn/participant/operation_run.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>

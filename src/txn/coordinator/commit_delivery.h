@@ -17,7 +17,7 @@ class CommitDelivery {
   // Resends the commits whose acknowledgement is overdue.
   void sweep_timeouts();
   // Makes the next sweep resend every commit that `site` has not acknowledged.
-  void expedite_site(SiteId site);
+  void schedule_resend(SiteId site);
 
   bool empty() const { return deliveries_.empty(); }
 

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <vector>
+
+#include "base/cluster_version.h"
+#include "base/ids.h"
+
+namespace interlock::site {
+
+// What one node has heard of the cluster versions that the others support. A node or site that has
+// not been heard counts as supporting only the first version, so an upgrade waits for every node.
+class SupportedVersions {
+ public:
+  SupportedVersions(NodeAddress own_address, std::size_t node_count, std::size_t site_count,
+                    ClusterVersion own_version)
+      : by_node_(node_count, ClusterVersion::v0_2), by_site_(site_count, ClusterVersion::v0_2) {
+    record_node_version(own_address.node, own_version);
+    record_site_version(own_address.site, own_version);
+  }
+
+  // For a node of this site.
+  void record_node_version(NodeId node, ClusterVersion version) {
+    if (node >= 1 && node <= by_node_.size()) by_node_[node - 1] = version;
+  }
+  // `version` is what get_site_version() returned at the leader of `site`.
+  void record_site_version(SiteId site, ClusterVersion version) { by_site_[site - 1] = version; }
+
+  // Return the newest version that all nodes of this site, and of the cluster, support.
+  ClusterVersion get_site_version() const { return std::ranges::min(by_node_); }
+  ClusterVersion get_cluster_version() const {
+    return std::min(get_site_version(), std::ranges::min(by_site_));
+  }
+
+ private:
+  std::vector<ClusterVersion> by_node_;
+  std::vector<ClusterVersion> by_site_;
+};
+
+}  // namespace interlock::site
