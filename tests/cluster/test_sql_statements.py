@@ -82,7 +82,8 @@ def comparison(private_cluster, postgresql, table_name):
 
 
 @pytest.mark.parametrize("is_simple", [True, False], ids=["simple", "extended"])
-@pytest.mark.parametrize("name", ["select", "join", "write", "ddl", "routine", "array"])
+@pytest.mark.parametrize("name", ["select", "join", "write", "ddl", "routine", "routine_binding",
+                                  "array"])
 def test_script_has_the_results_of_postgresql(comparison, name, is_simple):
     comparison.run_script(f"{name}.sql", is_simple)
     comparison.assert_no_differences()

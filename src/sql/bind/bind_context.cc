@@ -46,12 +46,38 @@ std::shared_ptr<const Table> BindContext::get_table(const PgQuery__RangeVar& rel
       throw_error(error_code::wrong_object_type, "\"{}\" is a read-only system view",
                   relation.relname);
     }
-    if (auto table = catalog.find_table(get_relation_name(relation))) return table;
+    const std::string name(get_relation_name(relation));
+    if (recorded_bindings != nullptr) recorded_bindings->relations[name].current_name = name;
+    if (auto table = catalog.find_table(
+            stored_bindings != nullptr ? stored_bindings->relations.at(name).current_name : name)) {
+      return table;
+    }
     throw_error(error_code::undefined_table, "relation \"{}\" does not exist", relation.relname);
   } catch (Error& error) {
     set_position(error, relation.location);
     throw;
   }
+}
+
+ScopeRange BindContext::make_range(const PgQuery__RangeVar& relation, const Table& table,
+                                   std::uint32_t first_column) const {
+  ScopeRange range = make_table_range(
+      table, relation.alias != nullptr ? relation.alias->aliasname : relation.relname,
+      first_column);
+  if (stored_bindings != nullptr) {
+    range.columns.clear();
+    for (const auto& [position, name] : stored_bindings->relations.at(relation.relname).columns) {
+      range.columns.push_back({name, first_column + position, table.columns[position].type});
+    }
+  }
+  if (recorded_bindings == nullptr) return range;
+  for (ScopeColumn& column : range.columns) {
+    column.record_use = [bindings = recorded_bindings, &relation, name = column.name,
+                         position = column.index - first_column] {
+      bindings->relations[relation.relname].columns[position] = name;
+    };
+  }
+  return range;
 }
 
 std::vector<OuterReference> BindContext::bind_inside(const Scope& scope,
@@ -68,6 +94,7 @@ std::optional<Expression> BindContext::bind_outer_column(std::string_view range_
   for (auto outer = outer_scopes.rbegin(); outer != outer_scopes.rend(); ++outer) {
     const ScopeColumn* column = outer->scope->find_column(range_name, name);
     if (column == nullptr) continue;
+    use_column(*column);
     ++outer_reference_count;
     std::vector<OuterReference>& references = outer->references;
     auto reference = std::ranges::find(references, column->index, &OuterReference::column);

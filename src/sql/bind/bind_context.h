@@ -12,6 +12,7 @@
 #include "sql/bind/system_objects.h"
 #include "sql/catalog/catalog.h"
 #include "sql/parse/nodes.h"
+#include "sql/types/environment.h"
 
 namespace interlock::sql {
 
@@ -44,6 +45,9 @@ struct BindContext {
   void set_position(Error& error, int location) const;
   // Throws Error if there is no such table.
   std::shared_ptr<const Table> get_table(const PgQuery__RangeVar& relation) const;
+  // Returns the columns of `table`, which `relation` names, that the text can see.
+  ScopeRange make_range(const PgQuery__RangeVar& relation, const Table& table,
+                        std::uint32_t first_column = 0) const;
   // Returns nullptr unless `relation` names a virtual table.
   const VirtualTable* find_virtual_table(const PgQuery__RangeVar& relation) const;
   // Calls `bind_nested` with `scope` as an outer scope, and returns the columns of it that were
@@ -67,6 +71,12 @@ struct BindContext {
   std::vector<OuterScope> outer_scopes;  // The innermost last.
   std::size_t outer_reference_count = 0;
   bool is_write = false;
+  bool has_volatile_call = false;
+
+  // For the body of a routine: the bindings to apply, or those to record while it is defined.
+  const NameBindings* stored_bindings = nullptr;
+  NameBindings* recorded_bindings = nullptr;
+  std::optional<Environment> literal_environment;
 };
 
 // Throws Error for an unknown or unsupported type.

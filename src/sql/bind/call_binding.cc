@@ -21,16 +21,24 @@ Expression ExpressionBinder::bind_call(const PgQuery__FuncCall& call) {
     return make_column(0, (*clause_.series)->first.type);
   }
   if (!is_statement_level_function(context_, name, call.n_args)) {
-    return make_call(name, bind_list({call.args, call.n_args}));
+    Expression result = make_call(name, bind_list({call.args, call.n_args}));
+    context_.has_volatile_call |= is_volatile(result);
+    return result;
   }
 
   const bool was_write = std::exchange(context_.is_write, false);
+  const bool had_volatile_call = std::exchange(context_.has_volatile_call, false);
   BoundStatement query;
   auto references =
       context_.bind_inside(scope_, [&] { query = bind_function_call(context_, call); });
   refuse_if(context_.is_write && !clause_.is_evaluated_once,
             "calling a function that writes, other than as SELECT f(...) or in FROM,");
+  refuse_if((context_.has_volatile_call || name == "set_config") && !clause_.is_evaluated_once,
+            "calling this volatile function, other than as SELECT f(...) or in FROM,");
+  refuse_if(clause_.name == "RETURNING" && std::holds_alternative<BoundRoutineCall>(query.body),
+            "a SQL function in RETURNING");
   context_.is_write |= was_write;
+  context_.has_volatile_call |= had_volatile_call;
   const auto* routine_call = std::get_if<BoundRoutineCall>(&query.body);
   refuse_if(query.columns.size() > 1 || (routine_call != nullptr && routine_call->returns_set),
             "calling a function that returns a set or several columns outside FROM");
@@ -65,7 +73,9 @@ Expression ExpressionBinder::bind_aggregate(std::string_view name, const PgQuery
             "an aggregate over only the columns of an enclosing query");
   std::vector<Aggregate>& aggregates = *clause_.aggregates;
   check_target_count(aggregates.size());
-  const std::size_t index = std::ranges::find(aggregates, aggregate) - aggregates.begin();
+  const std::size_t index = is_volatile(aggregate.argument)
+                                ? aggregates.size()
+                                : std::ranges::find(aggregates, aggregate) - aggregates.begin();
   if (index == aggregates.size()) aggregates.push_back(std::move(aggregate));
   return make_column(first_aggregate_column + index, aggregates[index].type);
 }

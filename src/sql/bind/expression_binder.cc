@@ -4,6 +4,7 @@
 #include <charconv>
 #include <limits>
 
+#include "sql/expression/evaluator.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/types/text_format.h"
 
@@ -52,6 +53,15 @@ void check_target_count(std::size_t count) {
   if (count <= max_target_count) return;
   throw_error(error_code::too_many_columns, "target lists can have at most {} entries",
               max_target_count);
+}
+
+Expression convert_literals(Expression expression, Environment& environment) {
+  rewrite_nodes(expression, [&](Expression& node) {
+    if (node.kind == ExpressionKind::cast && node.arguments.front().type.id == TypeId::unknown) {
+      fold_constants(node, {.environment = environment});
+    }
+  });
+  return expression;
 }
 
 bool contains_aggregate(const Expression& expression) {
@@ -168,7 +178,7 @@ Expression ExpressionBinder::bind_column(const PgQuery__ColumnRef& reference) {
   const std::string_view range_name =
       fields.size() == 1 ? "" : get_object_name(fields.first(fields.size() - 1));
   if (const ScopeColumn* column = scope_.find_column(range_name, name)) {
-    return make_column(column->index, column->type);
+    return use_column(*column);
   }
   if (scope_.find_range(range_name) == nullptr) {
     if (auto outer_column = context_.bind_outer_column(range_name, name)) return *outer_column;
@@ -244,6 +254,9 @@ Expression ExpressionBinder::bind_case(const PgQuery__CaseExpr& expression) {
 }
 
 Expression ExpressionBinder::infer_parameters(Expression expression) {
+  if (context_.literal_environment) {
+    expression = convert_literals(std::move(expression), *context_.literal_environment);
+  }
   if (context_.parameter_types.empty()) return expression;
   visit_nodes(expression, [&](const Expression& node) {
     if (node.kind != ExpressionKind::parameter || node.type.id == TypeId::unknown ||

@@ -19,6 +19,10 @@ inline constexpr std::uint32_t first_aggregate_column = std::uint32_t{1} << 30;
 // Bounds each list of result columns, sort keys, group keys and aggregates. Throws Error.
 void check_target_count(std::size_t count);
 
+// Converts literals now, so that a stored expression does not depend on a later session's time
+// zone.
+Expression convert_literals(Expression expression, Environment& environment);
+
 // True if `expression` has an aggregate whose grouping is not resolved yet.
 bool contains_aggregate(const Expression& expression);
 

@@ -21,6 +21,7 @@ void apply_alias(const PgQuery__Alias* alias, ScopeRange& range) {
                 range.columns.size(), alias->n_colnames);
   }
   for (std::size_t index = 0; index < alias->n_colnames; ++index) {
+    use_column(range.columns[index]);
     range.columns[index].name = get_string(*alias->colnames[index]);
   }
 }
@@ -108,7 +109,7 @@ class FromBinder {
     const std::shared_ptr<const Table> table = context_.get_table(relation);
     const char* name = relation.alias != nullptr ? relation.alias->aliasname : relation.relname;
     return add_item(BoundTable{table, name}, table->columns.size(),
-                    make_table_range(*table, name, next_column_), relation.alias);
+                    context_.make_range(relation, *table, next_column_), relation.alias);
   }
 
   FromClause bind_function(const PgQuery__RangeFunction& range) {
@@ -134,7 +135,7 @@ class FromBinder {
     const bool was_write = std::exchange(context_.is_write, false);
     BoundStatement statement = bind_function_call(context_, call);
     refuse_if(context_.is_write && !allows_writes_,
-              "calling a function that writes in a join or subquery");
+              "calling a function that writes in a join or subquery, or with WHERE or LIMIT,");
     context_.is_write |= was_write;
     if (statement.columns.front().name == name) statement.columns.front().name = column_name;
     return add_statement(std::move(statement), name, range.alias);
@@ -154,9 +155,13 @@ class FromBinder {
     for (const std::string_view name : get_strings({node.using_clause, node.n_using_clause})) {
       const ScopeColumn left_column = get_using_column(left.scope, name, "left");
       const ScopeColumn right_column = get_using_column(right.scope, name, "right");
-      conditions.push_back(make_call("=", make_column(left_column.index, left_column.type),
-                                     make_column(right_column.index, right_column.type)));
-      merged_columns.push_back(left_column);
+      conditions.push_back(make_call("=", use_column(left_column), use_column(right_column)));
+      const bool has_left_type =
+          find_common_type(std::array{left_column.type, right_column.type}, "JOIN/USING").id ==
+          left_column.type.id;
+      refuse_if(!has_left_type && node.jointype == PG_QUERY__JOIN_TYPE__JOIN_LEFT,
+                "LEFT JOIN with a USING column of a narrower type on the left");
+      merged_columns.push_back(has_left_type ? left_column : right_column);
       const auto has_name = [&](const ScopeColumn& column) { return column.name == name; };
       std::erase_if(left.scope.columns, has_name);
       std::erase_if(right.scope.columns, has_name);

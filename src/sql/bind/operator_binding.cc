@@ -97,16 +97,19 @@ Expression ExpressionBinder::compare_rows(std::string_view name, NodeList left, 
   }
   refuse_if(name != "<" && name != "<=" && name != ">" && name != ">=",
             "this operator on row constructors");
+  const bool was_evaluated_once = std::exchange(clause_.is_evaluated_once, false);
   // (a, b) > (x, y) is a > x OR (a = x AND b > y): each alternative is one range of a key.
   for (std::size_t index = 0; index < left.size(); ++index) {
     std::vector<Expression> conjuncts;
     conjuncts.reserve(index + 1);
     for (std::size_t equal_index = 0; equal_index < index; ++equal_index) {
       conjuncts.push_back(compare_field("=", equal_index));
+      refuse_if(is_volatile(conjuncts.back()), "a volatile function in a row comparison");
     }
     conjuncts.push_back(compare_field(index + 1 == left.size() ? name : name.substr(0, 1), index));
     operands.push_back(make_and(std::move(conjuncts)));
   }
+  clause_.is_evaluated_once = was_evaluated_once;
   return make_or(std::move(operands));
 }
 

@@ -136,13 +136,20 @@ std::vector<Expression> bind_results(const Signature& signature,
 
 // Returns a call with everything but its routine and arguments.
 BoundRoutineCall bind_body(BindContext& caller, const PgQuery__CreateFunctionStmt& node,
-                           const Signature& signature) {
+                           const Signature& signature, const NameBindings* stored_bindings,
+                           NameBindings* recorded_bindings = nullptr) {
   refuse_if(std::ranges::count(caller.routine_names, signature.name) != 0, "a recursive routine");
   if (caller.routine_names.size() == max_call_depth) {
     throw_error(error_code::statement_too_complex, "routine calls exceed max_call_depth={}",
                 max_call_depth);
   }
   BindContext context{caller.catalog, caller.system_objects, caller.budget};
+  context.stored_bindings = stored_bindings;
+  context.recorded_bindings = recorded_bindings;
+  if (stored_bindings != nullptr && !stored_bindings->time_zone.empty()) {
+    context.literal_environment = {find_time_zone(stored_bindings->time_zone).value(),
+                                   stored_bindings->timestamp};
+  }
   context.routine_names = caller.routine_names;
   context.routine_names.push_back(signature.name);
   for (const RoutineParameter& parameter : signature.parameters) {
@@ -165,6 +172,7 @@ BoundRoutineCall bind_body(BindContext& caller, const PgQuery__CreateFunctionStm
   }
   refuse_if(context.is_write && !signature.allows_writes, "writing in a non-volatile function");
   caller.is_write |= context.is_write;
+  caller.has_volatile_call |= context.has_volatile_call;
   call.slot_count = context.get_slot_count();
   call.results = bind_results(signature, call.body);
   return call;
@@ -213,11 +221,14 @@ BoundStatement bind_routine_call(BindContext& context, const PgQuery__FuncCall& 
   const std::vector<ParsedStatement> definition = parse_query(routine->definition);
   const PgQuery__CreateFunctionStmt& node = *definition.front().node->create_function_stmt;
   const Signature signature = bind_signature(node);
-  BoundRoutineCall bound_call = bind_body(context, node, signature);
+  BoundRoutineCall bound_call =
+      bind_body(context, node, signature, routine->bindings ? &*routine->bindings : nullptr);
+  if (context.recorded_bindings != nullptr)
+    context.recorded_bindings->routines.insert(routine->name);
   bound_call.routine = routine;
   bound_call.arguments = std::move(arguments);
   statement.columns = signature.results;
-  // There is no type void. Its text form is an empty string.
+  // There is no type void. Its value is NULL.
   if (!is_procedure && statement.columns.empty())
     statement.columns = {{routine->name, TypeId::text}};
   statement.body = std::move(bound_call);
@@ -266,8 +277,11 @@ Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunct
       context.system_objects.find_function(name, signature.parameters.size()) != nullptr) {
     throw_error(error_code::duplicate_function, "\"{}\" is the name of a built-in function", name);
   }
-  bind_body(context, node, signature);
-  return {name, node.is_procedure != 0, std::move(signature.parameters), std::string(text)};
+  std::optional<NameBindings> bindings;
+  if (node.sql_body != nullptr) bindings.emplace();
+  bind_body(context, node, signature, nullptr, bindings ? &*bindings : nullptr);
+  return {name, node.is_procedure != 0, std::move(signature.parameters), std::string(text),
+          std::move(bindings)};
 }
 
 }  // namespace interlock::sql

@@ -2,9 +2,15 @@
 
 #include <algorithm>
 
+#include "sql/expression/expression_builder.h"
 #include "sql/parse/nodes.h"
 
 namespace interlock::sql {
+
+Expression use_column(const ScopeColumn& column) {
+  if (column.record_use) column.record_use();
+  return make_column(column.index, column.type);
+}
 
 const ScopeRange* Scope::find_range(std::string_view name) const {
   const auto range = std::ranges::find(ranges, name, &ScopeRange::name);

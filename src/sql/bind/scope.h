@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -14,7 +15,12 @@ struct ScopeColumn {
   std::string name;
   std::uint32_t index = 0;
   Type type;
+  // While a routine is being defined: where use_column() records its use of a table's column.
+  std::function<void()> record_use;
 };
+
+// Returns the value of `column`.
+Expression use_column(const ScopeColumn& column);
 
 // A table, view, subquery or function in FROM, under its name or alias.
 struct ScopeRange {

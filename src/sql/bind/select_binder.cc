@@ -68,8 +68,9 @@ class SelectBinder {
       : context_(context), node_(node), options_(options) {}
 
   BoundStatement bind_select() {
-    from_ = bind_from(context_, {node_.from_clause, node_.n_from_clause}, statement_.subqueries,
-                      !options_.is_nested);
+    from_ = bind_from(
+        context_, {node_.from_clause, node_.n_from_clause}, statement_.subqueries,
+        !options_.is_nested && node_.where_clause == nullptr && node_.limit_count == nullptr);
     if (from_.item) select_.correlated.first_column = from_.item->column_count;
     check_target_count(std::max(node_.n_sort_clause, node_.n_group_clause));
     bind_select_list();
@@ -247,7 +248,7 @@ void bind_targets(ExpressionBinder& binder, const Scope& scope, NodeList targets
     const PgQuery__ResTarget& target = *node->res_target;
     if (const std::vector<ScopeColumn>* star_columns = find_star_columns(scope, *target.val)) {
       for (const ScopeColumn& column : *star_columns) {
-        outputs.push_back(make_column(column.index, column.type));
+        outputs.push_back(use_column(column));
         columns.push_back({column.name, column.type});
       }
     } else {

@@ -41,8 +41,7 @@ class WriteBinder {
       : context_(context) {
     refuse_if(with_clause != nullptr, "WITH");
     table_ = context.get_table(relation);
-    const char* name = relation.alias != nullptr ? relation.alias->aliasname : relation.relname;
-    scope_ = make_scope(make_table_range(*table_, name));
+    scope_ = make_scope(context.make_range(relation, *table_));
     definition_.kind = kind;
     context.is_write = true;
   }
@@ -73,6 +72,9 @@ class WriteBinder {
     }
     targets_ = resolve_columns(*table_, names);
     has_column_list_ = !names.empty();
+    std::erase_if(targets_, [&](std::uint32_t position) {
+      return std::ranges::count(scope_.columns, position, &ScopeColumn::index) == 0;
+    });
 
     BoundInsert insert{.table = table_};
     if (node.select_stmt == nullptr) {
@@ -95,6 +97,10 @@ class WriteBinder {
     return {context_, scope, {clause_name, &statement_.subqueries}};
   }
 
+  void record_use(std::uint32_t position) const {
+    use_column(*std::ranges::find(scope_.columns, position, &ScopeColumn::index));
+  }
+
   void bind_returning(NodeList targets) {
     ExpressionBinder binder = make_binder(scope_, "RETURNING");
     bind_targets(binder, scope_, targets, {}, definition_.outputs, statement_.columns);
@@ -104,6 +110,7 @@ class WriteBinder {
     ExpressionBinder binder = make_binder(scope, "UPDATE");
     for (const Node* node : targets) {
       const std::uint32_t position = resolve_column(*table_, get_target_name(*node->res_target));
+      record_use(position);
       const Column& column = table_->columns[position];
       if (std::ranges::count(definition_.assignments, position, &Assignment::column) != 0) {
         throw_error(error_code::syntax_error, "multiple assignments to same column \"{}\"",
@@ -140,6 +147,7 @@ class WriteBinder {
     if (value_count > targets_.size()) {
       throw_error(error_code::syntax_error, "INSERT has more expressions than target columns");
     }
+    for (std::size_t index = 0; index < value_count; ++index) record_use(targets_[index]);
     if (value_count < targets_.size() && has_column_list_) {
       throw_error(error_code::syntax_error, "INSERT has more target columns than expressions");
     }
@@ -198,7 +206,9 @@ class WriteBinder {
     }
     definition_.conflict_action = ConflictAction::do_update;
     Scope scope = scope_;
-    scope.append(make_scope(make_table_range(*table_, "excluded", table_->columns.size())));
+    ScopeRange excluded{"excluded", scope_.columns};
+    for (ScopeColumn& column : excluded.columns) column.index += table_->columns.size();
+    scope.append(make_scope(std::move(excluded)));
     bind_assignments(scope, {clause.target_list, clause.n_target_list});
     if (clause.where_clause != nullptr) {
       definition_.filter = make_binder(scope, "WHERE").bind_condition(*clause.where_clause);

@@ -135,6 +135,7 @@ std::string encode_routine(const Routine& routine) {
     encode_type(parameter.type, *encoded_parameter.mutable_type());
   }
   encoded.set_definition(routine.definition);
+  if (routine.bindings) encode_name_bindings(*routine.bindings, *encoded.mutable_bindings());
   return serialize_descriptor(encoded);
 }
 
@@ -144,6 +145,7 @@ Routine decode_routine(std::string_view row) {
   for (const auto& parameter : encoded.parameters()) {
     routine.parameters.push_back({parameter.name(), decode_type(parameter.type())});
   }
+  if (encoded.has_bindings()) routine.bindings = decode_name_bindings(encoded.bindings());
   return routine;
 }
 

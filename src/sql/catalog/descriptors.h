@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "sql/catalog/name_bindings.h"
 #include "sql/expression/expression.h"
 #include "sql/types/type.h"
 
@@ -85,6 +86,8 @@ struct Routine {
   bool is_procedure = false;
   std::vector<RoutineParameter> parameters;
   std::string definition;  // The CREATE statement.
+  // Absent for a body in the form AS '...', whose names each plan resolves, as in PostgreSQL.
+  std::optional<NameBindings> bindings;
 };
 
 struct User {

@@ -138,8 +138,12 @@ Task<> create_index(SchemaContext& context) {
 
 Task<> create_routine(SchemaContext& context) {
   const PgQuery__CreateFunctionStmt& node = *context.get_node().create_function_stmt;
-  const Routine routine =
-      bind_routine_definition(context.get_bind_context(), node, context.get_text());
+  Routine routine = bind_routine_definition(context.get_bind_context(), node, context.get_text());
+  if (routine.bindings) {
+    const Environment& environment = context.get_session().get_environment();
+    routine.bindings->time_zone = environment.time_zone.name();
+    routine.bindings->timestamp = environment.transaction_timestamp;
+  }
   if (const auto existing = context.get_catalog().find_routine(routine.name)) {
     refuse_if(!std::ranges::equal(existing->parameters, routine.parameters, {},
                                   &RoutineParameter::type, &RoutineParameter::type),

@@ -1,6 +1,7 @@
 #include "sql/ddl/schema_context.h"
 
 #include "sql/catalog/keys.h"
+#include "sql/ddl/dependencies.h"
 #include "sql/execute/raw_operations.h"
 
 namespace interlock::sql {
@@ -29,6 +30,7 @@ bool SchemaContext::check_new_relation(std::string_view name, bool allows_existi
 }
 
 Task<> SchemaContext::apply_change(RoundRunner& runner, CatalogChange change) {
+  update_dependents(*this, change);
   change.version = draw_id();
   if (session_.is_whole_transaction()) change.writes[make_standalone_marker_key()] = std::nullopt;
   const proto::Operation operation = make_catalog_change_operation(catalog_->get_version(), change);

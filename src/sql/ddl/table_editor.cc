@@ -24,17 +24,6 @@ std::optional<TypeId> find_serial_type(const PgQuery__TypeName& type_name) {
   return std::nullopt;
 }
 
-// Converts literals now, so that a stored expression does not depend on a later session's time
-// zone.
-Expression convert_literals(Expression expression, Environment& environment) {
-  rewrite_nodes(expression, [&](Expression& node) {
-    if (node.kind == ExpressionKind::cast && node.arguments.front().type.id == TypeId::unknown) {
-      fold_constants(node, {.environment = environment});
-    }
-  });
-  return expression;
-}
-
 std::vector<std::uint32_t> get_used_columns(const Expression& expression) {
   std::vector<std::uint32_t> columns;
   visit_nodes(expression, [&](const Expression& node) {

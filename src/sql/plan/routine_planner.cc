@@ -49,7 +49,7 @@ class RoutineCall final : public PlanNode {
   std::vector<Row> compute_result(const Execution& execution, std::vector<Row> rows) const {
     if (call_.results.empty()) {
       if (call_.routine->is_procedure) return {};
-      return {{Value(std::string())}};
+      return {Row(1)};
     }
     if (!call_.returns_set) {
       if (rows.empty()) return {Row(call_.results.size())};

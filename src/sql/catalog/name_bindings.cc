@@ -1,0 +1,37 @@
+#include "sql/catalog/name_bindings.h"
+
+#include "proto/catalog.pb.h"
+
+namespace interlock::sql {
+
+void encode_name_bindings(const NameBindings& bindings, proto::NameBindings& encoded) {
+  for (const auto& [name, relation] : bindings.relations) {
+    proto::RelationBinding& encoded_relation = *encoded.add_relations();
+    encoded_relation.set_name(name);
+    encoded_relation.set_current_name(relation.current_name);
+    for (const auto& [position, column_name] : relation.columns) {
+      proto::ColumnBinding& column = *encoded_relation.add_columns();
+      column.set_position(position);
+      column.set_name(column_name);
+    }
+  }
+  for (const std::string& routine : bindings.routines) encoded.add_routines(routine);
+  encoded.set_time_zone(bindings.time_zone);
+  encoded.set_timestamp(bindings.timestamp);
+}
+
+NameBindings decode_name_bindings(const proto::NameBindings& encoded) {
+  NameBindings bindings{.routines = {encoded.routines().begin(), encoded.routines().end()},
+                        .time_zone = encoded.time_zone(),
+                        .timestamp = encoded.timestamp()};
+  for (const proto::RelationBinding& encoded_relation : encoded.relations()) {
+    RelationBinding& relation = bindings.relations[encoded_relation.name()];
+    relation.current_name = encoded_relation.current_name();
+    for (const proto::ColumnBinding& column : encoded_relation.columns()) {
+      relation.columns[column.position()] = column.name();
+    }
+  }
+  return bindings;
+}
+
+}  // namespace interlock::sql

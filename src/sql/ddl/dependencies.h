@@ -1,0 +1,13 @@
+#pragma once
+
+#include "sql/catalog/catalog.h"
+#include "sql/ddl/schema_context.h"
+
+namespace interlock::sql {
+
+// Adds to `change` what it implies for the routines that depend on the changed objects: they follow
+// a renamed table, and CASCADE drops them with an object that they use. Without CASCADE, throws
+// dependent_objects_still_exist.
+void update_dependents(SchemaContext& context, CatalogChange& change);
+
+}  // namespace interlock::sql
