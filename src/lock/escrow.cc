@@ -28,7 +28,10 @@ void count_bound(auto& bounds, absl::int128 value, int sign) {
 LockStatus Escrow::reserve_changes(Claims& claims, const proto::Reservation& reservation,
                                    const CounterReader& read_counter) {
   for (const proto::CounterChange& change : reservation.changes()) {
-    if (find_counter(change.column())) continue;
+    if (const Counter* counter = find_counter(change.column())) {
+      if (!counter->is_known) return LockStatus::refused;
+      continue;
+    }
     const auto value = read_counter(reservation.key(), change.column());
     if (!value) return LockStatus::refused;
     counters_.push_back({.column = change.column(), .committed = *value});
@@ -54,10 +57,9 @@ void Escrow::restore_changes(Claims& claims, const proto::Reservation& reservati
                              const CounterReader& read_counter) {
   for (const proto::CounterChange& change : reservation.changes()) {
     if (find_counter(change.column())) continue;
-    // The counter is absent only if the holder also locks the key exclusively, and then no other
-    // reservation uses the value.
-    const std::int64_t value = read_counter(reservation.key(), change.column()).value_or(0);
-    counters_.push_back({.column = change.column(), .committed = value});
+    const auto value = read_counter(reservation.key(), change.column());
+    counters_.push_back(
+        {.column = change.column(), .is_known = value.has_value(), .committed = value.value_or(0)});
   }
   count_claims(claims, -1);
   claims = add_changes(claims, reservation);

@@ -43,6 +43,9 @@ class Escrow {
 
   struct Counter {
     std::uint32_t column = 0;
+    // False if the CounterReader refused the row when a claim was restored, as it does once other
+    // commits have made the row too large. `committed` then means nothing, and grants nothing.
+    bool is_known = true;
     absl::int128 committed = 0;
     // The value if only the negative, or only the positive, outstanding deltas commit.
     absl::int128 get_lowest() const { return committed + negative_sum; }

@@ -66,7 +66,9 @@ std::unique_ptr<ReservationRule> ReservationRule::derive_rule(const Table& table
   }
   for (const CheckConstraint& check : table.checks) {
     for (const Expression* conjunct : split_conjuncts(check.condition)) {
-      if (rule->mentions_counter(*conjunct) && !rule->add_bound(*conjunct, true)) return nullptr;
+      // The stored row satisfies any other conjunct, unless its value can change by itself.
+      const bool needs_check = rule->mentions_counter(*conjunct) || uses_environment(*conjunct);
+      if (needs_check && !rule->add_bound(*conjunct, true)) return nullptr;
     }
   }
   return rule;
@@ -81,7 +83,8 @@ bool ReservationRule::add_counter(const Table& table, const Assignment& assignme
   if (!fits_counter || is_indexed(table, column)) return false;
 
   // The cast to the column's type only checks the range, given an amount of the column's scale.
-  const bool is_cast = assignment.value.kind == ExpressionKind::cast;
+  const bool is_cast =
+      assignment.value.kind == ExpressionKind::cast && assignment.value.type == type;
   const Expression& sum = is_cast ? assignment.value.arguments[0] : assignment.value;
   if (sum.kind != ExpressionKind::call || sum.arguments.size() != 2) return false;
   const std::string_view name = sum.function->name;

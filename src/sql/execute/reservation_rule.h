@@ -14,9 +14,8 @@ namespace interlock::sql {
 // Turns an UPDATE into a reservation. An UPDATE is eligible if it has no RETURNING, and
 //  - each assignment adds to or subtracts from its own column an amount that needs no column;
 //  - those columns are unindexed, and are integers or numeric(p,s) with p <= 18;
-//  - each conjunct of the filter, and each conjunct of a CHECK that mentions such a column,
-//  compares
-//    one of them with a value that needs no column.
+//  - each conjunct of the filter, and each conjunct of a CHECK that mentions such a column or is
+//    not immutable, compares one of those columns with a value that needs no column.
 class ReservationRule {
  public:
   // Returns null unless `definition` is eligible.

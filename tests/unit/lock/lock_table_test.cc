@@ -188,5 +188,12 @@ TEST_F(LockTableTest, RestoredReservationBlocksOnlyItsAmount) {
   EXPECT_THAT(abort_transaction(t1), ElementsAre(Wakeup{t3, granted}, Wakeup{t4, granted}));
 }
 
+TEST_F(LockTableTest, RestoredCounterThatCannotBeReadGrantsNothing) {
+  counter.reset();
+  table.restore_reservation(t1, make_reservation(1));
+  EXPECT_EQ(reserve_delta(t2, 900), refused);
+  EXPECT_EQ(lock_key(t2, "slot", exclusive), waiting);
+}
+
 }  // namespace
 }  // namespace interlock::lock

@@ -77,6 +77,12 @@ TEST_F(ReservationTest, OtherUpdatesTakeAnExclusiveLock) {
   table.checks.push_back({"capacity", make_call("<=", get_column(2), get_column(0))});
   EXPECT_TRUE(is_exclusive(eligible));
   table.checks.pop_back();
+  table.columns.push_back({"expires", TypeId::timestamptz});
+  table.checks.push_back(
+      {"open", make_call(">", get_column(3), make_call("now", std::vector<Expression>()))});
+  EXPECT_TRUE(is_exclusive(eligible));
+  table.checks.back().condition = make_call(">", get_column(0), make_integer(0));
+  EXPECT_FALSE(is_exclusive(eligible));
   table.indexes.push_back({"slots_available", make_key_space(2 << 8), {2}});
   EXPECT_TRUE(is_exclusive(eligible));
 }
