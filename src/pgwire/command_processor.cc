@@ -59,7 +59,7 @@ Task<bool> CommandProcessor::run_steps(Task<> (CommandProcessor::*run_remaining_
     restore_checkpoint();
     if (failure) break;
   }
-  if (!session_.is_in_transaction() && portals_.size() != 0) portals_.erase_named();
+  if (!session_.get_transaction().is_open() && portals_.size() != 0) portals_.erase_named();
   deferred_output_.clear();
   statements_.commit();
   portals_.commit();
@@ -106,7 +106,7 @@ void CommandProcessor::write_ready_for_query() {
     MessageWriter(output, Backend::parameter_status).write_string(name).write_string(value);
   });
   MessageWriter(output, Backend::ready_for_query)
-      .write_byte(static_cast<char>(session_.get_status()));
+      .write_byte(static_cast<char>(session_.get_transaction().get_status()));
 }
 
 void CommandProcessor::send_notice(sql::NoticeLevel level, const Error& notice) {

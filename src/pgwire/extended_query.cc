@@ -185,7 +185,7 @@ void CommandProcessor::bind_portal(MessageReader reader) {
   }
   const sql::StatementDescription& description = portal->prepared->get_description();
   session_.begin_transaction();
-  portal->transaction_number = session_.get_transaction_number();
+  portal->transaction_number = session_.get_transaction().get_number();
   portal->parameters = read_parameters(reader, description.parameter_types, statement_name,
                                        session_.get_environment());
   portal->result_formats = Formats(reader);
@@ -324,7 +324,7 @@ const std::shared_ptr<CommandProcessor::PreparedStatement>& CommandProcessor::ge
 CommandProcessor::Portal* CommandProcessor::find_portal(std::string_view name) const {
   Portal* portal = portals_.find(name).get();
   const bool is_open =
-      portal != nullptr && portal->transaction_number == session_.get_transaction_number();
+      portal != nullptr && portal->transaction_number == session_.get_transaction().get_number();
   return is_open ? portal : nullptr;
 }
 

@@ -118,7 +118,7 @@ class ClientConnection final : public Connection {
   }
 
   bool is_in_transaction() const {
-    return processor_ != nullptr && processor_->get_session().is_in_transaction();
+    return processor_ != nullptr && processor_->get_session().get_transaction().is_open();
   }
 
   void start_shutdown_timer(Duration timeout) {

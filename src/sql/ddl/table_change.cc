@@ -36,8 +36,8 @@ class SideTransactionRunner final : public RoundRunner {
       std::vector<SiteOperations> attempts;
       attempts.reserve(indexes.size());
       for (const std::size_t index : indexes) attempts.push_back(rounds[index]);
-      SideResults outcomes =
-          co_await session_.run_side_transactions(std::move(attempts), retry_count);
+      AutonomousResults outcomes =
+          co_await session_.run_autonomous_transactions(std::move(attempts), retry_count);
       auto outcome = outcomes.begin();
       for (const std::size_t index : indexes) {
         if (outcome->has_value()) {

@@ -1,7 +1,6 @@
 #include "sql/plan/explain.h"
 
 #include "sql/plan/forwarding_context.h"
-#include "sql/plan/identity_cache.h"
 #include "sql/plan/plan_trace.h"
 
 namespace interlock::sql {
@@ -18,9 +17,9 @@ class DryRunContext final : public ForwardingContext {
     trace_.end_round(continuation);
     co_return OperationResults(operations.size());
   }
-  Task<SideResults> run_side_transactions(std::vector<SiteOperations> rounds,
-                                          std::uint32_t) override {
-    SideResults results;
+  Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations> rounds,
+                                                      std::uint32_t) override {
+    AutonomousResults results;
     for (const SiteOperations& round : rounds) results.emplace_back(OperationResults(round.size()));
     co_return results;
   }
@@ -28,12 +27,14 @@ class DryRunContext final : public ForwardingContext {
   Task<std::vector<Row>> read_virtual_table(const VirtualTable&) override {
     co_return std::vector<Row>();
   }
-  IdentityCache& get_identity_cache() override { return identity_cache_; }
+  Task<std::vector<std::int64_t>> allocate_identity_values(const Table&, std::uint32_t,
+                                                           std::size_t count) override {
+    co_return std::vector<std::int64_t>(count, 1);
+  }
   PlanTrace* get_plan_trace() override { return &trace_; }
 
  private:
   PlanTrace trace_;
-  IdentityCache identity_cache_;
 };
 
 class Explanation final : public PlanNode {

@@ -27,11 +27,14 @@ class ForwardingContext : public StatementContext {
     parent_.set_transaction_catalog(std::move(catalog));
   }
   bool is_whole_transaction() const override { return parent_.is_whole_transaction(); }
-  Task<SideResults> run_side_transactions(std::vector<SiteOperations> rounds,
-                                          std::uint32_t retry_count) override {
-    return parent_.run_side_transactions(std::move(rounds), retry_count);
+  Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations> rounds,
+                                                      std::uint32_t retry_count) override {
+    return parent_.run_autonomous_transactions(std::move(rounds), retry_count);
   }
-  IdentityCache& get_identity_cache() override { return parent_.get_identity_cache(); }
+  Task<std::vector<std::int64_t>> allocate_identity_values(const Table& table, std::uint32_t column,
+                                                           std::size_t count) override {
+    return parent_.allocate_identity_values(table, column, count);
+  }
   PlanTrace* get_plan_trace() override { return parent_.get_plan_trace(); }
 
  private:

@@ -4,7 +4,6 @@
 
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/nodes.h"
-#include "sql/plan/identity_cache.h"
 #include "sql/plan/planner.h"
 #include "sql/plan/row_sources.h"
 #include "sql/plan/table_access.h"
@@ -104,8 +103,7 @@ class RowInsert final : public PlanNode {
     }
     const Table& table = program_.get_table();
     const std::vector<std::int64_t> values =
-        co_await execution.context.get_identity_cache().take_values(execution.context, table,
-                                                                    column, targets.size());
+        co_await execution.context.allocate_identity_values(table, column, targets.size());
     for (std::size_t index = 0; index < targets.size(); ++index) {
       *targets[index] = cast_value(Value(values[index]), TypeId::bigint, table.columns[column].type,
                                    CastContext::assignment, execution.environment);

@@ -60,9 +60,14 @@ class RoundMerger final : public ForwardingContext {
   Task<std::vector<Row>> read_virtual_table(const VirtualTable& table) override {
     return forward_call(ForwardingContext::read_virtual_table(table));
   }
-  Task<SideResults> run_side_transactions(std::vector<SiteOperations> rounds,
-                                          std::uint32_t retry_count) override {
-    return forward_call(ForwardingContext::run_side_transactions(std::move(rounds), retry_count));
+  Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations> rounds,
+                                                      std::uint32_t retry_count) override {
+    return forward_call(
+        ForwardingContext::run_autonomous_transactions(std::move(rounds), retry_count));
+  }
+  Task<std::vector<std::int64_t>> allocate_identity_values(const Table& table, std::uint32_t column,
+                                                           std::size_t count) override {
+    return forward_call(ForwardingContext::allocate_identity_values(table, column, count));
   }
 
  private:

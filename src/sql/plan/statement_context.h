@@ -15,7 +15,6 @@
 
 namespace interlock::sql {
 
-class IdentityCache;
 class PlanTrace;
 
 struct SiteOperation {
@@ -25,7 +24,7 @@ struct SiteOperation {
 
 using SiteOperations = std::vector<SiteOperation>;
 using OperationResults = std::vector<proto::OperationResult>;
-using SideResults = std::vector<Result<OperationResults>>;  // One for each transaction.
+using AutonomousResults = std::vector<Result<OperationResults>>;  // One for each transaction.
 
 // What a statement does once the results of a round arrive.
 enum class Continuation {
@@ -67,16 +66,19 @@ class StatementContext : public RoundRunner {
   virtual void set_transaction_catalog(std::shared_ptr<const Catalog> catalog) = 0;
 
   // True if this statement is all of its transaction: no BEGIN, and no other statement in its
-  // batch. Such a statement may use side transactions only, and then has no deadline.
+  // batch. Such a statement may use autonomous transactions only, and then has no deadline.
   virtual bool is_whole_transaction() const = 0;
   // As run_operations() for each of `rounds`, but concurrently, and each in a new transaction that
   // commits with that round. A failure leaves the statement's own transaction intact. Throws Error
   // if the statement is canceled. `retry_count` selects the backoff.
-  virtual Task<SideResults> run_side_transactions(std::vector<SiteOperations> rounds,
-                                                  std::uint32_t retry_count) = 0;
+  virtual Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations> rounds,
+                                                              std::uint32_t retry_count) = 0;
 
-  // Returns the gateway thread's cache (sql/plan/identity_cache.h).
-  virtual IdentityCache& get_identity_cache() = 0;
+  // Returns `count` new values for an identity column. Unlike other tasks it neither waits for
+  // earlier statements nor sends their operations, so it adds no round. `table` outlives the task.
+  virtual Task<std::vector<std::int64_t>> allocate_identity_values(const Table& table,
+                                                                   std::uint32_t column,
+                                                                   std::size_t count) = 0;
 
   // Returns nullptr except under EXPLAIN.
   virtual PlanTrace* get_plan_trace() { return nullptr; }

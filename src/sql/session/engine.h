@@ -8,8 +8,8 @@
 
 #include "base/time.h"
 #include "kv/transaction_service.h"
-#include "sql/plan/identity_cache.h"
 #include "sql/session/catalog_cache.h"
+#include "sql/session/identity_cache.h"
 #include "sql/session/statement_cache.h"
 #include "sql/session/timer_queue.h"
 

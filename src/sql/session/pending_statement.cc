@@ -74,12 +74,12 @@ void PendingStatement::resume_after_round(Result<OperationResults> results) {
   CHECK(declared_continuation == Continuation::more_rounds || task_.is_done());
 }
 
-Task<> PendingStatement::take_turn() {
+Task<> PendingStatement::run_requested_task() {
   try {
-    Task<> task = std::move(turn_task_);
+    Task<> task = std::move(requested_task_);
     co_await task;
   } catch (const Error&) {
-    turn_exception_ = std::current_exception();
+    task_exception_ = std::current_exception();
   }
   suspended_.resume();
   collect_result();
@@ -113,25 +113,29 @@ Task<Value> PendingStatement::call_session_function(const SessionFunction& funct
   const auto& definition = static_cast<const SessionFunctionDefinition&>(function);
   Task<Value> call = definition.call(session_, std::move(arguments));
   if (definition.is_immediate) return call;
-  return run_in_turn(std::move(call));
+  return request_task(std::move(call));
 }
 
 Task<std::vector<Row>> PendingStatement::read_virtual_table(const VirtualTable& table) {
-  return run_in_turn(static_cast<const VirtualTableDefinition&>(table).read(session_, table));
+  return request_task(static_cast<const VirtualTableDefinition&>(table).read(session_, table));
 }
 
 void PendingStatement::set_transaction_catalog(std::shared_ptr<const Catalog> catalog) {
-  session_.set_transaction_catalog(std::move(catalog));
+  session_.get_transaction().set_catalog(std::move(catalog));
 }
 
-Task<SideResults> PendingStatement::run_side_transactions(std::vector<SiteOperations> rounds,
-                                                          std::uint32_t retry_count) {
-  return run_in_turn(
-      session_.get_scheduler().run_side_transactions(std::move(rounds), retry_count));
+Task<AutonomousResults> PendingStatement::run_autonomous_transactions(
+    std::vector<SiteOperations> rounds, std::uint32_t retry_count) {
+  return request_task(
+      session_.get_scheduler().run_autonomous_transactions(std::move(rounds), retry_count));
 }
 
-IdentityCache& PendingStatement::get_identity_cache() {
-  return session_.get_engine().identity_cache;
+Task<std::vector<std::int64_t>> PendingStatement::allocate_identity_values(const Table& table,
+                                                                           std::uint32_t column,
+                                                                           std::size_t count) {
+  return request_task(
+      session_.get_engine().identity_cache.take_values(session_, table, column, count),
+      TaskOrder::before_next_round);
 }
 
 }  // namespace interlock::sql

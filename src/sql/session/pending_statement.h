@@ -20,9 +20,15 @@ class PendingStatement final : public StatementContext {
  public:
   enum class State {
     awaiting_round,  // Its operations are in the scheduler's next round.
-    awaiting_turn,   // It has a task that must run after every earlier statement has ended.
+    awaiting_task,   // It has a task for the scheduler to run.
     succeeded,
     failed,
+  };
+
+  // When the scheduler runs a requested task.
+  enum class TaskOrder {
+    after_earlier_statements,  // Once every earlier statement has ended.
+    before_next_round,         // At once, so that earlier statements still share this one's round.
   };
 
   // Runs the statement until its first request. Operations are added to `next_round`.
@@ -34,6 +40,7 @@ class PendingStatement final : public StatementContext {
   // Requires State::awaiting_round.
   Continuation get_continuation() const { return continuation_; }
   MergedRound::Range get_operation_range() const { return operation_range_; }
+  TaskOrder get_task_order() const { return task_order_; }  // Requires State::awaiting_task.
   bool has_run_round() const { return has_run_round_; }
   const StatementDescription& get_description() const { return statement_->get_description(); }
   StatementResult& get_result() { return result_; }   // Requires State::succeeded.
@@ -41,7 +48,7 @@ class PendingStatement final : public StatementContext {
 
   // Each runs the statement until its next request.
   void resume_after_round(Result<OperationResults> results);
-  Task<> take_turn();
+  Task<> run_requested_task();
 
   Task<OperationResults> run_operations(SiteOperations operations,
                                         Continuation continuation) override;
@@ -53,19 +60,21 @@ class PendingStatement final : public StatementContext {
   Task<std::vector<Row>> read_virtual_table(const VirtualTable& table) override;
   void set_transaction_catalog(std::shared_ptr<const Catalog> catalog) override;
   bool is_whole_transaction() const override { return is_whole_transaction_; }
-  Task<SideResults> run_side_transactions(std::vector<SiteOperations> rounds,
-                                          std::uint32_t retry_count) override;
-  IdentityCache& get_identity_cache() override;
+  Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations> rounds,
+                                                      std::uint32_t retry_count) override;
+  Task<std::vector<std::int64_t>> allocate_identity_values(const Table& table, std::uint32_t column,
+                                                           std::size_t count) override;
 
-  // Runs `task` in the scheduler's coroutine, once every earlier statement has ended.
+  // Runs `task` in the scheduler's coroutine.
   template <typename T>
-  Task<T> run_in_turn(Task<T> task) {
+  Task<T> request_task(Task<T> task, TaskOrder order = TaskOrder::after_earlier_statements) {
     std::optional<T> value;
-    turn_task_ = store_result(std::move(task), value);
-    state_ = State::awaiting_turn;
+    requested_task_ = store_result(std::move(task), value);
+    task_order_ = order;
+    state_ = State::awaiting_task;
     Suspension suspension{{}, &suspended_};
     co_await suspension;
-    if (turn_exception_) std::rethrow_exception(std::exchange(turn_exception_, nullptr));
+    if (task_exception_) std::rethrow_exception(std::exchange(task_exception_, nullptr));
     co_return std::move(*value);
   }
 
@@ -91,14 +100,15 @@ class PendingStatement final : public StatementContext {
   bool has_run_round_ = false;
   State state_ = State::failed;
   Continuation continuation_ = Continuation::more_rounds;
+  TaskOrder task_order_ = TaskOrder::after_earlier_statements;
   MergedRound::Range operation_range_;
   OperationResults operation_results_;
-  std::exception_ptr turn_exception_;
+  std::exception_ptr task_exception_;
   StatementResult result_;
   std::unique_ptr<Error> error_;
   std::coroutine_handle<> suspended_;
   Task<StatementResult> task_;  // Empty if the statement is only counted operations.
-  Task<> turn_task_;            // Refers to a frame of task_.
+  Task<> requested_task_;       // Refers to a frame of task_.
 };
 
 }  // namespace interlock::sql

@@ -14,9 +14,20 @@ using State = PendingStatement::State;
 constexpr std::size_t max_pending_statement_count = 1000;
 constexpr std::size_t max_pending_row_count = 1000;
 
-bool is_observation(const StatementDescription& description) {
-  return description.returns_rows || description.command == "UPDATE" ||
-         description.command == "DELETE";
+Error make_missing_undo_log_error() {
+  Error error(error_code::feature_not_supported,
+              "ROLLBACK TO SAVEPOINT cannot undo a write or a site's error until every node of the "
+              "cluster is upgraded");
+  error.hint = "Roll back the whole transaction.";
+  return error;
+}
+
+Error make_lost_attempt_error(const Error& cause) {
+  Error error(cause.is_retryable() ? cause.code : error_code::serialization_failure,
+              "cannot roll back to the savepoint, because the whole transaction was aborted");
+  error.detail = "It was aborted by this error: " + cause.message;
+  error.hint = "Roll back the whole transaction, and retry it.";
+  return error;
 }
 
 bool is_canceled(const Result<proto::RoundResult>& result) {
@@ -33,7 +44,10 @@ void Scheduler::start_statement(std::shared_ptr<const Statement> statement, Row 
       cancel(Error(error_code::query_canceled, "canceling statement due to statement timeout"));
     });
   }
-  if (statement->get_description().effect != StatementEffect::read) ++write_count_;
+  if (statement->get_description().effect != StatementEffect::read) {
+    ++write_count_;
+    has_written_ = true;
+  }
   statements_.push_back(std::make_unique<PendingStatement>(
       session_, next_round_, std::move(statement), std::move(parameters), is_whole_transaction));
 }
@@ -51,7 +65,7 @@ bool Scheduler::can_start_statement() const {
 
 bool Scheduler::can_commit_with_round() const {
   // The commit of a read-only transaction only releases locks, so an error may still follow it.
-  const bool is_commit_observable = write_count_ != 0 || is_id_revealed_;
+  const bool is_commit_observable = has_written_ || is_id_revealed_;
   return std::ranges::all_of(statements_, [&](const auto& statement) {
     if (statement->get_state() != State::awaiting_round) {
       return statement->get_state() == State::succeeded;
@@ -84,11 +98,15 @@ Task<> Scheduler::commit(bool withholds_last_result) {
 }
 
 Task<> Scheduler::serve_request(bool withholds_last_result) {
-  if (!next_round_.is_empty()) {
+  PendingStatement& last = *statements_.back();
+  const bool has_task = last.get_state() == State::awaiting_task;
+  if (has_task && last.get_task_order() == PendingStatement::TaskOrder::before_next_round) {
+    co_await last.run_requested_task();
+  } else if (!next_round_.is_empty()) {
     co_await run_merged_round(false);
-  } else if (statements_.back()->get_state() == State::awaiting_turn) {
+  } else if (has_task) {
     deliver_results(withholds_last_result);
-    co_await statements_.back()->take_turn();
+    co_await last.run_requested_task();
   }
   deliver_results(withholds_last_result);
 }
@@ -126,6 +144,7 @@ void Scheduler::start_round(kv::Transaction& transaction, proto::Round round,
 }
 
 Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round) {
+  if (cancel_reason_) co_return *cancel_reason_;
   has_sent_round_ = true;
   kv::Transaction& transaction = get_attempt();
   Future<Result<proto::RoundResult>> finished;
@@ -133,6 +152,8 @@ Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round
   interrupt_wait_ = [&transaction] { transaction.cancel(); };
   Result<proto::RoundResult> result = co_await finished;
   interrupt_wait_ = nullptr;
+  has_attempt_ended_ =
+      !result.has_value() || std::ranges::any_of(result->parts(), &proto::PartResult::has_error);
   if (cancel_reason_ && is_canceled(result)) co_return *cancel_reason_;
   co_return result;
 }
@@ -150,10 +171,7 @@ void Scheduler::deliver_results(bool withholds_last_result) {
     if (first.get_state() == State::failed) report_failure(first.get_error());
     if (first.get_state() != State::succeeded) return;
     if (withholds_last_result && statements_.size() == 1) return;
-    if (first.has_run_round()) {
-      can_restart_ = false;
-      if (is_observation(first.get_description())) session_.record_observation();
-    }
+    if (first.has_run_round()) can_restart_ = false;
     session_.get_client().deliver_result(first.get_description(), std::move(first.get_result()));
     statements_.pop_front();
   }
@@ -181,13 +199,18 @@ void Scheduler::discard_statements() {
 void Scheduler::abort() {
   discard_statements();
   transaction_.reset();
-  write_count_ = 0;
+  has_written_ = false;
   has_sent_round_ = false;
   can_restart_ = true;
   is_id_revealed_ = false;
+  has_attempt_ended_ = false;
 }
 
 void Scheduler::restart() {
+  if (!can_restart_) {
+    lost_attempt_error_ = make_lost_attempt_error(
+        Error(error_code::stale_catalog, "the schema changed concurrently"));
+  }
   discard_statements();
   const std::unique_ptr<kv::Transaction> earlier = std::move(transaction_);
   abort();
@@ -196,6 +219,26 @@ void Scheduler::restart() {
 
 void Scheduler::record_ending(bool is_retryable_abort) {
   retry_count_ = is_retryable_abort ? retry_count_ + 1 : 0;
+}
+
+Scheduler::Savepoint Scheduler::add_savepoint() { return {write_count_}; }
+
+void Scheduler::release_savepoints() { lost_attempt_error_.reset(); }
+
+void Scheduler::suspend_attempt(const Error& error) {
+  if (!has_attempt_ended_ && !error.is_retryable()) return discard_statements();
+  // A new attempt can replace one whose results the client has not received.
+  if (!can_restart_) {
+    lost_attempt_error_ =
+        error.is_retryable() ? make_lost_attempt_error(error) : make_missing_undo_log_error();
+  }
+  abort();
+}
+
+void Scheduler::roll_back_to_savepoint(const Savepoint& savepoint) {
+  if (lost_attempt_error_) throw Error(*lost_attempt_error_);
+  if (can_restart_) return restart();
+  if (savepoint.write_count != write_count_) throw make_missing_undo_log_error();
 }
 
 void Scheduler::cancel(Error reason) {
@@ -211,38 +254,37 @@ Task<TransactionId> Scheduler::reveal_transaction_id() {
     if (!result.has_value()) throw result.error();
   }
   is_id_revealed_ = true;
-  session_.record_observation();
   can_restart_ = false;
   co_return transaction_->get_id();
 }
 
-Task<SideResults> Scheduler::run_side_transactions(std::vector<SiteOperations> rounds,
-                                                   std::uint32_t retry_count) {
-  struct SideTransaction {
+Task<AutonomousResults> Scheduler::run_autonomous_transactions(std::vector<SiteOperations> rounds,
+                                                               std::uint32_t retry_count) {
+  struct AutonomousTransaction {
     MergedRound merged;
     MergedRound::Range range;
     Future<Result<proto::RoundResult>> finished;
     std::unique_ptr<kv::Transaction> transaction;
   };
-  std::deque<SideTransaction> running;
+  std::deque<AutonomousTransaction> running;
   for (SiteOperations& operations : rounds) {
-    SideTransaction& side = running.emplace_back();
-    side.range = side.merged.add_operations(std::move(operations));
-    proto::Round round = side.merged.take_round();
+    AutonomousTransaction& autonomous = running.emplace_back();
+    autonomous.range = autonomous.merged.add_operations(std::move(operations));
+    proto::Round round = autonomous.merged.take_round();
     round.set_commit(true);
-    side.transaction = session_.get_engine().transactions.begin_transaction(retry_count);
-    start_round(*side.transaction, std::move(round), side.finished);
+    autonomous.transaction = session_.get_engine().transactions.begin_transaction(retry_count);
+    start_round(*autonomous.transaction, std::move(round), autonomous.finished);
   }
   interrupt_wait_ = [&running] {
-    for (const SideTransaction& side : running) side.transaction->cancel();
+    for (const AutonomousTransaction& autonomous : running) autonomous.transaction->cancel();
   };
-  SideResults results;
+  AutonomousResults results;
   std::optional<Error> cancellation;
   for (; !running.empty(); running.pop_front()) {
-    SideTransaction& side = running.front();
-    Result<proto::RoundResult> result = co_await side.finished;
+    AutonomousTransaction& autonomous = running.front();
+    Result<proto::RoundResult> result = co_await autonomous.finished;
     if (is_canceled(result)) cancellation = cancel_reason_.value_or(result.error());
-    results.push_back(result.has_value() ? side.merged.take_results(side.range, *result)
+    results.push_back(result.has_value() ? autonomous.merged.take_results(autonomous.range, *result)
                                          : std::move(result.error()));
     // A schema change that is partly committed must not run again from its start.
     if (results.back().has_value() &&
@@ -252,7 +294,7 @@ Task<SideResults> Scheduler::run_side_transactions(std::vector<SiteOperations> r
   }
   interrupt_wait_ = nullptr;
   if (!cancellation) co_return results;
-  // A canceled statement may need further side transactions to undo the earlier ones.
+  // A canceled statement may need further autonomous transactions to undo the earlier ones.
   cancel_reason_.reset();
   throw *cancellation;
 }

@@ -23,9 +23,15 @@ class Session;
 // A statement that has issued its last operations stays pending while later ones start, so that
 // all their operations, and the commit, form one round. Results are delivered in statement order.
 // The tasks throw the first error in that order, after delivering the results before it; the caller
-// must then call discard_statements() or abort(). Only one task may run at a time.
+// must then call discard_statements(), suspend_attempt() or abort(). Only one task may run at a
+// time.
 class Scheduler {
  public:
+  // The attempt's state at a SAVEPOINT.
+  struct Savepoint {
+    std::uint64_t write_count = 0;
+  };
+
   explicit Scheduler(Session& session) : session_(session) {}
 
   // Begins an attempt and its deadline. Otherwise the first round does.
@@ -52,8 +58,6 @@ class Scheduler {
   // True if nothing that the client has received depends on the running attempt.
   bool can_restart() const { return can_restart_; }
   bool has_sent_round() const { return has_sent_round_; }  // In this attempt.
-  // The number of statements of this attempt that may write.
-  std::uint64_t get_write_count() const { return write_count_; }
 
   void discard_statements();
   // Also ends the attempt and releases its locks. The next round begins a new attempt.
@@ -63,13 +67,22 @@ class Scheduler {
   // Sets the backoff of the next attempt, from how the transaction ended.
   void record_ending(bool is_retryable_abort);
 
+  // These require that no statement is pending.
+  Savepoint add_savepoint();
+  void release_savepoints();  // All of them.
+  // Undoes the attempt's writes since `savepoint`. Throws Error if the attempt cannot continue.
+  void roll_back_to_savepoint(const Savepoint& savepoint);
+  // As discard_statements() after `error`, for a transaction that may roll back to a savepoint.
+  // Ends the attempt if the error rules that out.
+  void suspend_attempt(const Error& error);
+
   // Makes the pending statements fail with `reason`, unless they commit first.
   void cancel(Error reason);
 
-  // These are for a statement's turn (PendingStatement::run_in_turn()).
+  // These are for the tasks of PendingStatement::request_task().
   Task<TransactionId> reveal_transaction_id();
-  Task<SideResults> run_side_transactions(std::vector<SiteOperations> rounds,
-                                          std::uint32_t retry_count);
+  Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations> rounds,
+                                                      std::uint32_t retry_count);
   Task<> sleep_for(Duration duration);
 
  private:
@@ -87,14 +100,18 @@ class Scheduler {
   Session& session_;
   std::unique_ptr<kv::Transaction> transaction_;
   std::uint32_t retry_count_ = 0;
-  std::uint64_t write_count_ = 0;
+  std::uint64_t write_count_ = 0;  // The statements of this session that may write.
+  bool has_written_ = false;       // In this attempt.
   bool has_sent_round_ = false;
   bool can_restart_ = true;
   bool is_id_revealed_ = false;
   bool has_thrown_ = false;
+  bool has_attempt_ended_ = false;  // A round has reported that the sites released its locks.
+  // Why the transaction cannot continue: it lost an attempt whose results the client has received.
+  std::optional<Error> lost_attempt_error_;
 
   MergedRound next_round_;
-  // Only the last can have Continuation::more_rounds or State::awaiting_turn.
+  // Only the last can have Continuation::more_rounds or State::awaiting_task.
   std::deque<std::unique_ptr<PendingStatement>> statements_;
 
   std::optional<Error> cancel_reason_;

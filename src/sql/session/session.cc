@@ -36,6 +36,7 @@ Session::Session(Engine& engine, SessionClient& client, std::string user_name,
       user_id_(user_id),
       process_id_(process_id),
       settings_(std::move(settings)),
+      transaction_(settings_, scheduler_),
       scheduler_(*this) {
   engine_.environment.fill_secure_random(
       {reinterpret_cast<char*>(&environment_.random_state), sizeof(environment_.random_state)});
@@ -43,12 +44,12 @@ Session::Session(Engine& engine, SessionClient& client, std::string user_name,
 }
 
 void Session::begin_transaction() {
-  if (std::exchange(is_in_transaction_, true)) return;
+  if (!transaction_.open_transaction()) return;
   environment_.transaction_timestamp = to_timestamp(engine_.environment.get_wall_time());
 }
 
 void Session::check_not_failed(const CachedStatement& statement) const {
-  if (status_ == TransactionStatus::failed && !statement.is_transaction_exit() &&
+  if (transaction_.get_status() == TransactionStatus::failed && !statement.is_transaction_exit() &&
       statement.get_kind() != StatementKind::empty) {
     throw Error(error_code::in_failed_sql_transaction,
                 "current transaction is aborted, commands ignored until end of transaction block");
@@ -63,7 +64,8 @@ const std::shared_ptr<const Statement>& Session::get_plan(CachedStatement& state
 
 void Session::begin_statement() {
   begin_transaction();
-  if (statement_count_++ == 0) {
+  transaction_.count_statement();
+  if (transaction_.get_statement_count() == 1) {
     environment_.statement_timestamp = environment_.transaction_timestamp;
   } else if (!scheduler_.has_pending_statements()) {
     // Statements that share a round also share their timestamp, which saves reading the clock.
@@ -77,7 +79,7 @@ Task<> Session::execute_statement(CachedStatement& statement, Row parameters, bo
     return execute_plan(plan, std::move(parameters));
   }
   begin_statement();
-  is_whole_transaction_ = ends_batch && status_ == TransactionStatus::idle && statement_count_ == 1;
+  is_whole_transaction_ = ends_batch && transaction_.is_first_implicit_statement();
   const ParsedStatement& parsed = statement.get_parsed();
   switch (statement.get_kind()) {
     case StatementKind::transaction_control:
@@ -91,7 +93,7 @@ Task<> Session::execute_statement(CachedStatement& statement, Row parameters, bo
 
 Task<> Session::execute_plan(std::shared_ptr<const Statement> plan, Row parameters) {
   begin_statement();
-  settings_.record_query();
+  settings_.forbid_read_write_mode();
   check_writable(plan->get_description());
   scheduler_.start_statement(std::move(plan), std::move(parameters), false);
   if (!scheduler_.can_start_statement()) co_await scheduler_.run_dependencies();
@@ -109,6 +111,8 @@ Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_b
     check_administrator(plan->get_description().command);
   }
   check_writable(plan->get_description());
+  settings_.forbid_read_write_mode();
+  transaction_.begin_schema_change(get_catalog());
   scheduler_.start_statement(std::move(plan), {}, is_whole_transaction_);
   if (ends_batch) {
     co_await scheduler_.run_dependencies();
@@ -118,11 +122,15 @@ Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_b
 }
 
 Task<> Session::finish_batch() {
-  if (status_ == TransactionStatus::idle && is_in_transaction()) {
+  if (transaction_.get_status() == TransactionStatus::idle && transaction_.is_open()) {
     co_await commit_transaction(true);
   } else if (scheduler_.has_pending_statements()) {
     co_await scheduler_.finish_statements();
   }
+  end_batch();
+}
+
+void Session::end_batch() {
   batch_catalog_.reset();
   repeat_count_ = 0;
 }
@@ -139,9 +147,8 @@ Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat
   const bool should_repeat = co_await reload_after_failure(error);
   if (should_repeat && can_repeat && ++repeat_count_ <= max_repeat_count) {
     // The repeated statement must not count twice: it may have to be the whole transaction.
-    if (status_ == TransactionStatus::idle && statement_count_ == 1 &&
-        !scheduler_.has_sent_round()) {
-      statement_count_ = 0;
+    if (transaction_.is_first_implicit_statement() && !scheduler_.has_sent_round()) {
+      transaction_.reset_statement_count();
     }
     co_return std::nullopt;
   }
@@ -149,21 +156,22 @@ Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat
     error = Error(error_code::serialization_failure,
                   "could not serialize access due to a concurrent schema change");
   }
-  abort_transaction(error);
+  transaction_.fail(error);
+  end_batch();
   co_return error;
 }
 
 // Returns true if the failed statement may succeed with the reloaded catalog.
 Task<bool> Session::reload_after_failure(Error& error) {
   const bool is_stale = error.code == error_code::stale_catalog;
-  const bool is_repeatable =
-      is_stale ? scheduler_.can_restart()
-               : batch_catalog_ && !transaction_catalog_ && scheduler_.is_failure_local() &&
-                     may_depend_on_catalog(error) && status_ != TransactionStatus::failed;
+  const bool is_repeatable = is_stale ? scheduler_.can_restart()
+                                      : batch_catalog_ && !transaction_.get_catalog() &&
+                                            scheduler_.is_failure_local() &&
+                                            may_depend_on_catalog(error) &&
+                                            transaction_.get_status() != TransactionStatus::failed;
   const std::shared_ptr<const Catalog> planned_catalog = std::exchange(batch_catalog_, nullptr);
   if (is_stale) {
-    scheduler_.restart();
-    transaction_catalog_.reset();
+    transaction_.restart_attempt();
   } else if (is_repeatable) {
     scheduler_.discard_statements();
     scheduler_.start_deadline();
@@ -176,56 +184,22 @@ Task<bool> Session::reload_after_failure(Error& error) {
   co_return (is_repeatable && load.is_usable && has_new_catalog);
 }
 
-void Session::abort_transaction(const Error& error) {
-  scheduler_.abort();
-  // The errors of a transaction that has already failed must not reset its backoff.
-  if (status_ != TransactionStatus::failed) scheduler_.record_ending(error.is_retryable());
-  transaction_catalog_.reset();
-  batch_catalog_.reset();
-  repeat_count_ = 0;
-  if (status_ == TransactionStatus::idle ||
-      error.code == error_code::statement_completion_unknown) {
-    end_transaction(false);
-    return;
-  }
-  status_ = TransactionStatus::failed;
-  if (savepoints_.empty()) {
-    settings_.end_transaction(false);
-  } else {
-    settings_.restore_snapshot(savepoints_.back().settings);
-  }
-}
-
-void Session::end_transaction(bool is_committed) {
-  settings_.end_transaction(is_committed);
-  status_ = TransactionStatus::idle;
-  is_in_transaction_ = false;
-  statement_count_ = 0;
-  ++transaction_number_;
-  savepoints_.clear();
-  has_observation_ = has_unprotected_observation_ = false;
-  transaction_catalog_.reset();
-}
-
 void Session::cancel_statement() {
   scheduler_.cancel(Error(error_code::query_canceled, "canceling statement due to user request"));
 }
 
 const std::shared_ptr<const Catalog>& Session::get_catalog() const {
-  return transaction_catalog_ ? transaction_catalog_ : engine_.catalog_cache.get_catalog();
+  return transaction_.get_catalog() ? transaction_.get_catalog()
+                                    : engine_.catalog_cache.get_catalog();
 }
 
 Task<> Session::refresh_catalog(InDoubtChange in_doubt_change) {
   // After a schema change the transaction holds the catalog's lock, so its copy is current.
-  if (transaction_catalog_) co_return;
+  if (transaction_.get_catalog()) co_return;
   const CatalogLoad load = co_await reload_catalog(engine_);
   const bool is_sufficient = load.is_usable && in_doubt_change == InDoubtChange::ignore;
   if (load.error && !is_sufficient) throw Error(*load.error);
   if (batch_catalog_ && !scheduler_.has_pending_statements()) batch_catalog_ = get_catalog();
-}
-
-void Session::set_transaction_catalog(std::shared_ptr<const Catalog> catalog) {
-  transaction_catalog_ = std::move(catalog);
 }
 
 std::shared_ptr<const User> Session::find_own_user() const {
@@ -248,7 +222,7 @@ Task<> Session::require_administrator(std::string_view action) {
 }
 
 void Session::check_outside_block(std::string_view command) const {
-  if (status_ == TransactionStatus::idle && statement_count_ == 1) return;
+  if (transaction_.is_first_implicit_statement()) return;
   throw_error(error_code::active_sql_transaction, "{} cannot run inside a transaction block",
               command);
 }

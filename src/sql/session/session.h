@@ -13,6 +13,7 @@
 #include "sql/session/scheduler.h"
 #include "sql/session/settings.h"
 #include "sql/session/statement_cache.h"
+#include "sql/session/transaction_state.h"
 #include "sql/types/environment.h"
 
 namespace interlock::sql {
@@ -30,14 +31,11 @@ class SessionClient {
   virtual void close_portal(std::string_view name) = 0;
 };
 
-// The values are those of ReadyForQuery.
-enum class TransactionStatus : char { idle = 'I', in_block = 'T', failed = 'E' };
-
 // Whether a refresh of the catalog fails while a schema change is running or in doubt. It need not
 // for users, which are then still current, or for a plan, whose table versions the sites check.
 enum class InDoubtChange { fail, ignore };
 
-// One client's transaction state and settings. Performs no I/O.
+// Executes one client's statements. Performs no I/O.
 //
 // The client executes statements, whose results may be delivered later, and then calls
 // flush_results() or finish_batch(). After any Error, its own included, it calls
@@ -72,18 +70,12 @@ class Session {
   // Does nothing unless a statement is running.
   void cancel_statement();
 
-  TransactionStatus get_status() const { return status_; }
-  // True in an implicit transaction too.
-  bool is_in_transaction() const { return is_in_transaction_; }
   // True if the running statement is outside a block and alone in its batch.
   bool is_whole_transaction() const { return is_whole_transaction_; }
-  // Increases whenever a transaction ends.
-  std::uint64_t get_transaction_number() const { return transaction_number_; }
 
   const std::shared_ptr<const Catalog>& get_catalog() const;
   // Makes get_catalog() include every schema change committed before this call. Throws Error.
   Task<> refresh_catalog(InDoubtChange in_doubt_change);
-  void set_transaction_catalog(std::shared_ptr<const Catalog> catalog);
 
   // Returns null for the bootstrap administrator, and if the user has been dropped.
   std::shared_ptr<const User> find_own_user() const;
@@ -96,12 +88,12 @@ class Session {
   // Throws Error (25006) if the transaction is read-only and `description` writes.
   void check_writable(const StatementDescription& description) const;
   void send_notice(NoticeLevel level, const Error& notice);
-  // Records that the client has received rows, a count of matching rows or the transaction's id.
-  void record_observation() { has_observation_ = true; }
 
   Engine& get_engine() { return engine_; }
   SessionClient& get_client() { return client_; }
   Scheduler& get_scheduler() { return scheduler_; }
+  TransactionState& get_transaction() { return transaction_; }
+  const TransactionState& get_transaction() const { return transaction_; }
   Settings& get_settings() { return settings_; }
   Environment& get_environment() {
     environment_.time_zone = settings_.get_time_zone();
@@ -111,26 +103,16 @@ class Session {
   std::uint32_t get_process_id() const { return process_id_; }
 
  private:
-  struct Savepoint {
-    std::string name;
-    bool follows_round;
-    std::uint64_t write_count;
-    Settings::Snapshot settings;
-  };
-
   void begin_statement();
   Task<> execute_schema_change(const ParsedStatement& parsed, bool ends_batch);
   Task<bool> reload_after_failure(Error& error);
-  void abort_transaction(const Error& error);
-  void end_transaction(bool is_committed);
+  void end_batch();
 
   // Defined in transaction_control.cc.
   Task<> execute_transaction_control(const PgQuery__TransactionStmt& statement);
   Task<> commit_transaction(bool is_implicit);
   void begin_block(const PgQuery__TransactionStmt& statement);
-  void open_block();
   void execute_savepoint_command(const PgQuery__TransactionStmt& statement);
-  void roll_back_to_savepoint(const Savepoint& savepoint);
 
   Engine& engine_;
   SessionClient& client_;
@@ -140,20 +122,12 @@ class Session {
   Settings settings_;
   Environment environment_;
 
-  TransactionStatus status_ = TransactionStatus::idle;
-  bool is_in_transaction_ = false;
   bool is_whole_transaction_ = false;
-  std::uint64_t transaction_number_ = 0;
-  std::uint64_t statement_count_ = 0;  // Of this transaction, including the running statement.
-  std::vector<Savepoint> savepoints_;
-  bool has_observation_ = false;
-  // ROLLBACK TO has ended the attempt whose locks or id an observation depends on.
-  bool has_unprotected_observation_ = false;
-  std::shared_ptr<const Catalog> transaction_catalog_;  // Set by an uncommitted schema change.
   // The oldest catalog with which this batch has planned a statement.
   std::shared_ptr<const Catalog> batch_catalog_;
   int repeat_count_ = 0;  // Of this batch.
-  Scheduler scheduler_;
+  TransactionState transaction_;
+  Scheduler scheduler_;  // Last, because its statements refer to the other members.
 };
 
 }  // namespace interlock::sql

@@ -91,16 +91,15 @@ void Settings::set_value(std::string_view name, std::optional<std::string_view> 
   // The common BEGIN ISOLATION LEVEL ... copies no map.
   if (key == "transaction_isolation") return;
 
-  if (key == "transaction_read_only" && is_read_only_ && has_run_query_ && stored != "on") {
+  if (key == "transaction_read_only" && is_read_only() && is_read_write_forbidden_ &&
+      stored != "on") {
     throw Error(error_code::active_sql_transaction,
-                "transaction read-write mode must be set before any query");
+                "transaction read-write mode must be set before any query or savepoint");
   }
 
   TransactionValues& transaction = get_transaction_values();
-  if (key == "default_transaction_read_only") {
-    // The running transaction keeps its mode.
-    current_.try_emplace("transaction_read_only", is_read_only_ ? "on" : "off");
-  }
+  // The running transaction keeps its modes.
+  if (key.starts_with("default_transaction_")) store_transaction_modes(modes_);
   store_value(current_, key, stored);
   if (!is_local && !key.starts_with("transaction_")) {
     store_value(transaction.after_commit, key, stored);
@@ -111,7 +110,7 @@ void Settings::set_value(std::string_view name, std::optional<std::string_view> 
 void Settings::reset_values() {
   get_transaction_values().after_commit = startup_;
   current_ = startup_;
-  current_["transaction_read_only"] = is_read_only_ ? "on" : "off";
+  store_transaction_modes(modes_);
   update_derived_values();
 }
 
@@ -142,21 +141,39 @@ Settings::TransactionValues& Settings::get_transaction_values() {
 }
 
 void Settings::end_transaction(bool is_committed) {
-  has_run_query_ = false;
+  is_read_write_forbidden_ = false;
   if (!transaction_) return;
   current_ = std::move(is_committed ? transaction_->after_commit : transaction_->after_rollback);
   transaction_.reset();
   update_derived_values();
 }
 
-Settings::Snapshot Settings::take_snapshot() const {
-  return {current_, transaction_ ? transaction_->after_commit : current_};
+void Settings::store_transaction_modes(TransactionModes modes) {
+  current_["transaction_read_only"] = modes.is_read_only ? "on" : "off";
+  current_["transaction_deferrable"] = modes.is_deferrable ? "on" : "off";
 }
 
-void Settings::restore_snapshot(const Snapshot& snapshot) {
-  get_transaction_values().after_commit = snapshot.after_commit;
-  current_ = snapshot.current;
+void Settings::set_transaction_modes(TransactionModes modes) {
+  if (modes == modes_) return;
+  get_transaction_values();
+  store_transaction_modes(modes);
   update_derived_values();
+}
+
+std::shared_ptr<const Settings::Snapshot> Settings::take_snapshot() {
+  if (!snapshot_) {
+    snapshot_ =
+        std::make_shared<Snapshot>(current_, transaction_ ? transaction_->after_commit : current_);
+  }
+  return snapshot_;
+}
+
+void Settings::restore_snapshot(const std::shared_ptr<const Snapshot>& snapshot) {
+  if (snapshot == snapshot_) return;
+  get_transaction_values().after_commit = snapshot->after_commit;
+  current_ = snapshot->current;
+  update_derived_values();
+  snapshot_ = snapshot;
 }
 
 void Settings::report_changes(Visitor visitor) {
@@ -180,7 +197,9 @@ void Settings::update_derived_values() {
   lock_timeout_ = *parse_duration(get_value("lock_timeout"));
   statement_timeout_ = *parse_duration(get_value("statement_timeout"));
   time_zone_ = *find_time_zone(get_value("TimeZone"));
-  is_read_only_ = get_value("transaction_read_only") == "on";
+  modes_ = {get_value("transaction_read_only") == "on",
+            get_value("transaction_deferrable") == "on"};
+  snapshot_.reset();
   has_unreported_change_ = true;
 }
 

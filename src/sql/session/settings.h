@@ -17,6 +17,14 @@ inline constexpr std::string_view postgres_version = "15.0";
 
 enum class NoticeLevel { notice, warning };
 
+// The modes of BEGIN that AND CHAIN keeps. Every transaction is serializable.
+struct TransactionModes {
+  bool is_read_only = false;
+  bool is_deferrable = false;
+
+  bool operator==(const TransactionModes&) const = default;
+};
+
 // A session's run-time parameters. Changes are transactional, as in PostgreSQL. A value that
 // Interlock does not implement is refused unless it cannot change any result.
 class Settings {
@@ -44,10 +52,14 @@ class Settings {
   void visit_values(Visitor visitor) const;
 
   void end_transaction(bool is_committed);
-  // After this call a read-only transaction cannot become writable.
-  void record_query() { has_run_query_ = true; }
-  Snapshot take_snapshot() const;
-  void restore_snapshot(const Snapshot& snapshot);
+  TransactionModes get_transaction_modes() const { return modes_; }
+  // Lasts until the transaction ends.
+  void set_transaction_modes(TransactionModes modes);
+  // After this call SET cannot make a read-only transaction writable.
+  void forbid_read_write_mode() { is_read_write_forbidden_ = true; }
+  // Returns the same pointer until a value changes.
+  std::shared_ptr<const Snapshot> take_snapshot();
+  void restore_snapshot(const std::shared_ptr<const Snapshot>& snapshot);
 
   // Visits the values for ParameterStatus that have changed since the last call.
   void report_changes(Visitor visitor);
@@ -55,7 +67,7 @@ class Settings {
   Duration get_lock_timeout() const { return lock_timeout_; }  // 0 selects the learned table.
   Duration get_statement_timeout() const { return statement_timeout_; }
   const TimeZone& get_time_zone() const { return time_zone_; }
-  bool is_read_only() const { return is_read_only_; }
+  bool is_read_only() const { return modes_.is_read_only; }
   bool should_send_notice(NoticeLevel level) const;
 
  private:
@@ -65,6 +77,7 @@ class Settings {
   };
 
   TransactionValues& get_transaction_values();
+  void store_transaction_modes(TransactionModes modes);
   void update_derived_values();
 
   // Each map holds the values that differ from the built-in defaults.
@@ -72,13 +85,14 @@ class Settings {
   Values current_;
   Values reported_;
   std::unique_ptr<TransactionValues> transaction_;  // Null until the transaction changes a value.
+  std::shared_ptr<const Snapshot> snapshot_;        // Null unless it is current.
   bool has_unreported_change_ = true;
 
   Duration lock_timeout_ = 0s;
   Duration statement_timeout_ = 0s;
   TimeZone time_zone_;
-  bool is_read_only_ = false;
-  bool has_run_query_ = false;  // In this transaction.
+  TransactionModes modes_;
+  bool is_read_write_forbidden_ = false;  // In this transaction.
 };
 
 }  // namespace interlock::sql

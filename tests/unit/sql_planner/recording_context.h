@@ -6,7 +6,6 @@
 
 #include "base/check.h"
 #include "sql/ddl/schema_statement.h"
-#include "sql/plan/identity_cache.h"
 #include "sql/plan/statement.h"
 
 namespace interlock::sql {
@@ -47,11 +46,11 @@ class RecordingContext final : public StatementContext, public SystemObjects {
     co_await suspension_;
     co_return OperationResults(operations.size());
   }
-  Task<SideResults> run_side_transactions(std::vector<SiteOperations> rounds,
-                                          std::uint32_t) override {
+  Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations> rounds,
+                                                      std::uint32_t) override {
     check_may_continue();
     co_await suspension_;
-    co_return SideResults(rounds.size(), OperationResults(rounds.front().size()));
+    co_return AutonomousResults(rounds.size(), OperationResults(rounds.front().size()));
   }
   Task<Value> call_session_function(const SessionFunction&, Row) override { co_return Value(); }
   Task<std::vector<Row>> read_virtual_table(const VirtualTable&) override {
@@ -66,7 +65,10 @@ class RecordingContext final : public StatementContext, public SystemObjects {
     catalog_ = std::move(catalog);
   }
   bool is_whole_transaction() const override { return false; }
-  IdentityCache& get_identity_cache() override { return identity_cache_; }
+  Task<std::vector<std::int64_t>> allocate_identity_values(const Table&, std::uint32_t,
+                                                           std::size_t count) override {
+    co_return std::vector<std::int64_t>(count, 1);
+  }
   const SessionFunction* find_function(std::string_view, std::size_t) const override {
     return nullptr;
   }
@@ -86,7 +88,6 @@ class RecordingContext final : public StatementContext, public SystemObjects {
 
   std::shared_ptr<const Catalog> catalog_ = std::make_shared<Catalog>();
   Environment environment_;
-  IdentityCache identity_cache_;
   std::vector<Round> rounds_;
   std::coroutine_handle<> suspended_;
   Suspension suspension_{{}, suspended_};

@@ -1,9 +1,10 @@
-#include "sql/plan/identity_cache.h"
+#include "sql/session/identity_cache.h"
 
 #include <algorithm>
 
 #include "sql/catalog/keys.h"
 #include "sql/execute/raw_operations.h"
+#include "sql/session/session.h"
 
 namespace interlock::sql {
 namespace {
@@ -12,11 +13,12 @@ constexpr std::size_t min_block_size = 256;
 
 }  // namespace
 
-Task<std::vector<std::int64_t>> IdentityCache::take_values(StatementContext& context,
-                                                           const Table& table, std::uint32_t column,
+Task<std::vector<std::int64_t>> IdentityCache::take_values(Session& session, const Table& table,
+                                                           std::uint32_t column,
                                                            std::size_t count) {
   // A partitioned table has a counter at each site, so that allocation never crosses the WAN. Site
   // s of n uses the values that are congruent to s modulo n.
+  const kv::TransactionService& context = session.get_engine().transactions;
   const bool is_partitioned = table.fixed_site == 0;
   const SiteId site = is_partitioned ? context.get_home_site() : table.fixed_site;
   const std::int64_t stride = is_partitioned ? context.get_site_count() : 1;
@@ -31,8 +33,11 @@ Task<std::vector<std::int64_t>> IdentityCache::take_values(StatementContext& con
       std::vector<SiteOperations> rounds(1);
       rounds.front().push_back(
           {site, make_increment_operation(make_sequence_key(table.id, column), size)});
-      const SideResults results = co_await context.run_side_transactions(std::move(rounds), 0);
-      if (!results.front().has_value()) throw results.front().error();
+      const AutonomousResults results =
+          co_await session.get_scheduler().run_autonomous_transactions(std::move(rounds), 0);
+      if (!results.front().has_value()) {
+        throw_error(error_code::serialization_failure, "could not allocate an identity value");
+      }
       const auto end = static_cast<std::int64_t>(results.front()->front().row_count());
       blocks_[key].push_back({end - size, end});
     }

@@ -10,12 +10,14 @@
 
 namespace interlock::sql {
 
+class Session;
+
 // The unused identity values that one gateway thread has allocated. Not thread-safe.
 class IdentityCache {
  public:
   // Returns `count` values for `column` that no other caller in the cluster receives. If the cache
-  // has too few, a side transaction allocates a block. `table` must outlive the task.
-  Task<std::vector<std::int64_t>> take_values(StatementContext& context, const Table& table,
+  // has too few, an autonomous transaction allocates a block. `table` must outlive the task.
+  Task<std::vector<std::int64_t>> take_values(Session& session, const Table& table,
                                               std::uint32_t column, std::size_t count);
 
  private:

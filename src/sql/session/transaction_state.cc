@@ -1,0 +1,127 @@
+#include "sql/session/transaction_state.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+namespace interlock::sql {
+namespace {
+
+// Some drivers set a savepoint before each statement, and release none.
+constexpr std::size_t max_savepoint_count = 100'000;
+constexpr std::size_t max_settings_snapshot_count = 1000;
+
+}  // namespace
+
+bool TransactionState::open_transaction() { return !std::exchange(is_open_, true); }
+
+void TransactionState::open_block() {
+  status_ = TransactionStatus::in_block;
+  scheduler_.start_deadline();
+}
+
+void TransactionState::roll_back() {
+  scheduler_.abort();
+  if (status_ != TransactionStatus::failed) scheduler_.record_ending(false);
+  end_transaction(false);
+}
+
+void TransactionState::fail(const Error& error) {
+  // The errors of a transaction that has already failed must not reset its backoff.
+  if (status_ != TransactionStatus::failed) scheduler_.record_ending(error.is_retryable());
+  // Only the transaction's own commit reports an unknown outcome.
+  if (status_ == TransactionStatus::idle ||
+      error.code == error_code::statement_completion_unknown) {
+    scheduler_.abort();
+    return end_transaction(false);
+  }
+  status_ = TransactionStatus::failed;
+  if (savepoints_.empty()) {
+    scheduler_.abort();
+    catalog_.reset();
+    const TransactionModes modes = settings_.get_transaction_modes();  // For AND CHAIN.
+    settings_.end_transaction(false);
+    settings_.set_transaction_modes(modes);
+  } else {
+    scheduler_.suspend_attempt(error);
+    settings_.restore_snapshot(savepoints_.back().settings);
+  }
+}
+
+void TransactionState::restart_attempt() {
+  scheduler_.restart();
+  catalog_.reset();
+  for (Savepoint& savepoint : savepoints_) savepoint.catalog.reset();
+}
+
+void TransactionState::end_transaction(bool is_committed) {
+  settings_.end_transaction(is_committed);
+  scheduler_.release_savepoints();
+  status_ = TransactionStatus::idle;
+  is_open_ = false;
+  statement_count_ = 0;
+  ++number_;
+  savepoints_.clear();
+  catalog_.reset();
+}
+
+void TransactionState::add_savepoint(std::string_view name) {
+  if (savepoints_.size() == max_savepoint_count) {
+    throw_error(error_code::program_limit_exceeded, "a transaction can have at most {} savepoints",
+                max_savepoint_count);
+  }
+  std::shared_ptr<const Settings::Snapshot> settings = settings_.take_snapshot();
+  std::size_t snapshot_count = 1;
+  if (!savepoints_.empty()) {
+    const Savepoint& previous = savepoints_.back();
+    snapshot_count = previous.settings_snapshot_count + (previous.settings != settings ? 1 : 0);
+  }
+  if (snapshot_count > max_settings_snapshot_count) {
+    throw_error(error_code::program_limit_exceeded,
+                "a transaction can have at most {} savepoints with different settings",
+                max_settings_snapshot_count);
+  }
+  savepoints_.push_back({std::string(name), scheduler_.add_savepoint(),
+                         settings_.get_transaction_modes(), std::move(settings), snapshot_count,
+                         catalog_});
+  settings_.forbid_read_write_mode();
+}
+
+std::vector<TransactionState::Savepoint>::iterator TransactionState::find_savepoint(
+    std::string_view name) {
+  const auto match =
+      std::ranges::find(savepoints_.rbegin(), savepoints_.rend(), name, &Savepoint::name);
+  if (match == savepoints_.rend()) {
+    throw_error(error_code::invalid_savepoint_specification, "savepoint \"{}\" does not exist",
+                name);
+  }
+  return std::prev(match.base());
+}
+
+// As in PostgreSQL, other settings outlive the savepoint, but the transaction's modes do not.
+void TransactionState::release_savepoint(std::string_view name) {
+  const auto savepoint = find_savepoint(name);
+  settings_.set_transaction_modes(savepoint->modes);
+  savepoints_.erase(savepoint, savepoints_.end());
+  if (savepoints_.empty()) scheduler_.release_savepoints();
+}
+
+void TransactionState::roll_back_to_savepoint(std::string_view name) {
+  const auto savepoint = find_savepoint(name);
+  scheduler_.roll_back_to_savepoint(savepoint->attempt);
+  savepoints_.erase(std::next(savepoint), savepoints_.end());
+  if (!scheduler_.has_sent_round()) savepoint->catalog.reset();
+  catalog_ = savepoint->catalog;
+  settings_.restore_snapshot(savepoint->settings);
+  open_block();
+}
+
+// ROLLBACK TO leaves the catalog locked, and a reload would then wait for this transaction.
+void TransactionState::begin_schema_change(const std::shared_ptr<const Catalog>& catalog) {
+  for (Savepoint& savepoint : savepoints_ | std::views::reverse) {
+    if (savepoint.catalog) break;
+    savepoint.catalog = catalog;
+  }
+}
+
+}  // namespace interlock::sql

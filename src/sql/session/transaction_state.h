@@ -1,0 +1,96 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/catalog.h"
+#include "sql/session/scheduler.h"
+#include "sql/session/settings.h"
+
+namespace interlock::sql {
+
+// The values are those of ReadyForQuery.
+enum class TransactionStatus : char { idle = 'I', in_block = 'T', failed = 'E' };
+
+// The transaction that the client sees: its block, modes, savepoints and uncommitted schema. Each
+// transition also ends or rolls back the settings, and the scheduler's attempt at the sites. A
+// transaction has several attempts only while no result of an earlier one has reached the client.
+//
+// No method waits. Unless it says otherwise, each requires that no statement is pending.
+class TransactionState {
+ public:
+  TransactionState(Settings& settings, Scheduler& scheduler)
+      : settings_(settings), scheduler_(scheduler) {}
+
+  TransactionStatus get_status() const { return status_; }
+  // True in an implicit transaction too.
+  bool is_open() const { return is_open_; }
+  // Increases whenever a transaction ends.
+  std::uint64_t get_number() const { return number_; }
+  // Includes the running statement.
+  std::uint64_t get_statement_count() const { return statement_count_; }
+  // True if the running statement is the first of an implicit transaction.
+  bool is_first_implicit_statement() const {
+    return status_ == TransactionStatus::idle && statement_count_ == 1;
+  }
+  bool has_savepoints() const { return !savepoints_.empty(); }
+
+  // Begins an implicit transaction, and returns true, unless one is open. Statements may be
+  // pending.
+  bool open_transaction();
+  void count_statement() { ++statement_count_; }
+  // The statements of an implicit transaction that has sent no round are about to run again.
+  void reset_statement_count() { statement_count_ = 0; }
+  void open_block();
+  // COMMIT is running, so its error ends the block.
+  void close_block() { status_ = TransactionStatus::idle; }
+
+  // Call it after Scheduler::commit() has succeeded.
+  void finish_commit() { end_transaction(true); }
+  void roll_back();
+  // Discards the pending statements, and ends the transaction or marks its block as failed. The
+  // attempt and its locks remain only if ROLLBACK TO can continue it.
+  void fail(const Error& error);
+  // Discards the pending statements, and ends the attempt because its catalog was out of date.
+  void restart_attempt();
+
+  // These throw Error.
+  void add_savepoint(std::string_view name);
+  void release_savepoint(std::string_view name);
+  void roll_back_to_savepoint(std::string_view name);
+
+  // Returns null unless the transaction has begun to change the schema. It then holds the lock on
+  // the catalog, so its own copy is current.
+  const std::shared_ptr<const Catalog>& get_catalog() const { return catalog_; }
+  void set_catalog(std::shared_ptr<const Catalog> catalog) { catalog_ = std::move(catalog); }
+  // A schema change that was planned with `catalog` is about to lock it.
+  void begin_schema_change(const std::shared_ptr<const Catalog>& catalog);
+
+ private:
+  struct Savepoint {
+    std::string name;
+    Scheduler::Savepoint attempt;
+    TransactionModes modes;
+    std::shared_ptr<const Settings::Snapshot> settings;
+    std::size_t settings_snapshot_count = 0;  // Distinct ones, through this savepoint.
+    std::shared_ptr<const Catalog> catalog;
+  };
+
+  std::vector<Savepoint>::iterator find_savepoint(std::string_view name);
+  void end_transaction(bool is_committed);
+
+  Settings& settings_;
+  Scheduler& scheduler_;
+  TransactionStatus status_ = TransactionStatus::idle;
+  bool is_open_ = false;
+  std::uint64_t number_ = 0;
+  std::uint64_t statement_count_ = 0;
+  std::vector<Savepoint> savepoints_;
+  std::shared_ptr<const Catalog> catalog_;
+};
+
+}  // namespace interlock::sql
