@@ -54,7 +54,8 @@ void add_import_command(CLI::App& application) {
       ->add_option_function<std::string>(
           "--decimal-mark",
           [&](const std::string& name) {
-            options.spelling.decimal_mark = name == "point" ? '.' : ',';
+            options.spelling.decimal_mark =
+                name == "point" ? DecimalMark::point : DecimalMark::comma;
           },
           "Settles numbers such as 1,234")
       ->check(CLI::IsMember({"point", "comma"}));

@@ -72,6 +72,51 @@ def test_spreadsheet_files_load_like_clean_ones(importer, content):
     assert importer.read_rows() == EXPECTED_ROWS
 
 
+def format_cells(prices=("", ""), dates=("", "")):
+    records = (f"1\t{index}\t{price}\t{date}\n"
+               for index, (price, date) in enumerate(zip(prices, dates)))
+    return "site\tid\tprice\tdeparts_on\n" + "".join(records)
+
+
+def test_one_cell_selects_the_convention_of_the_file(importer):
+    importer.run(format_cells(["1.234", "12,5"], ["1. 2. 2026", "13. 2. 2026"]))
+    assert [row[3:] for row in importer.read_rows()] == [
+        (1234, datetime.date(2026, 2, 1)), (Decimal("12.5"), datetime.date(2026, 2, 13))]
+
+
+@pytest.mark.parametrize("content, options, expected_message", [
+    (format_cells(dates=["13/01/2026", "01/13/2026"]), [], "line 3.*mdy, but .* in line 2"),
+    (format_cells(dates=["01/02/2026", "01/13/2026"]), ["--date-order=dmy"], "the option is dmy"),
+    (format_cells(dates=["2026-01-02", "01 02 2026"]), [], "line 3.*pass --date-order"),
+    (format_cells(dates=["2026-01-02", "01-Feb-26"]), [], "line 3.*four-digit year"),
+    (format_cells(["1.234", "1,234"]), [], "line 3.*pass --decimal-mark"),
+    (format_cells(["1", "1.234"], ["31.12.2026", ""]), [], "line 3.*pass --decimal-mark"),
+])
+def test_unclear_convention_is_refused_before_any_row_is_imported(importer, content, options,
+                                                                  expected_message):
+    result = importer.run(content, "--chunk-rows=1", "--jobs=1", *options, check=False)
+    assert re.search(expected_message, result.stderr), result.stderr
+    assert importer.read_rows() == []
+
+
+def test_progress_belongs_to_the_storage_of_a_table(keyless_importer):
+    importer, name = keyless_importer, keyless_importer.table_name
+    content = HEADER + format_records([1])
+    importer.run(content)
+    importer.cluster.execute(f"TRUNCATE {name}")
+    importer.cluster.execute(f"INSERT INTO {name} (id) VALUES (0)")
+    importer.run(content)
+    assert importer.read_ids() == [0, 1]
+
+    importer.cluster.execute(f"ALTER TABLE {name} RENAME TO {name}_old")
+    renamed_importer = Importer(importer.cluster, f"{name}_old", importer.path)
+    assert "imported 0 rows, and skipped 1" in renamed_importer.run(content).stdout
+    create_importer(importer.cluster, name, importer.path.parent, ")")
+    importer.cluster.execute(f"INSERT INTO {name} (id) VALUES (0)")
+    importer.run(content)
+    assert importer.read_ids() == [0, 1]
+
+
 def test_options_settle_ambiguous_files(importer):
     text = 'site, id, Note, route_name, price, departs_on\n1, 1, -, Köln, "1,234", 01/02/2026\n'
     importer.run(text.encode("cp1252"), "--encoding=WINDOWS-1252", "--decimal-mark=point",
@@ -84,7 +129,7 @@ def test_options_settle_ambiguous_files(importer):
     (b"1,,R,1,", "line 5, column id: null value"),
     (b"1,3," + b"R" * 21 + b",1,", "line 5, column route_name: value too long"),
     (b"1,3,K\xf6ln,1,", "line 5, column route_name: .*--encoding"),
-    (b'1,3,R,"1,234",', "line 5, column price: .*--decimal-mark"),
+    (b'1,3,R,"1,23",', "line 5, column price: .*--decimal-mark comma, but .* in line 2"),
     (b"1,3,R,1,01/02/2026", "line 5, column departs_on: .*--date-order"),
     (b"1,3,R,1,2026-02-30", "line 5, column departs_on: "),
     (b"1,3,R,NaN,", "line 5, column price: numeric NaN"),

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "cli/common/sql_connection.h"
@@ -13,19 +12,19 @@ namespace interlock::cli {
 // import_progress, each written by the transaction that imports the chunk.
 class ImportLog {
  public:
-  ImportLog(std::string table_name, std::string file_path)
-      : table_name_(std::move(table_name)), file_path_(std::move(file_path)) {}
-
   // Creates the table of the log, if it is missing.
+  ImportLog(SqlConnection& connection, const std::string& table_name, std::string file_path);
+
   std::vector<Chunk> read_chunks(SqlConnection& connection) const;
   // Returns false if `chunk` is already recorded. Call it inside the chunk's transaction.
   bool record_chunk(SqlConnection& connection, const Chunk& chunk) const;
-  // Both require an earlier read_chunks().
   void clear_file(SqlConnection& connection) const;
   void clear_table(SqlConnection& connection) const;
 
  private:
-  std::string table_name_;
+  // Identifies the table's storage: it survives a rename, and changes when the table is truncated
+  // or created again.
+  std::string table_key_;
   std::string file_path_;
 };
 

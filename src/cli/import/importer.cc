@@ -30,7 +30,7 @@ std::vector<Chunk> read_imported_chunks(SqlConnection& connection, const ImportS
                                         bool is_restarted) {
   std::vector<Chunk> chunks = source.log.read_chunks(connection);
   if (connection.execute("SELECT 1 FROM " + source.quoted_table_name + " LIMIT 1").empty()) {
-    source.log.clear_table(connection);  // It was truncated or created again.
+    source.log.clear_table(connection);  // Its rows were deleted.
   } else if (is_restarted) {
     source.log.clear_file(connection);
   } else {
@@ -64,8 +64,9 @@ ImportResult import_file(const std::filesystem::path& path, const ImportOptions&
   const CsvLayout layout =
       read_header(file.get_text(), connection.describe_result("SELECT * FROM " + quoted_name),
                   options.skipped_column_names);
-  const ImportSource source{file.get_text(), RowConverter(layout, options.spelling), quoted_name,
-                            ImportLog(table_name, std::filesystem::canonical(path))};
+  const ImportSource source{file.get_text(),
+                            RowConverter(file.get_text(), layout, options.spelling), quoted_name,
+                            ImportLog(connection, table_name, std::filesystem::canonical(path))};
 
   const std::vector<Chunk> imported_chunks =
       read_imported_chunks(connection, source, options.is_restarted);

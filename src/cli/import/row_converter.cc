@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cli/import/convention_detector.h"
 #include "sql/types/type.h"
 
 namespace interlock::cli {
@@ -32,13 +33,63 @@ ValueKind get_value_kind(Oid type) {
   }
 }
 
+template <typename Convention>
+std::optional<std::size_t> to_index(std::optional<Convention> convention) {
+  if (!convention) return std::nullopt;
+  return static_cast<std::size_t>(*convention);
+}
+
 }  // namespace
 
-RowConverter::RowConverter(CsvLayout layout, SpellingOptions spelling)
-    : layout_(std::move(layout)), spelling_(spelling) {
+RowConverter::RowConverter(std::string_view text, CsvLayout layout, SpellingOptions spelling)
+    : layout_(std::move(layout)) {
   for (const CsvColumn& column : layout_.columns) {
     if (column.target) columns_.push_back(*column.target);
   }
+  detect_conventions(text, spelling);
+}
+
+void RowConverter::detect_conventions(std::string_view text, SpellingOptions spelling) {
+  ConventionDetector marks({"--decimal-mark", {"point", "comma"}}, to_index(spelling.decimal_mark));
+  ConventionDetector orders({"--date-order", {"dmy", "mdy"}}, to_index(spelling.date_order));
+  // 1.234 is how programs write a fraction, so it needs the option only in a file with a sign of
+  // the regions where the point groups digits: semicolons, or dates such as 31.12.2026.
+  std::optional<CsvCell> plain_fraction;
+  bool is_regional = layout_.delimiter == ';';
+
+  CsvReader reader(text, layout_.delimiter, layout_.first_record);
+  for (CsvRecord record; reader.read_record(record);) {
+    const std::size_t field_count = std::min(record.fields.size(), layout_.columns.size());
+    for (std::size_t index = 0; index < field_count; ++index) {
+      const std::optional<ColumnDescription>& target = layout_.columns[index].target;
+      if (!target) continue;
+      const CsvCell cell{record.position.line, target->name,
+                         trim_cell_text(record.fields[index].text)};
+      const ValueKind kind = get_value_kind(target->type);
+      if (kind == ValueKind::date) {
+        try {
+          orders.add_cell(cell, read_date(cell.text));
+        } catch (const std::invalid_argument& error) {
+          throw CsvError(cell.line, cell.column, error.what());
+        }
+        is_regional |= cell.text.find('.') <= 2;
+      } else if (kind == ValueKind::integer || kind == ValueKind::decimal) {
+        if (cell.text.find_first_of(".,") == cell.text.npos) continue;
+        const Readings readings = read_number(cell.text);
+        if (kind == ValueKind::integer || readings[0] != cell.text || !readings[1] ||
+            readings[0] == readings[1]) {
+          marks.add_cell(cell, readings);
+        } else if (!plain_fraction) {
+          plain_fraction = cell;
+        }
+      }
+    }
+  }
+  if (plain_fraction && is_regional) {
+    marks.add_cell(*plain_fraction, read_number(plain_fraction->text));
+  }
+  decimal_mark_index_ = marks.get_convention();
+  date_order_index_ = orders.get_convention();
 }
 
 void RowConverter::convert_record(const CsvRecord& record, std::vector<Value>& values) const {
@@ -57,11 +108,7 @@ void RowConverter::convert_record(const CsvRecord& record, std::vector<Value>& v
       throw CsvError(line, std::to_string(index + 1),
                      fmt::format("the value \"{:.80}\" has no header", field.text));
     }
-    try {
-      values.push_back(convert_field(field, layout_.columns[index].target->type));
-    } catch (const std::invalid_argument& error) {
-      throw CsvError(line, layout_.columns[index].target->name, error.what());
-    }
+    values.push_back(convert_field(field, layout_.columns[index].target->type));
   }
   if (values.size() < columns_.size()) {
     throw CsvError(
@@ -78,15 +125,13 @@ RowConverter::Value RowConverter::convert_field(const CsvField& field, Oid type)
   }
   const std::string_view text = trim_cell_text(field.text);
   if (text.empty()) return std::nullopt;
-  // Spreadsheets choose the semicolon in regions where the point groups digits.
-  const bool is_semicolon_file = layout_.delimiter == ';';
   switch (kind) {
     case ValueKind::integer:
-      return remove_zero_fraction(normalize_number(text, spelling_.decimal_mark, true));
+      return remove_zero_fraction(read_number(text)[decimal_mark_index_].value());
     case ValueKind::decimal:
-      return normalize_number(text, spelling_.decimal_mark, is_semicolon_file);
+      return read_number(text)[decimal_mark_index_].value();
     case ValueKind::date:
-      return normalize_date(text, spelling_.date_order);
+      return read_date(text)[date_order_index_].value();
     default:
       return std::string(text);
   }

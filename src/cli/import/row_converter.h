@@ -10,7 +10,7 @@
 namespace interlock::cli {
 
 struct SpellingOptions {
-  std::optional<char> decimal_mark;
+  std::optional<DecimalMark> decimal_mark;
   std::optional<DateOrder> date_order;
 };
 
@@ -19,7 +19,9 @@ class RowConverter {
  public:
   using Value = std::optional<std::string>;  // Empty for NULL.
 
-  RowConverter(CsvLayout layout, SpellingOptions spelling);
+  // Reads every record of `text` to determine the file's one decimal mark and date order. Throws
+  // CsvError if its cells contradict each other or `spelling`, or leave a cell with two readings.
+  RowConverter(std::string_view text, CsvLayout layout, SpellingOptions spelling);
 
   const CsvLayout& get_layout() const { return layout_; }
   // The columns that the file has, in its order.
@@ -29,10 +31,13 @@ class RowConverter {
   void convert_record(const CsvRecord& record, std::vector<Value>& values) const;
 
  private:
+  void detect_conventions(std::string_view text, SpellingOptions spelling);
   Value convert_field(const CsvField& field, Oid type) const;
 
   CsvLayout layout_;
-  SpellingOptions spelling_;
+  // Indexes into Readings.
+  std::size_t decimal_mark_index_ = 0;
+  std::size_t date_order_index_ = 0;
   std::vector<ColumnDescription> columns_;
 };
 

@@ -5,14 +5,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <regex>
+#include <array>
 #include <stdexcept>
 
 namespace interlock::cli {
 namespace {
 
 constexpr int month_count = 12;
-constexpr std::size_t max_date_length = 64;
+constexpr std::string_view digit_characters = "0123456789";
+constexpr std::string_view date_separators = "-/., ";
 
 bool is_digits(std::string_view text) {
   return !text.empty() && std::ranges::all_of(text, absl::ascii_isdigit);
@@ -36,7 +37,7 @@ std::optional<std::string> remove_grouping(std::string_view text, std::string_vi
 }
 
 // Returns `text` with a decimal point and no grouping, if it is a number with `decimal_mark`.
-std::optional<std::string> read_number(std::string_view text, char decimal_mark) {
+std::optional<std::string> parse_number(std::string_view text, char decimal_mark) {
   const std::size_t sign_size = text.starts_with('-') || text.starts_with('+') ? 1 : 0;
   const std::size_t mark = text.find(decimal_mark);
   std::optional<std::string> number =
@@ -50,29 +51,42 @@ std::optional<std::string> read_number(std::string_view text, char decimal_mark)
   return number->append(".").append(fraction);
 }
 
+std::string replace_typographic_characters(std::string_view text) {
+  std::string result(text);
+  if (std::ranges::all_of(text, absl::ascii_isascii)) return result;
+  absl::StrReplaceAll({{"\u00A0", " "}, {"\u202F", " "}, {"\u2019", "'"}, {"\u2212", "-"}},
+                      &result);
+  return result;
+}
+
+std::string_view consume_span(std::string_view& text, std::string_view characters) {
+  const std::string_view prefix = text.substr(0, text.find_first_not_of(characters));
+  text.remove_prefix(prefix.size());
+  return prefix;
+}
+
+// The server takes a date with a month name as it is, and would choose the century, and which
+// number is the day, of "01-Feb-26".
+bool lacks_full_year(std::string_view text) {
+  for (int index = 0; index < 2; ++index) {
+    text.remove_prefix(std::min(text.find_first_of(digit_characters), text.size()));
+    const std::size_t digit_count = consume_span(text, digit_characters).size();
+    if (digit_count == 0 || digit_count >= 4) return false;
+  }
+  return true;
+}
+
+std::invalid_argument make_short_year_error(std::string_view text) {
+  return std::invalid_argument(fmt::format("\"{:.80}\" has no four-digit year", text));
+}
+
 }  // namespace
 
-std::string normalize_number(std::string_view text, std::optional<char> decimal_mark,
-                             bool is_point_ambiguous) {
-  std::string number(text);
-  if (is_digits(text)) return number;
-  absl::StrReplaceAll({{"\u00A0", " "}, {"\u202F", " "}, {"\u2019", "'"}, {"\u2212", "-"}},
-                      &number);
-  const std::optional<std::string> with_point = read_number(number, '.');
-  const std::optional<std::string> with_comma = read_number(number, ',');
-  if (!with_point && !with_comma) return number;
-  if (decimal_mark) {
-    if (const auto& reading = *decimal_mark == '.' ? with_point : with_comma) return *reading;
-    throw std::invalid_argument(
-        fmt::format("\"{}\" is not a number with the decimal mark '{}'", text, *decimal_mark));
-  }
-  if (!with_point || !with_comma || with_point == with_comma) {
-    return with_point ? *with_point : *with_comma;
-  }
-  if (number.find('.') != number.npos && !is_point_ambiguous) return *with_point;
-  throw std::invalid_argument(
-      fmt::format("\"{}\" could be {} or {}; pass --decimal-mark point or --decimal-mark comma",
-                  text, *with_point, *with_comma));
+Readings read_number(std::string_view text) {
+  if (is_digits(text)) return {std::string(text), std::string(text)};
+  const std::string number = replace_typographic_characters(text);
+  Readings readings{parse_number(number, '.'), parse_number(number, ',')};
+  return readings[0] || readings[1] ? readings : Readings{number, number};
 }
 
 std::string remove_zero_fraction(std::string number) {
@@ -81,31 +95,40 @@ std::string remove_zero_fraction(std::string number) {
   return number;
 }
 
-std::string normalize_date(std::string_view text, std::optional<DateOrder> order) {
-  const bool is_iso = text.size() > 4 && text[4] == '-' && is_digits(text.substr(0, 4));
-  if (is_iso || text.size() > max_date_length) return std::string(text);
-  static const std::regex pattern(R"((\d{1,4})([./-])(\d{1,2})\2(\d{1,4})([ T].*)?)");
-  std::match_results<std::string_view::const_iterator> match;
-  if (!std::regex_match(text.begin(), text.end(), match, pattern)) return std::string(text);
+Readings read_date(std::string_view text) {
+  const std::string date = replace_typographic_characters(text);
+  std::string_view rest = date;
+  std::array<std::string_view, 3> fields;
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    if (index > 0) consume_span(rest, date_separators);
+    fields[index] = consume_span(rest, digit_characters);
+  }
+  const auto [first, second, third] = fields;
+  if (first.empty() || third.empty() || first.size() > 4) {
+    if (lacks_full_year(date)) throw make_short_year_error(text);
+    return {date, date};
+  }
 
-  const auto format_date = [&](int year_group, int month_group, int day_group) {
-    return fmt::format("{}-{:0>2}-{:0>2}{}", match.str(year_group), match.str(month_group),
-                       match.str(day_group), match.str(5));
+  // As in "2026. 02. 01." and "2/1/2026, 08:30".
+  if (rest == "." || rest.starts_with(". ") || rest.starts_with(", ")) rest.remove_prefix(1);
+  const auto format_date = [&](auto year, auto month, auto day) {
+    return fmt::format("{}-{:0>2}-{:0>2}{}", year, month, day, rest);
   };
-  if (match.length(1) == 4) return format_date(1, 3, 4);
-  if (match.length(4) != 4) {
-    throw std::invalid_argument(fmt::format("\"{}\" has no four-digit year", text));
+  if (first.size() == 4) {
+    const std::string iso_date = format_date(first, second, third);
+    return {iso_date, iso_date};
   }
-  const int first = std::stoi(match.str(1));
-  const int second = std::stoi(match.str(3));
-  if (!order && (first > month_count || first == second)) order = DateOrder::day_month_year;
-  if (!order && second > month_count) order = DateOrder::month_day_year;
-  if (!order) {
-    throw std::invalid_argument(
-        fmt::format("\"{}\" could be {} or {}; pass --date-order dmy or --date-order mdy", text,
-                    format_date(4, 3, 1), format_date(4, 1, 3)));
+  if (third.size() != 4) throw make_short_year_error(text);
+  const auto is_month = [](std::string_view field) {
+    return field.size() <= 2 && std::stoi(std::string(field)) <= month_count;
+  };
+  Readings readings{format_date(third, second, first), format_date(third, first, second)};
+  if (is_month(first) == is_month(second)) {
+    if (!is_month(first)) readings[1] = readings[0];  // The server rejects it.
+  } else {
+    readings[is_month(first) ? 0 : 1].reset();
   }
-  return order == DateOrder::day_month_year ? format_date(4, 3, 1) : format_date(4, 1, 3);
+  return readings;
 }
 
 }  // namespace interlock::cli

@@ -1,26 +1,30 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <string_view>
 
-// Rewrites the regional spellings that spreadsheets save into those that the server reads. Each
-// function throws std::invalid_argument if a value has two readings, and leaves text that it does
-// not recognize for the server to judge.
+// Rewrites the regional spellings that spreadsheets save into those that the server reads.
 namespace interlock::cli {
 
+// Their values are indexes into Readings.
+enum class DecimalMark { point, comma };
 enum class DateOrder { day_month_year, month_day_year };
 
+// What a cell means under each of two conventions, or nullopt where it contradicts one. Text that
+// fits neither is returned under both, for the server to judge.
+using Readings = std::array<std::optional<std::string>, 2>;
+
 // Accepts a decimal point or comma, and digits grouped by the other mark, spaces or apostrophes.
-// "1,234" is ambiguous without `decimal_mark`. So is "1.234", if `is_point_ambiguous`.
-std::string normalize_number(std::string_view text, std::optional<char> decimal_mark,
-                             bool is_point_ambiguous);
+Readings read_number(std::string_view text);
 
 // Removes a fraction that is zero, as in "12.00".
 std::string remove_zero_fraction(std::string number);
 
-// Converts a leading date such as 31.12.2026, 12/31/2026 or 2026/12/31 to ISO 8601. "01/02/2026"
-// is ambiguous without `order`.
-std::string normalize_date(std::string_view text, std::optional<DateOrder> order);
+// Converts a leading date such as 31.12.2026, 12/31/2026 or 2026/12/31 to ISO 8601. It takes every
+// separator that the server takes, so the server never chooses an order. Throws
+// std::invalid_argument if the year has fewer than four digits.
+Readings read_date(std::string_view text);
 
 }  // namespace interlock::cli

@@ -68,10 +68,10 @@ void list_relations(const Table& table, Session& session, Rows& rows) {
   const std::string& owner = session.get_engine().administrator_name;
   add_row(rows, get_oid(table), table.name, public_namespace_oid, "r", "p",
           !get_visible_indexes(table).empty(), table.checks.size(), "public", owner, Value(),
-          format_placement(table));
+          format_placement(table), get_oid(table.get_primary_key()));
   for (const Index& index : get_visible_indexes(table)) {
     add_row(rows, get_oid(index), index.name, public_namespace_oid, "i", "p", false, 0, "public",
-            owner, table.name, "");
+            owner, table.name, "", get_oid(index));
   }
 }
 
@@ -237,7 +237,8 @@ std::vector<VirtualTableDefinition> define_catalog_tables() {
       {{"pg_class",
         {{"oid", oid}, {"relname", text}, {"relnamespace", oid}, {"relkind", text},
          {"relpersistence", text}, {"relhasindex", boolean}, {"relchecks", smallint},
-         {"schema_name", text}, {"owner_name", text}, {"table_name", text}, {"placement", text}}},
+         {"schema_name", text}, {"owner_name", text}, {"table_name", text}, {"placement", text},
+         {"relfilenode", oid}}},
        pg_catalog, read_for_each_table<list_relations>},
       {{"pg_constraint",
         {{"conname", text}, {"contype", text}, {"conrelid", oid}, {"check_text", text}}},

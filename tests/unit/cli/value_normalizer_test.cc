@@ -10,7 +10,6 @@ TEST(ValueNormalizerTest, ReadsNumbersThatHaveOneReading) {
                                                                   {"-12,5", "-12.5"},
                                                                   {"0,125", "0.125"},
                                                                   {"1234,567", "1234.567"},
-                                                                  {"1.234", "1.234"},
                                                                   {"1,234.50", "1234.50"},
                                                                   {"1.234,50", "1234.50"},
                                                                   {"1,234,567", "1234567"},
@@ -21,17 +20,17 @@ TEST(ValueNormalizerTest, ReadsNumbersThatHaveOneReading) {
                                                                   {"1,23,4", "1,23,4"},
                                                                   {"twelve", "twelve"}};
   for (const auto& [text, expected] : cases) {
-    EXPECT_EQ(normalize_number(text, std::nullopt, false), expected);
+    const auto [with_point, with_comma] = read_number(text);
+    EXPECT_TRUE(with_point || with_comma);
+    EXPECT_EQ(with_point.value_or(expected), expected);
+    EXPECT_EQ(with_comma.value_or(expected), expected);
   }
 }
 
-TEST(ValueNormalizerTest, NeedsTheDecimalMarkForAmbiguousNumbers) {
-  EXPECT_THROW(normalize_number("1,234", std::nullopt, false), std::invalid_argument);
-  EXPECT_THROW(normalize_number("1.234", std::nullopt, true), std::invalid_argument);
-  EXPECT_EQ(normalize_number("1,234", '.', true), "1234");
-  EXPECT_EQ(normalize_number("1,234", ',', true), "1.234");
-  EXPECT_EQ(normalize_number("1.234", ',', false), "1234");
-  EXPECT_THROW(normalize_number("1.5", ',', false), std::invalid_argument);
+TEST(ValueNormalizerTest, ReadsNumbersWithEachDecimalMark) {
+  EXPECT_EQ(read_number("1,234"), (Readings{"1234", "1.234"}));
+  EXPECT_EQ(read_number("1.234"), (Readings{"1.234", "1234"}));
+  EXPECT_EQ(read_number("1.5"), (Readings{"1.5", std::nullopt}));
 }
 
 TEST(ValueNormalizerTest, RemovesOnlyZeroFractions) {
@@ -40,14 +39,24 @@ TEST(ValueNormalizerTest, RemovesOnlyZeroFractions) {
   EXPECT_EQ(remove_zero_fraction("100"), "100");
 }
 
-TEST(ValueNormalizerTest, ConvertsDatesWithoutGuessing) {
-  EXPECT_EQ(normalize_date("31.12.2026 08:30", std::nullopt), "2026-12-31 08:30");
-  EXPECT_EQ(normalize_date("12/31/2026", std::nullopt), "2026-12-31");
-  EXPECT_EQ(normalize_date("2026/1/2", std::nullopt), "2026-01-02");
-  EXPECT_EQ(normalize_date("1/2/2026", DateOrder::day_month_year), "2026-02-01");
-  EXPECT_EQ(normalize_date("1/2/2026", DateOrder::month_day_year), "2026-01-02");
-  EXPECT_THROW(normalize_date("1/2/2026", std::nullopt), std::invalid_argument);
-  EXPECT_THROW(normalize_date("31/12/26", DateOrder::day_month_year), std::invalid_argument);
+TEST(ValueNormalizerTest, ReadsDatesInEachOrder) {
+  EXPECT_EQ(read_date("31.12.2026 08:30"), (Readings{"2026-12-31 08:30", std::nullopt}));
+  EXPECT_EQ(read_date("12/31/2026, 8:30 PM"), (Readings{std::nullopt, "2026-12-31 8:30 PM"}));
+  for (const char* text : {"2026/1/2", "2026. 01. 02.", "2026-01-02"}) {
+    EXPECT_EQ(read_date(text), (Readings{"2026-01-02", "2026-01-02"})) << text;
+  }
+  for (const char* text : {"1/2/2026", "1. 2. 2026", "01 02 2026", "1-2/2026", "1,\u00A02, 2026"}) {
+    EXPECT_EQ(read_date(text), (Readings{"2026-02-01", "2026-01-02"})) << text;
+  }
+  for (const char* text : {"1 Feb 2026", "February 1, 2026", "20260201", "infinity"}) {
+    EXPECT_EQ(read_date(text), (Readings{text, text}));
+  }
+}
+
+TEST(ValueNormalizerTest, RefusesShortYears) {
+  for (const char* text : {"31/12/26", "1 2 26", "01-Feb-26", "Feb 1, 26 08:30", "026-01-02"}) {
+    EXPECT_THROW(read_date(text), std::invalid_argument) << text;
+  }
 }
 
 }  // namespace
