@@ -6,6 +6,8 @@
 #include <optional>
 #include <utility>
 
+#include "base/serialization.h"
+
 namespace interlock::site {
 namespace {
 
@@ -72,7 +74,7 @@ void BackupSource::fill_page() {
 
 void BackupSource::send_page() {
   if (!session_->is_page_complete || !session_->on_page) return;
-  std::exchange(session_->on_page, nullptr)(absl::Base64Escape(session_->page.SerializeAsString()));
+  std::exchange(session_->on_page, nullptr)(absl::Base64Escape(serialize_message(session_->page)));
 }
 
 void BackupSource::sweep_timeouts() {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "kv/error_conversion.h"
@@ -25,7 +26,7 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
           .site = resources.options.address.site,
           .term = term,
           .log = log_,
-          .directory = resources.directory,
+          .failure_detector = resources.failure_detector,
           .run_in_background =
               [this](txn::WorkKind kind, std::function<void()> work,
                      std::function<void()> on_done) {
@@ -36,12 +37,14 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
                       on_done();
                     }));
               },
+          .max_worker_operation_count = 2 * resources.options.worker_thread_count,
           .random = Random(seed),
-          .outbox = txn::Outbox(resources.directory.get_site_count()),
-          .round_trip_times = txn::RoundTripTimes(resources.directory.get_site_count(), term),
+          .outbox = txn::Outbox(resources.failure_detector.get_site_count()),
+          .round_trip_times =
+              txn::RoundTripTimes(resources.failure_detector.get_site_count(), term),
           .now = resources.environment.get_time(),
       },
-      tuner_(resources.options.tuner, context_.site, resources.directory.get_site_count(),
+      tuner_(resources.options.tuner, context_.site, resources.failure_detector.get_site_count(),
              resources.state.get_tuner_state(), context_.random.draw_bits(), context_.now),
       participant_(context_, resources.row_store, resources.executor),
       delivery_(context_),
@@ -49,6 +52,7 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
       backup_(context_, log_, resources.state, resources.row_store),
       call_handler_{
           resources.options.address.node, context_, coordinator_, participant_, tuner_, backup_} {
+  resources.failure_detector.record_leadership_start(context_.now);
   // A new cluster has no nodes of an earlier release to wait for.
   if (resources.state.is_initial())
     log_.activate_cluster_version(resources.options.supported_version);
@@ -83,14 +87,16 @@ void Leader::receive_site_message(SiteId source, proto::SiteMessage message, boo
   backup_.mark_log(message.backup_id());
   if (message.has_heartbeat()) {
     context_.round_trip_times.record_heartbeat(source, context_.now, message);
+    resources_.failure_detector.set_round_trip_time(source,
+                                                    context_.round_trip_times.get_estimate(source));
     if (const auto mean = context_.round_trip_times.get_mean()) tuner_.set_round_trip_time(*mean);
   }
   if (is_new_leader) {
     send_heartbeat(source);
     delivery_.schedule_resend(source);
     participant_.schedule_inquiries(source);
+    next_sweep_time_ = context_.now;
   }
-  if (is_new_leader || context_.is_suspected(source)) next_sweep_time_ = context_.now;
   dispatch_message(source, message);
 }
 
@@ -213,6 +219,7 @@ void Leader::on_leadership_confirmed(std::uint64_t sequence) {
 
 void Leader::run_pending_work() {
   update_time();
+  update_site_health();
   if (context_.now >= next_sweep_time_) sweep_timeouts();
   if (context_.now >= next_heartbeat_time_) {
     next_heartbeat_time_ = context_.now + txn::heartbeat_interval;
@@ -222,7 +229,7 @@ void Leader::run_pending_work() {
   }
   // The coordinator and the participant of this site exchange messages without the network.
   const auto dispatch = [this](SiteId site, proto::SiteMessage message, bool /*is_bulk*/) {
-    stamp_message(message);
+    stamp_message(site, message);
     dispatch_message(site, message);
   };
   do {
@@ -237,20 +244,11 @@ void Leader::run_pending_work() {
 void Leader::sweep_timeouts() {
   next_sweep_time_ = context_.now + txn::sweep_interval;
   log_.activate_cluster_version(resources_.supported_versions.get_cluster_version());
-  update_suspected_sites();
   for (SiteId site = 1; context_.is_valid_site(site); ++site) {
     // Even an empty message keeps `site` from suspecting this one.
     if (site != context_.site) context_.outbox.get_message(site);
-    const bool is_reachable = context_.is_reachable(site);
-    tuner_.set_site_reachable(site, is_reachable && !context_.is_suspected(site));
-    if (is_reachable == ((reachable_sites_ & txn::get_site_bit(site)) != 0)) continue;
-    reachable_sites_ ^= txn::get_site_bit(site);
-    if (is_reachable) {
-      delivery_.schedule_resend(site);
-      participant_.schedule_inquiries(site);
-    }
-    resources_.environment.log_event(
-        fmt::format("site {} is {}", site, is_reachable ? "reachable" : "unreachable"));
+    tuner_.set_site_reachable(
+        site, context_.failure_detector.get_health(site) == txn::SiteHealth::healthy);
   }
   coordinator_.sweep_timeouts();
   delivery_.sweep_timeouts();
@@ -259,19 +257,22 @@ void Leader::sweep_timeouts() {
   if (coordinator_.needs_new_term()) resources_.raft_log.transfer_leadership();
 }
 
-// Also brings the next sweep forward to the time at which another site would become suspected.
-void Leader::update_suspected_sites() {
-  context_.suspected_sites = 0;
-  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
-    if (site == context_.site || !context_.is_reachable(site)) continue;
-    const TimePoint suspicion_time = context_.directory.get_last_heard_time(site) +
-                                     txn::suspicion_timeout +
-                                     context_.round_trip_times.get_estimate(site);
-    if (context_.now >= suspicion_time) {
-      context_.suspected_sites |= txn::get_site_bit(site);
-    } else {
-      next_sweep_time_ = std::min(next_sweep_time_, suspicion_time);
+// Any change starts a sweep, which acts on it and tells the other site.
+void Leader::update_site_health() {
+  if (resources_.failure_detector.update_health(context_.now) != 0) next_sweep_time_ = context_.now;
+  const txn::SiteMask unreachable_sites =
+      context_.failure_detector.get_sites(txn::SiteHealth::unreachable);
+  for (txn::SiteMask sites =
+           unreachable_sites ^ std::exchange(reported_unreachable_sites_, unreachable_sites);
+       sites != 0; sites &= sites - 1) {
+    const SiteId site = std::countr_zero(sites);
+    const bool is_reachable = context_.is_reachable(site);
+    if (is_reachable) {
+      delivery_.schedule_resend(site);
+      participant_.schedule_inquiries(site);
     }
+    resources_.environment.log_event(
+        fmt::format("site {} is {}", site, is_reachable ? "reachable" : "unreachable"));
   }
 }
 
@@ -292,13 +293,14 @@ void Leader::advance_tuner() {
 // Followers get heartbeats too: one of them may be a leader that this node has not yet heard.
 void Leader::send_heartbeat(SiteId site) {
   proto::SiteMessage message;
-  message.mutable_heartbeat()->set_heard_sites(context_.directory.get_heard_sites(context_.now));
+  message.mutable_heartbeat()->set_heard_sites(
+      context_.failure_detector.get_heard_sites(context_.now));
   message.mutable_heartbeat()->set_site_supported_version(
       to_integer(resources_.supported_versions.get_site_version()));
   context_.round_trip_times.stamp_heartbeat(site, context_.now, *message.mutable_heartbeat());
   *context_.outbox.get_message(site).mutable_heartbeat() = message.heartbeat();
   for (NodeId node = 1; node <= resources_.options.node_counts[site - 1]; ++node) {
-    if (node != context_.directory.get_leader(site)) {
+    if (node != context_.failure_detector.get_leader(site)) {
       send_to_node({site, node}, StreamKind::control, message);
     }
   }
@@ -307,7 +309,7 @@ void Leader::send_heartbeat(SiteId site) {
 void Leader::send_messages() {
   context_.outbox.take_messages(~txn::get_site_bit(context_.site), context_.now,
                                 [this](SiteId site, auto message, bool is_bulk) {
-                                  const NodeId leader = context_.directory.get_leader(site);
+                                  const NodeId leader = context_.failure_detector.get_leader(site);
                                   if (leader == 0) return;
                                   send_to_node({site, leader},
                                                is_bulk ? StreamKind::bulk : StreamKind::control,
@@ -317,14 +319,18 @@ void Leader::send_messages() {
 
 void Leader::send_to_node(NodeAddress destination, StreamKind stream_kind,
                           proto::SiteMessage message) {
-  stamp_message(message);
+  stamp_message(destination.site, message);
   proto::PeerMessage envelope;
   *envelope.mutable_site() = std::move(message);
   envelope.set_supported_version(to_integer(resources_.options.supported_version));
   resources_.environment.send_message(destination, stream_kind, envelope);
 }
 
-void Leader::stamp_message(proto::SiteMessage& message) const {
+void Leader::stamp_message(SiteId destination, proto::SiteMessage& message) const {
+  if (context_.failure_detector.get_health(destination) != txn::SiteHealth::healthy) {
+    message.set_receiver_silence_us(
+        context_.failure_detector.get_silence(destination, context_.now).count());
+  }
   message.set_term(context_.term);
   message.set_cluster_version(to_integer(log_.get_cluster_version()));
   message.set_clock(context_.read_clock());
@@ -336,6 +342,7 @@ TimePoint Leader::get_next_deadline() const {
   if (log_.has_unproposed_records()) return context_.now;
   return std::max(context_.now,
                   std::min({next_sweep_time_, next_heartbeat_time_,
+                            context_.failure_detector.get_next_deadline(),
                             coordinator_.get_next_deadline(), participant_.get_next_deadline(),
                             tuner_.get_next_deadline(), context_.outbox.get_next_deadline()}));
 }

@@ -28,7 +28,7 @@ struct LeaderResources {
   const ReplicatedState& state;
   kv::RowStore& row_store;
   kv::OperationExecutor& executor;
-  const txn::SiteDirectory& directory;
+  txn::FailureDetector& failure_detector;
   const SupportedVersions& supported_versions;
   txn::GatewaySender send_to_gateway;
 };
@@ -52,6 +52,8 @@ class Leader {
 
   ClusterVersion get_cluster_version() const { return log_.get_cluster_version(); }
 
+  // Interrupts the operations on worker threads. Only destruction may follow.
+  void cancel_operations() { participant_.cancel_operations(); }
   void stop_admission(TimePoint deadline) { coordinator_.stop_admission(deadline); }
   // True if no transaction of this site is running, and every commit has been acknowledged.
   bool is_drained() const { return coordinator_.get_running_count() == 0 && delivery_.empty(); }
@@ -64,11 +66,11 @@ class Leader {
   void receive_inquiry(SiteId source, const proto::Inquiry& inquiry);
   void receive_call(SiteId source, const proto::RemoteCall& call);
   void sweep_timeouts();
-  void update_suspected_sites();
+  void update_site_health();
   void advance_tuner();
   void send_heartbeat(SiteId site);
   void send_to_node(NodeAddress destination, StreamKind stream_kind, proto::SiteMessage message);
-  void stamp_message(proto::SiteMessage& message) const;
+  void stamp_message(SiteId destination, proto::SiteMessage& message) const;
 
   const LeaderResources resources_;
   // Expires with this object, to drop the callbacks of background work.
@@ -83,7 +85,7 @@ class Leader {
   const SiteCallHandler call_handler_;
 
   txn::LogicalTime proposed_clock_bound_ = 0;
-  txn::SiteMask reachable_sites_ = ~txn::SiteMask{0};
+  txn::SiteMask reported_unreachable_sites_ = 0;  // As last logged.
   TimePoint next_sweep_time_;
   TimePoint next_heartbeat_time_;
 };

@@ -1,6 +1,7 @@
 #include "site/leader_log.h"
 
 #include "base/check.h"
+#include "base/serialization.h"
 
 namespace interlock::site {
 namespace {
@@ -9,8 +10,9 @@ namespace {
 constexpr std::size_t max_entry_bytes = std::size_t{256} << 10;
 
 std::size_t estimate_size(const proto::Record& record) {
-  return record.prepare().writes().size() + record.decision().counter_writes().size() +
-         record.commit().writes().size() + txn::estimate_size(record.commit().results());
+  return record.prepare().writes().size() + record.prepare().locks().size() +
+         record.decision().counter_writes().size() + record.commit().writes().size() +
+         txn::estimate_size(record.commit().results());
 }
 
 }  // namespace
@@ -38,7 +40,7 @@ void LeaderLog::activate_cluster_version(ClusterVersion version) {
 void LeaderLog::propose_records() {
   if (!has_unproposed_records()) return;
   entry_.set_format_version(to_integer(cluster_version_));
-  raft_log_.propose(entry_.SerializeAsString());
+  raft_log_.propose(serialize_message(entry_));
   entry_.Clear();
   entry_bytes_ = 0;
 }

@@ -12,8 +12,8 @@
 #include "base/random.h"
 #include "site/leader.h"
 #include "site/replicated_state.h"
+#include "txn/failure_detector.h"
 #include "txn/protocol.h"
-#include "txn/site_directory.h"
 
 namespace interlock::site {
 namespace {
@@ -38,7 +38,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
         executor_(executor),
         random_(options.seed),
         state_(row_store),
-        directory_(options.address.site, options.node_counts.size()),
+        failure_detector_(options.address.site, options.node_counts.size()),
         supported_versions_(options.address, options.node_counts[options.address.site - 1],
                             options.node_counts.size(), options.supported_version),
         raft_log_(raft::create_replicated_log(
@@ -131,10 +131,15 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   void restore_state(std::string_view state) override { state_.restore_state(state); }
 
   void on_leadership_acquired(Term term) override {
-    const LeaderResources resources{
-        options_,   environment_,        *raft_log_,
-        state_,     row_store_,          executor_,
-        directory_, supported_versions_, std::bind_front(&ReplicaImpl::send_to_gateway, this)};
+    const LeaderResources resources{options_,
+                                    environment_,
+                                    *raft_log_,
+                                    state_,
+                                    row_store_,
+                                    executor_,
+                                    failure_detector_,
+                                    supported_versions_,
+                                    std::bind_front(&ReplicaImpl::send_to_gateway, this)};
     leader_ = std::make_unique<Leader>(resources, term, random_.draw_bits());
     announce_term(term);
     for (proto::GatewayRequest& request : std::exchange(early_requests_, {})) {
@@ -142,7 +147,10 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     }
   }
 
-  void on_leadership_lost() override { leader_.reset(); }
+  void on_leadership_lost() override {
+    leader_->cancel_operations();
+    leader_.reset();
+  }
 
   void on_leader_changed(NodeId leader, Term term) override {
     leader_node_ = leader;
@@ -162,15 +170,16 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
 
   void receive_site_message(NodeAddress source, ClusterVersion supported_version,
                             proto::SiteMessage message) {
-    using Sender = txn::SiteDirectory::Sender;
-    if (source.site < 1 || source.site > directory_.get_site_count()) return;
+    using Sender = txn::FailureDetector::Sender;
+    if (source.site < 1 || source.site > failure_detector_.get_site_count()) return;
     // Either side would ignore fields that the other relies on, so the sites stay disconnected.
     if (supported_version <
             (leader_ ? leader_->get_cluster_version() : state_.get_cluster_version()) ||
         decode_cluster_version(message.cluster_version()) > options_.supported_version) {
       return report_incompatible_node(source, supported_version);
     }
-    const Sender sender = directory_.record_message(source, message, environment_.get_time());
+    const Sender sender =
+        failure_detector_.record_message(source, message, environment_.get_time());
     if (sender == Sender::deposed_leader) return;
     if (message.has_heartbeat()) {
       supported_versions_.record_site_version(
@@ -259,7 +268,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   Random random_;
   ReplicatedState state_;
   std::vector<char> arena_block_ = std::vector<char>(arena_block_bytes);  // Reused for each entry.
-  txn::SiteDirectory directory_;
+  txn::FailureDetector failure_detector_;
   SupportedVersions supported_versions_;
   absl::btree_set<NodeAddress> incompatible_nodes_;  // Each is reported once.
   const std::unique_ptr<raft::ReplicatedLog> raft_log_;

@@ -28,6 +28,7 @@ struct ReplicaOptions {
   std::vector<NodeId> node_counts;  // For each site, in site order.
   raft::Options raft;
   tuner::TunerOptions tuner;
+  std::size_t worker_thread_count = 8;
   // The simulation lowers it to model the nodes of an earlier release.
   ClusterVersion supported_version = latest_cluster_version;
   std::uint64_t seed = 0;  // Must differ after every restart.

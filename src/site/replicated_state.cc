@@ -5,13 +5,14 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "base/serialization.h"
 
 namespace interlock::site {
 namespace {
 
 template <typename Message>
 void parse_versioned(std::string_view bytes, std::string_view description, Message& message) {
-  if (!message.ParseFromArray(bytes.data(), bytes.size())) {
+  if (!parse_message(bytes, message)) {
     throw_error(error_code::data_corrupted, "a {} is malformed", description);
   }
   if (message.format_version() < 1 ||
@@ -138,7 +139,7 @@ std::string ReplicatedState::serialize_state() const {
   *state.mutable_tuner_state() = tuner_state_;
   state.set_backup_id(backup_id_);
   outcomes_.save_state(state);
-  return state.SerializeAsString();
+  return serialize_message(state);
 }
 
 void ReplicatedState::restore_state(std::string_view serialized) {

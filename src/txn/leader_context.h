@@ -5,10 +5,10 @@
 #include "base/ids.h"
 #include "base/random.h"
 #include "base/time.h"
+#include "txn/failure_detector.h"
 #include "txn/logical_clock.h"
 #include "txn/outbox.h"
 #include "txn/round_trip_times.h"
-#include "txn/site_directory.h"
 #include "txn/site_log.h"
 #include "txn/work_kind.h"
 
@@ -19,28 +19,35 @@ struct LeaderContext {
   const SiteId site;
   const Term term;
   SiteLog& log;
-  const SiteDirectory& directory;
+  const FailureDetector& failure_detector;
   // Runs `work` on a worker thread, then `on_done` on the replica thread unless the term has ended.
   std::function<void(WorkKind, std::function<void()> work, std::function<void()> on_done)>
       run_in_background;
+  // More operations than this would only queue for the worker threads.
+  std::size_t max_worker_operation_count = 16;
+  // True while large messages for the clients of `home_site` wait for the network.
+  std::function<bool(SiteId home_site)> is_congested = [](SiteId) { return false; };
   Random random;
   Outbox outbox;
   RoundTripTimes round_trip_times;
   TimePoint now;  // The start of the current event.
   LogicalClock clock;
-  // The sites that have been silent for their suspicion timeout, but are still reachable.
-  SiteMask suspected_sites = 0;
 
   bool is_version_active(ClusterVersion version) const {
     return log.get_cluster_version() >= version;
   }
   LogicalTime read_clock() const { return clock.read_time(now); }
-  bool is_reachable(SiteId other_site) const { return directory.is_reachable(other_site, now); }
-  bool is_suspected(SiteId other_site) const {
-    return is_valid_site(other_site) && (suspected_sites & get_site_bit(other_site)) != 0;
+  SiteId get_site_count() const { return failure_detector.get_site_count(); }
+  bool is_reachable(SiteId other_site) const {
+    return failure_detector.get_health(other_site) != SiteHealth::unreachable;
   }
+  bool is_suspected(SiteId other_site) const {
+    return is_valid_site(other_site) &&
+           failure_detector.get_health(other_site) == SiteHealth::suspected;
+  }
+  bool has_site(SiteHealth health) const { return failure_detector.get_sites(health) != 0; }
   bool is_valid_site(SiteId other_site) const {
-    return other_site >= 1 && other_site <= directory.get_site_count();
+    return other_site >= 1 && other_site <= get_site_count();
   }
 };
 

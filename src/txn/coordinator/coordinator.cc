@@ -160,7 +160,7 @@ void Coordinator::admit_transactions() {
 }
 
 bool Coordinator::needs_suspected_site(const Transaction& transaction) const {
-  return context_.suspected_sites != 0 &&
+  return context_.has_site(SiteHealth::suspected) &&
          std::ranges::any_of(transaction.request.parts(), [this](const proto::EncodedPart& part) {
            return context_.is_suspected(part.site());
          });
@@ -253,8 +253,8 @@ std::optional<Error> Coordinator::enlist_sites(Transaction& transaction) {
     if (!context_.is_reachable(site_id)) return make_unreachable_error(site_id);
     if (site == nullptr) {
       const bool is_home = site_id == context_.site;
-      site = &transaction.sites.emplace_back(
-          SiteState{site_id, is_home ? context_.term : context_.directory.get_term(site_id)});
+      site = &transaction.sites.emplace_back(SiteState{
+          site_id, is_home ? context_.term : context_.failure_detector.get_term(site_id)});
     }
     site->part_index = index;
     transaction.results.Add();
@@ -480,7 +480,7 @@ std::optional<Error> Coordinator::find_abort_cause(const Transaction& transactio
   for (const SiteState& site : transaction.sites) {
     if (site.site == context_.site) continue;
     if (!context_.is_reachable(site.site)) return make_unreachable_error(site.site);
-    if (context_.directory.get_term(site.site) != site.term) {
+    if (context_.failure_detector.get_term(site.site) != site.term) {
       return make_leader_change_error(site.site);
     }
     if (site.is_reply_pending && context_.now >= site.progress_deadline) {

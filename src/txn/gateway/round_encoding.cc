@@ -1,6 +1,7 @@
 #include "txn/gateway/round_encoding.h"
 
 #include "base/check.h"
+#include "base/serialization.h"
 
 namespace interlock::txn {
 
@@ -14,7 +15,7 @@ void encode_round(const proto::Round& round, proto::RoundRequest& request) {
     proto::EncodedPart& encoded = *request.add_parts();
     encoded.set_site(part.site());
     encoded.set_lock_count(lock_count);
-    part.SerializeToString(encoded.mutable_part());
+    append_message(part, *encoded.mutable_part());
   }
   request.set_commit(round.commit());
   request.set_record_outcome(round.record_outcome());
@@ -24,7 +25,7 @@ void encode_round(const proto::Round& round, proto::RoundRequest& request) {
 proto::RoundResult decode_results(const EncodedResults& results) {
   proto::RoundResult decoded;
   decoded.mutable_parts()->Reserve(results.size());
-  for (const std::string& result : results) CHECK(decoded.add_parts()->ParseFromString(result));
+  for (const std::string& result : results) CHECK(parse_message(result, *decoded.add_parts()));
   return decoded;
 }
 

@@ -16,6 +16,7 @@
 #include "lock/lock_table.h"
 #include "proto/site.pb.h"
 #include "txn/participant/operation_run.h"
+#include "txn/participant/write_account.h"
 #include "txn/protocol.h"
 #include "txn/sealed_writes.h"
 
@@ -33,11 +34,25 @@ struct LockWait {
   std::size_t held_lock_count;
 };
 
+// What a round waits for. Exactly one event resumes it, unless its branch ends first.
+enum class Suspension {
+  none,          // It is running.
+  prefetch,      // Its rows are being loaded into the cache.
+  lock_wait,     // A grant or its timeout; see RoundProgress::wait.
+  lock_wakeup,   // Its wait has ended, and it is queued to continue.
+  next_turn,     // It has used this turn's share of the replica thread.
+  backpressure,  // The workers, the log, the network or the WriteAccount have no capacity for it.
+  barrier,       // A worker would miss writes that are proposed, but not applied to the store.
+  worker,        // A background thread works on it.
+  reply,         // It has finished. Its reply waits for a prepare record or a leadership check.
+};
+
 // The state of a round that is being executed.
 struct RoundProgress {
+  Suspension suspension = Suspension::none;
   proto::Execute request;             // Without its part.
   std::shared_ptr<proto::Part> part;  // Shared with a worker thread. Null unless it is running.
-  bool is_part_reusable = false;
+  std::size_t part_byte_count = 0;
   TimePoint deadline;
   std::vector<proto::Lock> owned_locks;  // Those of `steps` that `part` does not declare.
   absl::InlinedVector<LockStep, 8> steps;
@@ -48,6 +63,8 @@ struct RoundProgress {
   std::unique_ptr<OperationRun> unvalidated_run;
   proto::PartResult result;  // Its size is the index of the next operation.
   std::size_t result_byte_count = 0;
+  std::string encoded_result;  // Once the round has finished; only the error of `result` remains.
+  TimePoint seal_deadline = TimePoint::max();  // While its writes wait for the WriteAccount.
 };
 
 // A transaction at one participant.
@@ -68,6 +85,7 @@ struct Branch {
   std::shared_ptr<Workspace> workspace;  // Null once the writes are sealed.
   SealedWrites home_writes;  // At the home site, after the last round. Other sites log theirs.
   absl::InlinedVector<std::string, 4> version_keys;
+  WriteCharge write_charge;
 
   LogicalTime lease = 0;  // The largest that was promised.
   bool has_lost_locks = false;

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/check.h"
+#include "base/serialization.h"
 #include "kv/error_conversion.h"
 #include "kv/text_table.h"
 #include "kv/write_batch.h"
@@ -29,7 +30,7 @@ bool allows_early_release(std::string_view writes) {
 }
 
 const proto::LoggedLocks& parse_locks(const SealedWrites& sealed, proto::LoggedLocks& locks) {
-  CHECK(locks.ParseFromString(sealed.locks));
+  CHECK(parse_message(sealed.locks, locks));
   return locks;
 }
 
@@ -45,8 +46,8 @@ Participant::Participant(LeaderContext& context, const kv::RowReader& store,
         return is_reservable ? executor_.get_counter(row, column) : std::nullopt;
       }),
       rounds_(context, branches_, lock_table_, rows_, executor, *this),
-      duplicate_filters_(context.directory.get_site_count() + 1),
-      recent_decisions_(context.directory.get_site_count() + 1) {}
+      duplicate_filters_(context.get_site_count() + 1),
+      recent_decisions_(context.get_site_count() + 1) {}
 
 void Participant::restore_prepared(TransactionId id) {
   const SealedWrites& sealed = *context_.log.find_prepared_writes(id);
@@ -56,6 +57,7 @@ void Participant::restore_prepared(TransactionId id) {
   branch.state = State::prepared;
   branch.has_lost_locks = true;
   branch.prepare_time = context_.now;
+  rounds_.restore_sealed_bytes(branch, sealed.writes.size() + sealed.locks.size());
   for (const std::string& key : locks.version_keys()) {
     lock_table_.restore_lock(id, {key, {}, lock::LockMode::shared, true});
   }
@@ -139,7 +141,7 @@ SealedWrites Participant::seal_writes(Branch& branch) {
     *scratch_locks_.add_reservations() = reservation;
   }
   for (const std::string& key : branch.version_keys) scratch_locks_.add_version_keys(key);
-  return {workspace->writes.take_write_batch(), scratch_locks_.SerializeAsString()};
+  return {workspace->writes.take_write_batch(), serialize_message(scratch_locks_)};
 }
 
 void Participant::prepare_branch(Branch& branch) {
@@ -160,12 +162,12 @@ void Participant::send_round_reply(TransactionId id) {
     branch->round.reset();
     return send_abort_reply(id, branch->round_number, make_lost_locks_error(context_.site));
   }
-  const std::size_t byte_count = branch->round->result_byte_count;
+  const std::size_t byte_count = branch->round->encoded_result.size();
   proto::ExecuteReply& reply =
       *context_.outbox.get_message(get_home_site(id), byte_count).add_execute_replies();
   reply.set_transaction_id(to_integer(id));
   reply.set_round_number(branch->round_number);
-  branch->round->result.SerializeToString(reply.mutable_result());
+  reply.set_result(std::move(branch->round->encoded_result));
   reply.set_has_failed(branch->round->result.has_error());
   reply.set_clock(context_.read_clock());
   reply.set_lease(extend_lease(*branch));
@@ -290,10 +292,14 @@ std::string Participant::begin_home_commit(TransactionId id) {
 
 void Participant::end_branch(Branch& branch, bool is_committed) {
   const TransactionId id = branch.id;
-  rounds_.stop_round(branch);
+  rounds_.release_branch(branch);
   rounds_.add_wakeups(lock_table_.release_locks(id, is_committed));
   duplicate_filters_[get_home_site(id)].record_end(id, branch.serial);
   branches_.erase(id);
+}
+
+void Participant::cancel_operations() {
+  for (const auto& [id, branch] : branches_) rounds_.release_branch(*branch);
 }
 
 std::optional<bool> Participant::find_decision(TransactionId id) const {
@@ -307,11 +313,11 @@ void Participant::sweep_timeouts() {
   for (const auto& [id, branch] : branches_) {
     const SiteId home_site = get_home_site(id);
     if (home_site == context_.site || branch->state == State::decided) continue;
-    if (context_.is_suspected(home_site) || !context_.is_reachable(home_site)) {
+    if (context_.failure_detector.get_health(home_site) != SiteHealth::healthy) {
       downgrade_additive_locks(*branch);
     }
     if (!branch->has_lost_locks && context_.read_clock() > branch->lease &&
-        context_.directory.is_silent(home_site, context_.now)) {
+        context_.failure_detector.is_silent(home_site, context_.now)) {
       expired_branches.push_back(branch.get());
     } else if (context_.now >= branch->next_inquiry_time) {
       send_inquiry(*branch);

@@ -46,6 +46,8 @@ class Participant final : private RoundExecutor::Listener {
 
   void run_pending_work() { rounds_.run_pending_work(); }
   TimePoint get_next_deadline() const { return rounds_.get_next_deadline(); }
+  // Interrupts the operations on worker threads, when the term ends.
+  void cancel_operations();
   // Expires leases and inquires about overdue decisions. Call it every sweep_interval.
   void sweep_timeouts();
   // Makes the inquiries about the transactions of `home_site` due.

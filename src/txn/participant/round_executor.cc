@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/check.h"
+#include "base/serialization.h"
 #include "kv/error_conversion.h"
 #include "kv/text_table.h"
 #include "kv/transaction_service.h"
@@ -21,6 +22,41 @@ using lock::LockStatus;
 // Spreads timeouts, so that both sides of a cycle rarely abort.
 constexpr double timeout_jitter = 0.25;
 constexpr std::size_t max_reused_part_bytes = 4096;
+// Above these sizes, parsing, encoding and freeing take about a millisecond, and use another
+// thread.
+constexpr std::size_t max_inline_part_bytes = std::size_t{256} << 10;
+constexpr std::size_t max_inline_result_bytes = std::size_t{1} << 20;
+// The log and the network do not report when they have capacity again.
+constexpr Duration backpressure_poll_interval = 10ms;
+// Two transactions may each be prepared at one site and wait for the WriteAccount of the other.
+constexpr Duration seal_timeout = 5s;
+
+void suspend_round(Branch& branch, Suspension reason) {
+  CHECK(branch.round->suspension == Suspension::none);
+  branch.round->suspension = reason;
+}
+
+// Returns false if `encoded_part` is malformed.
+bool parse_part(Branch& branch, std::string_view encoded_part) {
+  RoundProgress& round = *branch.round;
+  if (!parse_message(encoded_part, *round.part)) return false;
+  round.is_reserved.resize(round.part->operations_size());
+  plan_declared_locks(branch);
+  return true;
+}
+
+bool has_final_writes(const Branch& branch) {
+  return branch.round->request.prepare() && !branch.round->result.has_error() &&
+         !branch.workspace->writes.empty();
+}
+
+Error make_capacity_error(SiteId site, std::string_view kind, std::size_t max_bytes) {
+  Error error = make_site_error(
+      site, fmt::format("has reached its limit of {} MiB for the writes of {} transactions",
+                        max_bytes >> 20, kind));
+  error.hint = "Retry the transaction, or run fewer large transactions at once.";
+  return error;
+}
 
 const proto::Operation& get_next_operation(const RoundProgress& round) {
   return round.part->operations(round.result.results_size());
@@ -48,8 +84,9 @@ RoundExecutor::RoundExecutor(LeaderContext& context, const BranchMap& branches,
       listener_(listener),
       prefetcher_(context, rows.get_store(),
                   [this](TransactionId id, std::string_view encoded_part) {
-                    if (Branch* branch = find_branch(branches_, id))
+                    if (Branch* branch = resume_round(id, Suspension::prefetch)) {
                       start_part(*branch, encoded_part);
+                    }
                   }),
       statistics_(context.site) {}
 
@@ -57,43 +94,151 @@ void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
   branch.round = std::make_unique<RoundProgress>();
   RoundProgress& round = *branch.round;
   round.deadline = context_.now + Duration(request.remaining_us());
-  const std::string encoded_part = std::move(*request.mutable_part());
+  std::string encoded_part = std::move(*request.mutable_part());
+  round.part_byte_count = encoded_part.size();
   round.request = std::move(request);
-  if (!prefetcher_.add_round(branch.id, encoded_part)) start_part(branch, encoded_part);
+  if (encoded_part.size() > max_inline_part_bytes)
+    return start_large_part(branch, std::move(encoded_part));
+  if (prefetcher_.add_round(branch.id, encoded_part))
+    return suspend_round(branch, Suspension::prefetch);
+  start_part(branch, encoded_part);
+}
+
+Branch* RoundExecutor::resume_round(TransactionId id, Suspension reason) {
+  Branch* branch = find_branch(branches_, id);
+  if (branch == nullptr) return nullptr;
+  CHECK(branch->round->suspension == reason);
+  branch->round->suspension = Suspension::none;
+  return branch;
+}
+
+void RoundExecutor::run_in_background(Branch& branch, WorkKind kind, std::function<void()> work,
+                                      std::function<void(Branch&)> on_done) {
+  suspend_round(branch, Suspension::worker);
+  const std::size_t operation_count = kind == WorkKind::operation ? 1 : 0;
+  worker_operation_count_ += operation_count;
+  context_.run_in_background(
+      kind,
+      // If the branch has ended meanwhile, this frees its data on the other thread.
+      [work = std::move(work)]() mutable { std::exchange(work, nullptr)(); },
+      [this, id = branch.id, operation_count, on_done = std::move(on_done)] {
+        worker_operation_count_ -= operation_count;
+        if (operation_count > 0) next_resume_time_ = context_.now;
+        if (Branch* waiting = resume_round(id, Suspension::worker)) on_done(*waiting);
+      });
+}
+
+void RoundExecutor::free_in_background(std::shared_ptr<void> object) {
+  context_.run_in_background(
+      WorkKind::serialization, [object = std::move(object)]() mutable { object.reset(); }, [] {});
 }
 
 void RoundExecutor::start_part(Branch& branch, std::string_view encoded_part) {
-  RoundProgress& round = *branch.round;
-  round.part = spare_part_ ? std::move(spare_part_) : std::make_shared<proto::Part>();
-  if (!round.part->ParseFromArray(encoded_part.data(), static_cast<int>(encoded_part.size()))) {
-    return listener_.on_round_aborted(
-        branch, Error(error_code::protocol_violation, "a round's part is malformed"));
-  }
-  round.is_part_reusable = encoded_part.size() <= max_reused_part_bytes;
-  round.is_reserved.resize(round.part->operations_size());
-  plan_declared_locks(branch);
+  branch.round->part = spare_part_ ? std::move(spare_part_) : std::make_shared<proto::Part>();
+  if (!parse_part(branch, encoded_part)) return abort_malformed_round(branch);
   continue_round(branch);
 }
 
-void RoundExecutor::stop_round(Branch& branch) {
+// The other thread plans with a copy of the branch, because the branch may end meanwhile.
+void RoundExecutor::start_large_part(Branch& branch, std::string encoded_part) {
+  const auto copy = std::make_shared<Branch>();
+  copy->workspace = branch.workspace;
+  copy->version_keys = branch.version_keys;
+  copy->round = std::make_unique<RoundProgress>();
+  copy->round->request = branch.round->request;
+  copy->round->part = std::make_shared<proto::Part>();
+  run_in_background(
+      branch, WorkKind::serialization,
+      [copy, encoded_part = std::move(encoded_part)] {
+        if (!parse_part(*copy, encoded_part)) copy->round.reset();
+      },
+      [this, copy](Branch& waiting) {
+        if (!copy->round) return abort_malformed_round(waiting);
+        copy->round->deadline = waiting.round->deadline;
+        copy->round->part_byte_count = waiting.round->part_byte_count;
+        waiting.round = std::move(copy->round);
+        continue_round(waiting);
+      });
+}
+
+void RoundExecutor::abort_malformed_round(Branch& branch) {
+  listener_.on_round_aborted(branch,
+                             Error(error_code::protocol_violation, "a round's part is malformed"));
+}
+
+void RoundExecutor::release_branch(Branch& branch) {
+  if (branch.workspace) branch.workspace->is_aborted = true;
+  if (branch.write_charge.open_bytes + branch.write_charge.sealed_bytes > max_inline_result_bytes) {
+    free_in_background(std::move(branch.workspace));
+  }
+  write_account_.set_charge(branch.write_charge, {});
   if (!branch.round) return;
   end_wait(branch);
   yielded_ids_.erase(branch.id);
-  if (branch.workspace) branch.workspace->is_aborted = true;
+  if (branch.round->part_byte_count > max_inline_part_bytes)
+    free_in_background(std::move(branch.round));
   branch.round.reset();
 }
 
 void RoundExecutor::continue_round(Branch& branch) {
   RoundProgress& round = *branch.round;
+  CHECK(round.suspension == Suspension::none);
   while (!round.result.has_error() && round.result.results_size() < round.part->operations_size()) {
     if (!acquire_locks(branch) || !run_next_operation(branch)) return;
   }
-  if (round.request.prepare() && !round.result.has_error() && branch.workspace->writes.is_large()) {
-    return change_writes_on_worker(branch, &WriteBuffer::encode_writes);
+  finish_round(branch);
+}
+
+// Encodes the result and, in the last round, the writes.
+void RoundExecutor::finish_round(Branch& branch) {
+  RoundProgress& round = *branch.round;
+  const bool is_sealing = has_final_writes(branch);
+  if (is_sealing && !charge_sealed_writes(branch)) return;
+  if (round.part_byte_count <= max_inline_part_bytes &&
+      round.result_byte_count <= max_inline_result_bytes &&
+      !(is_sealing && branch.workspace->writes.is_large())) {
+    round.encoded_result = serialize_message(round.result);
+    if (round.part_byte_count <= max_reused_part_bytes) spare_part_ = std::move(round.part);
+    round.part.reset();
+    return report_result(branch);
   }
-  // A worker's copy of the pointer may outlive its run, but is not used after it.
-  if (round.is_part_reusable) spare_part_ = std::move(round.part);
-  round.part.reset();
+  const auto result = std::make_shared<proto::PartResult>(std::move(round.result));
+  const auto encoded_result = std::make_shared<std::string>();
+  round.result.Clear();
+  if (result->has_error()) *round.result.mutable_error() = result->error();
+  run_in_background(
+      branch, WorkKind::serialization,
+      [result, encoded_result, is_sealing, workspace = branch.workspace,
+       part = std::move(round.part)] {
+        *encoded_result = serialize_message(*result);
+        if (is_sealing) workspace->writes.encode_writes();
+      },
+      [this, encoded_result](Branch& waiting) {
+        waiting.round->encoded_result = std::move(*encoded_result);
+        report_result(waiting);
+      });
+}
+
+// Returns false if the round waits for capacity, or has been aborted.
+bool RoundExecutor::charge_sealed_writes(Branch& branch) {
+  const std::size_t byte_count = branch.workspace->writes.get_byte_count();
+  if (write_account_.can_seal(byte_count)) {
+    write_account_.set_charge(branch.write_charge, {.sealed_bytes = byte_count});
+    return true;
+  }
+  TimePoint& deadline = branch.round->seal_deadline;
+  deadline = std::min(deadline, context_.now + seal_timeout);
+  if (context_.now < deadline) {
+    apply_backpressure(branch);
+  } else {
+    listener_.on_round_aborted(branch, make_capacity_error(context_.site, "committing and in-doubt",
+                                                           WriteAccount::max_sealed_bytes));
+  }
+  return false;
+}
+
+void RoundExecutor::report_result(Branch& branch) {
+  suspend_round(branch, Suspension::reply);
   listener_.on_round_finished(branch);
 }
 
@@ -102,6 +247,7 @@ bool RoundExecutor::acquire_locks(Branch& branch) {
   while (round.next_step < round.steps.size()) {
     if (round.steps.size() > max_bulk_lock_count_per_turn) {
       if (turn_lock_budget_ == 0) {
+        suspend_round(branch, Suspension::next_turn);
         yielded_ids_.insert(branch.id);
         return false;
       }
@@ -187,38 +333,50 @@ bool RoundExecutor::has_current_versions(const Branch& branch,
 
 void RoundExecutor::run_on_worker(Branch& branch) {
   const proto::Operation& operation = get_next_operation(*branch.round);
-  if (operation.is_bulk() && context_.log.is_overloaded()) {
-    delayed_bulk_ids_.push_back(branch.id);
-    return;
+  // Its result and its writes may be large, so it starts only if they could leave again.
+  if (worker_operation_count_ >= context_.max_worker_operation_count ||
+      context_.is_congested(get_home_site(branch.id)) ||
+      (operation.is_bulk() && context_.log.is_overloaded())) {
+    return apply_backpressure(branch);
   }
-  // An id never gets a second branch, and a branch that exists is still at this operation.
   if (rows_.has_unapplied_writes(branch.workspace->locks)) {
+    suspend_round(branch, Suspension::barrier);
     context_.log.append_barrier([this, id = branch.id] {
-      if (Branch* waiting = find_branch(branches_, id)) run_on_worker(*waiting);
+      if (Branch* waiting = resume_round(id, Suspension::barrier)) run_on_worker(*waiting);
     });
     return;
   }
   auto run = std::make_shared<OperationRun>();
-  context_.run_in_background(
-      WorkKind::operation,
+  run_in_background(
+      branch, WorkKind::operation,
       [run, &operation, part = branch.round->part, workspace = branch.workspace,
        &store = rows_.get_store(), &executor = executor_] {
-        *run = run_operation_on_store(operation, *workspace, store, executor);
+        if (!workspace->is_aborted)
+          *run = run_operation_on_store(operation, *workspace, store, executor);
       },
-      [this, run, id = branch.id] {
-        Branch* waiting = find_branch(branches_, id);
-        if (waiting != nullptr && accept_run(*waiting, std::move(*run))) continue_round(*waiting);
+      [this, run](Branch& waiting) {
+        if (accept_run(waiting, std::move(*run))) continue_round(waiting);
       });
 }
 
-void RoundExecutor::change_writes_on_worker(Branch& branch,
-                                            std::function<void(WriteBuffer&)> change) {
-  context_.run_in_background(
-      WorkKind::operation,
-      [change = std::move(change), workspace = branch.workspace] { change(workspace->writes); },
-      [this, id = branch.id] {
-        if (Branch* waiting = find_branch(branches_, id)) continue_round(*waiting);
-      });
+void RoundExecutor::apply_backpressure(Branch& branch) {
+  suspend_round(branch, Suspension::backpressure);
+  delayed_ids_.push_back(branch.id);
+}
+
+// A round that is still delayed queues again, in the same order.
+void RoundExecutor::resume_delayed_rounds() {
+  next_resume_time_ = context_.now + backpressure_poll_interval;
+  for (const TransactionId id : std::exchange(delayed_ids_, {})) {
+    Branch* branch = resume_round(id, Suspension::backpressure);
+    if (branch == nullptr) continue;
+    const bool is_sealing = branch->round->seal_deadline != TimePoint::max();
+    if (is_sealing) {
+      finish_round(*branch);
+    } else {
+      run_on_worker(*branch);
+    }
+  }
 }
 
 bool RoundExecutor::accept_run(Branch& branch, OperationRun run) {
@@ -235,11 +393,26 @@ bool RoundExecutor::accept_run(Branch& branch, OperationRun run) {
     *round.result.mutable_error() = kv::encode_error(*run.error);
     return true;
   }
+  if (!run.writes.empty()) {
+    const std::size_t open_bytes =
+        branch.workspace->writes.get_memory_bytes() + run.writes.get_memory_bytes();
+    if (!write_account_.can_open(branch.write_charge, open_bytes)) {
+      free_in_background(std::make_shared<WriteBuffer>(std::move(run.writes)));
+      listener_.on_round_aborted(
+          branch, make_capacity_error(context_.site, "open", WriteAccount::max_open_bytes));
+      return false;
+    }
+    write_account_.set_charge(branch.write_charge, {.open_bytes = open_bytes});
+  }
   *round.result.add_results() = std::move(run.result);
   if (run.writes.is_large()) {
-    change_writes_on_worker(branch,
-                            [later = std::make_shared<WriteBuffer>(std::move(run.writes))](
-                                WriteBuffer& writes) { writes.merge_buffer(std::move(*later)); });
+    run_in_background(
+        branch, WorkKind::serialization,
+        [workspace = branch.workspace,
+         later = std::make_shared<WriteBuffer>(std::move(run.writes))] {
+          workspace->writes.merge_buffer(std::move(*later));
+        },
+        [this](Branch& waiting) { continue_round(waiting); });
     return false;
   }
   branch.workspace->writes.merge_buffer(std::move(run.writes));
@@ -255,9 +428,10 @@ void RoundExecutor::begin_wait(Branch& branch) {
   const Duration timeout(static_cast<Duration::rep>(
       timeout_us * context_.random.draw_uniform(1 - timeout_jitter, 1 + timeout_jitter)));
   round.wait = {context_.now, std::min(timeout, round.deadline - context_.now), held_count};
+  suspend_round(branch, Suspension::lock_wait);
   wait_deadlines_.emplace(context_.now + round.wait->timeout, branch.id);
   statistics_.record_wait(get_next_request(round).key);
-  if (has_silent_site_) handle_stalled_holders(branch);
+  if (has_unhealthy_site()) handle_stalled_holders(branch);
 }
 
 void RoundExecutor::end_wait(Branch& branch) {
@@ -286,6 +460,10 @@ void RoundExecutor::expire_wait(Branch& branch) {
   listener_.on_round_aborted(branch, error);
 }
 
+bool RoundExecutor::has_unhealthy_site() const {
+  return context_.has_site(SiteHealth::suspected) || context_.has_site(SiteHealth::unreachable);
+}
+
 // A wait for an in-doubt holder would last until its site is reachable, and would block the queue
 // behind it. While that site is only suspected, a waiter without locks stays, to outlast a
 // failover. Any other holder may itself wait for the suspected site, so its coordinator is told.
@@ -294,7 +472,7 @@ void RoundExecutor::handle_stalled_holders(Branch& branch) {
     const SiteId home_site = get_home_site(holder);
     const bool is_suspected = context_.is_suspected(home_site);
     if (context_.is_reachable(home_site) && !is_suspected) {
-      if (context_.suspected_sites == 0) continue;
+      if (!context_.has_site(SiteHealth::suspected)) continue;
       context_.outbox.get_message(home_site).add_blocking_ids(to_integer(holder));
       continue;
     }
@@ -318,7 +496,9 @@ TransactionId RoundExecutor::get_blocker(TransactionId waiter) const {
 
 void RoundExecutor::add_wakeups(const std::vector<lock::Wakeup>& wakeups) {
   for (const lock::Wakeup& wakeup : wakeups) {
-    end_wait(*find_branch(branches_, wakeup.transaction));
+    Branch& branch = *resume_round(wakeup.transaction, Suspension::lock_wait);
+    end_wait(branch);
+    suspend_round(branch, Suspension::lock_wakeup);
     wakeups_.push_back(wakeup);
   }
 }
@@ -329,8 +509,9 @@ void RoundExecutor::run_pending_work() {
   turn_lock_budget_ = max_bulk_lock_count_per_turn;
   while (turn_lock_budget_ > 0 && !yielded_ids_.empty()) {
     const TransactionId id = yielded_ids_.extract(yielded_ids_.begin()).value();
-    continue_round(*find_branch(branches_, id));
+    continue_round(*resume_round(id, Suspension::next_turn));
   }
+  if (!delayed_ids_.empty() && context_.now >= next_resume_time_) resume_delayed_rounds();
   while (get_next_wait_deadline() <= context_.now) {
     if (wakeups_.empty()) {
       expire_wait(*find_branch(branches_, wait_deadlines_.begin()->second));
@@ -338,7 +519,7 @@ void RoundExecutor::run_pending_work() {
     }
     const lock::Wakeup wakeup = wakeups_.front();
     wakeups_.pop_front();
-    if (Branch* branch = find_branch(branches_, wakeup.transaction)) {
+    if (Branch* branch = resume_round(wakeup.transaction, Suspension::lock_wakeup)) {
       finish_lock_step(*branch, wakeup.status);
       continue_round(*branch);
     }
@@ -346,7 +527,9 @@ void RoundExecutor::run_pending_work() {
 }
 
 TimePoint RoundExecutor::get_next_deadline() const {
-  return yielded_ids_.empty() ? get_next_wait_deadline() : TimePoint::min();
+  if (!yielded_ids_.empty()) return TimePoint::min();
+  return std::min(get_next_wait_deadline(),
+                  delayed_ids_.empty() ? TimePoint::max() : next_resume_time_);
 }
 
 TimePoint RoundExecutor::get_next_wait_deadline() const {
@@ -355,18 +538,10 @@ TimePoint RoundExecutor::get_next_wait_deadline() const {
 }
 
 void RoundExecutor::sweep_timeouts() {
-  has_silent_site_ = context_.suspected_sites != 0;
-  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
-    has_silent_site_ = has_silent_site_ || !context_.is_reachable(site);
-  }
-  if (has_silent_site_) {
-    for (const auto& [deadline, id] : std::vector(wait_deadlines_.begin(), wait_deadlines_.end())) {
-      Branch* branch = find_branch(branches_, id);
-      if (branch != nullptr && branch->round->wait) handle_stalled_holders(*branch);
-    }
-  }
-  for (const TransactionId id : std::exchange(delayed_bulk_ids_, {})) {
-    if (Branch* branch = find_branch(branches_, id)) run_on_worker(*branch);
+  if (!has_unhealthy_site()) return;
+  for (const auto& [deadline, id] : std::vector(wait_deadlines_.begin(), wait_deadlines_.end())) {
+    Branch* branch = find_branch(branches_, id);
+    if (branch != nullptr && branch->round->wait) handle_stalled_holders(*branch);
   }
 }
 

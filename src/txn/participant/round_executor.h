@@ -32,7 +32,7 @@ class RoundExecutor {
   class Listener {
    public:
     virtual ~Listener() = default;
-    // branch.round->result is complete. It may hold an operation's error.
+    // branch.round->encoded_result is complete. It may hold an operation's error.
     virtual void on_round_finished(Branch& branch) = 0;
     // The listener must end the branch.
     virtual void on_round_aborted(Branch& branch, const Error& error) = 0;
@@ -43,15 +43,20 @@ class RoundExecutor {
 
   // May call the listener before it returns.
   void start_round(Branch& branch, proto::Execute request);
-  // Drops the branch's round, if any. The caller releases its locks next.
-  void stop_round(Branch& branch);
+  // Drops the branch's round, if any, and its uncommitted writes. The caller releases its locks
+  // next.
+  void release_branch(Branch& branch);
+  // Accounts for the writes of a transaction that an earlier leader prepared.
+  void restore_sealed_bytes(Branch& branch, std::size_t byte_count) {
+    write_account_.set_charge(branch.write_charge, {.sealed_bytes = byte_count});
+  }
 
   // Queues the waiters that a release has unblocked, for run_pending_work().
   void add_wakeups(const std::vector<lock::Wakeup>& wakeups);
-  // Resumes large rounds and unblocked waiters, and expires overdue waiters.
+  // Resumes the rounds that can continue, and expires overdue waiters.
   void run_pending_work();
   TimePoint get_next_deadline() const;
-  // Handles the waits for transactions of silent sites, and resumes delayed bulk operations.
+  // Handles the waits for transactions of silent sites.
   void sweep_timeouts();
 
   // Does not count the locks on table versions.
@@ -62,8 +67,22 @@ class RoundExecutor {
   proto::TextTable get_lock_wait_rows() const;
 
  private:
+  // Returns the branch of `id`, whose round must be suspended for `reason`, or null if it has
+  // ended. An id never gets a second branch.
+  Branch* resume_round(TransactionId id, Suspension reason);
+  // Suspends the round while `work` runs on another thread. `on_done` is dropped if the branch
+  // ends.
+  void run_in_background(Branch& branch, WorkKind kind, std::function<void()> work,
+                         std::function<void(Branch&)> on_done);
+  void free_in_background(std::shared_ptr<void> object);
+
   void start_part(Branch& branch, std::string_view encoded_part);
+  void start_large_part(Branch& branch, std::string encoded_part);
+  void abort_malformed_round(Branch& branch);
   void continue_round(Branch& branch);
+  void finish_round(Branch& branch);
+  bool charge_sealed_writes(Branch& branch);
+  void report_result(Branch& branch);
   // These return false if the round must not continue now: it waits, or it has been aborted.
   bool acquire_locks(Branch& branch);
   bool run_next_operation(Branch& branch);
@@ -72,13 +91,14 @@ class RoundExecutor {
   void finish_lock_step(Branch& branch, lock::LockStatus status);
   bool has_current_versions(const Branch& branch, const proto::Operation& operation) const;
   void run_on_worker(Branch& branch);
-  // Runs `change` on a worker thread, then continues the round.
-  void change_writes_on_worker(Branch& branch, std::function<void(WriteBuffer&)> change);
+  void apply_backpressure(Branch& branch);
+  void resume_delayed_rounds();
 
   TimePoint get_next_wait_deadline() const;
   void begin_wait(Branch& branch);
   void end_wait(Branch& branch);
   void expire_wait(Branch& branch);
+  bool has_unhealthy_site() const;
   void handle_stalled_holders(Branch& branch);
   TransactionId get_blocker(TransactionId waiter) const;
 
@@ -94,12 +114,15 @@ class RoundExecutor {
   std::shared_ptr<proto::Part> spare_part_;
   std::deque<lock::Wakeup> wakeups_;
   absl::btree_set<std::pair<TimePoint, TransactionId>> wait_deadlines_;
-  std::vector<TransactionId> delayed_bulk_ids_;
+  std::vector<TransactionId> delayed_ids_;  // Under backpressure, oldest first.
+  TimePoint next_resume_time_;
+  std::size_t worker_operation_count_ = 0;
+  WriteAccount write_account_;
   kv::Work turn_budget_ = max_inline_work_per_turn;
   // Large rounds that have locks left to take in a later turn. The oldest continues first.
   absl::btree_set<TransactionId> yielded_ids_;
   std::size_t turn_lock_budget_ = max_bulk_lock_count_per_turn;
-  bool has_silent_site_ = false;  // One that is suspected or unreachable.
+
   ContentionStatistics statistics_;
 };
 

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/serialization.h"
 #include "proto/operation.pb.h"
 
 namespace interlock::txn {
@@ -37,7 +38,7 @@ struct RowPrefetcher::Job {
     };
     thread_local proto::Part part;
     for (const Round& round : rounds) {
-      if (!part.ParseFromArray(get_part(round).data(), static_cast<int>(round.size))) continue;
+      if (!parse_message(get_part(round), part)) continue;
       for (const proto::Operation& operation : part.operations()) {
         if (operation.is_bulk()) continue;
         if (operation.has_reservation()) add_key(operation.reservation().key());

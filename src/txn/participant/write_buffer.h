@@ -32,6 +32,8 @@ class WriteBuffer {
   const RowMap& get_rows() const { return rows_; }
   const ReservationMap& get_reservations() const { return reservations_; }
   std::size_t get_byte_count() const { return byte_count_; }
+  // An estimate that includes the overhead of each row's allocations.
+  std::size_t get_memory_bytes() const { return byte_count_ + 128 * rows_.size(); }
   bool empty() const {
     return rows_.empty() && encoded_writes_.empty() && reservations_.empty() &&
            dropped_ranges_.empty();
