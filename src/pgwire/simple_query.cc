@@ -1,5 +1,6 @@
 // The methods of CommandProcessor that serve Query.
 
+#include <algorithm>
 #include <utility>
 
 #include "pgwire/command_processor.h"
@@ -96,13 +97,15 @@ sql::CachedStatement& CommandProcessor::bind_query_statement(std::size_t index,
     try {
       sql::CachedStatement& statement = *query_.cached[index];
       const auto& types = session_.get_plan(statement)->get_description().parameter_types;
-      const std::vector<sql::Literal>& literals = query_.normalized[index].literals;
-      parameters.reserve(types.size());
-      for (const sql::Type type : types) {
-        parameters.push_back(
-            sql::parse_text(literals.at(parameters.size()).text, type, session_.get_environment()));
+      if (std::ranges::count(types, sql::TypeId::interval, &sql::Type::id) == 0) {
+        const std::vector<sql::Literal>& literals = query_.normalized[index].literals;
+        parameters.reserve(types.size());
+        for (const sql::Type type : types) {
+          parameters.push_back(sql::parse_text(literals.at(parameters.size()).text, type,
+                                               session_.get_environment()));
+        }
+        return statement;
       }
-      return statement;
     } catch (const Error&) {
       // The original text may be valid, and otherwise gives the right error position.
       parameters.clear();

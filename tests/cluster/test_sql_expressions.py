@@ -1,4 +1,5 @@
 """Compares types, casts, operators and functions with PostgreSQL: type, bytes and SQLSTATE."""
+import functools
 import itertools
 import random
 
@@ -122,6 +123,17 @@ EXPRESSIONS = {
        "current_date = now()::date", "'today'::date = current_date"],
     "interval_fields": expand("interval '{}' {}", ["2", "-1.5", "14 mons 3 days 04:05:06.7"],
                               ["year", "month", "day", "hour", "minute", "second"]),
+    # A simple query's literals become parameters, which must not change their meaning.
+    "literal_contexts": expand("'{}'::interval {}", ["2", "3 days"], ["day", "minute"])
+    + expand("CAST(('{}') AS interval {})", ["2", "3 days"], ["day", "minute"])
+    + expand("{} {} BETWEEN {}", ["'2027-01-08 12:00'", "('2027-01-08 12:00')"], ["", "NOT"],
+             ["date '2027-01-08' AND timestamp '2027-01-08 06:00'"])
+    + ["'010' BETWEEN 1 AND '1'::text", "('010', 1) IN ((11, 1), ('010'::text, 1))",
+       "('2027-01-08 12:00', 1) IN ((date '2027-01-09', 1), (timestamp '2027-01-08 12:00', 1))",
+       "CASE '1' WHEN '01' THEN 1 ELSE 2 END", "-2147483648", "- 9223372036854775808", "-5 % 3",
+       "-2 ^ 2", "-0.0::float8", "-32768::smallint", "'abcd'::varchar(2)", "varchar(2) 'abcd'",
+       "'1.005'::dec(5,2)", "'ab'::bpchar(1)", "'a'\n'b'", "timestamp(0) '2027-01-08 04:05:06.7'",
+       "extract('year' FROM date '2027-01-08')", "'a' IS NULL", "1 WHERE 'yes' LIMIT '1'"],
     "time_fields": expand("extract({} FROM {})", TIME_FIELDS, TIMES)
     + expand("date_part('{}', {})", ["second", "hour", "epoch"], TIMES)
     + expand("date_trunc('{}', {})", TIME_FIELDS[:13] + ["fortnight"], TIMES),
@@ -146,9 +158,17 @@ COLUMN_VALUES = {
 
 
 def run_query(connection, query, result_format=pq.Format.TEXT, parameters=(), **options):
+    """Runs `query` through the extended protocol. See describe_result for the return value."""
+    return describe_result(connection.pgconn.exec_params(query.encode(), parameters, **options,
+                                                         result_format=result_format))
+
+
+def run_simple_query(connection, query):
+    return describe_result(connection.pgconn.exec_(query.encode()))
+
+
+def describe_result(result):
     """Returns the SQLSTATE of an error, or the column types and the bytes of each value."""
-    result = connection.pgconn.exec_params(query.encode(), parameters, **options,
-                                           result_format=result_format)
     if result.status == pq.ExecStatus.FATAL_ERROR:
         return result.error_field(pq.DiagnosticField.SQLSTATE).decode()
     columns = range(result.nfields)
@@ -164,11 +184,14 @@ def connections(cluster, postgresql):
 
 
 def assert_same_results(connections, queries):
+    """Runs each query through both protocols. The second run of each finds its plan cached."""
+    runners = [run_simple_query, run_simple_query,
+               *(functools.partial(run_query, result_format=each) for each in pq.Format)]
     differences = []
     success_count = 0
     for query in queries:
-        for result_format in pq.Format:
-            actual, expected = (run_query(each, query, result_format) for each in connections)
+        for run in runners:
+            actual, expected = (run(each, query) for each in connections)
             if actual != expected:
                 differences.append(f"{query}: {actual}, expected {expected}")
                 break

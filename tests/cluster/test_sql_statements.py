@@ -50,9 +50,20 @@ class Comparison:
                                     f"\n  expected: {expected} {results[1].error_message}")
         return expected
 
-    def run_script(self, name, is_simple=True):
+    def run_script(self, name, is_simple=True, is_cache_warm=False):
         for statement in read_statements(SCRIPT_DIRECTORY / name):
+            if is_cache_warm and re.match("SELECT|INSERT|UPDATE|DELETE|CALL|WITH", statement):
+                self.warm_plan_cache(statement, is_simple)
             self.run(statement, is_simple)
+
+    def warm_plan_cache(self, statement, is_simple):
+        """Plans `statement` in a read-only transaction, so that it has no effect."""
+        if self.actual.transaction_status != psycopg.pq.TransactionStatus.IDLE:
+            return
+        self.actual.exec_(b"BEGIN READ ONLY")
+        text = statement.encode()
+        self.actual.exec_(text) if is_simple else self.actual.exec_params(text, [])
+        self.actual.exec_(b"ROLLBACK")
 
     def assert_no_differences(self):
         if self.differences:
@@ -81,11 +92,12 @@ def comparison(private_cluster, postgresql, table_name):
     postgresql.execute(f"DROP SCHEMA {table_name} CASCADE")
 
 
+@pytest.mark.parametrize("is_cache_warm", [False, True], ids=["cold", "warm"])
 @pytest.mark.parametrize("is_simple", [True, False], ids=["simple", "extended"])
 @pytest.mark.parametrize("name", ["select", "join", "write", "ddl", "routine", "routine_binding",
-                                  "array"])
-def test_script_has_the_results_of_postgresql(comparison, name, is_simple):
-    comparison.run_script(f"{name}.sql", is_simple)
+                                  "array", "literal"])
+def test_script_has_the_results_of_postgresql(comparison, name, is_simple, is_cache_warm):
+    comparison.run_script(f"{name}.sql", is_simple, is_cache_warm)
     comparison.assert_no_differences()
 
 
@@ -172,8 +184,11 @@ def test_random_statements_have_the_results_of_postgresql(comparison, placement)
     comparison.run("INSERT INTO keys SELECT n % 3 + 1, n / 3 % 5, n / 15, nullif(n % 7, 6), "
                    "nullif(n % 4, 0) FROM generate_series(0, 89) n WHERE n % 11 <> 0")
     generator = random.Random(1)
-    results = [comparison.run(draw_statement(generator), is_simple=index % 2 == 0)
-               for index in range(1500)]
+    results = []
+    for _ in range(1500):
+        statement = draw_statement(generator)
+        results.append(comparison.run(statement, is_simple=True))
+        comparison.run(statement, is_simple=False)
     comparison.assert_no_differences()
     assert sum(len(result) == 3 and bool(result[2]) for result in results) > 600
 

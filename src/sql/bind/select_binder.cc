@@ -25,7 +25,9 @@ const std::vector<ScopeColumn>* find_star_columns(const Scope& scope, const Node
 
 Expression resolve_unknown(ExpressionBinder& binder, Expression expression, Type type) {
   if (expression.type.id != TypeId::unknown) return expression;
-  return binder.cast_expression(std::move(expression), type.id, CastContext::implicit);
+  // An interval's fields give a literal its unit. Other modifiers apply when the value is stored.
+  const Type literal_type = type.id == TypeId::interval ? type : Type(type.id);
+  return binder.cast_expression(std::move(expression), literal_type, CastContext::implicit);
 }
 
 // Returns the name if `node` is one unqualified identifier, otherwise an empty view.

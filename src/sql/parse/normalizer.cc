@@ -60,9 +60,12 @@ class StatementNormalizer {
   bool add_token(const Token& token) {
     if (token.kind == TokenKind::parameter || token.kind == TokenKind::special_string) return false;
     if (are_adjacent_operands(previous_, token)) return false;
+    if (!track_untyped_operand(token)) return false;
     if (token.kind == TokenKind::word) {
-      // ORDER BY 1 is a position, and GROUP BY compares its expressions with the select list.
+      // ORDER BY 1 and DISTINCT ON (1) are positions, and GROUP BY compares its expressions with
+      // the select list.
       if (token.is_keyword("group")) return false;
+      if (token.is_keyword("on") && previous_.is_keyword("distinct")) return false;
       if (token.is_keyword("by")) is_in_order_by_ = true;
       if (token.is_keyword("limit") && depth_ == 0 && !previous_.is_symbol('.')) {
         is_in_order_by_ = false;
@@ -73,7 +76,7 @@ class StatementNormalizer {
     } else if (token.is_symbol(')')) {
       --depth_;
       is_in_type_modifier_ = false;
-    } else if (!is_in_order_by_ && !is_in_type_modifier_) {
+    } else if (!is_in_order_by_ && !is_in_type_modifier_ && !previous_.is_keyword("interval")) {
       replace_literal(token);
     }
     previous_ = token;
@@ -95,6 +98,20 @@ class StatementNormalizer {
   static bool are_adjacent_operands(const Token& left, const Token& right) {
     if (left.text.end() != right.text.begin() || right.kind == TokenKind::symbol) return false;
     return left.kind != TokenKind::symbol || left.is_symbol('&') || left.is_symbol('$');
+  }
+
+  // Returns false at a BETWEEN or IN whose left operand may be a string, or a row that has one.
+  // Each comparison gives such a literal a type of its own, whereas a parameter has only one type.
+  bool track_untyped_operand(const Token& token) {
+    if (token.is_keyword("not")) return true;
+    if (is_after_untyped_operand_ && (token.is_keyword("between") || token.is_keyword("in"))) {
+      return false;
+    }
+    if (token.kind == TokenKind::string) last_string_depth_ = depth_;
+    is_after_untyped_operand_ =
+        token.kind == TokenKind::string || (token.is_symbol(')') && last_string_depth_ >= depth_);
+    if (token.is_symbol(')')) last_string_depth_ = std::min(last_string_depth_, depth_ - 1);
+    return true;
   }
 
   void replace_literal(const Token& token) {
@@ -119,6 +136,8 @@ class StatementNormalizer {
   Token previous_;
   const char* copied_;  // The end of the text that statement_.text covers.
   int depth_ = 0;
+  int last_string_depth_ = -1;  // Of the innermost open parenthesis that contains a string.
+  bool is_after_untyped_operand_ = false;
   bool is_in_order_by_ = false;
   bool is_in_type_modifier_ = false;
 };

@@ -28,7 +28,9 @@ struct NormalizedStatement {
 //
 // If a normalized statement parses and prepares, and its literals convert to the inferred types,
 // it gives the same result as the original. After any error in those steps, the caller must use the
-// original text instead, which may be valid and has the right error positions.
+// original text instead, which may be valid and has the right error positions. It must do so too if
+// a literal's inferred type is interval: the target's fields give '2' its unit, as in
+// '2'::interval day, and a parameter's type has no fields.
 bool normalize_query(std::string_view query, std::vector<NormalizedStatement>& statements);
 
 }  // namespace interlock::sql

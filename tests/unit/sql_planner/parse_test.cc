@@ -53,13 +53,17 @@ TEST(Normalizer, KeepsLiteralsThatAreSyntax) {
   EXPECT_THAT(
       normalize("SELECT 'a'::varchar(3), -2147483648 ORDER BY 1, 2 LIMIT 4"),
       ElementsAre("SELECT $1::varchar(3), -2147483648 ORDER BY 1, 2 LIMIT $2 --si", "a", "4"));
+  EXPECT_THAT(
+      normalize("SELECT interval '2' day, 'a' WHERE (a, b) IN (('c', 1))"),
+      ElementsAre("SELECT interval '2' day, $1 WHERE (a, b) IN (($2, $3)) --ssi", "a", "c", "1"));
 }
 
 TEST(Normalizer, RefusesWhatItCannotProveEquivalent) {
   for (const char* query :
        {"", ";", "SELECT $1", "SELECT E'\\''", "SELECT $$a$$", "SELECT B'01'", "SELECT U&'a'",
         "SELECT 1e", "SELECT 'a", "SELECT 1 /*", "SELECT a % 2 FROM t GROUP BY a % 2",
-        "SELECT 1; CREATE TABLE t (a int DEFAULT 1)"}) {
+        "SELECT DISTINCT ON (1) a FROM t", "SELECT ('1') NOT BETWEEN a AND b",
+        "SELECT (('1'), (2)) IN ((a, b), (c, d))", "SELECT 1; CREATE TABLE t (a int DEFAULT 1)"}) {
     EXPECT_THAT(normalize(query), ElementsAre("refused")) << query;
   }
 }
