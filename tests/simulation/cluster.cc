@@ -91,7 +91,7 @@ void Cluster::check_raft_invariants(Node& node) {
 
   // The disk may still hold entries that a queued write replaces, so only an idle log is compared.
   const support::LogContents& log = node.machine.disk.log;
-  if (!node.process->is_log_synced()) return;
+  if (!scenario_.checks_invariants || !node.process->is_log_synced()) return;
   LogIndex& index = history.checked_indexes[address.node];
   for (index = std::max(index, log.first_index); index <= status.commit_index; ++index) {
     const raft::LogEntry* entry = log.find_entry(index);

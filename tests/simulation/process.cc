@@ -54,15 +54,16 @@ Process::Process(Context& context, const Scenario& scenario, Network& network, M
       log_store_(machine.disk.log, disk_environment_),
       row_store_(machine.disk.rows, disk_environment_),
       executor_(sql::create_operation_executor()) {
+  const tuner::TunerOptions& tuner_options = scenario.get_tuner_options(machine.address.site);
   replica_ = site::create_replica({.address = machine.address,
                                    .node_counts = scenario.node_counts,
                                    .raft = scenario.raft,
-                                   .tuner = scenario.tuner,
+                                   .tuner = tuner_options,
                                    .seed = context.random.draw_bits()},
                                   log_store_, row_store_, *executor_, *this);
   gateway_ = txn::create_gateway({.address = machine.address,
                                   .site_count = scenario.get_site_count(),
-                                  .is_retry_backoff_enabled = scenario.tuner.retry_backoff_enabled,
+                                  .is_retry_backoff_enabled = tuner_options.retry_backoff_enabled,
                                   .seed = context.random.draw_bits()},
                                  *this);
   server_ = pgwire::create_server({.is_authentication_enabled = false}, *gateway_, *this);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -45,6 +46,8 @@ struct Scenario {
   double slow_worker_probability = 0.05;  // The chance that background work takes up to 300 ms.
   raft::Options raft;
   tuner::TunerOptions tuner;
+  std::map<SiteId, tuner::TunerOptions> site_tuners;  // They replace `tuner` at some sites.
+  bool checks_invariants = true;  // After each turn. Experiments under load save that time.
 
   Duration load_duration{};
   std::size_t clients_per_site = 0;
@@ -68,6 +71,9 @@ struct Scenario {
   Duration max_fault_duration{};
 
   SiteId get_site_count() const { return node_counts.size(); }
+  const tuner::TunerOptions& get_tuner_options(SiteId site) const {
+    return site_tuners.contains(site) ? site_tuners.at(site) : tuner;
+  }
 };
 
 Scenario draw_scenario(Random& random);

@@ -13,13 +13,17 @@ Task<> store_response(Task<Response> query, std::optional<Response>& response) {
 
 }  // namespace
 
-ScriptedCluster::ScriptedCluster(std::uint64_t seed, SiteId site_count, Duration min_round_trip)
+Scenario make_healthy_scenario(SiteId site_count, NodeId nodes_per_site, Duration min_round_trip) {
+  return {.node_counts = std::vector<NodeId>(site_count, nodes_per_site),
+          .min_round_trip = min_round_trip,
+          .max_round_trip = min_round_trip * 3 / 2,
+          .max_disk_latency = 2ms,
+          .slow_worker_probability = 0};
+}
+
+ScriptedCluster::ScriptedCluster(std::uint64_t seed, Scenario scenario)
     : context_(seed, TraceLevel::none),
-      scenario_{.node_counts = std::vector<NodeId>(site_count, 3),
-                .min_round_trip = min_round_trip,
-                .max_round_trip = min_round_trip * 3 / 2,
-                .max_disk_latency = 2ms,
-                .slow_worker_probability = 0},
+      scenario_(std::move(scenario)),
       cluster_(context_, scenario_) {
   while (!cluster_.has_converged()) context_.loop.run_for(100ms);
   context_.loop.run_for(1s);  // The leaders exchange heartbeats.

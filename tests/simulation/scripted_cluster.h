@@ -9,11 +9,16 @@
 
 namespace interlock::simulation {
 
-// A healthy cluster with sites of 3 nodes and default settings, for faults that the caller chooses.
+// Returns a scenario with default settings. Round trips are 1 to 1.5 times `min_round_trip`.
+Scenario make_healthy_scenario(SiteId site_count, NodeId nodes_per_site, Duration min_round_trip);
+
+// A healthy cluster, for faults that the caller chooses.
 class ScriptedCluster {
  public:
-  // Returns once every node serves. Round trips are 1 to 1.5 times `min_round_trip`.
-  ScriptedCluster(std::uint64_t seed, SiteId site_count, Duration min_round_trip = 80ms);
+  // Both return once every node serves.
+  ScriptedCluster(std::uint64_t seed, Scenario scenario);
+  ScriptedCluster(std::uint64_t seed, SiteId site_count, Duration min_round_trip = 80ms)
+      : ScriptedCluster(seed, make_healthy_scenario(site_count, 3, min_round_trip)) {}
 
   Context& get_context() { return context_; }
   Cluster& get_cluster() { return cluster_; }

@@ -75,7 +75,7 @@ Row decode_row(std::string_view body) {
 
 }  // namespace
 
-Task<> SqlClient::connect() {
+Task<> SqlClient::connect(Protocol protocol) {
   while (!is_connected()) {
     const std::vector<Node*> nodes = cluster_.get_site_nodes(site_);
     node_ = nodes[context_.random.draw_below(nodes.size())];
@@ -91,7 +91,7 @@ Task<> SqlClient::connect() {
       if (socket == socket_.get()) disconnect();
     };
     connection_id_ = node_->process->accept_connection(socket_);
-    uses_extended_protocol_ = context_.random.draw_chance(0.6);
+    uses_extended_protocol_ = protocol == Protocol::extended || context_.random.draw_chance(0.6);
     has_requested_cancel_ = false;
     prepared_names_.clear();
     input_.clear();

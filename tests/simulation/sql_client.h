@@ -34,6 +34,8 @@ struct Response {
   bool is_success() const { return error_code.empty(); }
 };
 
+enum class Protocol { random, extended };
+
 // A PostgreSQL client for one site. Each connection uses a random node, and either the simple or
 // the extended protocol.
 class SqlClient {
@@ -45,7 +47,7 @@ class SqlClient {
   const std::string& get_name() const { return name_; }
 
   // Does nothing if connected. Otherwise it tries the site's nodes until one accepts.
-  Task<> connect();
+  Task<> connect(Protocol protocol = Protocol::random);
   void disconnect();
   bool is_connected() const { return socket_ != nullptr; }
   // Returns the node of the last connection.

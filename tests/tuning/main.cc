@@ -1,7 +1,8 @@
-// Runs one scenario of the tuning simulation. The arguments are settings (see scenario.cc).
+// Runs one scenario, whose settings are the arguments (see docs/tuning.md and scenario.cc).
 // Prints a summary line; with --series, first one CSV row for each second and site; with --trials,
-// first the recent trials of each site.
+// first the recent trials of each site; with --describe, only the workload's description.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <stdexcept>
@@ -12,81 +13,92 @@
 namespace interlock::tuning {
 namespace {
 
-std::string format_timeouts(const SiteSample& sample, std::string_view separator) {
-  std::vector<double> timeouts_ms;
-  for (const Duration timeout : sample.timeouts) timeouts_ms.push_back(to_milliseconds(timeout));
-  return fmt::format("{:.0f}", fmt::join(timeouts_ms, separator));
-}
-
 void print_series(const SimulationResult& result) {
-  fmt::print("second,site,commits,aborts,waiters,deadlocked,backoff_ms,timeouts\n");
+  fmt::print("second,site,commits,aborts,waiters,retrying,oldest_retrying_s,timeouts\n");
   for (std::size_t second = 0; second < result.samples.size(); ++second) {
     for (std::size_t site = 0; site < result.samples[second].size(); ++site) {
       const SiteSample& sample = result.samples[second][site];
-      fmt::print("{},{},{},{},{},{},{:.0f},{}\n", second, site + 1, sample.commit_count,
-                 sample.abort_count, sample.waiter_count, sample.deadlocked_count,
-                 to_milliseconds(sample.backoff), format_timeouts(sample, " "));
+      fmt::print("{},{},{:.0f},{:.0f},{:.0f},{:.0f},{:.1f},{:.0f}\n", second, site + 1,
+                 sample.commit_count, sample.abort_count, sample.waiter_count,
+                 sample.retrying_count, sample.oldest_retrying_s,
+                 fmt::join(sample.timeouts_ms, " "));
     }
   }
 }
 
-void print_trials(const SimulationResult& result) {
-  for (const proto::TextTable& table : result.trials) {
-    for (const proto::TextRow& row : table.rows())
-      fmt::print("{}\n", fmt::join(row.values(), "\t"));
+// Returns the slowest site's rate per client, as a share of the mean.
+double compute_fairness(const Scenario& scenario, const SimulationResult& result) {
+  std::vector<double> client_rates;
+  double rate_sum = 0;
+  for (std::size_t index = 0; index < scenario.sites.size(); ++index) {
+    if (scenario.sites[index].client_count == 0) continue;
+    rate_sum += client_rates.emplace_back(
+        result.get_commit_rate(scenario.warmup_s, scenario.duration_s, index) /
+        scenario.sites[index].client_count);
   }
+  return std::ranges::min(client_rates) * static_cast<double>(client_rates.size()) / rate_sum;
 }
 
 void print_summary(Scenario scenario, const SimulationResult& result) {
-  for (const auto& [time, setting] : scenario.changes) apply_setting(scenario, setting);
-  const double begin_s = scenario.warmup_s;
-  const double end_s = scenario.duration_s;
+  for (const auto& [time_s, setting] : scenario.changes) apply_setting(scenario, setting);
+  const int begin_s = scenario.warmup_s;
+  const int end_s = scenario.duration_s;
   const double rate = result.get_commit_rate(begin_s, end_s);
   double abort_count = 0;
-  for (auto second = static_cast<std::size_t>(begin_s); second < result.samples.size(); ++second) {
-    for (const SiteSample& sample : result.samples[second]) abort_count += sample.abort_count;
-  }
-  std::vector<double> client_rates;
-  double mean_client_rate = 0;
-  for (int site = 0; site < std::ssize(scenario.sites); ++site) {
-    client_rates.push_back(result.get_commit_rate(begin_s, end_s, site) /
-                           scenario.sites[site].client_count);
-    mean_client_rate += client_rates.back() / static_cast<double>(scenario.sites.size());
+  for (const auto& [code, count] : result.abort_counts) abort_count += count;
+  double retrying_count = 0;
+  double oldest_retrying_s = 0;
+  for (const SiteSample& sample : result.samples.back()) {
+    retrying_count += sample.retrying_count;
+    oldest_retrying_s = std::max(oldest_retrying_s, sample.oldest_retrying_s);
   }
   std::vector<double> timeline;
-  for (int tenth = 0; tenth < 10 && end_s >= 100; ++tenth) {
-    const double length_s = std::floor(end_s / 10);
-    timeline.push_back(result.get_commit_rate(tenth * length_s, (tenth + 1) * length_s));
+  const int step_s = std::max(end_s / 12, 5);
+  for (int second = 0; second + step_s <= end_s; second += step_s) {
+    timeline.push_back(result.get_commit_rate(second, second + step_s));
   }
-  const SiteSample& last = result.samples.back().back();
   fmt::print(
       "commits/s={:.0f} aborts/commit={:.2f} p50={:.0f} p99={:.0f} p999={:.0f} max={:.0f} "
-      "fairness={:.2f} site1={:.0f} timeline=[{:.0f}] tuner_bytes/s={:.0f} backoff={:.0f} "
-      "timeouts=[{}]\n",
+      "retrying={:.0f} oldest_retrying_s={:.1f} fairness={:.2f} site1={:.0f} timeline=[{:.0f}] "
+      "timeouts=[{:.0f}]\n",
       rate, abort_count / (rate * (end_s - begin_s)), result.get_latency_ms(0.5),
       result.get_latency_ms(0.99), result.get_latency_ms(0.999), result.get_latency_ms(1),
-      std::ranges::min(client_rates) / mean_client_rate, result.get_commit_rate(begin_s, end_s, 0),
-      fmt::join(timeline, " "), static_cast<double>(result.tuner_byte_count) / end_s,
-      to_milliseconds(last.backoff), format_timeouts(last, " "));
+      retrying_count, oldest_retrying_s, compute_fairness(scenario, result),
+      result.get_commit_rate(begin_s, end_s, 0), fmt::join(timeline, " "),
+      fmt::join(result.samples.back().back().timeouts_ms, " "));
+}
+
+void run_command(const std::vector<std::string_view>& arguments) {
+  const auto has_flag = [&](std::string_view flag) {
+    return std::ranges::count(arguments, flag) > 0;
+  };
+  Scenario scenario;
+  for (const std::string_view argument : arguments) {
+    if (argument != "--series" && argument != "--trials" && argument != "--describe") {
+      apply_setting(scenario, argument);
+    }
+  }
+  if (has_flag("--describe")) return fmt::print("{}\n", make_workload(scenario, 0).description);
+  if (scenario.warmup_s >= scenario.duration_s) {
+    throw std::invalid_argument(fmt::format("warmup={} is not less than seconds={}",
+                                            scenario.warmup_s, scenario.duration_s));
+  }
+  const SimulationResult result = run_simulation(scenario);
+  if (has_flag("--series")) print_series(result);
+  if (has_flag("--trials")) {
+    for (const simulation::Row& row : result.trials) fmt::print("{}\n", fmt::join(row, "\t"));
+  }
+  print_summary(scenario, result);
 }
 
 }  // namespace
 }  // namespace interlock::tuning
 
 int main(int argument_count, char** arguments) {
-  using namespace interlock::tuning;
-  const std::vector<std::string_view> words(arguments + 1, arguments + argument_count);
-  Scenario scenario;
   try {
-    for (const std::string_view word : words) {
-      if (word != "--series" && word != "--trials") apply_setting(scenario, word);
-    }
-  } catch (const std::logic_error& error) {
-    fmt::print(stderr, "invalid setting: {}\n", error.what());
-    return 2;
+    interlock::tuning::run_command({arguments + 1, arguments + argument_count});
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "simulate_tuning: {}\n", error.what());
+    return 1;
   }
-  const SimulationResult result = run_simulation(scenario);
-  if (std::ranges::count(words, "--series") > 0) print_series(result);
-  if (std::ranges::count(words, "--trials") > 0) print_trials(result);
-  print_summary(scenario, result);
 }

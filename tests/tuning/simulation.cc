@@ -1,512 +1,346 @@
 #include "tuning/simulation.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
-#include <cmath>
 #include <deque>
+#include <utility>
 
-#include "base/check.h"
-#include "lock/lock_table.h"
-#include "tuning/event_queue.h"
-#include "tuning/tuner_network.h"
-#include "tuning/workload.h"
+#include "base/error_codes.h"
+#include "simulation/scripted_cluster.h"
+#include "simulation/transaction_client.h"
 
 namespace interlock::tuning {
 namespace {
 
-using tuner::AttemptOutcome;
+using simulation::Response;
+using simulation::Row;
+using simulation::SqlClient;
+using simulation::Violation;
 
-constexpr Duration log_latency = 2ms;
-constexpr Duration client_latency = 500us;
-constexpr Duration transaction_deadline = 25s;
-constexpr Duration detection_period = 100ms;
-constexpr Duration poll_period = 5ms;
+constexpr std::int64_t initial_value = 1'000'000'000;
+constexpr std::int64_t load_chunk_row_count = 20'000;
 
-struct Client {
-  int site = 0;
-  int index = 0;
-  Booking booking;  // Without rows between bookings.
-  TimePoint booking_time;
-  std::uint32_t retry_count = 0;
-};
-
-// An attempt's state at one site.
-struct Part {
-  int site = 0;
-  int next_row = 0;  // The rows [next_row, end_row) of the booking are still to lock.
-  int end_row = 0;
-  int wait_number = 0;
-  bool is_waiting = false;
-  bool is_released = false;
-};
-
-struct Attempt {
-  TransactionId id{};
-  Client* client = nullptr;
-  int home_site = 0;
-  Booking booking;
-  TimePoint booking_time;
-  TimePoint start_time;
-  std::uint32_t retry_count = 0;
-  tuner::TimeoutTable timeouts{};
-  int round = -1;
-  std::uint32_t remote_round_count = 0;
-  int requested_row_count = 0;
-  int outstanding_count = 0;
-  bool has_deferred_parts = false;
-  bool is_finished = false;
-  std::vector<Part> parts;
-
-  Part* find_part(int site) {
-    const auto position = std::ranges::find(parts, site, &Part::site);
-    return position == parts.end() ? nullptr : &*position;
+simulation::Scenario make_cluster_scenario(const Scenario& scenario) {
+  simulation::Scenario cluster =
+      simulation::make_healthy_scenario(scenario.sites.size(), scenario.nodes_per_site,
+                                        from_milliseconds(scenario.min_round_trip_ms));
+  for (std::size_t index = 0; index < scenario.sites.size(); ++index) {
+    cluster.site_tuners[index + 1] = scenario.sites[index].tuner;
   }
-};
+  cluster.checks_invariants = false;
+  return cluster;
+}
 
-struct Site {
-  std::unique_ptr<lock::LockTable> locks = std::make_unique<lock::LockTable>(nullptr);
-  std::deque<Client> clients;
-  std::deque<Client*> admission_queues[2];  // Retries, then first attempts.
-  std::size_t running_count = 0;
-  TimePoint schedule_time;
-  SiteSample sample;
-};
+// Returns sizes that suit every workload that the scenario ever runs.
+TableSizes compute_table_sizes(Scenario scenario) {
+  TableSizes sizes;
+  const auto include_workloads = [&] {
+    for (std::size_t index = 0; index < scenario.sites.size(); ++index) {
+      const TableSizes required = make_workload(scenario, index).table_sizes;
+      sizes = {std::max(sizes.customer_count, required.customer_count),
+               std::max(sizes.slot_count, required.slot_count),
+               std::max(sizes.wagon_count, required.wagon_count)};
+    }
+  };
+  include_workloads();
+  for (const auto& [time_s, setting] : scenario.changes) {
+    apply_setting(scenario, setting);
+    include_workloads();
+  }
+  return sizes;
+}
 
 class Simulation {
  public:
-  explicit Simulation(Scenario scenario)
-      : scenario_(std::move(scenario)),
-        random_(scenario_.seed),
-        tuners_(scenario_, events_),
-        sites_(scenario_.sites.size()) {}
+  explicit Simulation(const Scenario& scenario)
+      : scenario_(scenario),
+        cluster_(scenario.seed, make_cluster_scenario(scenario)),
+        context_(cluster_.get_context()),
+        sites_(scenario.sites.size()),
+        observer_(cluster_.add_client(1)) {}
 
-  SimulationResult run_to_end() {
+  SimulationResult run_phases() {
+    create_tables();
+    start_time_ = context_.get_time();
+    cluster_.start_task(observe_views());
     for (int second = 0; second < scenario_.duration_s; ++second) {
-      const auto [first, last] = scenario_.changes.equal_range(second);
-      for (auto change = first; change != last; ++change) apply_setting(scenario_, change->second);
-      add_clients();
-      while (get_time() < TimePoint(1s * (second + 1))) {
-        events_.run_until(get_time() + poll_period);
-        tuners_.poll_tuners();
-      }
-      record_samples();
-      tuners_.record_second(result_.get_commit_rate(second, second + 1));
+      const auto [begin, end] = scenario_.changes.equal_range(second);
+      for (auto change = begin; change != end; ++change) apply_setting(scenario_, change->second);
+      if (second == 0 || begin != end) apply_scenario();
+      context_.loop.run_for(1s);
+      take_samples();
     }
-    for (int site = 0; site < get_site_count(); ++site) {
-      for (const Client& client : sites_[site].clients) {
+    for (const Site& site : sites_) {
+      for (const Client& client : site.clients) {
         if (client.retry_count > 0) record_latency(client);
       }
-      result_.trials.push_back(tuners_.get_tuner(site).get_trial_rows());
     }
     std::ranges::sort(result_.latencies_ms);
-    result_.tuner_byte_count = tuners_.get_sent_byte_count();
+    is_stopping_ = true;
+    context_.loop.run_until([this] { return running_count_ == 0; }, 60s);
+    if (failure_) throw Violation(*failure_);
+    check_stored_bookings();
+    const Response trials = cluster_.run_query(cluster_.add_client(1), "TABLE interlock_trials");
+    if (trials.is_success()) result_.trials = trials.results.at(0).rows;
     return std::move(result_);
   }
 
  private:
-  TimePoint get_time() const { return events_.get_time(); }
-  int get_site_count() const { return static_cast<int>(sites_.size()); }
-  Duration get_delay(int from, int to) const { return get_one_way_delay(scenario_, from, to); }
-  Duration draw_exponential(double mean_ms) {
-    return from_milliseconds(-mean_ms * std::log(1 - random_.draw_uniform()));
+  struct Client {
+    TimePoint first_attempt_time;
+    int retry_count = 0;
+  };
+
+  struct Site {
+    Workload workload;
+    std::deque<Client> clients;
+    std::deque<SqlClient*> idle_connections;
+    TimePoint next_arrival_time;
+    SiteSample sample;
+  };
+
+  void create_tables() {
+    const TableSizes sizes = compute_table_sizes(scenario_);
+    create_table("customers", "credit bigint NOT NULL CHECK (credit >= 0)", sizes.customer_count);
+    create_table("slots", "available integer NOT NULL CHECK (available >= 0)", sizes.slot_count);
+    create_table("wagons", "trip_count bigint NOT NULL", sizes.wagon_count);
+    create_table("bookings", "slot_count integer NOT NULL", 0);
+    for (std::size_t index = 0; index < sites_.size(); ++index) {
+      const std::string& timeouts = scenario_.sites[index].pinned_timeouts;
+      if (timeouts.empty()) continue;
+      cluster_.run_setup(
+          fmt::format("SELECT interlock_pin_timeouts({}, '{}')", index + 1, timeouts));
+    }
   }
 
-  // The low half of an id is the attempt's slot, and the high half tells its reuses apart.
-  Attempt* find_attempt(TransactionId id) {
-    Attempt& attempt = attempts_[static_cast<std::uint32_t>(id)];
-    return attempt.id == id ? &attempt : nullptr;
-  }
-
-  // Calls `method` for the attempt's part at `site` after `delay`, if the attempt still exists.
-  template <auto method>
-  void schedule_part(Duration delay, const Attempt& attempt, int site) {
-    events_.schedule_callback(delay, [this, id = attempt.id, site] {
-      if (Attempt* found = find_attempt(id)) (this->*method)(*found, *found->find_part(site));
-    });
-  }
-
-  // Clients.
-
-  void add_clients() {
-    for (int site = 0; site < get_site_count(); ++site) {
-      std::deque<Client>& clients = sites_[site].clients;
-      while (static_cast<double>(clients.size()) < scenario_.sites[site].client_count) {
-        clients.push_back({.site = site, .index = static_cast<int>(clients.size())});
-        schedule_booking(clients.back(), from_milliseconds(random_.draw_uniform(0, 500)));
+  void create_table(std::string_view name, std::string_view column, std::int64_t row_count) {
+    cluster_.run_setup(
+        fmt::format("CREATE TABLE {} (site integer, id bigint, {}, last_booking_id bigint, "
+                    "PRIMARY KEY (site, id)) WITH (site_column = 'site')",
+                    name, column));
+    for (std::size_t site = 1; site <= sites_.size(); ++site) {
+      for (std::int64_t first_id = 1; first_id <= row_count; first_id += load_chunk_row_count) {
+        cluster_.run_setup(fmt::format(
+            "INSERT INTO {} SELECT {}, n, {}, NULL FROM generate_series({}, {}) AS n", name, site,
+            initial_value, first_id, std::min(first_id + load_chunk_row_count - 1, row_count)));
       }
     }
   }
 
-  void schedule_booking(Client& client, Duration delay) {
-    const SiteScenario& site = scenario_.sites[client.site];
-    client.retry_count = 0;
-    if (site.offered_rate > 0 && client.index < site.client_count) {
-      // As in pgbench, a free client takes the next booking of a common schedule, however late.
-      client.booking_time = sites_[client.site].schedule_time +=
-          draw_exponential(1000 / site.offered_rate);
-    } else {
-      client.booking_time = get_time() + delay;
-      if (site.offered_rate == 0) sites_[client.site].schedule_time = get_time();
-    }
-    events_.schedule_callback(client.booking_time - get_time(), [this, &client] {
-      const SiteScenario& site = scenario_.sites[client.site];
-      if (client.index >= site.client_count || site.is_paused) {
-        return schedule_booking(client, from_milliseconds(random_.draw_uniform(250, 750)));
+  void apply_scenario() {
+    for (std::size_t index = 0; index < sites_.size(); ++index) {
+      Site& site = sites_[index];
+      site.workload = make_workload(scenario_, index);
+      site.next_arrival_time = context_.get_time();
+      while (site.clients.size() < get_client_count(index)) {
+        site.clients.emplace_back();
+        site.idle_connections.push_back(&cluster_.add_client(index + 1));
+        cluster_.start_task(run_client(index, site.clients.size() - 1));
       }
-      client.booking = draw_booking(scenario_, client.site, random_);
-      submit_attempt(client);
-    });
-  }
-
-  bool needs_unreachable_site(const Client& client) const {
-    return std::ranges::any_of(client.booking.rows, [&](const RowAccess& row) {
-      const SiteScenario& site = scenario_.sites[row.site];
-      return row.site != client.site &&
-             (!site.is_reachable || site.is_paused || !scenario_.sites[client.site].is_reachable);
-    });
-  }
-
-  void submit_attempt(Client& client) {
-    tuner::Tuner& tuner = tuners_.get_tuner(client.site);
-    tuner.record_attempt_start(get_time(), client.retry_count);
-    if (needs_unreachable_site(client)) {
-      tuner.record_attempt_end(get_time(), AttemptOutcome::other_abort, 0);
-      return schedule_booking(client, 100ms);
+      inject_faults(index + 1, scenario_.sites[index]);
     }
-    const bool is_first = client.retry_count == 0;
-    sites_[client.site].admission_queues[is_first].push_back(&client);
-    admit_clients(client.site);
+  }
+
+  void inject_faults(SiteId site, SiteScenario& settings) {
+    if (const double seconds = std::exchange(settings.isolation_s, 0); seconds > 0) {
+      cluster_.isolate_site(site, from_milliseconds(1000 * seconds));
+    }
+    simulation::Node* leader = cluster_.get_cluster().find_leader(site);
+    if (leader == nullptr) return;
+    if (const double seconds = std::exchange(settings.leader_pause_s, 0); seconds > 0) {
+      leader->process->pause_until(context_.get_time() + from_milliseconds(1000 * seconds));
+    }
+    if (std::exchange(settings.restarts_leader, false)) {
+      leader->process.reset();
+      cluster_.get_cluster().start_node(*leader);
+    }
+  }
+
+  std::size_t get_client_count(std::size_t site_index) const {
+    const double count = scenario_.sites[site_index].client_count;
+    return count == 0 ? 0 : scale_count(count, scenario_.scale);
+  }
+
+  Task<> run_client(std::size_t site_index, std::size_t client_index) {
+    Site& site = sites_[site_index];
+    Client& client = site.clients[client_index];
+    const SiteScenario& settings = scenario_.sites[site_index];
+    SqlClient* connection = site.idle_connections.back();
+    site.idle_connections.pop_back();
+    co_await context_.sleep_for(context_.draw_duration(1ms, 200ms));
+    while (!is_stopping_) {
+      if (client_index >= get_client_count(site_index)) {
+        co_await context_.sleep_for(1s);
+        continue;
+      }
+      client.first_attempt_time = context_.get_time();
+      if (settings.offered_rate > 0) {
+        site.next_arrival_time += context_.draw_exponential(
+            from_milliseconds(1000 / (settings.offered_rate * scenario_.scale)));
+        client.first_attempt_time = site.next_arrival_time;
+        co_await context_.sleep_for(client.first_attempt_time - context_.get_time());
+      }
+      const Booking booking = site.workload.draw_booking(
+          site_index + 1, context_.get_time() - start_time_, context_.random);
+      for (; !is_stopping_; ++client.retry_count) {
+        ++running_count_;
+        const Response response = co_await run_attempt(*connection, booking);
+        --running_count_;
+        record_response(site, client, booking, response);
+        if (!simulation::is_retryable_abort(response) || !settings.retries) break;
+        if (booking.retries_on_another_connection) exchange_connection(site, connection);
+      }
+      if (!is_stopping_) client.retry_count = 0;
+    }
+  }
+
+  // As a pool does: returns `connection`, and takes the one that has been idle longest.
+  void exchange_connection(Site& site, SqlClient*& connection) {
+    constexpr std::size_t spare_connection_count = 3;
+    while (site.idle_connections.size() < spare_connection_count) {
+      site.idle_connections.push_back(&cluster_.add_client(connection->get_site()));
+    }
+    site.idle_connections.push_back(std::exchange(connection, site.idle_connections.front()));
+    site.idle_connections.pop_front();
+  }
+
+  // Returns the response to the last batch that it sent.
+  Task<Response> run_attempt(SqlClient& connection, const Booking& booking) {
+    if (!connection.is_connected()) co_await connection.connect(simulation::Protocol::extended);
+    std::vector<std::string> first_values;
+    Response response;
+    for (const Batch& batch : booking.batches) {
+      std::vector<simulation::Statement> statements;
+      for (const auto& [statement, source_batch_index] : batch.statements) {
+        statements.push_back(statement);
+        if (!source_batch_index) continue;
+        std::string& value = statements.back().parameters.back();
+        value = std::to_string(std::stoll(first_values[*source_batch_index]) + std::stoll(value));
+      }
+      response = co_await connection.execute_batch(std::move(statements));
+      if (!response.is_success()) break;
+      const std::vector<Row>& rows = response.results.back().rows;
+      first_values.push_back(rows.empty() ? "" : rows[0][0]);
+      if (batch.think_time > 0s) co_await context_.sleep_for(batch.think_time);
+    }
+    if (response.is_in_transaction) co_await connection.execute_query("ROLLBACK");
+    co_return response;
+  }
+
+  void record_response(Site& site, const Client& client, const Booking& booking,
+                       const Response& response) {
+    const bool is_measured =
+        !is_stopping_ && context_.get_time() >= start_time_ + scenario_.warmup_s * 1s;
+    if (response.is_success()) {
+      acknowledged_slot_count_ += booking.slot_count;
+      site.sample.commit_count += 1 / scenario_.scale;
+      if (is_measured) record_latency(client);
+      return;
+    }
+    site.sample.abort_count += 1 / scenario_.scale;
+    if (is_measured) result_.abort_counts[response.error_code] += 1 / scenario_.scale;
+    if (response.error_code == error_code::connection_failure ||
+        response.error_code == error_code::statement_completion_unknown) {
+      unknown_slot_count_ += booking.slot_count;
+    } else if (!simulation::is_retryable_abort(response) && !failure_) {
+      failure_ = Violation("unexpected error: {} {}", response.error_code, response.error_message);
+    }
   }
 
   void record_latency(const Client& client) {
-    if (get_time() < TimePoint(from_milliseconds(1000 * scenario_.warmup_s))) return;
     result_.latencies_ms.push_back(
-        static_cast<float>(to_milliseconds(get_time() + log_latency - client.booking_time)));
+        to_milliseconds(context_.get_time() - client.first_attempt_time));
   }
 
-  // Coordinators.
-
-  void admit_clients(int site) {
-    for (std::deque<Client*>& queue : sites_[site].admission_queues) {
-      while (!queue.empty() && sites_[site].running_count < scenario_.sites[site].admission_limit) {
-        Client& client = *queue.front();
-        queue.pop_front();
-        start_attempt(client);
-      }
+  // The views are empty or fail while a site is unreachable.
+  Task<> observe_views() {
+    while (!is_stopping_) {
+      std::vector<simulation::Statement> queries = {
+          {"SELECT site, timeout_ms FROM interlock_timeouts ORDER BY site, locks_held"},
+          {"SELECT site, count(*) FROM interlock_lock_waits GROUP BY site"}};
+      co_await observer_.connect();
+      const Response response = co_await observer_.execute_batch(std::move(queries));
+      if (response.is_success()) record_views(response.results[0].rows, response.results[1].rows);
+      co_await context_.sleep_for(800ms);
     }
   }
 
-  void start_attempt(Client& client) {
-    if (free_slots_.empty()) {
-      free_slots_.push_back(static_cast<std::uint32_t>(attempts_.size()));
-      attempts_.emplace_back();
-    }
-    Attempt& attempt = attempts_[free_slots_.back()];
-    attempt = {.id = TransactionId(++attempt_count_ << 32 | free_slots_.back()),
-               .client = &client,
-               .home_site = client.site,
-               .booking = client.booking,
-               .booking_time = client.booking_time,
-               .start_time = get_time(),
-               .retry_count = client.retry_count,
-               .timeouts = tuners_.get_timeouts(client.site, client.retry_count)};
-    free_slots_.pop_back();
-    attempt.parts.reserve(attempt.booking.rows.size());  // References to parts stay valid.
-    attempt.parts.push_back({.site = client.site});
-    ++sites_[client.site].running_count;
-    start_round(attempt, attempt.parts.front());
-  }
-
-  void start_round(Attempt& attempt, Part& /*home_part*/) {
-    if (attempt.is_finished) return;
-    ++attempt.round;
-    const auto& rows = attempt.booking.rows;
-    int& index = attempt.requested_row_count;
-    for (; index < std::ssize(rows) && rows[index].round == attempt.round; ++index) {
-      Part* part = attempt.find_part(rows[index].site);
-      if (!part) part = &attempt.parts.emplace_back(Part{.site = rows[index].site});
-      if (part->next_row == part->end_row) part->next_row = index;
-      part->end_row = index + 1;
-    }
-    Part& home_part = attempt.parts.front();
-    attempt.has_deferred_parts = scenario_.home_first && home_part.next_row < home_part.end_row;
-    if (attempt.has_deferred_parts) return acquire_locks(attempt, home_part);
-    send_parts(attempt);
-  }
-
-  bool is_last_round(const Attempt& attempt) const {
-    return attempt.round + 1 == attempt.booking.round_count;
-  }
-
-  void send_parts(Attempt& attempt) {
-    const auto is_target = [&](const Part& part) {
-      return part.next_row < part.end_row || is_last_round(attempt);
+  void record_views(const std::vector<Row>& timeout_rows, const std::vector<Row>& waiter_rows) {
+    const auto get_sample = [this](const Row& row) -> SiteSample& {
+      return sites_.at(std::stoul(row[0]) - 1).sample;
     };
-    Duration longest_delay{};
-    for (const Part& part : attempt.parts) {
-      if (!is_target(part)) continue;
-      longest_delay = std::max(longest_delay, get_delay(attempt.home_site, part.site));
-    }
-    attempt.remote_round_count += longest_delay > 0us;
-    for (const Part& part : attempt.parts) {
-      if (!is_target(part)) continue;
-      ++attempt.outstanding_count;
-      const Duration delay = get_delay(attempt.home_site, part.site);
-      const double share = delay == 0us ? scenario_.home_delay : scenario_.remote_delay;
-      const double slack_ms = 2 * to_milliseconds(longest_delay - delay);
-      const double jitter_ms =
-          delay == 0us ? 0 : random_.draw_uniform(0, scenario_.delay_jitter_ms);
-      schedule_part<&Simulation::acquire_locks>(
-          delay + from_milliseconds(share * slack_ms + jitter_ms), attempt, part.site);
-    }
-    if (attempt.outstanding_count == 0) finish_round(attempt);
-  }
-
-  void receive_reply(Attempt& attempt, Part& /*part*/) {
-    if (!attempt.is_finished && --attempt.outstanding_count == 0) finish_round(attempt);
-  }
-
-  void finish_round(Attempt& attempt) {
-    if (is_last_round(attempt)) return finish_attempt(attempt, true);
-    const Duration think_time = draw_exponential(scenario_.sites[attempt.home_site].think_ms);
-    schedule_part<&Simulation::start_round>(client_latency + think_time, attempt,
-                                            attempt.home_site);
-  }
-
-  void receive_abort(Attempt& attempt, Part& /*part*/) { finish_attempt(attempt, false); }
-
-  void finish_attempt(Attempt& attempt, bool is_committed) {
-    if (std::exchange(attempt.is_finished, true)) return;
-    const int home_site = attempt.home_site;
-    const Duration log_delay = is_committed ? log_latency : 0us;
-    Duration longest_delay{};
-    for (const Part& part : attempt.parts) {
-      const Duration delay = log_delay + get_delay(home_site, part.site);
-      schedule_part<&Simulation::release_locks>(delay, attempt, part.site);
-      longest_delay = std::max(longest_delay, delay);
-    }
-    events_.schedule_callback(longest_delay, [this, &attempt] {
-      free_slots_.push_back(static_cast<std::uint32_t>(std::exchange(attempt.id, {})));
-    });
-
-    Site& site = sites_[home_site];
-    Client& client = *attempt.client;
-    ++(is_committed ? site.sample.commit_count : site.sample.abort_count);
-    tuners_.get_tuner(home_site).record_attempt_end(
-        get_time(), is_committed ? AttemptOutcome::committed : AttemptOutcome::lock_timeout,
-        attempt.remote_round_count);
-    const Duration backoff =
-        from_milliseconds(is_committed ? 0
-                                       : random_.draw_uniform(0, 2) *
-                                             to_milliseconds(tuners_.get_retry_backoff(home_site)));
-    if (is_committed) record_latency(client);
-    if (is_committed || !scenario_.sites[home_site].retries) {
-      schedule_booking(client, log_delay + client_latency + backoff);
-    } else {
-      ++client.retry_count;
-      events_.schedule_callback(client_latency + backoff,
-                                [this, &client] { submit_attempt(client); });
-    }
-    --site.running_count;
-    admit_clients(home_site);
-  }
-
-  // Participants.
-
-  // Locks requested at other sites in the same round count as held.
-  static int count_held_locks(const Attempt& attempt, const Part& part) {
-    int count = attempt.requested_row_count - (part.end_row - part.next_row);
-    if (!attempt.has_deferred_parts) return count;
-    for (const Part& other : attempt.parts) {
-      if (&other != &part) count -= other.end_row - other.next_row;
-    }
-    return count;
-  }
-
-  std::uint32_t get_priority(const Attempt& attempt, const Part& part) const {
-    switch (scenario_.grant_order) {
-      case GrantOrder::fifo:
-        return 0;
-      case GrantOrder::oldest:
-        return UINT32_MAX - attempt.booking_time.time_since_epoch() / EventQueue::tick;
-      case GrantOrder::most_locks:
-        return count_held_locks(attempt, part);
-      case GrantOrder::home:
-        return part.site == attempt.home_site;
-      case GrantOrder::most_retries:
-        return attempt.retry_count;
-    }
-    return 0;
-  }
-
-  lock::LockStatus request_row(const Attempt& attempt, const Part& part, const RowAccess& row) {
-    if (row.key == 0) return lock::LockStatus::granted;
-    const std::uint32_t key[3] = {1, 1, row.key};
-    return sites_[part.site].locks->acquire_lock(
-        attempt.id, {.key = {reinterpret_cast<const char*>(key), sizeof(key)}, .mode = row.mode});
-  }
-
-  void acquire_free_rows(Attempt& attempt, Part& part) {
-    auto& rows = attempt.booking.rows;
-    for (int index = part.next_row; index < part.end_row; ++index) {
-      if (request_row(attempt, part, rows[index]) == lock::LockStatus::granted) {
-        std::swap(rows[index], rows[part.next_row++]);
-      } else {
-        static_cast<void>(sites_[part.site].locks->cancel_wait(attempt.id));
-      }
+    for (Site& site : sites_) site.sample.waiter_count = 0;
+    for (const Row& row : timeout_rows) get_sample(row).timeouts_ms.clear();
+    for (const Row& row : timeout_rows) get_sample(row).timeouts_ms.push_back(std::stod(row[1]));
+    for (const Row& row : waiter_rows) {
+      get_sample(row).waiter_count = std::stod(row[1]) / scenario_.scale;
     }
   }
 
-  void acquire_locks(Attempt& attempt, Part& part) {
-    if (part.is_released) return;
-    if (scenario_.free_rows_first) acquire_free_rows(attempt, part);
-    for (; part.next_row < part.end_row; ++part.next_row) {
-      const lock::LockStatus status =
-          request_row(attempt, part, attempt.booking.rows[part.next_row]);
-      if (status == lock::LockStatus::deadlock) return abort_part(attempt, part);
-      if (status == lock::LockStatus::waiting) {
-        part.is_waiting = true;
-        if (scenario_.grant_order != GrantOrder::fifo) overtake_waiters(attempt, part);
-        return start_wait(attempt, part);
-      }
-    }
-    if (std::exchange(attempt.has_deferred_parts, false)) return send_parts(attempt);
-    const bool is_vote = is_last_round(attempt) && part.site != attempt.home_site;
-    schedule_part<&Simulation::receive_reply>(
-        get_delay(part.site, attempt.home_site) + (is_vote ? log_latency : 0us), attempt,
-        part.site);
-  }
-
-  // The lock table's queues are FIFO, so waiters of lower priority leave and queue again. This
-  // needs all locks to be exclusive: then nobody is granted meanwhile.
-  void overtake_waiters(const Attempt& attempt, const Part& part) {
-    lock::LockTable& locks = *sites_[part.site].locks;
-    std::vector<std::pair<std::uint32_t, Attempt*>> overtaken;
-    for (const TransactionId id : locks.get_blocking_waiters(attempt.id)) {
-      Attempt* other = find_attempt(id);
-      const std::uint32_t priority = get_priority(*other, *other->find_part(part.site));
-      if (priority < get_priority(attempt, part)) overtaken.emplace_back(priority, other);
-    }
-    std::ranges::stable_sort(overtaken, std::greater(),
-                             [](const auto& pair) { return pair.first; });
-    for (const auto& [priority, other] : overtaken) {
-      const Part& other_part = *other->find_part(part.site);
-      CHECK(locks.cancel_wait(other->id).empty());
-      request_row(*other, other_part, other->booking.rows[other_part.next_row]);
-    }
-  }
-
-  void start_wait(Attempt& attempt, Part& part) {
-    Duration timeout = attempt.start_time + transaction_deadline - get_time();
-    if (scenario_.resolution == Resolution::timeout) {
-      const std::size_t index =
-          std::min<std::size_t>(count_held_locks(attempt, part), tuner::timeout_table_size - 1);
-      const double jitter = random_.draw_uniform(0.75, 1.25);
-      timeout =
-          std::min(timeout, from_milliseconds(to_milliseconds(attempt.timeouts[index]) * jitter));
-    } else if (scenario_.resolution == Resolution::detection) {
-      timeout = detection_period;
-    } else {
-      wound_younger_holders(attempt, part);
-    }
-    events_.schedule_callback(
-        timeout, [this, id = attempt.id, site = part.site, number = ++part.wait_number] {
-          Attempt* found = find_attempt(id);
-          Part* part = found ? found->find_part(site) : nullptr;
-          if (!part || !part->is_waiting || part->wait_number != number) return;
-          const bool keeps_waiting = scenario_.resolution == Resolution::detection &&
-                                     get_time() < found->start_time + transaction_deadline &&
-                                     !is_deadlocked(*found);
-          keeps_waiting ? start_wait(*found, *part) : abort_part(*found, *part);
-        });
-  }
-
-  // A prepared holder cannot abort by itself, so the wound goes to its coordinator.
-  void wound_younger_holders(const Attempt& attempt, const Part& part) {
-    for (const TransactionId id : sites_[part.site].locks->get_blocking_holders(attempt.id)) {
-      const Attempt& holder = *find_attempt(id);
-      if (holder.booking_time <= attempt.booking_time) continue;
-      schedule_part<&Simulation::receive_abort>(get_delay(part.site, holder.home_site), holder,
-                                                part.site);
-    }
-  }
-
-  // An oracle: it sees every site's queues at once.
-  bool is_deadlocked(const Attempt& start) {
-    absl::flat_hash_set<TransactionId> visited;
-    for (std::vector<const Attempt*> stack = {&start}; !stack.empty();) {
-      const Attempt& attempt = *stack.back();
-      stack.pop_back();
-      for (const Part& part : attempt.parts) {
-        if (!part.is_waiting || attempt.is_finished) continue;
-        for (const TransactionId id : sites_[part.site].locks->get_blocking_holders(attempt.id)) {
-          if (id == start.id) return true;
-          if (visited.insert(id).second) stack.push_back(find_attempt(id));
-        }
-      }
-    }
-    return false;
-  }
-
-  void abort_part(Attempt& attempt, Part& part) {
-    schedule_part<&Simulation::receive_abort>(get_delay(part.site, attempt.home_site), attempt,
-                                              part.site);
-    for (const Part& other : attempt.parts) {
-      if (!scenario_.direct_notice || &other == &part) continue;
-      schedule_part<&Simulation::release_locks>(get_delay(part.site, other.site), attempt,
-                                                other.site);
-    }
-    release_locks(attempt, part);
-  }
-
-  void release_locks(Attempt& attempt, Part& part) {
-    if (std::exchange(part.is_released, true)) return;
-    part.is_waiting = false;
-    for (const lock::Wakeup& wakeup : sites_[part.site].locks->release_locks(attempt.id, false)) {
-      Attempt& waiter = *find_attempt(wakeup.transaction);
-      Part& waiting_part = *waiter.find_part(part.site);
-      waiting_part.is_waiting = false;
-      ++waiting_part.next_row;
-      acquire_locks(waiter, waiting_part);
-    }
-  }
-
-  void record_samples() {
-    for (const Attempt& attempt : attempts_) {
-      for (const Part& part : attempt.parts) {
-        if (!part.is_waiting) continue;
-        ++sites_[part.site].sample.waiter_count;
-        sites_[part.site].sample.deadlocked_count += is_deadlocked(attempt);
-      }
-    }
+  void take_samples() {
     std::vector<SiteSample>& samples = result_.samples.emplace_back();
-    for (int site = 0; site < get_site_count(); ++site) {
-      SiteSample& sample = samples.emplace_back(std::exchange(sites_[site].sample, {}));
-      sample.timeouts = tuners_.get_timeouts(site, 0);
-      sample.backoff = tuners_.get_retry_backoff(site);
+    for (Site& site : sites_) {
+      SiteSample& sample = samples.emplace_back(site.sample);
+      site.sample.commit_count = site.sample.abort_count = 0;
+      for (const Client& client : site.clients) {
+        if (client.retry_count == 0) continue;
+        sample.retrying_count += 1 / scenario_.scale;
+        sample.oldest_retrying_s =
+            std::max(sample.oldest_retrying_s,
+                     to_milliseconds(context_.get_time() - client.first_attempt_time) / 1000);
+      }
+    }
+  }
+
+  std::int64_t sum_over_sites(std::string_view expression, std::string_view table) {
+    std::int64_t sum = 0;
+    for (std::size_t site = 1; site <= sites_.size(); ++site) {
+      SqlClient& client = cluster_.add_client(site);
+      const std::string query = fmt::format("SELECT coalesce(sum({}), 0) FROM {} WHERE site = {}",
+                                            expression, table, site);
+      Response response;
+      do {
+        response = cluster_.run_query(client, query);
+      } while (simulation::is_retryable_abort(response));
+      sum += std::stoll(response.results.at(0).rows.at(0).at(0));
+    }
+    return sum;
+  }
+
+  void check_stored_bookings() {
+    const std::int64_t booked_count = sum_over_sites("slot_count", "bookings");
+    const std::int64_t taken_count =
+        sum_over_sites(fmt::format("{} - available", initial_value), "slots");
+    if (running_count_ > 0 || booked_count != taken_count ||
+        booked_count < acknowledged_slot_count_ ||
+        booked_count > acknowledged_slot_count_ + unknown_slot_count_) {
+      throw Violation(
+          "wrong sums: running_count={} booked_count={} taken_count={} acknowledged_slot_count={}",
+          running_count_, booked_count, taken_count, acknowledged_slot_count_);
     }
   }
 
   Scenario scenario_;
-  Random random_;
-  EventQueue events_;
-  TunerNetwork tuners_;
-  std::deque<Site> sites_;
-  std::deque<Attempt> attempts_;
-  std::vector<std::uint32_t> free_slots_;
-  std::uint64_t attempt_count_ = 0;
+  simulation::ScriptedCluster cluster_;
+  simulation::Context& context_;
+  std::vector<Site> sites_;
+  SqlClient& observer_;
+  TimePoint start_time_;
+  bool is_stopping_ = false;
+  int running_count_ = 0;
+  std::int64_t acknowledged_slot_count_ = 0;
+  std::int64_t unknown_slot_count_ = 0;  // Of bookings whose outcome the client never learned.
+  std::optional<Violation> failure_;
   SimulationResult result_;
 };
 
 }  // namespace
 
-double SimulationResult::get_commit_rate(double begin_s, double end_s,
-                                         std::optional<int> site) const {
+double SimulationResult::get_commit_rate(int begin_s, int end_s,
+                                         std::optional<std::size_t> site_index) const {
   double commit_count = 0;
-  for (auto second = static_cast<std::size_t>(begin_s); second < end_s; ++second) {
-    for (int index = 0; index < std::ssize(samples.at(second)); ++index) {
-      if (site.value_or(index) == index) commit_count += samples[second][index].commit_count;
+  for (int second = begin_s; second < end_s; ++second) {
+    for (std::size_t index = 0; index < samples[second].size(); ++index) {
+      if (site_index.value_or(index) == index) commit_count += samples[second][index].commit_count;
     }
   }
   return commit_count / (end_s - begin_s);
@@ -514,11 +348,12 @@ double SimulationResult::get_commit_rate(double begin_s, double end_s,
 
 double SimulationResult::get_latency_ms(double quantile) const {
   if (latencies_ms.empty()) return 0;
-  return latencies_ms[static_cast<std::size_t>(quantile * (latencies_ms.size() - 1))];
+  const double index = quantile * static_cast<double>(latencies_ms.size() - 1);
+  return latencies_ms[static_cast<std::size_t>(index)];
 }
 
-SimulationResult run_simulation(Scenario scenario) {
-  return Simulation(std::move(scenario)).run_to_end();
+SimulationResult run_simulation(const Scenario& scenario) {
+  return Simulation(scenario).run_phases();
 }
 
 }  // namespace interlock::tuning

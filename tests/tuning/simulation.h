@@ -1,38 +1,43 @@
 #pragma once
 
-#include <cstdint>
+#include <cstddef>
+#include <map>
+#include <optional>
+#include <string>
 #include <vector>
 
-#include "proto/operation.pb.h"
-#include "tuner/timeout_table.h"
+#include "simulation/sql_client.h"
 #include "tuning/scenario.h"
 
 namespace interlock::tuning {
 
-// One site's share of one second.
+// One second of one site's clients. Counts are divided by Scenario::scale.
 struct SiteSample {
-  int commit_count = 0;
-  int abort_count = 0;
-  int waiter_count = 0;      // At the end of the second, in this site's lock queues.
-  int deadlocked_count = 0;  // Those of the waiters that are in a cycle.
-  tuner::TimeoutTable timeouts{};
-  Duration backoff{};
+  double commit_count = 0;
+  double abort_count = 0;
+  // At the end of the second.
+  double retrying_count = 0;
+  double oldest_retrying_s = 0;
+  double waiter_count = 0;          // In the site's lock table.
+  std::vector<double> timeouts_ms;  // The last table that the site reported.
 };
 
 struct SimulationResult {
-  // Returns the commits a second of `site`, or of all sites, in [begin_s, end_s).
-  double get_commit_rate(double begin_s, double end_s, std::optional<int> site = {}) const;
-  // Returns a quantile of the latency after the warm-up, retries included.
-  double get_latency_ms(double quantile) const;
-
   std::vector<std::vector<SiteSample>> samples;  // By second, then by site.
-  std::vector<float> latencies_ms;       // Sorted. Unfinished bookings count with their age.
-  std::vector<proto::TextTable> trials;  // By site: the view interlock_trials at the end.
-  std::uint64_t tuner_byte_count = 0;
+  // From the first attempt, sorted. It covers the bookings that committed after the warm-up, and
+  // the ages of those that were still retrying at the end.
+  std::vector<double> latencies_ms;
+  std::map<std::string, double> abort_counts;  // By SQLSTATE, after the warm-up.
+  std::vector<simulation::Row> trials;         // The view interlock_trials at the end.
+
+  // Returns the mean commits a second in [begin_s, end_s), of one site or of all.
+  double get_commit_rate(int begin_s, int end_s, std::optional<std::size_t> site_index = {}) const;
+  double get_latency_ms(double quantile) const;
 };
 
-// Runs clients, coordinators and participants around the production LockTable and Tuner, in virtual
-// time. It models lock queues, WAN delay and log latency, but no CPU cost or storage.
-SimulationResult run_simulation(Scenario scenario);
+// Runs SQL clients against a whole simulated cluster, in virtual time and so without any cost of
+// CPU. Throws simulation::Violation if a client receives an error that is not retryable, or if the
+// stored bookings differ from the acknowledged ones.
+SimulationResult run_simulation(const Scenario& scenario);
 
 }  // namespace interlock::tuning

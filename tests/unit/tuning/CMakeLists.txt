@@ -1,0 +1,1 @@
+interlock_add_test(tuning interlock_tuning_simulation)
