@@ -3,12 +3,17 @@
 #include <compare>
 #include <cstdint>
 
+#include "base/tagged_integer.h"
+
 namespace interlock {
 
 using SiteId = std::uint32_t;  // From 1.
-using NodeId = std::uint32_t;  // From 1, within a site. 0 means none.
-using Term = std::uint64_t;
-using LogIndex = std::uint64_t;
+// From 1, within a site. 0 means none.
+using NodeId = TaggedInteger<struct NodeIdTag, std::uint32_t>;
+using Term = TaggedInteger<struct TermTag, std::uint64_t>;
+using LogIndex = TaggedInteger<struct LogIndexTag, std::uint64_t>;
+// Microseconds on a site's logical clock.
+using LogicalTime = TaggedInteger<struct LogicalTimeTag, std::uint64_t>;
 
 inline constexpr SiteId max_site_count = 63;
 
@@ -38,7 +43,8 @@ constexpr SiteId get_home_site(TransactionId id) {
 }
 
 constexpr Term get_home_term(TransactionId id) {
-  return (to_integer(id) >> transaction_sequence_bits) & ((Term{1} << transaction_term_bits) - 1);
+  return (to_integer(id) >> transaction_sequence_bits) &
+         ((std::uint64_t{1} << transaction_term_bits) - 1);
 }
 
 }  // namespace interlock

@@ -109,7 +109,9 @@ void Consensus::receive_message(NodeId source, proto::RaftMessage& message) {
 
 void Consensus::receive_leader_message(NodeId source, proto::RaftMessage& message) {
   const proto::RaftLeaderState& state = message.leader_state();
-  if (leader_ || std::cmp_not_equal(state.incarnations_size(), node_.membership.node_count)) return;
+  if (leader_ ||
+      std::cmp_not_equal(state.incarnations_size(), node_.membership.node_count.get_value()))
+    return;
   become_follower();
   leader_id_ = source;
   has_voted_ = true;
@@ -176,7 +178,7 @@ void Consensus::start_campaign(Campaign::Phase phase) {
     reset_election_deadline(get_pre_vote_interval());
   } else {
     const bool is_forced = phase == Campaign::Phase::forced_election;
-    enter_term(node_.get_term() + (is_forced ? forced_recovery_term_gap : 1));
+    enter_term(node_.get_term() + (is_forced ? forced_recovery_term_gap.get_value() : 1));
     has_voted_ = true;
     // The backoff lets an election finish on disks that sync slower than the timeout.
     failed_election_count_ = std::min(failed_election_count_ + 1, max_election_backoff_factor);

@@ -47,8 +47,9 @@ void Follower::receive_request(proto::RaftMessage& message) {
   } else {
     session_.is_response_due = true;
   }
-  node_.commit_index = std::max(
-      node_.commit_index, std::min(message.leader_state().commit_index(), session_.matched_index));
+  node_.commit_index =
+      std::max(node_.commit_index,
+               std::min<LogIndex>(message.leader_state().commit_index(), session_.matched_index));
   // Entries are acknowledged when they are durable, but a slow disk must not look like a failure.
   if (node_.now - session_.response_time >= node_.options.heartbeat_interval) {
     session_.is_response_due = true;
@@ -92,7 +93,7 @@ void Follower::receive_snapshot_chunk(proto::RaftSnapshotChunk& chunk) {
   if (is_installing_snapshot()) return;
   if (!has_divergent_history()) {
     if (node_.log.contains({chunk.snapshot_term(), chunk.snapshot_index()})) {
-      session_.matched_index = std::max(session_.matched_index, chunk.snapshot_index());
+      session_.matched_index = std::max<LogIndex>(session_.matched_index, chunk.snapshot_index());
       session_.is_response_due = true;
       return;
     }

@@ -29,8 +29,9 @@ std::unique_ptr<Replicator>& Leader::get_replicator(NodeId follower) {
   return *std::ranges::find(replicators_, follower, &Replicator::get_follower);
 }
 
-std::uint64_t Leader::get_majority_value(std::uint64_t own_value, CountGetter get_value) const {
-  absl::InlinedVector<std::uint64_t, 7> values = {own_value};
+template <typename Value>
+Value Leader::get_majority_value(Value own_value, Value (Replicator::*get_value)() const) const {
+  absl::InlinedVector<Value, 7> values = {own_value};
   for (const auto& replicator : replicators_) values.push_back(std::invoke(get_value, replicator));
   std::ranges::sort(values, std::greater{});
   return values[node_.get_majority_count() - 1];
@@ -113,7 +114,7 @@ bool Leader::start_transfer() {
   const Replicator* target = nullptr;
   for (const auto& replicator : replicators_) {
     if (replicator->is_responsive() &&
-        replicator->get_counted_index() > (target ? target->get_counted_index() : 0)) {
+        replicator->get_counted_index() > (target ? target->get_counted_index() : LogIndex{})) {
       target = replicator.get();
     }
   }

@@ -57,10 +57,9 @@ class Leader {
     TimePoint deadline;
   };
 
-  using CountGetter = std::uint64_t (Replicator::*)() const;
-
   std::unique_ptr<Replicator>& get_replicator(NodeId follower);
-  std::uint64_t get_majority_value(std::uint64_t own_value, CountGetter get_value) const;
+  template <typename Value>
+  Value get_majority_value(Value own_value, Value (Replicator::*get_value)() const) const;
   bool has_entries_to_flush() const;
   bool is_timed_batch_acknowledged() const;
   bool is_needed_for_majority(const Replicator& replicator) const;

@@ -29,7 +29,7 @@ Log::Log(LogStore& store, LogPosition checkpoint) : store_(store) {
     base = checkpoint;
   } else if (recovered.first_index > 1) {
     // The term before the first stored entry is unknown, so that entry becomes the base.
-    base = {term == recovered.terms.end() ? 0 : *term++, recovered.first_index};
+    base = {term == recovered.terms.end() ? Term{} : *term++, recovered.first_index};
   }
   term_starts_ = {base};
   last_index_ = base.index;

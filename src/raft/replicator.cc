@@ -37,7 +37,7 @@ bool Replicator::supports_quorum() const {
 
 LogIndex Replicator::get_confirmed_admission_index() const {
   const bool is_confirmed = !admission_.requires_commit || node_.commit_index >= admission_.index;
-  return is_recovering_ && is_confirmed ? admission_.index : 0;
+  return is_recovering_ && is_confirmed ? admission_.index : LogIndex{};
 }
 
 LogIndex Replicator::get_retained_index() const {
@@ -72,7 +72,7 @@ void Replicator::receive_response(const proto::RaftMessage& message) {
     received_index_ = response.received_index();
     probe_deadline_ = node_.now + node_.options.retransmission_timeout;
   }
-  durable_index_ = std::max(durable_index_, response.durable_index());
+  durable_index_ = std::max<LogIndex>(durable_index_, response.durable_index());
   while (!inflight_.empty() && inflight_.front().last_index <= durable_index_) {
     inflight_bytes_ -= inflight_.front().byte_count;
     inflight_.pop_front();
@@ -91,7 +91,7 @@ void Replicator::receive_rejection(const proto::RaftFollowerResponse::Rejection&
                                       : rejection.previous_index() >= received_index_;
   if (!is_current) return;
   const LogIndex hint_index =
-      std::clamp(rejection.hint_index(), received_index_, node_.log.get_flushed_index());
+      std::clamp<LogIndex>(rejection.hint_index(), received_index_, node_.log.get_flushed_index());
   if (hint_index != rejection.previous_index()) probe_deadline_ = node_.now;
   sent_index_ = hint_index;
   is_probing_ = sent_index_ > received_index_;

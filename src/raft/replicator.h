@@ -44,7 +44,7 @@ class Replicator {
   // Responses with a lower sequence may come from an earlier incarnation.
   std::uint64_t get_first_sequence() const { return first_sequence_; }
   // Both return 0 while the follower is recovering.
-  LogIndex get_counted_index() const { return is_recovering_ ? 0 : durable_index_; }
+  LogIndex get_counted_index() const { return is_recovering_ ? LogIndex{} : durable_index_; }
   std::uint64_t get_counted_sequence() const { return is_recovering_ ? 0 : acknowledged_sequence_; }
   bool is_responsive() const;
   // True if the follower is responsive, and counts toward majorities or will once it catches up.

@@ -102,7 +102,7 @@ void ReplicatedState::apply_record(proto::Record& record, std::string& writes) {
       break;
     }
     case proto::Record::kClockBound:
-      clock_bound_ = std::max(clock_bound_, record.clock_bound());
+      clock_bound_ = std::max<LogicalTime>(clock_bound_, record.clock_bound());
       break;
     case proto::Record::kTunerState:
       tuner_state_ = record.tuner_state();

@@ -19,7 +19,8 @@ TrialSchedule::TrialSchedule(SiteId site, SiteId site_count, std::uint64_t last_
                              TimePoint now)
     : site_(site), site_count_(site_count) {
   plan_.set_number(last_number);
-  deadline_ = now + first_plan_timeout + first_plan_stagger * get_turn(site, last_number + 1);
+  deadline_ = now + first_plan_timeout +
+              first_plan_stagger * std::uint32_t{get_turn(site, last_number + 1)};
 }
 
 bool TrialSchedule::is_preferred(const proto::TrialPlan& plan) const {

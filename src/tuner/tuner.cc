@@ -177,8 +177,8 @@ proto::TextTable Tuner::get_trial_rows() const {
   proto::TextTable rows;
   for (const TrialRecord& trial : history_) {
     kv::add_text_row(rows, site_, trial.plan.number(), trial.is_joint ? "joint" : "solo",
-                     trial.is_joint ? trial.plan.proposer() : site_, describe_change(trial.change),
-                     fmt::format("{:.4f}", trial.score.own.value),
+                     trial.is_joint ? SiteId(trial.plan.proposer()) : site_,
+                     describe_change(trial.change), fmt::format("{:.4f}", trial.score.own.value),
                      fmt::format("{:.4f}", trial.score.neighbour_gain), trial.verdict);
   }
   return rows;

@@ -11,8 +11,7 @@
 // Constants that both ends of the commit protocol share. Safety depends on none of the durations.
 namespace interlock::txn {
 
-// Microseconds on a site's logical clock.
-using LogicalTime = std::uint64_t;
+using interlock::LogicalTime;
 
 // A serialized proto::PartResult for each part of a round.
 using EncodedResults = google::protobuf::RepeatedPtrField<std::string>;

@@ -46,7 +46,7 @@ Scenario draw_scenario(Random& random) {
   scenario.clients_per_site = draw_choice<std::size_t>(random, {3, 8, 30});
   const auto transaction_count = draw_choice<std::int64_t>(random, {150, 300, 600});
   scenario.mean_think_time = scenario.load_duration * scenario.clients_per_site *
-                             scenario.get_site_count() / transaction_count;
+                             scenario.node_counts.size() / transaction_count;
   scenario.rows_per_site = draw_choice(random, {1, 1, 2, 2, 4, 8});
   scenario.max_statement_count = draw_choice<std::size_t>(random, {2, 3, 4, 6});
   scenario.remote_probability = draw_choice(random, {0.05, 0.4, 0.4, 0.8});

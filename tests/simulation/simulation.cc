@@ -28,7 +28,7 @@ class Simulation {
         administrator_(context, cluster_, 1, "administrator"),
         audit_writer_(context, scenario_, cluster_, workload_, 1, "client writer"),
         auditor_(context, scenario_, cluster_, workload_,
-                 scenario_.audited_site_count > 1 ? scenario_.get_site_count() : 1,
+                 scenario_.audited_site_count > 1 ? scenario_.get_site_count() : SiteId{1},
                  "client auditor"),
         schema_client_(context, scenario_, cluster_) {
     context.trace_event("{}", format_scenario(scenario_));

@@ -88,8 +88,8 @@ LocalCluster LocalCluster::configure(const std::filesystem::path& path,
 
 void LocalCluster::create(const ClusterDirectory& directory, const LocalClusterOptions& options) {
   const std::optional<std::string>& backup = options.backup_directory;
-  const SiteId site_count =
-      options.site_count.value_or(backup ? read_manifest(*backup).size() : default_site_count);
+  const SiteId site_count = options.site_count.value_or(
+      backup ? SiteId(read_manifest(*backup).size()) : default_site_count);
   if (backup) verify_backup(*backup, site_count);
   node::ClusterConfig config;
   config.sites =

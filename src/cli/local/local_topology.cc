@@ -39,7 +39,7 @@ std::string format_round_trip_range(const RoundTripRange& range) {
 Duration get_round_trip_time(const RoundTripRange& range, SiteId site_count, SiteId first,
                              SiteId second) {
   const auto make_sort_key = [&](SiteId low, SiteId high) {
-    return std::tuple(std::min(high - low, site_count - (high - low)), low, high);
+    return std::tuple(std::min<std::uint32_t>(high - low, site_count - (high - low)), low, high);
   };
   const auto key = make_sort_key(std::min(first, second), std::max(first, second));
   int pair_count = 0;

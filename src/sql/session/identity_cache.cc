@@ -21,8 +21,8 @@ Task<std::vector<std::int64_t>> IdentityCache::take_values(Session& session, con
   const kv::TransactionService& context = session.get_engine().transactions;
   const bool is_partitioned = table.fixed_site == 0;
   const SiteId site = is_partitioned ? context.get_home_site() : table.fixed_site;
-  const std::int64_t stride = is_partitioned ? context.get_site_count() : 1;
-  const std::int64_t first_value = is_partitioned ? site : 1;
+  const std::int64_t stride = is_partitioned ? context.get_site_count() : SiteId{1};
+  const std::int64_t first_value = is_partitioned ? site : SiteId{1};
   const std::pair key(table.id, column);
 
   std::vector<std::int64_t> values;

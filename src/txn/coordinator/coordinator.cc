@@ -302,10 +302,10 @@ void Coordinator::receive_execute_reply(SiteId source, proto::ExecuteReply& repl
   if (reply.has_abort()) return abort_transaction(*transaction, reply.abort());
   site->is_reply_pending = false;
   site->next_probe_time = {};
-  site->lease = std::max(site->lease, reply.lease());
+  site->lease = std::max<LogicalTime>(site->lease, reply.lease());
   site->lock_count = reply.lock_count();
   site->has_writes = reply.has_writes();
-  transaction->timestamp = std::max(transaction->timestamp, reply.clock());
+  transaction->timestamp = std::max<LogicalTime>(transaction->timestamp, reply.clock());
   transaction->has_failed = transaction->has_failed || reply.has_failed();
   if (site->part_index >= 0) {
     transaction->results[site->part_index] = std::move(*reply.mutable_result());
@@ -336,7 +336,7 @@ void Coordinator::receive_lease_reply(SiteId source, const proto::LeaseReply& re
     if (reply.round_number() == 1 && (site->is_reply_pending || site->round_number > 1)) return;
     return abort_transaction(*transaction, kv::encode_error(make_lost_locks_error(source)));
   }
-  site->lease = std::max(site->lease, reply.lease());
+  site->lease = std::max<LogicalTime>(site->lease, reply.lease());
   if (reply.is_executing()) {
     site->progress_deadline = std::max(site->progress_deadline, context_.now + progress_timeout);
   }

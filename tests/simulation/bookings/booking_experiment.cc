@@ -81,9 +81,10 @@ class BookingExperiment {
   std::vector<Statement> draw_booking(SiteId home_site, SiteId site_count) {
     Random& random = context_.random;
     const auto draw_key = [&](std::uint64_t id) {
-      const SiteId site = random.draw_chance(remote_probability)
-                              ? (home_site + random.draw_below(site_count - 1)) % site_count + 1
-                              : home_site;
+      const SiteId site =
+          random.draw_chance(remote_probability)
+              ? SiteId((home_site + random.draw_below(site_count - 1)) % site_count + 1)
+              : home_site;
       return std::vector{std::to_string(site), std::to_string(id)};
     };
     std::vector<Statement> statements = {{"BEGIN"}};
