@@ -26,7 +26,7 @@ class Transaction {
   // Runs `round`; one at a time. `on_result` runs later, never inside this call, and within 29 s
   // of the transaction's start. The attempt has ended, with its locks released, after:
   //  - an Error: 40001 or 40P01 if aborted, 57014 after cancel(), 40003 if the outcome is unknown;
-  //  - a result in which a part has an error: aborted;
+  //  - a result in which a part has an error: aborted, unless the round has_savepoint;
   //  - any other result of a round with commit=true: committed.
   // If the attempt was aborted while idle, the next round fails with 40001.
   virtual void run_round(proto::Round round,
@@ -36,7 +36,8 @@ class Transaction {
   // the client's knowledge. Call it before the first round.
   virtual void inherit_deadline(const Transaction& earlier) = 0;
 
-  // Makes the running round fail with 57014, unless it has already committed.
+  // Makes the running round fail with 57014, unless it has already committed. If it
+  // has_savepoint, that may be the error of its parts, or it may still succeed.
   virtual void cancel() = 0;
 
   // Valid once a round has succeeded. An empty round is enough.

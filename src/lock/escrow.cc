@@ -17,6 +17,16 @@ Claims add_changes(Claims claims, const proto::Reservation& reservation) {
   return claims;
 }
 
+// Other transactions are granted reservations on the strength of each claim's net delta. So a
+// change that may be revoked must not shrink it, or revoking it could break their conditions.
+bool shrinks_delta(const Claims& claims, const proto::Reservation& reservation) {
+  return std::ranges::any_of(reservation.changes(), [&](const proto::CounterChange& change) {
+    const auto* claim = std::ranges::find(claims, change.column(), &Claim::column);
+    return claim != claims.end() &&
+           ((claim->delta < 0 && change.delta() > 0) || (claim->delta > 0 && change.delta() < 0));
+  });
+}
+
 void count_bound(auto& bounds, absl::int128 value, int sign) {
   const auto position = bounds.try_emplace(value, 0).first;
   position->second += sign;
@@ -27,6 +37,7 @@ void count_bound(auto& bounds, absl::int128 value, int sign) {
 
 LockStatus Escrow::reserve_changes(Claims& claims, const proto::Reservation& reservation,
                                    const CounterReader& read_counter) {
+  if (reservation.is_revocable() && shrinks_delta(claims, reservation)) return LockStatus::refused;
   for (const proto::CounterChange& change : reservation.changes()) {
     if (const Counter* counter = find_counter(change.column())) {
       if (!counter->is_known) return LockStatus::refused;
@@ -63,6 +74,14 @@ void Escrow::restore_changes(Claims& claims, const proto::Reservation& reservati
   }
   count_claims(claims, -1);
   claims = add_changes(claims, reservation);
+  count_claims(claims, 1);
+}
+
+void Escrow::revoke_changes(Claims& claims, const proto::Reservation& reservation) {
+  count_claims(claims, -1);
+  for (const proto::CounterChange& change : reservation.changes()) {
+    std::ranges::find(claims, change.column(), &Claim::column)->delta -= change.delta();
+  }
   count_claims(claims, 1);
 }
 

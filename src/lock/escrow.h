@@ -35,6 +35,9 @@ class Escrow {
   // Adds `reservation` to `claims` without testing any condition.
   void restore_changes(Claims& claims, const proto::Reservation& reservation,
                        const CounterReader& read_counter);
+  // Removes the deltas of a revocable `reservation`, the newest in `claims`. Its conditions remain,
+  // because its transaction has seen that they were true.
+  void revoke_changes(Claims& claims, const proto::Reservation& reservation);
   void release_claims(const Claims& claims, bool is_committed);
 
  private:

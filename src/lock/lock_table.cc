@@ -85,6 +85,14 @@ class LockTable::Implementation {
     entry.escrow->restore_changes(*holder.claims, *request.reservation, read_counter_);
   }
 
+  std::vector<Wakeup> revoke_reservation(TransactionId id, const proto::Reservation& reservation) {
+    LockEntry& entry = index_.find_or_create_entry(reservation.key(), {});
+    Holder* holder = entry.holders.find(id);
+    CHECK(holder != nullptr && holder->claims != nullptr);
+    entry.escrow->revoke_changes(*holder->claims, reservation);
+    return grant_waiters({&entry});
+  }
+
   std::vector<Wakeup> release_locks(TransactionId id, bool is_committed) {
     auto node = transactions_.extract(id);
     if (!node) return {};
@@ -329,6 +337,11 @@ LockStatus LockTable::acquire_reservation(TransactionId transaction,
   return implementation_->acquire_entry(
       reservation.key(), {},
       {.transaction = transaction, .mode = LockMode::reservation, .reservation = &reservation});
+}
+
+std::vector<Wakeup> LockTable::revoke_reservation(TransactionId transaction,
+                                                  const proto::Reservation& reservation) {
+  return implementation_->revoke_reservation(transaction, reservation);
 }
 
 void LockTable::restore_lock(TransactionId transaction, const LockRequest& request) {

@@ -24,7 +24,8 @@ enum class LockStatus : std::uint8_t {
   deadlock,
   // Reservations only, and nothing was acquired: a condition is false under every outcome of the
   // outstanding reservations, a counter is absent, or the transaction already holds the key
-  // exclusively (so it may have rewritten the row). The caller runs the plain UPDATE instead.
+  // exclusively (so it may have rewritten the row), or a revocable change opposes the transaction's
+  // earlier ones. The caller runs the plain UPDATE instead.
   refused,
 };
 
@@ -66,6 +67,11 @@ class LockTable {
   // deltas on the key, which are certain to it.
   [[nodiscard]] LockStatus acquire_reservation(TransactionId transaction,
                                                const proto::Reservation& reservation);
+
+  // Undoes the deltas of the transaction's newest reservation on a key, which is_revocable. The
+  // transaction keeps its lock, and must not be waiting.
+  [[nodiscard]] std::vector<Wakeup> revoke_reservation(TransactionId transaction,
+                                                       const proto::Reservation& reservation);
 
   // Reinstate a prepared transaction's logged locks on a new leader, without checking for
   // conflicts. Restore a transaction's reservations in their original order.

@@ -265,35 +265,6 @@ def test_schema_change_at_another_site_is_transparent(cluster, client):
     assert cluster.execute("SELECT amount FROM stock WHERE site = 1") == [(9,)]
 
 
-def test_partial_rollback_is_refused(client):
-    client.exchange(BEGIN, take_at(1), encode_statement("SAVEPOINT a"), take_at(2), SYNC)
-    assert client.exchange(encode_query("ROLLBACK TO a")) == [("E", "0A000"), ("Z", b"E")]
-    assert client.exchange(encode_query("ROLLBACK TO a")) == [("E", "0A000"), ("Z", b"E")]
-    assert client.exchange(encode_query("COMMIT"))[0] == ("C", b"ROLLBACK\0")
-
-
-def test_read_locks_survive_rollback_to_savepoint(cluster, client):
-    client.exchange(
-        encode_query("BEGIN; SAVEPOINT a; SELECT * FROM stock WHERE site = 1; ROLLBACK TO a"))
-    with WireClient(cluster) as other:
-        replies = other.exchange(encode_statement("SET lock_timeout = 50"), take_at(1), SYNC)
-    assert replies[-2:] == [("E", "40P01"), ("Z", b"I")]
-    assert client.exchange(take_at(1), COMMIT, SYNC)[-2:] == [("C", b"COMMIT\0"), ("Z", b"I")]
-
-
-@pytest.mark.parametrize("sql", [
-    "SELECT amount FROM stock WHERE site = 1; INSERT INTO stock VALUES (2, 9)",
-    "SELECT amount FROM stock WHERE site = 1; SELECT 1 / 0",
-    "SELECT pg_current_xact_id(); INSERT INTO stock VALUES (2, 9)",
-    "DELETE FROM stock WHERE site = 1 AND amount = 10"])
-def test_commit_is_refused_after_rollback_released_read_locks(cluster, client, sql):
-    client.exchange(encode_query(f"BEGIN; SAVEPOINT a; {sql}"))
-    assert client.exchange(encode_query("ROLLBACK TO a")) == [("C", b"ROLLBACK\0"), ("Z", b"T")]
-    assert client.exchange(take_at(1), COMMIT, SYNC)[-2:] == [("E", "0A000"), ("Z", b"I")]
-    assert cluster.execute("SELECT amount FROM stock WHERE site = 1") == [(10,)]
-    assert client.exchange(BEGIN, take_at(1), COMMIT, SYNC)[-2] == ("C", b"COMMIT\0")
-
-
 def test_function_call_is_an_error(client):
     message = encode_message(b"F", struct.pack("!ihhh", 89, 0, 0, 0))
     assert client.exchange(message) == [("E", "0A000"), ("Z", b"I")]

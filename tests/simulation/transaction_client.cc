@@ -91,6 +91,8 @@ Task<> TransactionClient::run_random_transaction() {
   co_await client_.connect();
   const TransactionNumber number = workload_.add_transaction();
   std::vector<Step> steps = workload_.draw_steps(number, client_.get_site());
+  const bool has_savepoints = random.draw_chance(0.15);
+  if (has_savepoints) workload_.add_savepoints(client_.get_site(), steps);
   if (random.draw_chance(0.2)) {
     Step read_id = make_fixed_step("SELECT pg_current_xact_id()");
     read_id.on_result = [this, number](const StatementResult& result) {
@@ -103,8 +105,8 @@ Task<> TransactionClient::run_random_transaction() {
   Ending ending = Ending::commit;
   if (random.draw_chance(0.1)) {
     ending = random.draw_chance(0.7) ? Ending::rollback : Ending::disconnect;
-  } else if (split_probability == 0 && std::ranges::none_of(steps, &Step::needs_earlier_results) &&
-             random.draw_chance(0.3)) {
+  } else if (split_probability == 0 && !has_savepoints &&
+             std::ranges::none_of(steps, &Step::needs_earlier_results) && random.draw_chance(0.3)) {
     ending = Ending::implicit_commit;
   }
   co_await run_transaction(number, std::move(steps), split_probability, ending);
@@ -156,6 +158,14 @@ Task<> TransactionClient::run_transaction(TransactionNumber number, std::vector<
       steps[index].on_check_violation();
     } else {
       check_answer(number, response, start_time, has_commit);
+    }
+    // A step after the ROLLBACK TO records its write when it is sent, so it cannot be sent again.
+    if ((response.error_code == error_code::check_violation ||
+         response.error_code == error_code::query_canceled) &&
+        index < end_index && index + steps[index].rollback_distance >= end_index) {
+      ++context_.statistics["errors in a savepoint: " + response.error_code];
+      end_index = index + steps[index].rollback_distance;
+      response = {};
     }
   }
 

@@ -123,6 +123,53 @@ std::vector<Step> Workload::draw_steps(TransactionNumber number, SiteId home_sit
   return steps;
 }
 
+// The undone writes carry the number of an aborted transaction, so no read may see them.
+void Workload::add_savepoints(SiteId home_site, std::vector<Step>& steps) {
+  Random& random = context_.random;
+  const TransactionNumber number = add_transaction();
+  history_.transactions[number].outcome = Outcome::aborted;
+  std::vector<Step> block;
+  const auto add_step = [&](Statement statement) {
+    block.push_back({.start = [statement = std::move(statement)] { return statement; },
+                     .on_check_violation = [] {}});
+  };
+  add_step({"SAVEPOINT undone"});
+  for (std::size_t count = 1 + random.draw_below(3); count > 0; --count) {
+    if (random.draw_chance(0.2)) add_step({"SAVEPOINT nested"});
+    add_step(draw_undone_write(number, home_site));
+  }
+  for (std::size_t index = 1; index < block.size(); ++index) {
+    block[index].rollback_distance = block.size() - index;
+  }
+  add_step({"ROLLBACK TO undone"});
+  block.back().needs_earlier_results = random.draw_chance(0.8);
+  block.back().on_result = [this](const StatementResult&) {
+    ++context_.statistics["rollbacks to a savepoint"];
+  };
+  if (random.draw_chance(0.5)) add_step({"RELEASE undone"});
+  const auto offset = static_cast<std::ptrdiff_t>(random.draw_below(steps.size() + 1));
+  steps.insert(steps.begin() + offset, block.begin(), block.end());
+}
+
+Statement Workload::draw_undone_write(TransactionNumber number, SiteId home_site) {
+  const Item item = draw_item(home_site);
+  const std::string key = fmt::format("site = {} AND id = {}", item.site, item.id);
+  switch (item.kind) {
+    case ItemKind::list:
+      return {fmt::format("UPDATE lists SET writers = writers || ' {}' WHERE {}", number, key)};
+    case ItemKind::counter:
+      return {fmt::format("UPDATE counters SET stock = stock + {} WHERE {}",
+                          draw_choice(context_.random, {-5000, -3, -1, 2}), key)};
+    case ItemKind::bucket:
+      return {
+          fmt::format("INSERT INTO buckets (site, id, writer, id_copy) VALUES ({0}, {1}, {2}, {1}) "
+                      "ON CONFLICT DO NOTHING",
+                      item.site, item.id, number)};
+    default:
+      return {"DELETE FROM pools WHERE " + key};
+  }
+}
+
 std::vector<Step> Workload::make_audit_steps(TransactionNumber number, bool is_writer) {
   std::vector<Step> steps;
   for (SiteId site = 1; site <= scenario_.audited_site_count; ++site) {

@@ -18,6 +18,8 @@ struct Step {
   std::function<void(const StatementResult&)> on_result;
   std::function<void()> on_check_violation;
   bool needs_earlier_results = false;
+  // If not 0, the step that many later is a ROLLBACK TO that undoes this one, or its error.
+  std::size_t rollback_distance = 0;
   Duration idle_time{};  // Before it is sent, if it starts a batch.
 };
 
@@ -33,6 +35,8 @@ class Workload {
   TransactionNumber add_transaction();
   // Returns random reads and writes for transaction `number`.
   std::vector<Step> draw_steps(TransactionNumber number, SiteId home_site);
+  // Inserts savepoints into `steps`, and writes that are rolled back.
+  void add_savepoints(SiteId home_site, std::vector<Step>& steps);
   // Returns a write or a read of the audited row at each of its sites.
   std::vector<Step> make_audit_steps(TransactionNumber number, bool is_writer);
   // Returns reads that lock everything, and cover each item through every access path.
@@ -62,6 +66,7 @@ class Workload {
   Step make_counter_write(TransactionNumber number, Item item);
   Step make_bucket_write(TransactionNumber number, Item item);
   Step make_pool_write(TransactionNumber number, Item item);
+  Statement draw_undone_write(TransactionNumber number, SiteId home_site);
   // Appends to every list of `site` but the audited one.
   Step make_range_write(TransactionNumber number, SiteId site);
   // Makes `update`, a step that changes `item`, also return and record the item's row.

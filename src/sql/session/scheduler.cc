@@ -23,10 +23,10 @@ Error make_missing_undo_log_error() {
 }
 
 Error make_lost_attempt_error(const Error& cause) {
-  Error error(cause.is_retryable() ? cause.code : error_code::serialization_failure,
+  Error error(cause.is_retryable() ? cause.code : error_code::in_failed_sql_transaction,
               "cannot roll back to the savepoint, because the whole transaction was aborted");
   error.detail = "It was aborted by this error: " + cause.message;
-  error.hint = "Roll back the whole transaction, and retry it.";
+  error.hint = "Roll back the whole transaction.";
   return error;
 }
 
@@ -45,7 +45,6 @@ void Scheduler::start_statement(std::shared_ptr<const Statement> statement, Row 
     });
   }
   if (statement->get_description().effect != StatementEffect::read) {
-    ++write_count_;
     has_written_ = true;
   }
   statements_.push_back(std::make_unique<PendingStatement>(
@@ -64,6 +63,8 @@ bool Scheduler::can_start_statement() const {
 }
 
 bool Scheduler::can_commit_with_round() const {
+  // After an error the client may roll back to a savepoint, so no site may have prepared.
+  if (rollback_tracker_.has_savepoints()) return !has_unfinished_statement();
   // The commit of a read-only transaction only releases locks, so an error may still follow it.
   const bool is_commit_observable = has_written_ || is_id_revealed_;
   return std::ranges::all_of(statements_, [&](const auto& statement) {
@@ -145,6 +146,14 @@ void Scheduler::start_round(kv::Transaction& transaction, proto::Round round,
 
 Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round) {
   if (cancel_reason_) co_return *cancel_reason_;
+  rollback_tracker_.annotate_round(
+      round,
+      std::ranges::any_of(statements_,
+                          [](const auto& statement) {
+                            return statement->get_description().effect != StatementEffect::read;
+                          }),
+      session_.get_engine().transactions.get_cluster_version());
+  const bool survives_errors = round.has_savepoint();
   has_sent_round_ = true;
   kv::Transaction& transaction = get_attempt();
   Future<Result<proto::RoundResult>> finished;
@@ -153,8 +162,8 @@ Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round
   Result<proto::RoundResult> result = co_await finished;
   interrupt_wait_ = nullptr;
   has_attempt_ended_ =
-      !result.has_value() || std::ranges::any_of(result->parts(), &proto::PartResult::has_error);
-  if (cancel_reason_ && is_canceled(result)) co_return *cancel_reason_;
+      !result.has_value() ||
+      (!survives_errors && std::ranges::any_of(result->parts(), &proto::PartResult::has_error));
   co_return result;
 }
 
@@ -181,7 +190,7 @@ void Scheduler::deliver_results(bool withholds_last_result) {
 
 void Scheduler::report_failure(const Error& error) {
   has_thrown_ = true;
-  throw error;
+  throw cancel_reason_ && error.code == error_code::query_canceled ? *cancel_reason_ : error;
 }
 
 bool Scheduler::is_failure_local() const {
@@ -204,12 +213,13 @@ void Scheduler::abort() {
   can_restart_ = true;
   is_id_revealed_ = false;
   has_attempt_ended_ = false;
+  rollback_tracker_.reset_sites();
 }
 
 void Scheduler::restart() {
   if (!can_restart_) {
     lost_attempt_error_ = make_lost_attempt_error(
-        Error(error_code::stale_catalog, "the schema changed concurrently"));
+        Error(error_code::serialization_failure, "the schema changed concurrently"));
   }
   discard_statements();
   const std::unique_ptr<kv::Transaction> earlier = std::move(transaction_);
@@ -221,24 +231,31 @@ void Scheduler::record_ending(bool is_retryable_abort) {
   retry_count_ = is_retryable_abort ? retry_count_ + 1 : 0;
 }
 
-Scheduler::Savepoint Scheduler::add_savepoint() { return {write_count_}; }
-
-void Scheduler::release_savepoints() { lost_attempt_error_.reset(); }
+void Scheduler::release_savepoints() {
+  rollback_tracker_.release_savepoints();
+  lost_attempt_error_.reset();
+}
 
 void Scheduler::suspend_attempt(const Error& error) {
-  if (!has_attempt_ended_ && !error.is_retryable()) return discard_statements();
+  if (!has_attempt_ended_ && !error.is_retryable()) {
+    // An error reveals the rows that caused it, so their locks must last.
+    if (!is_failure_local()) can_restart_ = false;
+    return discard_statements();
+  }
   // A new attempt can replace one whose results the client has not received.
   if (!can_restart_) {
-    lost_attempt_error_ =
-        error.is_retryable() ? make_lost_attempt_error(error) : make_missing_undo_log_error();
+    const bool has_undo_logs =
+        session_.get_engine().transactions.get_cluster_version() >= ClusterVersion::v0_3;
+    lost_attempt_error_ = error.is_retryable() || has_undo_logs ? make_lost_attempt_error(error)
+                                                                : make_missing_undo_log_error();
   }
   abort();
 }
 
-void Scheduler::roll_back_to_savepoint(const Savepoint& savepoint) {
+void Scheduler::roll_back_to_savepoint(std::uint64_t savepoint) {
   if (lost_attempt_error_) throw Error(*lost_attempt_error_);
-  if (can_restart_) return restart();
-  if (savepoint.write_count != write_count_) throw make_missing_undo_log_error();
+  if (!rollback_tracker_.can_roll_back_to(savepoint)) throw make_missing_undo_log_error();
+  rollback_tracker_.roll_back_to_savepoint(savepoint);
 }
 
 void Scheduler::cancel(Error reason) {

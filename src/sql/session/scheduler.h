@@ -12,6 +12,7 @@
 #include "sql/session/future.h"
 #include "sql/session/merged_round.h"
 #include "sql/session/pending_statement.h"
+#include "sql/session/rollback_tracker.h"
 #include "sql/session/timer_queue.h"
 
 namespace interlock::sql {
@@ -27,11 +28,6 @@ class Session;
 // time.
 class Scheduler {
  public:
-  // The attempt's state at a SAVEPOINT.
-  struct Savepoint {
-    std::uint64_t write_count = 0;
-  };
-
   explicit Scheduler(Session& session) : session_(session) {}
 
   // Begins an attempt and its deadline. Otherwise the first round does.
@@ -68,10 +64,10 @@ class Scheduler {
   void record_ending(bool is_retryable_abort);
 
   // These require that no statement is pending.
-  Savepoint add_savepoint();
+  std::uint64_t add_savepoint() { return rollback_tracker_.add_savepoint(); }
   void release_savepoints();  // All of them.
   // Undoes the attempt's writes since `savepoint`. Throws Error if the attempt cannot continue.
-  void roll_back_to_savepoint(const Savepoint& savepoint);
+  void roll_back_to_savepoint(std::uint64_t savepoint);
   // As discard_statements() after `error`, for a transaction that may roll back to a savepoint.
   // Ends the attempt if the error rules that out.
   void suspend_attempt(const Error& error);
@@ -100,8 +96,7 @@ class Scheduler {
   Session& session_;
   std::unique_ptr<kv::Transaction> transaction_;
   std::uint32_t retry_count_ = 0;
-  std::uint64_t write_count_ = 0;  // The statements of this session that may write.
-  bool has_written_ = false;       // In this attempt.
+  bool has_written_ = false;  // In this attempt.
   bool has_sent_round_ = false;
   bool can_restart_ = true;
   bool is_id_revealed_ = false;
@@ -109,6 +104,8 @@ class Scheduler {
   bool has_attempt_ended_ = false;  // A round has reported that the sites released its locks.
   // Why the transaction cannot continue: it lost an attempt whose results the client has received.
   std::optional<Error> lost_attempt_error_;
+
+  RollbackTracker rollback_tracker_;
 
   MergedRound next_round_;
   // Only the last can have Continuation::more_rounds or State::awaiting_task.

@@ -108,7 +108,7 @@ void TransactionState::release_savepoint(std::string_view name) {
 
 void TransactionState::roll_back_to_savepoint(std::string_view name) {
   const auto savepoint = find_savepoint(name);
-  scheduler_.roll_back_to_savepoint(savepoint->attempt);
+  scheduler_.roll_back_to_savepoint(savepoint->number);
   savepoints_.erase(std::next(savepoint), savepoints_.end());
   if (!scheduler_.has_sent_round()) savepoint->catalog.reset();
   catalog_ = savepoint->catalog;

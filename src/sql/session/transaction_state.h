@@ -73,7 +73,7 @@ class TransactionState {
  private:
   struct Savepoint {
     std::string name;
-    Scheduler::Savepoint attempt;
+    std::uint64_t number = 0;  // See RollbackTracker.
     TransactionModes modes;
     std::shared_ptr<const Settings::Snapshot> settings;
     std::size_t settings_snapshot_count = 0;  // Distinct ones, through this savepoint.

@@ -113,10 +113,19 @@ void Coordinator::receive_status_request(const proto::GatewayAddress& gateway,
     abandon_transaction(id);
     return resolve_status(id, send_status);
   }
-  const Transaction* transaction = find_transaction(id);
+  Transaction* transaction = find_transaction(id);
   if (transaction != nullptr && transaction->phase != Phase::idle &&
       transaction->request.round_number() == request.round_number()) {
     send_status(proto::TRANSACTION_PENDING);
+    if (request.interrupt()) interrupt_round(*transaction);
+  }
+}
+
+// The gateway repeats its request until the round ends, so a part that has not started is not lost.
+void Coordinator::interrupt_round(Transaction& transaction) {
+  for (const SiteState& site : transaction.sites) {
+    if (site.is_reply_pending && site.round_number > 0)
+      add_lease_request(transaction, site).set_interrupt(true);
   }
 }
 
@@ -316,10 +325,16 @@ void Coordinator::receive_execute_reply(SiteId source, proto::ExecuteReply& repl
 void Coordinator::send_lease_request(const Transaction& transaction, SiteState& site) {
   if (context_.now < site.next_probe_time) return;
   site.next_probe_time = context_.now + probe_interval;
+  add_lease_request(transaction, site);
+}
+
+proto::LeaseRequest& Coordinator::add_lease_request(const Transaction& transaction,
+                                                    const SiteState& site) {
   proto::LeaseRequest& request = *context_.outbox.get_message(site.site).add_lease_requests();
   request.set_transaction_id(to_integer(transaction.id));
   request.set_round_number(site.round_number);
   request.set_participant_term(site.term);
+  return request;
 }
 
 void Coordinator::receive_lease_reply(SiteId source, const proto::LeaseReply& reply) {
@@ -415,7 +430,9 @@ void Coordinator::send_result(Transaction& transaction) {
   reply.mutable_round()->mutable_results()->Swap(&transaction.results);
   send_to_gateway_(transaction.gateway, std::move(reply));
   transaction.phase = Phase::idle;
-  if (transaction.has_failed) return end_transaction(transaction, AttemptOutcome::other_abort);
+  if (std::exchange(transaction.has_failed, false) && !transaction.request.has_savepoint()) {
+    return end_transaction(transaction, AttemptOutcome::other_abort);
+  }
   if (transaction.request.commit()) end_transaction(transaction, AttemptOutcome::committed);
 }
 

@@ -129,6 +129,8 @@ class Coordinator {
   void schedule_home_part(Transaction& transaction, Duration longest_round_trip);
   // The request may wait for `max_delay` to share a message with others.
   void send_execute(Transaction& transaction, SiteState& site, Duration max_delay = {});
+  void interrupt_round(Transaction& transaction);
+  proto::LeaseRequest& add_lease_request(const Transaction& transaction, const SiteState& site);
   void send_lease_request(const Transaction& transaction, SiteState& site);
   void try_finish_round(Transaction& transaction);
   bool check_leases(Transaction& transaction);

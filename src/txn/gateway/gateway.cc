@@ -128,6 +128,10 @@ class GatewayImpl final : public Gateway {
     }
     void cancel() override {
       if (phase == Phase::idle) return;
+      if (phase == Phase::sent && has_savepoint) {
+        is_interrupted = true;
+        return gateway.send_probe(*this);
+      }
       gateway.abort_attempt(
           *this, Error(error_code::query_canceled, "canceling statement due to user request"));
     }
@@ -141,7 +145,9 @@ class GatewayImpl final : public Gateway {
     Phase phase = Phase::idle;
     std::uint32_t round_number = 0;
     bool is_commit_sent = false;
-    proto::RoundRequest round;  // Until it is sent.
+    bool has_savepoint = false;   // As in the last round that was sent.
+    bool is_interrupted = false;  // That round was canceled.
+    proto::RoundRequest round;    // Until it is sent.
     std::function<void(Result<proto::RoundResult>)> on_result;
     std::optional<Error> error;
     TimePoint next_probe_time;
@@ -192,6 +198,8 @@ class GatewayImpl final : public Gateway {
     const TimePoint now = environment_.get_time();
     attempt.phase = Phase::sent;
     attempt.is_commit_sent = attempt.round.commit();
+    attempt.has_savepoint = attempt.round.has_savepoint();
+    attempt.is_interrupted = false;
     attempt.next_probe_time = now + probe_delay;
     attempt.progress_deadline =
         now + progress_timeout + get_transfer_allowance(estimate_size(attempt.round));
@@ -216,11 +224,13 @@ class GatewayImpl final : public Gateway {
   void send_probe(Attempt& attempt) {
     const bool is_resolving = attempt.phase == Phase::resolving;
     attempt.next_probe_time =
-        environment_.get_time() + (is_resolving ? resend_interval : probe_interval);
+        environment_.get_time() +
+        (is_resolving || attempt.is_interrupted ? resend_interval : probe_interval);
     proto::GatewayRequest request = make_request();
     request.mutable_status()->set_transaction_id(to_integer(*attempt.id));
     request.mutable_status()->set_round_number(attempt.round_number);
     request.mutable_status()->set_abort(is_resolving);
+    request.mutable_status()->set_interrupt(attempt.is_interrupted);
     environment_.send_request(std::move(request));
   }
 
@@ -282,7 +292,8 @@ class GatewayImpl final : public Gateway {
     } else if (is_waiting && reply.round_number() == attempt->round_number) {
       proto::RoundResult result = decode_results(reply.results());
       const bool has_ended = attempt->is_commit_sent ||
-                             std::ranges::any_of(result.parts(), &proto::PartResult::has_error);
+                             (!attempt->has_savepoint &&
+                              std::ranges::any_of(result.parts(), &proto::PartResult::has_error));
       complete_round(*attempt, has_ended ? Phase::ended : Phase::idle, std::move(result));
     }
   }

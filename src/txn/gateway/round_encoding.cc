@@ -19,6 +19,7 @@ void encode_round(const proto::Round& round, proto::RoundRequest& request) {
   }
   request.set_commit(round.commit());
   request.set_record_outcome(round.record_outcome());
+  request.set_has_savepoint(round.has_savepoint());
   request.set_lock_timeout_us(round.lock_timeout_us());
 }
 

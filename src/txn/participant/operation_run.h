@@ -10,6 +10,7 @@
 #include "kv/operation_executor.h"
 #include "txn/participant/committed_rows.h"
 #include "txn/participant/held_locks.h"
+#include "txn/participant/undo_log.h"
 #include "txn/participant/write_buffer.h"
 
 namespace interlock::txn {
@@ -17,9 +18,15 @@ namespace interlock::txn {
 // What one transaction holds at one site. While a worker thread runs one of its operations, the
 // replica thread touches only `is_aborted`.
 struct Workspace {
+  void merge_writes(WriteBuffer later) {
+    undo_log.record_merge(writes, later);
+    writes.merge_buffer(std::move(later));
+  }
+
   HeldLocks locks;
   WriteBuffer writes;
-  std::atomic<bool> is_aborted = false;
+  UndoLog undo_log;
+  std::atomic<bool> is_aborted = false;  // The transaction, or only its running round.
 };
 
 // A committed row that an operation read without its lock.

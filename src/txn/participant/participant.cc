@@ -194,6 +194,13 @@ LogicalTime Participant::extend_lease(Branch& branch) {
 }
 
 void Participant::receive_lease_request(const proto::LeaseRequest& request) {
+  if (request.interrupt()) {
+    Branch* branch = find_branch(branches_, TransactionId{request.transaction_id()});
+    if (branch != nullptr && branch->round_number == request.round_number()) {
+      rounds_.interrupt_round(*branch);
+    }
+    return;
+  }
   if (context_.read_clock() <= context_.log.get_clock_bound()) return send_lease_reply(request);
   context_.log.append_barrier([this, request] { send_lease_reply(request); });
 }

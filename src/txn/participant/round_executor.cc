@@ -41,6 +41,11 @@ bool parse_part(Branch& branch, std::string_view encoded_part) {
   RoundProgress& round = *branch.round;
   if (!parse_message(encoded_part, *round.part)) return false;
   round.is_reserved.resize(round.part->operations_size());
+  if (round.part->savepoint() != 0) {
+    for (proto::Operation& operation : *round.part->mutable_operations()) {
+      if (operation.has_reservation()) operation.mutable_reservation()->set_is_revocable(true);
+    }
+  }
   plan_declared_locks(branch);
   return true;
 }
@@ -91,6 +96,7 @@ RoundExecutor::RoundExecutor(LeaderContext& context, const BranchMap& branches,
       statistics_(context.site) {}
 
 void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
+  branch.workspace->is_aborted = false;
   branch.round = std::make_unique<RoundProgress>();
   RoundProgress& round = *branch.round;
   round.deadline = context_.now + Duration(request.remaining_us());
@@ -136,7 +142,7 @@ void RoundExecutor::free_in_background(std::shared_ptr<void> object) {
 void RoundExecutor::start_part(Branch& branch, std::string_view encoded_part) {
   branch.round->part = spare_part_ ? std::move(spare_part_) : std::make_shared<proto::Part>();
   if (!parse_part(branch, encoded_part)) return abort_malformed_round(branch);
-  continue_round(branch);
+  apply_savepoints(branch);
 }
 
 // The other thread plans with a copy of the branch, because the branch may end meanwhile.
@@ -157,13 +163,50 @@ void RoundExecutor::start_large_part(Branch& branch, std::string encoded_part) {
         copy->round->deadline = waiting.round->deadline;
         copy->round->part_byte_count = waiting.round->part_byte_count;
         waiting.round = std::move(copy->round);
-        continue_round(waiting);
+        apply_savepoints(waiting);
       });
 }
 
 void RoundExecutor::abort_malformed_round(Branch& branch) {
   listener_.on_round_aborted(branch,
                              Error(error_code::protocol_violation, "a round's part is malformed"));
+}
+
+void RoundExecutor::apply_savepoints(Branch& branch) {
+  Workspace& workspace = *branch.workspace;
+  if (!workspace.undo_log.is_expensive(*branch.round->part, workspace.writes)) {
+    revoke_reservations(branch,
+                        workspace.undo_log.begin_part(*branch.round->part, workspace.writes));
+    return continue_round(branch);
+  }
+  const auto revoked = std::make_shared<std::vector<proto::Reservation>>();
+  run_in_background(
+      branch, WorkKind::serialization,
+      [revoked, workspace = branch.workspace, part = branch.round->part] {
+        *revoked = workspace->undo_log.begin_part(*part, workspace->writes);
+      },
+      [this, revoked](Branch& waiting) {
+        revoke_reservations(waiting, *revoked);
+        continue_round(waiting);
+      });
+}
+
+void RoundExecutor::revoke_reservations(Branch& branch,
+                                        const std::vector<proto::Reservation>& reservations) {
+  for (const proto::Reservation& reservation : reservations) {
+    add_wakeups(lock_table_.revoke_reservation(branch.id, reservation));
+  }
+}
+
+// Every other suspension ends by itself, and continue_round() then sees the flag.
+void RoundExecutor::interrupt_round(Branch& branch) {
+  if (!branch.round || branch.round->request.prepare()) return;
+  branch.workspace->is_aborted = true;
+  if (branch.round->suspension != Suspension::lock_wait) return;
+  resume_round(branch.id, Suspension::lock_wait);
+  end_wait(branch);
+  add_wakeups(lock_table_.cancel_wait(branch.id));
+  continue_round(branch);
 }
 
 void RoundExecutor::release_branch(Branch& branch) {
@@ -184,7 +227,12 @@ void RoundExecutor::continue_round(Branch& branch) {
   RoundProgress& round = *branch.round;
   CHECK(round.suspension == Suspension::none);
   while (!round.result.has_error() && round.result.results_size() < round.part->operations_size()) {
-    if (!acquire_locks(branch) || !run_next_operation(branch)) return;
+    if (branch.workspace->is_aborted.load(std::memory_order_relaxed)) {
+      *round.result.mutable_error() =
+          kv::encode_error(Error(error_code::query_canceled, "the statement was canceled"));
+    } else if (!acquire_locks(branch) || !run_next_operation(branch)) {
+      return;
+    }
   }
   finish_round(branch);
 }
@@ -282,6 +330,10 @@ void RoundExecutor::finish_lock_step(Branch& branch, LockStatus status) {
   const auto& [request, operation_index] = round.steps[round.next_step++];
   if (request.mode == LockMode::reservation) {
     round.is_reserved[operation_index] = status == LockStatus::granted;
+    if (status == LockStatus::granted) {
+      branch.workspace->undo_log.record_granted_reservation(
+          round.part->operations(operation_index).reservation());
+    }
     return;
   }
   CHECK(status == LockStatus::granted);
@@ -303,6 +355,7 @@ bool RoundExecutor::run_next_operation(Branch& branch) {
   // A reservation was checked against the committed row, so it is void if the row was rewritten.
   if (round.is_reserved[round.result.results_size()] &&
       !writes.get_rows().contains(operation.reservation().key())) {
+    branch.workspace->undo_log.record_added_reservation(operation.reservation());
     writes.add_reservation(operation.reservation());
     round.result.add_results()->set_row_count(1);
     return true;
@@ -355,7 +408,9 @@ void RoundExecutor::run_on_worker(Branch& branch) {
           *run = run_operation_on_store(operation, *workspace, store, executor);
       },
       [this, run](Branch& waiting) {
-        if (accept_run(waiting, std::move(*run))) continue_round(waiting);
+        // An interrupted operation may not have run at all.
+        if (waiting.workspace->is_aborted || accept_run(waiting, std::move(*run)))
+          continue_round(waiting);
       });
 }
 
@@ -410,12 +465,12 @@ bool RoundExecutor::accept_run(Branch& branch, OperationRun run) {
         branch, WorkKind::serialization,
         [workspace = branch.workspace,
          later = std::make_shared<WriteBuffer>(std::move(run.writes))] {
-          workspace->writes.merge_buffer(std::move(*later));
+          workspace->merge_writes(std::move(*later));
         },
         [this](Branch& waiting) { continue_round(waiting); });
     return false;
   }
-  branch.workspace->writes.merge_buffer(std::move(run.writes));
+  branch.workspace->merge_writes(std::move(run.writes));
   return true;
 }
 

@@ -46,6 +46,8 @@ class RoundExecutor {
   // Drops the branch's round, if any, and its uncommitted writes. The caller releases its locks
   // next.
   void release_branch(Branch& branch);
+  // Makes the operations that the branch has yet to finish fail with 57014. It keeps its locks.
+  void interrupt_round(Branch& branch);
   // Accounts for the writes of a transaction that an earlier leader prepared.
   void restore_sealed_bytes(Branch& branch, std::size_t byte_count) {
     write_account_.set_charge(branch.write_charge, {.sealed_bytes = byte_count});
@@ -79,6 +81,8 @@ class RoundExecutor {
   void start_part(Branch& branch, std::string_view encoded_part);
   void start_large_part(Branch& branch, std::string encoded_part);
   void abort_malformed_round(Branch& branch);
+  void apply_savepoints(Branch& branch);
+  void revoke_reservations(Branch& branch, const std::vector<proto::Reservation>& reservations);
   void continue_round(Branch& branch);
   void finish_round(Branch& branch);
   bool charge_sealed_writes(Branch& branch);

@@ -51,6 +51,8 @@ class WriteBuffer {
   std::string take_write_batch();
 
  private:
+  friend class UndoLog;
+
   RowMap rows_;
   ReservationMap reservations_;
   std::vector<kv::KeyRange> dropped_ranges_;

@@ -1,0 +1,43 @@
+#include "sql/session/rollback_tracker.h"
+
+#include <utility>
+
+namespace interlock::sql {
+
+std::uint64_t RollbackTracker::add_savepoint() {
+  has_savepoints_ = true;
+  return ++last_savepoint_;
+}
+
+void RollbackTracker::roll_back_to_savepoint(std::uint64_t savepoint) {
+  for (auto& [site, state] : sites_) {
+    if (state.newest_savepoint < savepoint) continue;
+    state = {.newest_savepoint = savepoint - 1, .rollback_savepoint = savepoint};
+  }
+}
+
+void RollbackTracker::annotate_round(proto::Round& round, bool may_write,
+                                     ClusterVersion cluster_version) {
+  if (!has_savepoints_ && sites_.empty()) return;
+  if (cluster_version < ClusterVersion::v0_3) {
+    if (may_write) irreversible_savepoint_ = last_savepoint_;
+    return;
+  }
+  const std::uint64_t savepoint = has_savepoints_ && !round.commit() ? last_savepoint_ : 0;
+  round.set_has_savepoint(savepoint != 0);
+  for (proto::Part& part : *round.mutable_parts()) {
+    SiteState& state = sites_[SiteId{part.site()}];
+    part.set_rollback_savepoint(std::exchange(state.rollback_savepoint, 0));
+    part.set_savepoint(savepoint);
+    if (may_write) state.newest_savepoint = savepoint;
+  }
+  if (!round.commit()) return;
+  for (const auto& [site, state] : sites_) {
+    if (state.rollback_savepoint == 0) continue;
+    proto::Part& part = *round.add_parts();
+    part.set_site(site);
+    part.set_rollback_savepoint(state.rollback_savepoint);
+  }
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "proto/operation.pb.h"
+#include "txn/participant/write_buffer.h"
+
+namespace interlock::txn {
+
+// What ROLLBACK TO needs to restore one transaction's WriteBuffer at one site. It is empty while
+// the transaction has no savepoint. Like the buffer it is never logged, because a new leader aborts
+// every transaction that is not prepared. Locks are not undone: the client may have acted on what
+// it read under them.
+class UndoLog {
+ public:
+  // Undoes the writes that `part` rolls back, and prepares to record those of its operations.
+  // Returns the reservations that the lock table must revoke, newest first.
+  [[nodiscard]] std::vector<proto::Reservation> begin_part(const proto::Part& part,
+                                                           WriteBuffer& writes);
+  // True if begin_part() may take too long for the replica thread.
+  bool is_expensive(const proto::Part& part, const WriteBuffer& writes) const;
+
+  // Call these before the corresponding changes to `writes`.
+  void record_merge(const WriteBuffer& writes, const WriteBuffer& later);
+  void record_added_reservation(const proto::Reservation& reservation);
+  // A round takes its reservations before it runs any operation, so after an error the lock table
+  // has some that the buffer lacks.
+  void record_granted_reservation(const proto::Reservation& reservation);
+
+ private:
+  struct Entry {
+    enum class Kind { added_row, replaced_row, added_reservation };
+
+    Kind kind;
+    std::string key;
+    std::optional<std::string> previous_row;  // For replaced_row.
+    // For added_row, which replaces the key's reservations.
+    std::vector<proto::Reservation> previous_reservations;
+  };
+
+  // The state before the first part with `savepoint`.
+  struct Mark {
+    std::uint64_t savepoint;
+    std::size_t entry_count;
+    std::size_t granted_reservation_count;
+    std::size_t dropped_range_count;
+    std::size_t byte_count;
+  };
+
+  std::vector<Mark>::const_iterator find_mark(std::uint64_t savepoint) const;
+  static void undo_entry(Entry& entry, WriteBuffer& writes);
+
+  std::vector<Mark> marks_;  // In ascending order. Nothing is recorded while it is empty.
+  std::vector<Entry> entries_;
+  std::vector<proto::Reservation> granted_reservations_;
+};
+
+}  // namespace interlock::txn
