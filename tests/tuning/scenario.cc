@@ -55,7 +55,7 @@ Setters bind_settings(Scenario& scenario) {
        [&scenario](const std::string& text) {
          scenario.sites.resize(std::stoul(text), SiteScenario(scenario.sites.front()));
        }},
-      {"nodes", bind_number(scenario.nodes_per_site)},
+      {"nodes", [&](const std::string& text) { scenario.nodes_per_site = std::stoi(text); }},
       {"scale", bind_number(scenario.scale)},
       {"round_trip_ms", bind_number(scenario.min_round_trip_ms)},
       {"seconds", bind_number(scenario.duration_s)},
