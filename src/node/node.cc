@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "node/logging.h"
+#include "node/maintenance_service.h"
 #include "node/monitor/monitor.h"
 #include "node/replica_thread.h"
 #include "node/sql_server.h"
@@ -32,7 +33,8 @@ class Node {
       : address_(options.address),
         replica_(options, settings, tls),
         sql_server_(loop_, replica_, options, settings, tls),
-        monitor_(loop_, replica_, options, settings, tls, [this] { return get_report(); }) {}
+        monitor_(loop_, replica_, options, settings, tls, [this] { return get_report(); }),
+        maintenance_(loop_, replica_, options, settings) {}
 
   void run() {
     loop_.handle_stop_signals([this] { start_draining(); });
@@ -62,7 +64,7 @@ class Node {
 
   TimePoint finish_turn() {
     const TimePoint now = net::read_clock();
-    const TimePoint deadline = monitor_.finish_turn(now);
+    const TimePoint deadline = std::min(monitor_.finish_turn(now), maintenance_.finish_turn(now));
     if (phase_ != Phase::draining_clients) return deadline;
     if (now >= drain_deadline_ || sql_server_.get_counters().open_connections == 0) {
       phase_ = Phase::stopping_replica;
@@ -76,6 +78,7 @@ class Node {
   ReplicaThread replica_;
   SqlServer sql_server_;
   Monitor monitor_;
+  MaintenanceService maintenance_;
   Phase phase_ = Phase::running;
   TimePoint drain_deadline_;
 };

@@ -95,6 +95,10 @@ void ReplicaThread::stop() {
   if (thread_.joinable()) thread_.join();
 }
 
+void ReplicaThread::read_local_rows(std::function<void(const kv::RowReader&)> read) {
+  loop_.post([this, read = std::move(read)] { read(*row_store_); });
+}
+
 ReplicaReport ReplicaThread::get_report() const {
   const std::lock_guard lock(report_mutex_);
   return report_;

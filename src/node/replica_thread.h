@@ -40,6 +40,8 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   // Ends the thread and waits for it.
   void stop();
 
+  // Thread-safe. Runs `read` on the replica thread, with rows that may be stale.
+  void read_local_rows(std::function<void(const kv::RowReader&)> read);
   // Thread-safe. The report is as of the last turn.
   ReplicaReport get_report() const;
 

@@ -38,6 +38,12 @@ void CatalogChange::drop_table(const Table& table) {
 
 void CatalogChange::drop_key_space(KeySpace key_space) {
   dropped_ranges.push_back(get_key_range(key_space));
+  drop_job(key_space);
+}
+
+void CatalogChange::drop_job(KeySpace key_space) {
+  writes[make_job_owner_key(key_space)] = std::nullopt;
+  writes[make_job_progress_key(key_space)] = std::nullopt;
 }
 
 void CatalogChange::put_routine(const Routine& routine) {
@@ -67,6 +73,16 @@ Catalog Catalog::apply_change(const CatalogChange& change) const {
     if (row) result.add_row(key, *row);
   }
   return result;
+}
+
+std::uint64_t Catalog::make_next_version(std::uint64_t random_bits) const {
+  return ((version_ >> 32) + 1) << 32 | random_bits >> 32;
+}
+
+bool Catalog::is_later_version(std::uint64_t version, std::uint64_t other) {
+  constexpr std::uint32_t max_distance = 1 << 20;
+  const auto distance = static_cast<std::uint32_t>((version >> 32) - (other >> 32));
+  return distance > 0 && distance < max_distance;
 }
 
 std::shared_ptr<const Table> Catalog::find_table(std::string_view name) const {

@@ -27,12 +27,14 @@ struct CatalogChange {
   void drop_table(const Table& table);
   // For an index that is dropped, or a key space that TRUNCATE replaces.
   void drop_key_space(KeySpace key_space);
+  // Erases the rows of the job that builds the index `key_space`.
+  void drop_job(KeySpace key_space);
   void put_routine(const Routine& routine);
   void drop_routine(std::string_view name);
   void put_user(const User& user);
   void drop_user(std::string_view name);
 
-  // The new version of the catalog: random, like Table::version.
+  // The new version of the catalog, from Catalog::make_next_version().
   std::uint64_t version = 0;
   absl::btree_map<std::string, std::optional<std::string>> writes;  // nullopt erases the row.
   std::vector<kv::KeyRange> dropped_ranges;
@@ -54,6 +56,11 @@ class Catalog {
 
   // 0 until the first change.
   std::uint64_t get_version() const { return version_; }
+  // The upper half of a version counts the changes, so that a repair can tell which of two catalogs
+  // is newer. The lower half is random, so that the version of an aborted change does not recur.
+  std::uint64_t make_next_version(std::uint64_t random_bits) const;
+  // False if the versions are unordered, as those of release 0.2.0 are.
+  static bool is_later_version(std::uint64_t version, std::uint64_t other);
 
   std::shared_ptr<const Table> find_table(std::string_view name) const;
   // Returns the table that has an index named `index_name`.

@@ -8,6 +8,7 @@ namespace {
 // The first byte of a key space is 1 for these, and 2 for tables and indexes.
 constexpr KeySpace catalog_key_space{0x0100'0000'0000'0001};
 constexpr KeySpace sequence_key_space{0x0100'0000'0000'0002};
+constexpr KeySpace job_key_space{0x0100'0000'0000'0010};
 constexpr std::uint64_t first_table_key_space = 0x0200'0000'0000'0000;
 
 std::string make_catalog_key(CatalogRowKind kind, std::string_view suffix = {}) {
@@ -92,6 +93,20 @@ std::string make_sequence_key(std::uint64_t table_id, std::uint32_t column) {
 
 kv::KeyRange get_sequence_range(std::uint64_t table_id) {
   return make_prefix_range(make_key_prefix(sequence_key_space) + encode_table_id(table_id));
+}
+
+kv::KeyRange get_job_range() { return get_key_range(job_key_space); }
+
+kv::KeyRange get_job_range(KeySpace index) {
+  return make_prefix_range(make_key_prefix(job_key_space) + make_key_prefix(index));
+}
+
+std::string make_job_owner_key(KeySpace index) { return get_job_range(index).begin + 'o'; }
+
+std::string make_job_progress_key(KeySpace index) { return get_job_range(index).begin + 'p'; }
+
+KeySpace get_job_key_space(std::string_view key) {
+  return KeySpace{load_big_endian(key.substr(kv::key_space_size, kv::key_space_size))};
 }
 
 }  // namespace interlock::sql

@@ -49,4 +49,13 @@ std::string encode_version(std::uint64_t version);
 std::string make_sequence_key(std::uint64_t table_id, std::uint32_t column);
 kv::KeyRange get_sequence_range(std::uint64_t table_id);
 
+// The rows of the jobs that build indexes (sql/ddl/index_build.h). They are outside the catalog
+// range, and each job's are at one site.
+kv::KeyRange get_job_range();
+kv::KeyRange get_job_range(KeySpace index);
+std::string make_job_owner_key(KeySpace index);
+std::string make_job_progress_key(KeySpace index);
+// Returns the index of a key in get_job_range().
+KeySpace get_job_key_space(std::string_view key);
+
 }  // namespace interlock::sql

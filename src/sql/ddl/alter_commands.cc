@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "sql/bind/write_binder.h"
 #include "sql/ddl/commands.h"
 #include "sql/ddl/table_change.h"
@@ -80,6 +82,12 @@ void apply_command(SchemaContext& context, TableEditor& editor,
   }
 }
 
+bool adds_constraint(const Node* command) {
+  const PgQuery__AlterTableType type = command->alter_table_cmd->subtype;
+  return type == PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint ||
+         type == PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull;
+}
+
 }  // namespace
 
 Task<> alter_table(SchemaContext& context) {
@@ -87,7 +95,14 @@ Task<> alter_table(SchemaContext& context) {
   refuse_if(node.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE, "ALTER of this kind of object");
   const auto table = find_altered_table(context, *node.relation, node.missing_ok != 0);
   if (table == nullptr) co_return;
-  TableEditor editor(context, *table);
+  // An unfinished key must not count as existing, nor its columns as NOT NULL.
+  const auto is_awaited = [&](const Table& owner, const Index& index) {
+    return owner.id == table->id && index.is_constraint;
+  };
+  if (std::ranges::any_of(NodeList(node.cmds, node.n_cmds), adds_constraint)) {
+    co_await wait_for_index_builds(context, is_awaited);
+  }
+  TableEditor editor(context, context.get_current_table(table->name));
   for (const Node* command : NodeList(node.cmds, node.n_cmds)) {
     apply_command(context, editor, *command->alter_table_cmd);
   }

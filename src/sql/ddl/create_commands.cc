@@ -128,7 +128,13 @@ Task<> create_index(SchemaContext& context) {
     throw_error(error_code::active_sql_transaction,
                 "CREATE INDEX CONCURRENTLY cannot run inside a transaction block");
   }
-  TableEditor editor(context, *context.get_bind_context().get_table(*node.relation));
+  const std::string table_name = context.get_bind_context().get_table(*node.relation)->name;
+  // Without a name, any unfinished index of the table may be an earlier attempt of this statement.
+  const auto is_awaited = [&](const Table& table, const Index& index) {
+    return is_set(node.idxname) ? index.name == node.idxname : table.name == table_name;
+  };
+  co_await wait_for_index_builds(context, is_awaited);
+  TableEditor editor(context, context.get_current_table(table_name));
   IndexDefinition definition = bind_index(editor.get_table(), node);
   if (!context.check_new_relation(node.idxname, node.if_not_exists != 0)) co_return;
   editor.add_index(std::move(definition));

@@ -15,6 +15,11 @@ SchemaContext::SchemaContext(StatementContext& session, const ParsedStatement& p
 
 KeySpace SchemaContext::draw_key_space() { return make_key_space(draw_id()); }
 
+const Table& SchemaContext::get_current_table(std::string_view name) const {
+  if (const std::shared_ptr<const Table> table = catalog_->find_table(name)) return *table;
+  throw_error(error_code::undefined_table, "relation \"{}\" does not exist", name);
+}
+
 bool SchemaContext::has_relation(std::string_view name) const {
   return catalog_->find_table(name) != nullptr || catalog_->find_indexed_table(name) != nullptr ||
          bind_context_.system_objects.find_table("", name) != nullptr;
@@ -30,25 +35,26 @@ bool SchemaContext::check_new_relation(std::string_view name, bool allows_existi
 }
 
 Task<> SchemaContext::apply_change(RoundRunner& runner, CatalogChange change) {
+  SiteOperations operations = build_change_operations(change);
+  co_await runner.run_operations(std::move(operations), Continuation::more_rounds);
+  set_catalog(catalog_->apply_change(change));
+}
+
+SiteOperations SchemaContext::build_change_operations(CatalogChange& change) {
   update_dependents(*this, change);
-  change.version = draw_id();
+  change.version = catalog_->make_next_version(draw_id());
   if (session_.is_whole_transaction()) change.writes[make_standalone_marker_key()] = std::nullopt;
   const proto::Operation operation = make_catalog_change_operation(catalog_->get_version(), change);
   SiteOperations operations;
   for (SiteId site = 1; site <= session_.get_site_count(); ++site) {
     operations.push_back({site, operation});
   }
-  co_await runner.run_operations(std::move(operations), Continuation::more_rounds);
-  catalog_ = std::make_shared<const Catalog>(catalog_->apply_change(change));
-  session_.set_transaction_catalog(catalog_);
+  return operations;
 }
 
-Task<> SchemaContext::reload_catalog(RoundRunner& runner) {
-  SiteOperations operations;
-  operations.push_back({session_.get_home_site(), make_catalog_read_operation()});
-  const OperationResults results =
-      co_await runner.run_operations(std::move(operations), Continuation::cannot_fail);
-  catalog_ = std::make_shared<const Catalog>(decode_catalog(results.front()));
+void SchemaContext::set_catalog(Catalog catalog) {
+  catalog_ = std::make_shared<const Catalog>(std::move(catalog));
+  session_.set_transaction_catalog(catalog_);
 }
 
 std::string_view get_new_relation_name(const PgQuery__RangeVar& relation) {

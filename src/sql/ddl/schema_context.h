@@ -21,6 +21,8 @@ class SchemaContext {
   std::string_view get_text() const { return parsed_.text; }
   // Returns the catalog with the changes so far. The reference is valid until the next change.
   const Catalog& get_catalog() const { return *catalog_; }
+  // Returns a table of get_catalog() that existed when the statement began.
+  const Table& get_current_table(std::string_view name) const;
   // Resolves names in the catalog as it was when the statement began.
   BindContext& get_bind_context() { return bind_context_; }
 
@@ -36,7 +38,10 @@ class SchemaContext {
   // Applies `change` at every site through `runner`. Fails with stale_catalog if another statement
   // has changed the catalog.
   Task<> apply_change(RoundRunner& runner, CatalogChange change);
-  Task<> reload_catalog(RoundRunner& runner);
+  // The two halves of apply_change(), for a statement that runs its own transactions. The first
+  // completes `change`.
+  SiteOperations build_change_operations(CatalogChange& change);
+  void set_catalog(Catalog catalog);
 
  private:
   StatementContext& session_;

@@ -1,262 +1,185 @@
 #include "sql/ddl/table_change.h"
 
 #include <algorithm>
-#include <exception>
-#include <numeric>
+#include <optional>
+#include <utility>
 
-#include "sql/execute/program.h"
-#include "sql/expression/expression_builder.h"
+#include "sql/catalog/keys.h"
+#include "sql/ddl/backfill.h"
+#include "sql/ddl/index_build.h"
+#include "sql/execute/raw_operations.h"
 
 namespace interlock::sql {
 namespace {
 
-constexpr std::uint64_t online_chunk_row_count = 5000;  // Below lock escalation.
-// A chunk takes a site's replica thread about 8 ms, so more would delay other transactions.
-constexpr std::int64_t concurrent_chunk_count = 8;
-constexpr std::uint32_t max_retry_count = 20;
+// With the backoff of IndexBuild, a statement outlasts a failover and gives up after about 6 s.
+constexpr std::uint32_t max_attempt_count = 20;
+constexpr Duration poll_interval = 200ms;
 
-// Runs each round as its own transaction, and retries it after an abort.
-class SideTransactionRunner final : public RoundRunner {
+class StatementJobContext final : public JobContext {
  public:
-  explicit SideTransactionRunner(StatementContext& session) : session_(session) {}
+  explicit StatementJobContext(StatementContext& session) : session_(session) {}
 
-  Task<OperationResults> run_operations(SiteOperations operations, Continuation) override {
-    std::vector<SiteOperations> rounds;
-    rounds.push_back(std::move(operations));
-    std::vector<OperationResults> results = co_await run_concurrent_rounds(std::move(rounds));
-    co_return std::move(results.front());
+  SiteId get_home_site() const override { return session_.get_home_site(); }
+  SiteId get_site_count() const override { return session_.get_site_count(); }
+  ClusterVersion get_cluster_version() const override { return session_.get_cluster_version(); }
+  Environment& get_environment() override { return session_.get_environment(); }
+  Task<RoundResults> run_transactions(std::vector<SiteOperations> rounds,
+                                      std::uint32_t retry_count) override {
+    return session_.run_autonomous_transactions(std::move(rounds), retry_count);
   }
-
-  Task<std::vector<OperationResults>> run_concurrent_rounds(std::vector<SiteOperations> rounds) {
-    std::vector<OperationResults> results(rounds.size());
-    std::vector<std::size_t> pending_indexes(rounds.size());
-    std::iota(pending_indexes.begin(), pending_indexes.end(), 0);
-    for (std::uint32_t retry_count = 0; !pending_indexes.empty(); ++retry_count) {
-      const std::vector<std::size_t> indexes = std::exchange(pending_indexes, {});
-      std::vector<SiteOperations> attempts;
-      attempts.reserve(indexes.size());
-      for (const std::size_t index : indexes) attempts.push_back(rounds[index]);
-      AutonomousResults outcomes =
-          co_await session_.run_autonomous_transactions(std::move(attempts), retry_count);
-      auto outcome = outcomes.begin();
-      for (const std::size_t index : indexes) {
-        if (outcome->has_value()) {
-          results[index] = std::move(**outcome);
-        } else if (outcome->error().is_retryable() && retry_count < max_retry_count) {
-          pending_indexes.push_back(index);
-        } else {
-          throw outcome->error();
-        }
-        ++outcome;
-      }
-    }
-    co_return results;
-  }
+  Task<> sleep_for(Duration duration) override { return session_.sleep_for(duration); }
 
  private:
   StatementContext& session_;
 };
 
-struct SiteSpan {
-  SiteId site = 0;
-  KeySpan span;
-  bool is_chunk = false;  // It had about online_chunk_row_count rows when it was split off.
-};
-
-// Returns the span of all rows at each site that has rows of `table`.
-std::vector<SiteSpan> get_row_spans(const Table& table, SiteId site_count) {
-  std::vector<SiteSpan> spans;
-  for (SiteId site = 1; site <= site_count; ++site) {
-    if (table.fixed_site != 0 && table.fixed_site != site) continue;
-    spans.push_back({site, *make_key_span(table.get_primary_key(), {})});
-  }
-  return spans;
+// A step's error can name the step's transaction id, which means nothing to the client.
+Error make_step_error(const Error& error, std::string_view index_name) {
+  if (!is_transient_failure(error)) return error;
+  Error result(error_code::serialization_failure,
+               fmt::format("could not build index \"{}\"", index_name));
+  result.detail =
+      error.is_retryable() ? error.message : "A leader changed, or a site is unavailable.";
+  return result;
 }
 
-SiteOperations build_operations(const Program& program, std::span<const SiteSpan> spans,
-                                std::uint64_t limit, Environment& environment) {
-  SiteOperations operations;
-  for (const SiteSpan& span : spans) {
-    operations.push_back({span.site});
-    program.build_operation({.spans = {&span.span, 1}, .limit = limit}, environment,
-                            operations.back().operation);
-  }
-  return operations;
+Error make_unknown_outcome_error(std::string_view index_name) {
+  Error error(error_code::statement_completion_unknown,
+              fmt::format("the outcome of building index \"{}\" is unknown", index_name));
+  error.hint =
+      "The cluster finishes or removes the index by itself. Repeat the statement to wait for that.";
+  return error;
 }
 
-Task<> validate_rows(SchemaContext& context, RoundRunner& runner, const TableEdit& edit) {
-  StatementContext& session = context.get_session();
-  const std::shared_ptr<const Table> table = context.get_catalog().find_table(edit.table.name);
-  for (const RowValidation& validation : edit.validations) {
-    const Program program(table, {.filter = validation.violation,
-                                  .outputs = {make_constant(Value(true), TypeId::boolean)}});
-    SiteOperations operations = build_operations(
-        program, get_row_spans(*table, session.get_site_count()), 1, session.get_environment());
-    const OperationResults results =
-        co_await runner.run_operations(std::move(operations), Continuation::more_rounds);
-    std::vector<Row> rows;
-    for (const proto::OperationResult& result : results) decode_result_rows(result, rows);
-    if (!rows.empty()) throw Error(validation.error);
-  }
-}
-
-std::uint32_t find_index_position(const Table& table, KeySpace key_space) {
-  return std::ranges::find(table.indexes, key_space, &Index::key_space) - table.indexes.begin();
-}
-
-// Returns the current version of the table that has the index `key_space`.
-std::shared_ptr<const Table> get_indexed_table(const Catalog& catalog, KeySpace key_space) {
-  for (const auto& [name, table] : catalog.get_tables()) {
-    if (find_index_position(*table, key_space) < table->indexes.size()) return table;
-  }
-  throw_error(error_code::object_not_in_prerequisite_state,
-              "the index was dropped, or its table truncated, while it was being built");
-}
-
-Program make_backfill_program(const Catalog& catalog, KeySpace key_space) {
-  const std::shared_ptr<const Table> table = get_indexed_table(catalog, key_space);
-  return {
-      table,
-      {.kind = ProgramKind::backfill, .index_position = find_index_position(*table, key_space)}};
-}
-
-// Appends what the backfill of `spans` that returned `results` has left.
-void append_remainders(std::span<const SiteSpan> spans, const OperationResults& results,
-                       std::vector<SiteSpan>& remainders) {
-  for (std::size_t index = 0; index < spans.size(); ++index) {
-    const SiteSpan& visited = spans[index];
-    for (KeySpan& span : get_backfill_remainders(visited.span, results[index])) {
-      const bool is_chunk = visited.is_chunk || span.end != visited.span.end;
-      remainders.push_back({visited.site, std::move(span), is_chunk});
-    }
-  }
-}
-
-// The steps of an online index build. Other DDL may commit between any two of them.
-class OnlineIndexBuild {
- public:
-  OnlineIndexBuild(SchemaContext& context, TableEdit edit)
-      : context_(context),
-        runner_(context.get_session()),
-        edit_(std::move(edit)),
-        key_space_(edit_.added_indexes.front()),
-        original_(context.get_catalog().find_table(edit_.table.name)),
-        spans_(get_row_spans(edit_.table, context.get_session().get_site_count())) {}
-
-  Task<> build_index() {
-    // From here on every write maintains the index, so the backfill needs to visit a row only once.
-    edit_.table.indexes.back().state = IndexState::building;
-    CatalogChange change;
-    change.put_table(edit_.table);
-    co_await context_.apply_change(runner_, std::move(change));
-
-    std::exception_ptr failure;
+// Returns once the index `key_space` is published or removed, with the catalog of that time.
+Task<Catalog> wait_for_index_build(JobContext& context, KeySpace key_space) {
+  for (std::uint32_t failure_count = 0;;) {
     try {
-      co_await run_step(&OnlineIndexBuild::validate_existing_rows);
-      while (!spans_.empty()) co_await run_step(&OnlineIndexBuild::backfill_next_chunks);
-      co_await run_step(&OnlineIndexBuild::publish_index);
-      co_return;
-    } catch (const Error&) {
-      failure = std::current_exception();
-    }
-    try {
-      co_await run_step(&OnlineIndexBuild::remove_index);
+      const std::vector<std::vector<KeyValue>> job_rows =
+          co_await context.scan_each_site(get_job_range(key_space));
+      if (std::ranges::all_of(job_rows, &std::vector<KeyValue>::empty)) {
+        Catalog catalog = co_await context.read_home_catalog();
+        if (find_indexed_table(catalog, key_space) == nullptr) co_return catalog;
+        // Unless it is published, the index has no job, and so may have no driver.
+        IndexBuild build(context, std::move(catalog), key_space, max_attempt_count);
+        co_await build.run_steps_or_roll_back();
+        co_return build.get_catalog();
+      }
+      failure_count = 0;
     } catch (const Error& error) {
-      context_.get_session().add_notice(fmt::format(
-          "index \"{}\" could not be removed: {}", edit_.table.indexes.back().name, error.message));
+      if (!is_transient_failure(error) || ++failure_count >= max_attempt_count) throw;
     }
-    std::rethrow_exception(failure);
+    co_await context.sleep_for(poll_interval);
+  }
+}
+
+// One statement's online build, from adding the index to reporting the outcome.
+class IndexAddition {
+ public:
+  IndexAddition(SchemaContext& schema, TableEdit edit)
+      : schema_(schema),
+        context_(schema.get_session()),
+        table_(std::move(edit.table)),
+        index_(table_.indexes.back()) {}
+
+  Task<> add_index() {
+    co_await start_build();
+    std::optional<Error> failure;
+    try {
+      if (co_await finish_build()) co_return;
+      failure = Error(error_code::object_not_in_prerequisite_state,
+                      "the index was dropped, or its table truncated, while it was being built");
+    } catch (const Error& error) {
+      failure = make_step_error(error, index_.name);
+    }
+    if (!co_await roll_back_build()) co_return;
+    throw *failure;
   }
 
  private:
-  using Step = Task<> (OnlineIndexBuild::*)();
-
-  // Runs `step` again with a new catalog for as long as that is stale.
-  Task<> run_step(Step step) {
-    while (true) {
-      try {
-        co_await (this->*step)();
-        co_return;
-      } catch (const Error& error) {
-        if (error.code != error_code::stale_catalog) throw;
-      }
-      co_await context_.reload_catalog(runner_);
-    }
-  }
-
-  Task<> validate_existing_rows() {
-    edit_.table.name = get_indexed_table(context_.get_catalog(), key_space_)->name;
-    return validate_rows(context_, runner_, edit_);
-  }
-
-  // Each transaction takes one span of each site. The last span of a site also yields the bounds of
-  // the next chunks. A chunk can be repeated, so a failure leaves `spans_` unchanged.
-  Task<> backfill_next_chunks() {
-    const Program program = make_backfill_program(context_.get_catalog(), key_space_);
-    StatementContext& session = context_.get_session();
-    std::vector<std::vector<SiteSpan>> round_spans;
-    std::vector<SiteOperations> rounds;
-    std::vector<SiteSpan> remainders;
-    std::vector<std::size_t> span_counts(session.get_site_count() + 1);  // By site.
-    for (const SiteSpan& span : spans_) {
-      const std::size_t index = span_counts[span.site]++;
-      if (index >= concurrent_chunk_count) {
-        remainders.push_back(span);
-        continue;
-      }
-      if (index == rounds.size()) {
-        rounds.emplace_back();
-        round_spans.emplace_back();
-      }
-      Arguments arguments{.spans = {&span.span, 1}};
-      if (!span.is_chunk) {
-        arguments.series.last = concurrent_chunk_count - 1;
-        arguments.limit = online_chunk_row_count;
-      }
-      round_spans[index].push_back(span);
-      rounds[index].push_back({span.site});
-      program.build_operation(arguments, session.get_environment(), rounds[index].back().operation);
-    }
-    const std::vector<OperationResults> results =
-        co_await runner_.run_concurrent_rounds(std::move(rounds));
-    for (std::size_t index = 0; index < results.size(); ++index) {
-      append_remainders(round_spans[index], results[index], remainders);
-    }
-    spans_ = std::move(remainders);
-  }
-
-  Task<> publish_index() {
-    Table table = *get_indexed_table(context_.get_catalog(), key_space_);
-    table.indexes[find_index_position(table, key_space_)].state = IndexState::ready;
-    return put_table(std::move(table), {});
-  }
-
-  Task<> remove_index() {
-    Table table = *get_indexed_table(context_.get_catalog(), key_space_);
-    table.indexes.erase(table.indexes.begin() + find_index_position(table, key_space_));
-    for (const std::uint32_t column : edit_.table.indexes.back().columns) {
-      if (edit_.table.columns[column].is_not_null != original_->columns[column].is_not_null) {
-        table.columns[column].is_not_null = false;
-      }
-    }
+  // Adds the index in the state `building`, and its job, in one transaction.
+  Task<> start_build() {
+    table_.indexes.back().state = IndexState::building;
     CatalogChange change;
-    change.drop_key_space(key_space_);
-    return put_table(std::move(table), std::move(change));
+    change.put_table(table_);
+    const std::shared_ptr<const Table> original = schema_.get_catalog().find_table(table_.name);
+    proto::IndexJob job = make_initial_job(table_, context_.get_site_count());
+    for (const std::uint32_t column : index_.columns) {
+      if (table_.columns[column].is_not_null && !original->columns[column].is_not_null) {
+        job.add_nullable_columns(column);
+      }
+    }
+    job.set_is_validated(job.nullable_columns().empty());
+
+    SiteOperations operations = schema_.build_change_operations(change);
+    build_.emplace(context_, schema_.get_catalog().apply_change(change), index_.key_space,
+                   max_attempt_count);
+    if (context_.get_cluster_version() >= ClusterVersion::v0_3) {
+      operations.push_back({context_.get_home_site(), build_->record_job(std::move(job))});
+    } else {
+      build_->set_job(std::move(job));
+    }
+
+    bool may_have_committed = false;
+    for (std::uint32_t attempt_count = 1;; ++attempt_count) {
+      try {
+        co_await context_.run_transaction(operations, attempt_count - 1);
+        break;
+      } catch (const Error& error) {
+        if (error.code == error_code::statement_completion_unknown) may_have_committed = true;
+        // The build's first step finds out whether the catalog has the index.
+        if (error.code == error_code::stale_catalog && may_have_committed) break;
+        if (error.code == error_code::stale_catalog) throw;
+        if (!is_transient_failure(error) || attempt_count == max_attempt_count) {
+          throw may_have_committed ? make_unknown_outcome_error(index_.name) : error;
+        }
+      }
+    }
+    is_start_certain_ = !may_have_committed;
+    // This makes the session reload its shared catalog after the statement.
+    schema_.set_catalog(build_->get_catalog());
   }
 
-  Task<> put_table(Table table, CatalogChange change) {
-    table.version = context_.draw_id();
-    change.put_table(table);
-    return context_.apply_change(runner_, std::move(change));
+  // Returns false if another statement has dropped the index.
+  Task<bool> finish_build() {
+    const IndexBuild::State state = co_await build_->run_steps();
+    if (state == IndexBuild::State::published) co_return true;
+    if (state == IndexBuild::State::removed && is_start_certain_) co_return false;
+    // A background driver took this one for dead. Or the index never existed.
+    const Catalog catalog = co_await wait_for_index_build(context_, index_.key_space);
+    if (find_indexed_table(catalog, index_.key_space) != nullptr) co_return true;
+    throw Error(error_code::serialization_failure, "The build was interrupted.");
   }
 
-  SchemaContext& context_;
-  SideTransactionRunner runner_;
-  TableEdit edit_;
-  KeySpace key_space_;
-  std::shared_ptr<const Table> original_;
-  std::vector<SiteSpan> spans_;  // The rows that remain.
+  // Returns false if it is too late, because the index has been published.
+  Task<bool> roll_back_build() {
+    build_->request_rollback();
+    try {
+      co_return co_await build_->run_steps() != IndexBuild::State::published;
+    } catch (const Error&) {
+      if (!build_->is_rollback_durable()) throw make_unknown_outcome_error(index_.name);
+    }
+    co_return true;
+  }
+
+  SchemaContext& schema_;
+  StatementJobContext context_;
+  Table table_;
+  const Index index_;
+  std::optional<IndexBuild> build_;
+  bool is_start_certain_ = true;
 };
+
+std::optional<Index> find_awaited_index(
+    const Catalog& catalog, const std::function<bool(const Table&, const Index&)>& is_awaited) {
+  for (const auto& [name, table] : catalog.get_tables()) {
+    for (const Index& index : table->indexes) {
+      if (index.state == IndexState::building && is_awaited(*table, index)) return index;
+    }
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -266,13 +189,24 @@ Task<> apply_table_edit(SchemaContext& context, TableEdit edit) {
   change.put_table(edit.table);
   for (const KeySpace key_space : edit.dropped_indexes) change.drop_key_space(key_space);
   co_await context.apply_change(session, std::move(change));
-  co_await validate_rows(context, session, edit);
+  const std::shared_ptr<const Table> table = context.get_catalog().find_table(edit.table.name);
+  for (const RowValidation& validation : edit.validations) {
+    SiteOperations operations = build_validation_operations(
+        table, validation, session.get_site_count(), session.get_environment());
+    const OperationResults results =
+        co_await session.run_operations(std::move(operations), Continuation::more_rounds);
+    check_validation_results(validation, results);
+  }
   for (const KeySpace key_space : edit.added_indexes) {
-    std::vector<SiteSpan> spans = get_row_spans(edit.table, session.get_site_count());
-    const Program program = make_backfill_program(context.get_catalog(), key_space);
+    std::vector<SiteSpan> spans = get_row_spans(*table, session.get_site_count());
+    const Program program = make_backfill_program(table, key_space);
     while (!spans.empty()) {
-      SiteOperations operations =
-          build_operations(program, spans, no_row_limit, session.get_environment());
+      SiteOperations operations;
+      for (const SiteSpan& span : spans) {
+        operations.push_back({span.site});
+        program.build_operation({.spans = {&span.span, 1}}, session.get_environment(),
+                                operations.back().operation);
+      }
       const OperationResults results =
           co_await session.run_operations(std::move(operations), Continuation::more_rounds);
       append_remainders(std::exchange(spans, {}), results, spans);
@@ -285,8 +219,25 @@ Task<> apply_index_addition(SchemaContext& context, TableEdit edit) {
     co_await apply_table_edit(context, std::move(edit));
     co_return;
   }
-  OnlineIndexBuild build(context, std::move(edit));
-  co_await build.build_index();
+  IndexAddition addition(context, std::move(edit));
+  co_await addition.add_index();
+}
+
+Task<> wait_for_index_builds(SchemaContext& context,
+                             std::function<bool(const Table&, const Index&)> is_awaited) {
+  StatementJobContext job_context(context.get_session());
+  while (const std::optional<Index> index = find_awaited_index(context.get_catalog(), is_awaited)) {
+    if (!context.get_session().is_whole_transaction()) {
+      throw_error(error_code::serialization_failure, "index \"{}\" is still being built",
+                  index->name);
+    }
+    try {
+      Catalog catalog = co_await wait_for_index_build(job_context, index->key_space);
+      context.set_catalog(std::move(catalog));
+    } catch (const Error& error) {
+      throw make_step_error(error, index->name);
+    }
+  }
 }
 
 }  // namespace interlock::sql

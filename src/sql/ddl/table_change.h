@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "sql/ddl/schema_context.h"
 #include "sql/ddl/table_editor.h"
 
@@ -11,7 +13,14 @@ namespace interlock::sql {
 Task<> apply_table_edit(SchemaContext& context, TableEdit edit);
 
 // For an edit that adds one index, and at most NOT NULL on its columns. If the statement is a whole
-// transaction, the index is built online, by many short transactions, and removed again on failure.
+// transaction, the index is built online (index_build.h). After any error but 40003 it will never
+// be published.
 Task<> apply_index_addition(SchemaContext& context, TableEdit edit);
+
+// Returns once no unfinished index matches `is_awaited` in the catalog of `context`. A statement
+// must not rely on such an index, which may still be removed. Inside a transaction block it cannot
+// wait, and fails with 40001.
+Task<> wait_for_index_builds(SchemaContext& context,
+                             std::function<bool(const Table&, const Index&)> is_awaited);
 
 }  // namespace interlock::sql

@@ -36,6 +36,16 @@ std::vector<std::uint32_t> get_used_columns(const Expression& expression) {
 
 }  // namespace
 
+RowValidation make_not_null_validation(const Table& table, std::uint32_t position) {
+  const Column& column = table.columns[position];
+  Error error(error_code::not_null_violation,
+              fmt::format("column \"{}\" of relation \"{}\" contains null values", column.name,
+                          table.name));
+  error.table_name = table.name;
+  error.column_name = column.name;
+  return {make_is_null(make_column(position, column.type)), std::move(error)};
+}
+
 bool is_table_constraint(const PgQuery__Constraint& constraint) {
   return constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_CHECK ||
          constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY ||
@@ -230,12 +240,7 @@ void TableEditor::set_not_null(std::uint32_t position, bool is_not_null) {
     throw_error(error_code::invalid_table_definition, "column \"{}\" is in a primary key",
                 column.name);
   }
-  Error error(error_code::not_null_violation,
-              fmt::format("column \"{}\" of relation \"{}\" contains null values", column.name,
-                          table.name));
-  error.table_name = table.name;
-  error.column_name = column.name;
-  edit_.validations.push_back({make_is_null(make_column(position, column.type)), std::move(error)});
+  edit_.validations.push_back(make_not_null_validation(table, position));
 }
 
 void TableEditor::skip_not_null_validation(std::uint32_t position) {

@@ -71,6 +71,8 @@ class TableEditor {
   TableEdit edit_;
 };
 
+RowValidation make_not_null_validation(const Table& table, std::uint32_t position);
+
 // True for the constraints that add_column() leaves to add_constraint().
 bool is_table_constraint(const PgQuery__Constraint& constraint);
 

@@ -20,6 +20,8 @@ enum class Opcode : char {
   change_catalog = 4,
   increment = 5,
   read_catalog_unlocked = 6,
+  put = 16,            // Since cluster version 2.
+  scan_unlocked = 17,  // Since cluster version 2.
 };
 
 // The result of a backfill is empty, or the key at which its remainder starts, or this tag and a

@@ -57,19 +57,27 @@ bool append_scanned_row(proto::OperationResult& result, std::string_view key,
   return true;
 }
 
-proto::OperationResult run_scan(std::string_view arguments, kv::TransactionView& view) {
-  const kv::KeyRange range{std::string(consume_bytes(arguments)),
-                           std::string(consume_bytes(arguments))};
+kv::KeyRange decode_range(std::string_view arguments) {
+  return {std::string(consume_bytes(arguments)), std::string(consume_bytes(arguments))};
+}
+
+proto::Operation make_range_operation(Opcode opcode, const kv::KeyRange& range) {
+  proto::Operation operation = make_operation(opcode);
+  append_bytes(*operation.mutable_arguments(), range.begin);
+  append_bytes(*operation.mutable_arguments(), range.end);
+  return operation;
+}
+
+proto::OperationResult run_scan(const kv::KeyRange& range, kv::TransactionView& view) {
   proto::OperationResult result;
   view.scan_rows(range, kv::Access::shared, kv::ScanOrder::ascending,
                  std::bind_front(append_scanned_row, std::ref(result)));
   return result;
 }
 
-proto::OperationResult run_unlocked_catalog_read(kv::TransactionView& view) {
+proto::OperationResult run_unlocked_scan(const kv::KeyRange& range, kv::TransactionView& view) {
   proto::OperationResult result;
-  view.scan_rows_unlocked(get_catalog_range(),
-                          std::bind_front(append_scanned_row, std::ref(result)));
+  view.scan_rows_unlocked(range, std::bind_front(append_scanned_row, std::ref(result)));
   return result;
 }
 
@@ -85,14 +93,16 @@ proto::OperationResult run_increment(std::string_view arguments, kv::Transaction
 }  // namespace
 
 proto::Operation make_scan_operation(const kv::KeyRange& range) {
-  proto::Operation operation = make_operation(Opcode::scan);
-  append_bytes(*operation.mutable_arguments(), range.begin);
-  append_bytes(*operation.mutable_arguments(), range.end);
+  proto::Operation operation = make_range_operation(Opcode::scan, range);
   proto::Lock& lock = *operation.add_locks();
   lock.set_key(range.begin);
   lock.set_end_key(range.end);
   operation.set_is_bulk(true);
   return operation;
+}
+
+proto::Operation make_unlocked_scan_operation(const kv::KeyRange& range) {
+  return make_range_operation(Opcode::scan_unlocked, range);
 }
 
 proto::Operation make_check_operation(std::string key, std::string expected_row) {
@@ -109,12 +119,22 @@ proto::Operation make_unlocked_catalog_read_operation() {
   return make_operation(Opcode::read_catalog_unlocked);
 }
 
-Catalog decode_catalog(const proto::OperationResult& result) {
+std::vector<KeyValue> decode_scanned_rows(const proto::OperationResult& result) {
   std::vector<KeyValue> rows;
   for (std::string_view data = result.data(); !data.empty();) {
     rows.push_back({std::string(consume_bytes(data)), std::string(consume_bytes(data))});
   }
-  return Catalog(rows);
+  return rows;
+}
+
+Catalog decode_catalog(const proto::OperationResult& result) {
+  return Catalog(decode_scanned_rows(result));
+}
+
+proto::Operation make_put_operation(const std::vector<KeyValue>& rows) {
+  proto::Operation operation = make_operation(Opcode::put);
+  for (const auto& [key, row] : rows) add_write(operation, {kv::WriteKind::put, key, row});
+  return operation;
 }
 
 proto::Operation make_catalog_change_operation(std::uint64_t expected_version,
@@ -147,15 +167,20 @@ proto::OperationResult run_raw_operation(const proto::Operation& operation,
   std::string_view arguments = operation.arguments();
   switch (static_cast<Opcode>(consume_byte(program))) {
     case Opcode::scan:
-      return run_scan(arguments, view);
+      return run_scan(decode_range(arguments), view);
+    case Opcode::scan_unlocked:
+      return run_unlocked_scan(decode_range(arguments), view);
     case Opcode::read_catalog_unlocked:
-      return run_unlocked_catalog_read(view);
+      return run_unlocked_scan(get_catalog_range(), view);
     case Opcode::increment:
       return run_increment(arguments, view);
     case Opcode::change_catalog:
       if (consume_varint(arguments) != read_number(view, make_catalog_version_key())) {
         throw Error(error_code::stale_catalog, "the catalog changed concurrently");
       }
+      apply_writes(arguments, view);
+      return {};
+    case Opcode::put:
       apply_writes(arguments, view);
       return {};
     case Opcode::check_only:

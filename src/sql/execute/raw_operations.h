@@ -15,6 +15,12 @@ namespace interlock::sql {
 
 // Reads `range` under a shared lock.
 proto::Operation make_scan_operation(const kv::KeyRange& range);
+// Reads a few committed rows without a lock. Requires cluster version 2.
+proto::Operation make_unlocked_scan_operation(const kv::KeyRange& range);
+std::vector<KeyValue> decode_scanned_rows(const proto::OperationResult& result);
+
+// Writes `rows`. Requires cluster version 2.
+proto::Operation make_put_operation(const std::vector<KeyValue>& rows);
 
 // Fails with stale_catalog unless the row at `key` is `expected_row`. Takes a shared lock.
 proto::Operation make_check_operation(std::string key, std::string expected_row);

@@ -15,6 +15,8 @@ class ForwardingContext : public StatementContext {
   }
   SiteId get_home_site() const override { return parent_.get_home_site(); }
   SiteId get_site_count() const override { return parent_.get_site_count(); }
+  ClusterVersion get_cluster_version() const override { return parent_.get_cluster_version(); }
+  Task<> sleep_for(Duration duration) override { return parent_.sleep_for(duration); }
   Environment& get_environment() override { return parent_.get_environment(); }
   void add_notice(std::string message) override { parent_.add_notice(std::move(message)); }
   Task<Value> call_session_function(const SessionFunction& function, Row arguments) override {

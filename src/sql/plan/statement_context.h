@@ -4,9 +4,11 @@
 #include <string>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "base/error.h"
 #include "base/ids.h"
 #include "base/task.h"
+#include "base/time.h"
 #include "proto/operation.pb.h"
 #include "sql/bind/system_objects.h"
 #include "sql/catalog/catalog.h"
@@ -54,6 +56,7 @@ class StatementContext : public RoundRunner {
  public:
   virtual SiteId get_home_site() const = 0;
   virtual SiteId get_site_count() const = 0;
+  virtual ClusterVersion get_cluster_version() const = 0;
   virtual Environment& get_environment() = 0;
   // Sends a NOTICE to the client.
   virtual void add_notice(std::string message) = 0;
@@ -73,6 +76,9 @@ class StatementContext : public RoundRunner {
   // if the statement is canceled. `retry_count` selects the backoff.
   virtual Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations> rounds,
                                                               std::uint32_t retry_count) = 0;
+
+  // Throws Error if the statement is canceled.
+  virtual Task<> sleep_for(Duration duration) = 0;
 
   // Returns `count` new values for an identity column. Unlike other tasks it neither waits for
   // earlier statements nor sends their operations, so it adds no round. `table` outlives the task.

@@ -101,6 +101,18 @@ SiteId PendingStatement::get_site_count() const {
   return session_.get_engine().transactions.get_site_count();
 }
 
+ClusterVersion PendingStatement::get_cluster_version() const {
+  return session_.get_engine().transactions.get_cluster_version();
+}
+
+Task<> PendingStatement::sleep_for(Duration duration) {
+  const auto sleep = [&]() -> Task<bool> {
+    co_await session_.get_scheduler().sleep_for(duration);
+    co_return true;
+  };
+  co_await request_task(sleep());
+}
+
 Environment& PendingStatement::get_environment() { return session_.get_environment(); }
 
 void PendingStatement::add_notice(std::string message) {

@@ -54,6 +54,8 @@ class PendingStatement final : public StatementContext {
                                         Continuation continuation) override;
   SiteId get_home_site() const override;
   SiteId get_site_count() const override;
+  ClusterVersion get_cluster_version() const override;
+  Task<> sleep_for(Duration duration) override;
   Environment& get_environment() override;
   void add_notice(std::string message) override;
   Task<Value> call_session_function(const SessionFunction& function, Row arguments) override;

@@ -145,7 +145,8 @@ bool is_user_statement(const PgQuery__Node& node) {
 std::shared_ptr<const Statement> prepare_user_statement(const PgQuery__Node& node,
                                                         Session& session) {
   CatalogChange change;
-  change.version = session.get_environment().draw_random_bits();
+  change.version =
+      session.get_catalog()->make_next_version(session.get_environment().draw_random_bits());
   std::string command;
   if (node.node_case == PG_QUERY__NODE__NODE_CREATE_ROLE_STMT) {
     command = "CREATE ROLE";

@@ -59,6 +59,8 @@ class RecordingContext final : public StatementContext, public SystemObjects {
 
   SiteId get_home_site() const override { return 1; }
   SiteId get_site_count() const override { return 3; }
+  ClusterVersion get_cluster_version() const override { return latest_cluster_version; }
+  Task<> sleep_for(Duration) override { co_return; }
   Environment& get_environment() override { return environment_; }
   void add_notice(std::string) override {}
   void set_transaction_catalog(std::shared_ptr<const Catalog> catalog) override {

@@ -1,0 +1,44 @@
+#include "node/maintenance_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "sql/catalog/keys.h"
+
+namespace interlock::node {
+
+TimePoint MaintenanceService::finish_turn(TimePoint now) {
+  if (now >= next_poll_time_) {
+    next_poll_time_ = now + sql::SchemaMaintenance::poll_interval;
+    poll_replica();
+  }
+  gateway_.run_timers(now);
+  if (!maintenance_) return std::min(gateway_.flush_requests(), next_poll_time_);
+  maintenance_->run_timers();
+  return std::min({gateway_.flush_requests(), maintenance_->get_next_deadline(), next_poll_time_});
+}
+
+void MaintenanceService::poll_replica() {
+  const site::ReplicaStatus status = replica_.get_report().status;
+  if (!status.is_serving || status.raft.role != raft::Role::leader ||
+      status.cluster_version < ClusterVersion::v0_3) {
+    return maintenance_.reset();
+  }
+  if (!maintenance_ || term_ != status.raft.term) {
+    term_ = status.raft.term;
+    maintenance_.emplace(gateway_.get_service(), generate_seed(), net::read_clock,
+                         [](std::string_view message) { spdlog::info("{}", message); });
+  }
+  replica_.read_local_rows([this](const kv::RowReader& store) {
+    std::vector<sql::KeyValue> rows;
+    store.scan_rows(sql::get_job_range(), kv::ScanOrder::ascending,
+                    [&](std::string_view key, std::string_view row) {
+                      rows.push_back({std::string(key), std::string(row)});
+                      return true;
+                    });
+    loop_.post([this, rows = std::move(rows)] {
+      if (maintenance_) maintenance_->observe_jobs(rows);
+    });
+  });
+}
+
+}  // namespace interlock::node

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+
+#include "node/local_gateway.h"
+#include "sql/session/schema_maintenance.h"
+
+namespace interlock::node {
+
+// Runs sql::SchemaMaintenance while this node leads its site. Belongs to the thread of `loop`.
+class MaintenanceService {
+ public:
+  // Only before `replica` starts.
+  MaintenanceService(net::EventLoop& loop, ReplicaThread& replica, const NodeOptions& options,
+                     const Settings& settings)
+      : loop_(loop), replica_(replica), gateway_(loop, replica, options, settings) {}
+
+  // Call it at the end of every turn. Returns the next deadline.
+  TimePoint finish_turn(TimePoint now);
+
+ private:
+  void poll_replica();
+
+  net::EventLoop& loop_;
+  ReplicaThread& replica_;
+  LocalGateway gateway_;
+  std::optional<sql::SchemaMaintenance> maintenance_;
+  Term term_{};  // Of `maintenance_`.
+  TimePoint next_poll_time_;
+};
+
+}  // namespace interlock::node

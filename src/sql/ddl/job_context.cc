@@ -1,0 +1,47 @@
+#include "sql/ddl/job_context.h"
+
+#include <utility>
+
+#include "sql/execute/raw_operations.h"
+
+namespace interlock::sql {
+
+Task<OperationResults> JobContext::run_transaction(SiteOperations operations,
+                                                   std::uint32_t retry_count) {
+  std::vector<SiteOperations> rounds;
+  rounds.push_back(std::move(operations));
+  RoundResults results = co_await run_transactions(std::move(rounds), retry_count);
+  if (!results.front().has_value()) throw results.front().error();
+  co_return std::move(*results.front());
+}
+
+Task<Catalog> JobContext::read_home_catalog() {
+  SiteOperations operations;
+  operations.push_back({get_home_site(), make_catalog_read_operation()});
+  const OperationResults results = co_await run_transaction(std::move(operations));
+  co_return decode_catalog(results.front());
+}
+
+Task<std::vector<std::vector<KeyValue>>> JobContext::scan_each_site(kv::KeyRange range) {
+  const proto::Operation scan = get_cluster_version() >= ClusterVersion::v0_3
+                                    ? make_unlocked_scan_operation(range)
+                                    : make_scan_operation(range);
+  std::vector<SiteOperations> rounds;
+  for (SiteId site = 1; site <= get_site_count(); ++site) {
+    rounds.emplace_back().push_back({site, scan});
+  }
+  const RoundResults results = co_await run_transactions(std::move(rounds), 0);
+  std::vector<std::vector<KeyValue>> rows;
+  for (const Result<OperationResults>& result : results) {
+    if (!result.has_value()) throw result.error();
+    rows.push_back(decode_scanned_rows(result->front()));
+  }
+  co_return rows;
+}
+
+bool is_transient_failure(const Error& error) {
+  return error.is_retryable() || error.code == error_code::stale_catalog ||
+         error.code == error_code::statement_completion_unknown;
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/cluster_version.h"
+#include "base/time.h"
+#include "kv/key_range.h"
+#include "sql/plan/statement_context.h"
+
+namespace interlock::sql {
+
+using RoundResults = std::vector<Result<OperationResults>>;  // One for each transaction.
+
+// What schema work of many transactions needs, from a client's session or from the background.
+class JobContext {
+ public:
+  virtual ~JobContext() = default;
+
+  virtual SiteId get_home_site() const = 0;
+  virtual SiteId get_site_count() const = 0;
+  virtual ClusterVersion get_cluster_version() const = 0;
+  virtual Environment& get_environment() = 0;
+
+  // These two throw Error (57014) if the client cancels its statement.
+  // Runs each of `rounds` as a transaction of its own, concurrently.
+  virtual Task<RoundResults> run_transactions(std::vector<SiteOperations> rounds,
+                                              std::uint32_t retry_count) = 0;
+  virtual Task<> sleep_for(Duration duration) = 0;
+
+  // These throw Error.
+  Task<OperationResults> run_transaction(SiteOperations operations, std::uint32_t retry_count = 0);
+  Task<Catalog> read_home_catalog();
+  // Returns the rows of `range` in site order. The sites are not read at one instant, because a
+  // lock held across the WAN would abort clients' schema changes.
+  Task<std::vector<std::vector<KeyValue>>> scan_each_site(kv::KeyRange range);
+};
+
+// True if the same transaction may succeed later. That includes an unknown outcome, so every step
+// of a job must be idempotent.
+bool is_transient_failure(const Error& error);
+
+}  // namespace interlock::sql
