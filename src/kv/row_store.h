@@ -54,6 +54,15 @@ class RowReader {
   virtual const WriteTracker* get_write_tracker() const { return nullptr; }
 };
 
+// A store's rows at one instant, whatever is written later. A read throws Error (40001) if it
+// touches a range that a later write has erased, because the store frees that range at once.
+class PinnedRows : public RowReader {
+ public:
+  // Visits the blocks of memory that this object keeps alive. Pins share blocks.
+  virtual void visit_memory_blocks(
+      absl::FunctionRef<void(const void* block, std::size_t byte_count)> visitor) const = 0;
+};
+
 // The position in the Raft log from which replay resumes, and the state machine's memory there.
 struct Checkpoint {
   LogIndex index = 0;
@@ -92,6 +101,10 @@ class RowStore : public RowReader {
   virtual void apply_writes(std::string batch) = 0;
   // True while unflushed writes exceed the memory budget. The caller then delays bulk writes.
   virtual bool is_overloaded() const = 0;
+
+  // Returns the rows after exactly the writes applied before this call. It copies no row. The
+  // result may be destroyed after the store, but not read.
+  virtual std::shared_ptr<const PinnedRows> pin_rows() = 0;
 
   // Returns the last durable checkpoint; index is 0 for a new store.
   virtual Checkpoint get_checkpoint() const = 0;

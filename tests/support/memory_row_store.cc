@@ -37,6 +37,59 @@ RowContents decode_contents(std::string_view batch) {
   return contents;
 }
 
+bool read_map_row(const RowMap& rows, std::string_view key, std::string& row) {
+  const auto entry = rows.find(key);
+  if (entry == rows.end()) return false;
+  row = entry->second;
+  return true;
+}
+
+void scan_map(const RowMap& rows, const kv::KeyRange& range, kv::ScanOrder order,
+              kv::RowVisitor visitor) {
+  if (range.begin >= range.end) return;
+  const std::ranges::subrange entries(rows.lower_bound(range.begin), rows.lower_bound(range.end));
+  const auto visit_entry = [&](const auto& entry) { return visitor(entry.first, entry.second); };
+  if (order == kv::ScanOrder::ascending) {
+    std::ranges::find_if_not(entries.begin(), entries.end(), visit_entry);
+  } else {
+    std::ranges::find_if_not(std::reverse_iterator(entries.end()),
+                             std::reverse_iterator(entries.begin()), visit_entry);
+  }
+}
+
+void scan_map_partitions(const RowMap& rows, const kv::KeyRange& range, std::size_t partition_count,
+                         kv::PartitionVisitor visitor) {
+  std::size_t row_count = 0;
+  scan_map(rows, range, kv::ScanOrder::ascending, [&](std::string_view key, std::string_view row) {
+    visitor(std::min(row_count++ / 2, partition_count - 1), key, row);
+    return true;
+  });
+}
+
+class PinnedMap final : public kv::PinnedRows {
+ public:
+  explicit PinnedMap(RowMap rows) : rows_(std::move(rows)) {}
+
+  bool read_row(std::string_view key, std::string& row) const override {
+    return read_map_row(rows_, key, row);
+  }
+  void scan_rows(const kv::KeyRange& range, kv::ScanOrder order,
+                 kv::RowVisitor visitor) const override {
+    scan_map(rows_, range, order, visitor);
+  }
+  void scan_partitions(const kv::KeyRange& range, std::size_t partition_count,
+                       kv::PartitionVisitor visitor) const override {
+    scan_map_partitions(rows_, range, partition_count, visitor);
+  }
+  void visit_memory_blocks(
+      absl::FunctionRef<void(const void*, std::size_t)> visitor) const override {
+    visitor(&rows_, rows_.size() * sizeof(RowMap::value_type));
+  }
+
+ private:
+  const RowMap rows_;
+};
+
 }  // namespace
 
 class MemoryRowStore::Reader final : public kv::SnapshotReader {
@@ -75,6 +128,7 @@ class MemoryRowStore::Writer final : public kv::SnapshotWriter {
         [&store = store_, contents = decode_contents(encoded_)] {
           store.write_tracker_.record_write_to_all_key_spaces();
           store.current_ = store.disk_ = contents;
+          store.pinned_rows_.reset();
           store.write_tracker_.finish_batch();
           ++store.installed_snapshot_count_;
         },
@@ -88,37 +142,27 @@ class MemoryRowStore::Writer final : public kv::SnapshotWriter {
 };
 
 bool MemoryRowStore::read_row(std::string_view key, std::string& row) const {
-  const auto entry = current_.rows.find(key);
-  if (entry == current_.rows.end()) return false;
-  row = entry->second;
-  return true;
+  return read_map_row(current_.rows, key, row);
 }
 
 void MemoryRowStore::scan_rows(const kv::KeyRange& range, kv::ScanOrder order,
                                kv::RowVisitor visitor) const {
-  if (range.begin >= range.end) return;
-  const std::ranges::subrange entries(current_.rows.lower_bound(range.begin),
-                                      current_.rows.lower_bound(range.end));
-  const auto visit_entry = [&](const auto& entry) { return visitor(entry.first, entry.second); };
-  if (order == kv::ScanOrder::ascending) {
-    std::ranges::find_if_not(entries.begin(), entries.end(), visit_entry);
-  } else {
-    std::ranges::find_if_not(std::reverse_iterator(entries.end()),
-                             std::reverse_iterator(entries.begin()), visit_entry);
-  }
+  scan_map(current_.rows, range, order, visitor);
 }
 
 void MemoryRowStore::scan_partitions(const kv::KeyRange& range, std::size_t partition_count,
                                      kv::PartitionVisitor visitor) const {
-  std::size_t row_count = 0;
-  scan_rows(range, kv::ScanOrder::ascending, [&](std::string_view key, std::string_view row) {
-    visitor(std::min(row_count++ / 2, partition_count - 1), key, row);
-    return true;
-  });
+  scan_map_partitions(current_.rows, range, partition_count, visitor);
+}
+
+std::shared_ptr<const kv::PinnedRows> MemoryRowStore::pin_rows() {
+  if (!pinned_rows_) pinned_rows_ = std::make_shared<PinnedMap>(current_.rows);
+  return pinned_rows_;
 }
 
 void MemoryRowStore::apply_writes(std::string batch) {
   RowMap& rows = current_.rows;
+  pinned_rows_.reset();
   kv::visit_writes(batch, [&](const kv::Write& write) {
     write_tracker_.record_write(write.key);
     if (write.kind == kv::WriteKind::put) {

@@ -36,6 +36,7 @@ class MemoryRowStore final : public kv::RowStore {
 
   void apply_writes(std::string batch) override;
   bool is_overloaded() const override { return false; }
+  std::shared_ptr<const kv::PinnedRows> pin_rows() override;
   kv::Checkpoint get_checkpoint() const override { return current_.checkpoint; }
   void save_checkpoint(kv::Checkpoint checkpoint, std::function<void()> on_durable) override;
   std::unique_ptr<kv::SnapshotReader> create_snapshot(kv::Checkpoint checkpoint) override;
@@ -54,6 +55,7 @@ class MemoryRowStore final : public kv::RowStore {
   const DiskEnvironment& environment_;
   DiskQueue queue_;
   RowContents current_;
+  std::shared_ptr<const kv::PinnedRows> pinned_rows_;  // Null unless it equals current_.rows.
   kv::WriteTracker write_tracker_;
   std::size_t installed_snapshot_count_ = 0;
   mutable std::size_t prefetch_query_count_ = 0;

@@ -20,8 +20,16 @@ void BatchLayer::collect_runs(RunList& runs) {
   if (!is_flushed_) runs.push_back(get_run());
 }
 
+PinnedWrites BatchLayer::pin_writes() {
+  if (is_flushed_) return {};
+  return is_sorted_ ? PinnedWrites{.runs = {run_}} : PinnedWrites{.unsorted_batch = batch_};
+}
+
 const std::shared_ptr<const SortedRun>& BatchLayer::get_run() {
-  std::call_once(sort_flag_, [this] { run_ = sort_batch(batch_); });
+  std::call_once(sort_flag_, [this] {
+    run_ = sort_batch(batch_);
+    is_sorted_ = true;
+  });
   return run_;
 }
 

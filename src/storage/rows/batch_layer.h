@@ -17,10 +17,12 @@ class BatchLayer final : public Layer {
 
   void find_rows(std::span<Lookup> lookups) override;
   void collect_runs(RunList& runs) override;
+  PinnedWrites pin_writes() override;
   void merge_runs() override {}
   void begin_flush(RunList& runs) override { collect_runs(runs); }
   void finish_flush() override { is_flushed_ = true; }
   std::size_t get_unflushed_bytes() const override { return is_flushed_ ? 0 : batch_.size(); }
+  std::size_t get_capacity() const override { return batch_.size(); }
   bool is_cache() const override { return false; }
 
  private:
@@ -29,6 +31,7 @@ class BatchLayer final : public Layer {
   const std::string batch_;
   std::once_flag sort_flag_;
   std::shared_ptr<const SortedRun> run_;
+  std::atomic<bool> is_sorted_ = false;
   std::atomic<bool> is_flushed_ = false;
 };
 

@@ -48,6 +48,28 @@ std::string find_middle_key(const kv::KeyRange& range) {
   return middle;
 }
 
+bool overlaps(const kv::KeyRange& range, std::string_view begin, std::string_view end) {
+  return range.contains(begin) || (begin < range.begin && range.begin < end);
+}
+
+// Moves `iterator` on in `order`, until its key is in none of `ranges`. Returns false at the end.
+bool skip_ranges(rocksdb::Iterator& iterator, const std::vector<kv::KeyRange>& ranges,
+                 kv::ScanOrder order) {
+  while (iterator.Valid()) {
+    const auto range = std::ranges::find_if(ranges, [&](const kv::KeyRange& candidate) {
+      return candidate.contains(iterator.key().ToStringView());
+    });
+    if (range == ranges.end()) return true;
+    if (order == kv::ScanOrder::ascending) {
+      iterator.Seek(range->end);
+    } else if (iterator.SeekForPrev(range->begin);
+               iterator.Valid() && iterator.key() == range->begin) {
+      iterator.Prev();
+    }
+  }
+  return false;
+}
+
 Error convert_status(const rocksdb::Status& status, const std::filesystem::path& path) {
   const std::string cause = fmt::format("RocksDB in \"{}\": {}", path.native(), status.ToString());
   if (status.IsNoSpace()) return make_disk_full_error(cause);
@@ -132,19 +154,27 @@ class Ingestion {
                  path_);
   }
 
-  void ingest_files() {
+  // First passes the range of each file to `on_file`.
+  void ingest_files(absl::FunctionRef<void(const kv::KeyRange&)> on_file) {
     if (file_paths_.empty()) return;
-    check_status(writer_.Finish(), path_);
+    finish_file();
+    std::ranges::for_each(file_ranges_, on_file);
     rocksdb::IngestExternalFileOptions options;
     options.move_files = true;
-    options.write_global_seqno = false;  // Files stay immutable, so snapshots can share them.
-    options.snapshot_consistency = false;
+    options.write_global_seqno = false;    // Files stay immutable, so snapshots can share them.
+    options.snapshot_consistency = false;  // See DatabaseSnapshot::empty_ranges_.
     check_status(database_.IngestExternalFile(file_paths_, options), path_);
   }
 
  private:
+  void finish_file() {
+    rocksdb::ExternalSstFileInfo file;
+    check_status(writer_.Finish(&file), path_);
+    file_ranges_.push_back({file.smallest_key, file.largest_key + '\0'});
+  }
+
   void start_file(std::string_view first_key) {
-    if (!file_paths_.empty()) check_status(writer_.Finish(), path_);
+    if (!file_paths_.empty()) finish_file();
     file_paths_.push_back(path_ / "ingest" / fmt::format("{}.sst", file_paths_.size()));
     check_status(writer_.Open(file_paths_.back()), path_);
     const bool has_one_key_space = is_bulk_ && file_paths_.size() <= max_key_space_file_count;
@@ -156,6 +186,7 @@ class Ingestion {
   const bool is_bulk_;
   rocksdb::SstFileWriter writer_;
   std::vector<std::string> file_paths_;
+  std::vector<kv::KeyRange> file_ranges_;
   std::string key_prefix_;  // Of every key in the open file.
 };
 
@@ -164,6 +195,34 @@ class Ingestion {
 void verify_table_file(const std::filesystem::path& path) {
   check_status(rocksdb::VerifySstFileChecksum(make_options(path, 0), rocksdb::EnvOptions(), path),
                path.parent_path());
+}
+
+// While a snapshot with sequence number 0 exists, a compaction of RocksDB 7.8 drops the rows that
+// have that number. Such a database has never finished a flush, so it counts as empty.
+DatabaseSnapshot::DatabaseSnapshot(rocksdb::DB& rocksdb)
+    : rocksdb_(rocksdb),
+      snapshot_(rocksdb.GetLatestSequenceNumber() == 0 ? nullptr : rocksdb.GetSnapshot()) {
+  if (snapshot_ == nullptr) empty_ranges_.push_back({"", "\xff"});
+}
+
+DatabaseSnapshot::~DatabaseSnapshot() {
+  if (snapshot_ != nullptr) rocksdb_.ReleaseSnapshot(snapshot_);
+}
+
+bool DatabaseSnapshot::has_lost_rows(std::string_view begin, std::string_view end) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(
+      erased_ranges_, [&](const kv::KeyRange& range) { return overlaps(range, begin, end); });
+}
+
+std::vector<kv::KeyRange> DatabaseSnapshot::find_empty_ranges(std::string_view begin,
+                                                              std::string_view end) const {
+  std::vector<kv::KeyRange> ranges;
+  const std::lock_guard lock(mutex_);
+  for (const kv::KeyRange& range : empty_ranges_) {
+    if (overlaps(range, begin, end)) ranges.push_back(range);
+  }
+  return ranges;
 }
 
 Database::Database(std::filesystem::path path, OpenMode mode, std::size_t block_cache_bytes)
@@ -175,30 +234,62 @@ Database::Database(std::filesystem::path path, OpenMode mode, std::size_t block_
   rocksdb_.reset(opened);
   std::filesystem::remove_all(path_ / "ingest");
   std::filesystem::create_directory(path_ / "ingest");
+  renew_snapshot();
 }
 
 Database::~Database() {
+  snapshot_.reset();
   rocksdb_.reset();
   std::error_code ignored;  // The next start removes what is left.
   if (is_obsolete_) std::filesystem::remove_all(path_, ignored);
 }
 
-bool Database::read_row(std::string_view key, std::string& row) const {
+std::shared_ptr<const DatabaseSnapshot> Database::get_snapshot() const {
+  const std::lock_guard lock(snapshot_mutex_);
+  return snapshot_;
+}
+
+void Database::renew_snapshot() {
+  auto snapshot = std::make_shared<DatabaseSnapshot>(*rocksdb_);
+  std::erase_if(live_snapshots_, [](const auto& live) { return live.expired(); });
+  live_snapshots_.push_back(snapshot);
+  const std::lock_guard lock(snapshot_mutex_);
+  snapshot_.swap(snapshot);
+}
+
+// If a snapshot has a row in `range`, then RocksDB still stores it, and so numbers the file.
+void Database::hide_from_snapshots(const kv::KeyRange& range) {
+  for (const std::weak_ptr<DatabaseSnapshot>& live : live_snapshots_) {
+    const std::shared_ptr<DatabaseSnapshot> snapshot = live.lock();
+    if (!snapshot) continue;
+    bool is_empty = true;
+    scan_rows(
+        {}, range, kv::ScanOrder::ascending,
+        [&](std::string_view, std::string_view) { return is_empty = false; }, snapshot.get());
+    const std::lock_guard lock(snapshot->mutex_);
+    if (is_empty) snapshot->empty_ranges_.push_back(range);
+  }
+}
+
+bool Database::read_row(std::string_view key, std::string& row,
+                        const DatabaseSnapshot* snapshot) const {
   rocksdb::SetPerfLevel(rocksdb::kDisable);
   rocksdb::ReadOptions options;
+  if (snapshot != nullptr) options.snapshot = snapshot->snapshot_;
   options.fill_cache = false;  // The write buffer caches the row, in a fraction of the space.
   const rocksdb::Status status = rocksdb_->Get(options, key, &row);
   if (!status.ok() && !status.IsNotFound()) stop_process(convert_status(status, path_));
-  return status.ok();
+  return status.ok() && (snapshot == nullptr || snapshot->find_empty_ranges(key, key).empty());
 }
 
 void Database::scan_rows(const RunList& runs, const kv::KeyRange& range, kv::ScanOrder order,
-                         kv::RowVisitor visitor) const {
+                         kv::RowVisitor visitor, const DatabaseSnapshot* snapshot) const {
   if (range.begin >= range.end) return;
   rocksdb::SetPerfLevel(rocksdb::kDisable);
   const rocksdb::Slice lower_bound(range.begin);
   const rocksdb::Slice upper_bound(range.end);
   rocksdb::ReadOptions options;
+  if (snapshot != nullptr) options.snapshot = snapshot->snapshot_;
   options.iterate_lower_bound = &lower_bound;
   options.iterate_upper_bound = &upper_bound;
   // Without this, RocksDB 7.8 silently skips the rest of a level if it cannot read the first block
@@ -206,6 +297,10 @@ void Database::scan_rows(const RunList& runs, const kv::KeyRange& range, kv::Sca
   options.ignore_range_deletions = true;
   const std::unique_ptr<rocksdb::Iterator> iterator(rocksdb_->NewIterator(options));
   const bool is_ascending = order == kv::ScanOrder::ascending;
+  // The iterator sees no file that is ingested after this.
+  const std::vector<kv::KeyRange> empty_ranges =
+      snapshot == nullptr ? std::vector<kv::KeyRange>()
+                          : snapshot->find_empty_ranges(range.begin, range.end);
 
   RunMerger merger(runs, &range, order);
   const kv::Write* write = merger.take_write();
@@ -213,7 +308,8 @@ void Database::scan_rows(const RunList& runs, const kv::KeyRange& range, kv::Sca
     const kv::Write& current = *std::exchange(write, merger.take_write());
     return current.kind != kv::WriteKind::put || visitor(current.key, current.value);
   };
-  for (is_ascending ? iterator->SeekToFirst() : iterator->SeekToLast(); iterator->Valid();
+  for (is_ascending ? iterator->SeekToFirst() : iterator->SeekToLast();
+       skip_ranges(*iterator, empty_ranges, order);
        is_ascending ? iterator->Next() : iterator->Prev()) {
     const std::string_view key = iterator->key().ToStringView();
     bool is_hidden = merger.is_in_erased_range(key);
@@ -271,18 +367,26 @@ void Database::write_runs(const RunList& runs, bool is_bulk) {
   RunMerger merger(runs);
   while (const kv::Write* write = merger.take_write()) ingestion.add_write(*write);
   const std::uint64_t sequence_number = get_sequence_number();
-  ingestion.ingest_files();
-  if (get_sequence_number() > sequence_number) return;
-  // Files that overlap no others take no sequence number. No row has the empty key.
-  rocksdb::WriteOptions options;
-  options.disableWAL = true;
-  check_status(rocksdb_->Delete(options, ""), path_);
-  check_status(rocksdb_->Flush(rocksdb::FlushOptions()), path_);
+  ingestion.ingest_files([this](const kv::KeyRange& range) { hide_from_snapshots(range); });
+  if (get_sequence_number() == sequence_number) {
+    // Files that overlap no others take no sequence number. No row has the empty key.
+    rocksdb::WriteOptions options;
+    options.disableWAL = true;
+    check_status(rocksdb_->Delete(options, ""), path_);
+    check_status(rocksdb_->Flush(rocksdb::FlushOptions()), path_);
+  }
+  renew_snapshot();
 }
 
 // Removing files can expose older rows of `range`. The run hides them until the flush ends, and
 // after a crash the log erases the range again.
 void Database::erase_range(const kv::KeyRange& range) {
+  for (const std::weak_ptr<DatabaseSnapshot>& live : live_snapshots_) {
+    if (const std::shared_ptr<DatabaseSnapshot> snapshot = live.lock()) {
+      const std::lock_guard lock(snapshot->mutex_);
+      snapshot->erased_ranges_.push_back(range);
+    }
+  }
   const rocksdb::Slice begin(range.begin);
   const rocksdb::Slice end(range.end);
   rocksdb::ColumnFamilyHandle* family = rocksdb_->DefaultColumnFamily();
@@ -294,7 +398,7 @@ void Database::erase_range(const kv::KeyRange& range) {
     ingestion.add_write({kv::WriteKind::erase, key});
     return true;
   });
-  ingestion.ingest_files();
+  ingestion.ingest_files([](const kv::KeyRange&) {});
   // Frees the space now: size-based compaction might never reach the range.
   check_status(rocksdb_->SuggestCompactRange(family, &begin, &end), path_);
 }

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,12 +15,38 @@
 
 namespace rocksdb {
 class DB;
+class Snapshot;
 }  // namespace rocksdb
 
 namespace interlock::storage {
 
 // Reads every block of the SST file at `path`. Throws Error on a checksum mismatch.
 void verify_table_file(const std::filesystem::path& path);
+
+// A database's rows between two flushes. It must be destroyed before its Database. Thread-safe.
+class DatabaseSnapshot {
+ public:
+  explicit DatabaseSnapshot(rocksdb::DB& rocksdb);
+  ~DatabaseSnapshot();
+
+  // True if a later flush has erased a range that has `begin`, or overlaps [begin, end). That
+  // removes files, which a RocksDB snapshot does not prevent, so ask after reading.
+  bool has_lost_rows(std::string_view begin, std::string_view end) const;
+
+ private:
+  friend class Database;
+
+  // Returns the empty ranges that have `begin`, or overlap [begin, end).
+  std::vector<kv::KeyRange> find_empty_ranges(std::string_view begin, std::string_view end) const;
+
+  rocksdb::DB& rocksdb_;
+  const rocksdb::Snapshot* const snapshot_;
+  mutable std::mutex mutex_;  // Guards the members below.
+  std::vector<kv::KeyRange> erased_ranges_;
+  // These have no rows, although RocksDB may show those of later files in them. A file that
+  // overlaps no row gets no sequence number, because with one RocksDB would rewrite it later.
+  std::vector<kv::KeyRange> empty_ranges_;
+};
 
 // One RocksDB directory. Rows enter it only as sorted files, so it needs neither a write-ahead log
 // nor a memtable for them. Reads are thread-safe and stop the process on failure; the other methods
@@ -31,10 +58,14 @@ class Database {
   Database(std::filesystem::path path, OpenMode mode, std::size_t block_cache_bytes);
   ~Database();
 
-  bool read_row(std::string_view key, std::string& row) const;
+  // These read the current rows if `snapshot` is null.
+  bool read_row(std::string_view key, std::string& row,
+                const DatabaseSnapshot* snapshot = nullptr) const;
   // Visits `range` as it is after the writes of `runs`.
   void scan_rows(const RunList& runs, const kv::KeyRange& range, kv::ScanOrder order,
-                 kv::RowVisitor visitor) const;
+                 kv::RowVisitor visitor, const DatabaseSnapshot* snapshot = nullptr) const;
+  // Returns the rows after the last write_runs() that has finished.
+  std::shared_ptr<const DatabaseSnapshot> get_snapshot() const;
   // Returns at most `part_count` adjacent ranges that cover `range` and hold similar numbers of
   // flushed bytes.
   std::vector<kv::KeyRange> split_range(const kv::KeyRange& range, std::size_t part_count) const;
@@ -57,10 +88,17 @@ class Database {
   std::uint64_t estimate_byte_count(std::string_view begin, std::string_view end) const;
   std::string find_split_key(const kv::KeyRange& range, std::uint64_t byte_count) const;
   void erase_range(const kv::KeyRange& range);
+  void renew_snapshot();
+  // Call it before a file with the keys of `range` is ingested.
+  void hide_from_snapshots(const kv::KeyRange& range);
 
   const std::filesystem::path path_;
   std::unique_ptr<rocksdb::DB> rocksdb_;
   std::atomic<bool> is_obsolete_ = false;
+  // Readers share one snapshot, because taking another waits for RocksDB's mutex.
+  mutable std::mutex snapshot_mutex_;
+  std::shared_ptr<DatabaseSnapshot> snapshot_;  // Guarded by snapshot_mutex_.
+  std::vector<std::weak_ptr<DatabaseSnapshot>> live_snapshots_;
 };
 
 }  // namespace interlock::storage

@@ -27,6 +27,12 @@ struct Lookup {
   std::optional<std::string_view> row;  // Points into the layer. nullopt if the key is absent.
 };
 
+// A layer's unflushed writes at one instant. They point into the layer.
+struct PinnedWrites {
+  std::string_view unsorted_batch;  // Newer than `runs`.
+  RunList runs;
+};
+
 // Writes held in memory above RocksDB. A newer layer hides older ones. Thread-safe, except where a
 // subclass says otherwise.
 class Layer {
@@ -39,6 +45,9 @@ class Layer {
   // Appends the unflushed writes to `runs`, and sorts those that are not yet sorted.
   virtual void collect_runs(RunList& runs) = 0;
 
+  // As collect_runs(), but it neither sorts nor waits for a sort.
+  virtual PinnedWrites pin_writes() = 0;
+
   // Reduces the number of runs that collect_runs() returns. Only on the flush thread.
   virtual void merge_runs() = 0;
 
@@ -48,6 +57,8 @@ class Layer {
   virtual void finish_flush() = 0;
 
   virtual std::size_t get_unflushed_bytes() const = 0;
+  // The most memory that the layer's rows can take.
+  virtual std::size_t get_capacity() const = 0;
   // True if the layer is worth keeping as a row cache after its flush.
   virtual bool is_cache() const = 0;
 };

@@ -147,6 +147,18 @@ bool LayerStack::is_overloaded() const {
   return backlog_bytes > backlog_buffer_count * buffer_bytes_;
 }
 
+WritePosition LayerStack::get_write_position() const {
+  const std::shared_lock lock(mutex_);
+  return {active_buffer_, active_buffer_->get_written_bytes()};
+}
+
+bool LayerStack::has_write_after(std::string_view key, const WritePosition& position) const {
+  const HashedKey hashed_key(key);
+  const std::shared_lock lock(mutex_);
+  return active_buffer_ != position.buffer ||
+         active_buffer_->has_write_after(hashed_key, position.offset);
+}
+
 std::shared_ptr<const Version> LayerStack::get_version() const {
   const std::shared_lock lock(mutex_);
   return version_;

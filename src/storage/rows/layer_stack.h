@@ -28,6 +28,12 @@ struct Version {
   RunList collect_runs() const;
 };
 
+// A position in a stack's writes.
+struct WritePosition {
+  std::shared_ptr<WriteBuffer> buffer;
+  std::size_t offset = 0;
+};
+
 // The write-back cache above RocksDB. Repeated writes of a row cost one flushed write, and flushed
 // layers stay as a row cache until newer ones displace them. Thread-safe.
 class LayerStack {
@@ -42,6 +48,11 @@ class LayerStack {
   void apply_writes(std::string batch);
   bool is_overloaded() const;
   const kv::WriteTracker& get_write_tracker() const { return write_tracker_; }
+
+  // Returns the position after the last write.
+  WritePosition get_write_position() const;
+  // False only if `key` has not been written after `position`.
+  bool has_write_after(std::string_view key, const WritePosition& position) const;
 
   std::shared_ptr<const Version> get_version() const;
   // As get_version(). Every run costs a scan a binary search, so it also has the runs merged.

@@ -2,10 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-#include <atomic>
-#include <future>
-#include <optional>
 #include <utility>
 #include <vector>
 
@@ -14,6 +10,8 @@
 #include "storage/io/failure.h"
 #include "storage/io/file.h"
 #include "storage/rows/layer_stack.h"
+#include "storage/rows/parallel_scan.h"
+#include "storage/rows/pinned_layers.h"
 #include "storage/rows/snapshot_transfer.h"
 
 namespace interlock::storage {
@@ -24,8 +22,6 @@ namespace fs = std::filesystem;
 constexpr std::string_view manifest_name = "checkpoint";
 // The share of RowStoreOptions::memory_bytes that caches blocks for range scans.
 constexpr std::size_t block_cache_divisor = 16;
-// A scan of at most this many rows is not worth splitting.
-constexpr std::size_t max_unsplit_row_count = 4096;
 
 fs::path get_database_path(const fs::path& directory, std::uint64_t database_number) {
   return directory / fmt::format("database-{}", database_number);
@@ -98,42 +94,12 @@ class RocksdbRowStore final : public kv::RowStore {
 
   void scan_partitions(const kv::KeyRange& range, std::size_t partition_count,
                        kv::PartitionVisitor visitor) const override {
-    std::size_t row_count = 0;
-    std::optional<kv::KeyRange> remainder;
-    scan_rows(range, kv::ScanOrder::ascending, [&](std::string_view key, std::string_view row) {
-      if (++row_count > max_unsplit_row_count) {
-        remainder = {std::string(key), range.end};
-        return false;
-      }
-      visitor(0, key, row);
-      return true;
-    });
-    if (!remainder) return;
+    scan_in_parallel(*this, *layers_.get_version()->database, range,
+                     {partition_count, options_.scan_thread_count}, visitor);
+  }
 
-    const std::vector<kv::KeyRange> partitions =
-        layers_.get_version()->database->split_range(*remainder, partition_count);
-    std::atomic<std::size_t> next_partition = 0;
-    std::atomic<bool> has_failed = false;
-    const auto scan_remaining_partitions = [&] {
-      try {
-        for (std::size_t index = 0; (index = next_partition++) < partitions.size();) {
-          scan_rows(partitions[index], kv::ScanOrder::ascending,
-                    [&](std::string_view key, std::string_view row) {
-                      visitor(index, key, row);
-                      return !has_failed.load(std::memory_order_relaxed);
-                    });
-        }
-      } catch (...) {
-        has_failed = true;
-        throw;
-      }
-    };
-    std::vector<std::future<void>> scans;  // Each waits for its thread when it is destroyed.
-    while (scans.size() + 1 < std::min(partitions.size(), options_.scan_thread_count)) {
-      scans.push_back(std::async(std::launch::async, scan_remaining_partitions));
-    }
-    scan_remaining_partitions();
-    for (std::future<void>& scan : scans) scan.get();
+  std::shared_ptr<const kv::PinnedRows> pin_rows() override {
+    return pin_layer_stack(layers_, options_.scan_thread_count);
   }
 
   const kv::WriteTracker* get_write_tracker() const override {

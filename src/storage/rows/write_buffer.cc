@@ -33,7 +33,9 @@ HashedKey::HashedKey(std::string_view bytes)
     : key(bytes), hash(static_cast<std::uint32_t>(absl::Hash<std::string_view>()(bytes))) {}
 
 WriteBuffer::WriteBuffer(std::size_t capacity)
-    : arena_(std::make_unique_for_overwrite<char[]>(capacity)), cache_offset_(capacity) {
+    : capacity_(capacity),
+      arena_(std::make_unique_for_overwrite<char[]>(capacity)),
+      cache_offset_(capacity) {
   CHECK(capacity < absent_row_size);
   shards_.fill(Shard(0, SlotHash(), SlotEqual{arena_.get()}));
 }
@@ -60,6 +62,14 @@ void WriteBuffer::append_batch(std::string_view batch, std::span<const kv::Write
     slot.row_size = write.kind == kv::WriteKind::put ? write.value.size() : absent_row_size;
   }
   written_bytes_ = batch_offset + batch.size();
+}
+
+bool WriteBuffer::has_write_after(const HashedKey& key, std::size_t offset) {
+  const Shard& shard = get_shard(key);
+  const auto slot = shard.find(key);
+  if (slot == shard.end() || slot->row_offset <= offset) return false;
+  // A cached row lies above all writes.
+  return slot->row_offset <= written_bytes_;
 }
 
 void WriteBuffer::cache_row(const HashedKey& key, std::optional<std::string_view> row) {
@@ -114,6 +124,19 @@ void WriteBuffer::collect_runs(RunList& runs) {
   runs.insert(runs.end(), runs_.rbegin(), runs_.rend());
 }
 
+PinnedWrites WriteBuffer::pin_writes() {
+  const std::lock_guard lock(published_mutex_);
+  return {{arena_.get() + published_sorted_bytes_, written_bytes_ - published_sorted_bytes_},
+          published_runs_};
+}
+
+void WriteBuffer::publish_runs() {
+  RunList runs(runs_.rbegin(), runs_.rend());
+  const std::lock_guard lock(published_mutex_);
+  published_runs_.swap(runs);
+  published_sorted_bytes_ = sorted_bytes_;
+}
+
 // Merges the newest runs with each older one that is not much larger than their sum. So the run
 // count, and the number of times that a write is merged, are logarithmic.
 void WriteBuffer::merge_runs() {
@@ -133,6 +156,7 @@ void WriteBuffer::merge_runs() {
   lock.lock();
   runs_[first_index] = std::move(merged);
   runs_.erase(runs_.begin() + first_index + 1, runs_.begin() + std::exchange(pinned_run_count_, 0));
+  publish_runs();
 }
 
 void WriteBuffer::begin_flush(RunList& runs) {
@@ -147,6 +171,7 @@ void WriteBuffer::finish_flush() {
   const std::lock_guard lock(run_mutex_);
   runs_.erase(runs_.begin(), runs_.begin() + std::exchange(pinned_run_count_, 0));
   flushed_bytes_ = flushing_end_offset_;
+  publish_runs();
 }
 
 std::size_t WriteBuffer::get_unflushed_bytes() const {
@@ -169,6 +194,7 @@ void WriteBuffer::sort_new_writes() {
     runs_.pop_back();
     runs_.back() = merge_sorted_runs(pair);
   }
+  publish_runs();
 }
 
 }  // namespace interlock::storage

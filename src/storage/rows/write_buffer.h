@@ -28,6 +28,10 @@ class WriteBuffer final : public Layer {
 
   std::size_t get_free_bytes() const { return cache_offset_ - written_bytes_; }
 
+  std::size_t get_written_bytes() const { return written_bytes_; }
+  // True if `key` was written after get_written_bytes() returned `offset`. Excluded as find_rows().
+  bool has_write_after(const HashedKey& key, std::size_t offset);
+
   // `writes` are all those of `batch`, and include no erase_range. `batch` must fit.
   void append_batch(std::string_view batch, std::span<const kv::Write> writes);
   // Records what an older layer or RocksDB holds for `key`, unless this layer knows the key. The
@@ -36,10 +40,12 @@ class WriteBuffer final : public Layer {
 
   void find_rows(std::span<Lookup> lookups) override;
   void collect_runs(RunList& runs) override;
+  PinnedWrites pin_writes() override;
   void merge_runs() override;
   void begin_flush(RunList& runs) override;
   void finish_flush() override;
   std::size_t get_unflushed_bytes() const override;
+  std::size_t get_capacity() const override { return capacity_; }
   bool is_cache() const override { return true; }
 
  private:
@@ -81,7 +87,9 @@ class WriteBuffer final : public Layer {
   void prefetch_rows(std::span<const Lookup> lookups);
   std::uint32_t copy_to_cache(std::string_view bytes);
   void sort_new_writes();
+  void publish_runs();
 
+  const std::size_t capacity_;
   const std::unique_ptr<char[]> arena_;  // Its pages take memory only once they are written.
   std::atomic<std::size_t> written_bytes_ = 0;
   std::atomic<std::size_t> flushed_bytes_ = 0;
@@ -94,6 +102,11 @@ class WriteBuffer final : public Layer {
   std::size_t sorted_bytes_ = 0;
   std::size_t pinned_run_count_ = 0;  // The oldest runs, which the flush thread is reading.
   std::size_t flushing_end_offset_ = 0;
+
+  // Copies of runs_ and sorted_bytes_ for pin_writes(). run_mutex_ is held while sorting.
+  std::mutex published_mutex_;
+  RunList published_runs_;  // Newest first.
+  std::size_t published_sorted_bytes_ = 0;
 };
 
 }  // namespace interlock::storage

@@ -49,6 +49,7 @@ class TestDisk final : public LogStore, public kv::RowStore {
   std::unique_ptr<kv::SnapshotWriter> receive_snapshot() override;
 
   // Raft reads no rows.
+  std::shared_ptr<const kv::PinnedRows> pin_rows() override { return nullptr; }
   bool read_row(std::string_view, std::string&) const override { return false; }
   void scan_rows(const kv::KeyRange&, kv::ScanOrder, kv::RowVisitor) const override {}
   void scan_partitions(const kv::KeyRange&, std::size_t, kv::PartitionVisitor) const override {}

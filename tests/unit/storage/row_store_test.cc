@@ -38,7 +38,7 @@ std::string make_puts(std::uint64_t first_number, std::uint64_t count, std::stri
   return batch;
 }
 
-Rows scan_rows(const kv::RowStore& store, const kv::KeyRange& range,
+Rows scan_rows(const kv::RowReader& store, const kv::KeyRange& range,
                kv::ScanOrder order = kv::ScanOrder::ascending, std::size_t limit = SIZE_MAX) {
   Rows rows;
   store.scan_rows(range, order, [&](std::string_view key, std::string_view row) {
@@ -70,6 +70,76 @@ class RowStoreTest : public StorageFixture {
     }
   }
 };
+
+TEST_F(RowStoreTest, PinnedRowsIgnoreLaterWritesAndFlushes) {
+  constexpr std::uint64_t key_count = 3000;
+  using Model = std::map<std::string, std::string>;
+  Random random(1);
+  Model current;
+  auto store = open_store();
+  std::vector<std::pair<std::shared_ptr<const kv::PinnedRows>, Model>> pins(8);
+  for (std::uint64_t step = 1; step <= 2000; ++step) {
+    std::string batch;
+    const std::uint64_t write_count = random.draw_chance(0.005) ? 4000 : random.draw_below(20);
+    for (std::uint64_t index = 0; index < write_count; ++index) {
+      const std::string key = make_key(random.draw_below(random.draw_chance(0.3) ? 10 : key_count));
+      if (random.draw_chance(0.2)) {
+        kv::append_write(batch, {kv::WriteKind::erase, key});
+        current.erase(key);
+      } else {
+        current[key] = std::string(random.draw_below(400), static_cast<char>(random.draw_bits()));
+        kv::append_write(batch, {kv::WriteKind::put, key, current[key]});
+      }
+    }
+    store->apply_writes(batch);
+    if (step % 400 == 0) save_checkpoint(*store, step);
+    auto& [pinned, expected] = pins[random.draw_below(1 + random.draw_below(pins.size()))];
+    if (!pinned || random.draw_chance(0.05))
+      std::tie(pinned, expected) = std::pair(store->pin_rows(), current);
+
+    const std::uint64_t first = random.draw_below(random.draw_chance(0.5) ? 10 : key_count);
+    const kv::KeyRange range{make_key(first), make_key(first + 50)};
+    ASSERT_EQ(scan_rows(*pinned, range),
+              Rows(expected.lower_bound(range.begin), expected.lower_bound(range.end)));
+    std::string row;
+    ASSERT_EQ(pinned->read_row(range.begin, row), expected.contains(range.begin));
+    if (expected.contains(range.begin)) {
+      ASSERT_EQ(row, expected.at(range.begin));
+    }
+  }
+}
+
+TEST_F(RowStoreTest, PinnedRowsIgnoreFilesThatOverlapNoRow) {
+  auto store = open_store();
+  store->apply_writes(make_puts(0, 10, "old") + make_puts(900, 10, "old"));
+  save_checkpoint(*store, 1);
+  const Rows expected = scan_rows(*store, all_keys);
+  const std::shared_ptr<const kv::PinnedRows> pinned = store->pin_rows();
+  for (const std::uint64_t first_number : {100, 2000, 105}) {
+    store->apply_writes(make_puts(first_number, 10, "new"));
+    save_checkpoint(*store, 2);
+  }
+  std::string row;
+  EXPECT_FALSE(pinned->read_row(make_key(2000), row));
+  EXPECT_EQ(scan_rows(*pinned, all_keys), expected);
+  EXPECT_EQ(scan_rows(*pinned, all_keys, kv::ScanOrder::descending),
+            Rows(expected.rbegin(), expected.rend()));
+}
+
+TEST_F(RowStoreTest, PinnedRowsRefuseARangeThatWasErased) {
+  auto store = open_store();
+  store->apply_writes(make_puts(0, 2000, "row"));
+  save_checkpoint(*store, 1);
+  const std::shared_ptr<const kv::PinnedRows> pinned = store->pin_rows();
+  std::string batch;
+  kv::append_write(batch, {kv::WriteKind::erase_range, make_key(0), make_key(1000)});
+  store->apply_writes(batch);
+  save_checkpoint(*store, 2);
+  std::string row;
+  EXPECT_THROW(pinned->read_row(make_key(5), row), Error);
+  EXPECT_THROW(scan_rows(*pinned, all_keys), Error);
+  EXPECT_EQ(scan_rows(*pinned, {make_key(1000), make_key(2000)}).size(), 1000);
+}
 
 TEST_F(RowStoreTest, MatchesModel) {
   constexpr std::uint64_t key_count = 3000;

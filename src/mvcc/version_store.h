@@ -1,0 +1,136 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "kv/row_store.h"
+#include "mvcc/snapshot.h"
+
+namespace interlock::mvcc {
+
+struct VersionStoreOptions {
+  // The interval between two bases. A read merges the versions that follow its base.
+  Duration base_interval = 100ms;
+  // Any timestamp of this age can be read, unless the versions since then exceed the bytes.
+  Duration retention = 10s;
+  std::size_t max_recent_bytes = std::size_t{256} << 20;
+  // A held timestamp stays readable for this long after it was last named. The oldest holds end
+  // early if all of them keep more bytes alive.
+  Duration hold_duration = 15s;
+  std::size_t max_held_bytes = std::size_t{1} << 30;
+};
+
+// Applies one site's prepares and commits to a row store, and reads that store at a timestamp; see
+// docs/snapshots.md. The store keeps only current rows. This class pins it at intervals, and keeps
+// the write sets that follow each pin, so a write costs neither a read nor an index update.
+// Not thread-safe. Reads no clock.
+class VersionStore {
+ public:
+  using PrepareMap = absl::flat_hash_map<TransactionId, std::shared_ptr<const WriteSet>>;
+
+  explicit VersionStore(kv::RowStore& rows, const VersionStoreOptions& options = {})
+      : rows_(rows), options_(options) {}
+
+  // The records of one log entry, in order, followed by finish_entry().
+  void add_prepare(TransactionId id, LogicalTime vote, kv::SealedWrites sealed);
+  void abort_prepared(TransactionId id);
+  // `counter_writes` is a write batch with the rows of the transaction's reservations.
+  void commit_prepared(TransactionId id, LogicalTime timestamp, std::string_view counter_writes);
+  // For a commit record, whose `sealed.writes` includes the rows of its reservations.
+  void commit_writes(TransactionId id, LogicalTime timestamp, kv::SealedWrites sealed);
+  // `closed_timestamp` is 0 if the entry has none.
+  void finish_entry(LogicalTime closed_timestamp, std::span<const std::uint64_t> held_timestamps,
+                    TimePoint now);
+
+  // Makes every timestamp below `timestamp` unreadable. Call it with an upper bound after a commit
+  // whose timestamp is unknown.
+  void discard_history(LogicalTime timestamp);
+  // Forgets everything, when the store's rows are replaced by ones with no commit above
+  // `timestamp`.
+  void reset(LogicalTime timestamp);
+  // Makes reads possible. Call it once the store has no write that this object has not seen: after
+  // a crash it may be ahead of the log's replay.
+  void start_history(TimePoint now);
+  bool has_started() const { return has_started_; }
+
+  // Every transaction with a timestamp up to this has its prepare or its commit applied.
+  LogicalTime get_closed_timestamp() const { return closed_timestamp_; }
+  // No read at or below the result meets an undecided prepare. Linear in the prepares.
+  LogicalTime get_resolved_timestamp() const;
+  // No applied commit has a later timestamp.
+  LogicalTime get_max_timestamp() const { return max_timestamp_; }
+  // Every timestamp from this on can be read, once it is closed.
+  LogicalTime get_oldest_timestamp() const {
+    return epochs_.empty() ? max_timestamp_ : epochs_.front().max_timestamp;
+  }
+  const PrepareMap& get_prepares() const { return prepares_; }
+
+  // The caller knows that point.timestamp is closed, and that every transaction with a vote up to
+  // point.observed_clock is applied. Returns null if the versions that it needs are gone.
+  std::unique_ptr<Snapshot> create_snapshot(const ReadPoint& point,
+                                            const kv::OperationExecutor& executor) const;
+  // As create_snapshot(), but live. Returns null if decoding its conflicts could take long.
+  std::unique_ptr<Snapshot> create_live_snapshot(const ReadPoint& point,
+                                                 const kv::OperationExecutor& executor) const;
+
+  // Returns discarded objects that may take long to free, for another thread.
+  std::vector<std::shared_ptr<const void>> take_garbage();
+
+ private:
+  // A base, and the batches that were applied after it.
+  struct History {
+    std::shared_ptr<const kv::PinnedRows> base;
+    BatchList batches;
+  };
+  // Its batches end at the next epoch's base.
+  struct Epoch : History {
+    LogicalTime max_timestamp = 0;      // Of the commits in the base.
+    LogicalTime min_vote = UINT64_MAX;  // Of the batches.
+    std::size_t byte_count = 0;
+    TimePoint start_time;
+  };
+  // It has only the batches with a vote up to the held timestamp.
+  struct Hold : History {
+    TimePoint expiry;
+  };
+
+  void add_version(std::shared_ptr<const WriteSet> writes, LogicalTime timestamp);
+  void add_batch(const std::shared_ptr<const VersionBatch>& batch);
+  void start_epoch(TimePoint now);
+  void drop_oldest_epoch();
+  // Returns the newest base without a commit above `timestamp`, and the later batches with a vote
+  // up to `max_vote`. Requires timestamp >= get_oldest_timestamp().
+  History find_history(LogicalTime timestamp, LogicalTime max_vote) const;
+  std::vector<Version> list_prepares(const ReadPoint& point) const;
+  void update_holds(std::span<const std::uint64_t> timestamps, TimePoint now);
+  void discard(History history);
+
+  kv::RowStore& rows_;
+  const VersionStoreOptions options_;
+  PrepareMap prepares_;
+  LogicalTime closed_timestamp_ = 0;
+  LogicalTime max_timestamp_ = 0;
+
+  // Of the current entry.
+  std::string entry_writes_;
+  VersionBatch entry_batch_;
+
+  bool has_started_ = false;
+  std::deque<Epoch> epochs_;  // Oldest first.
+  std::size_t recent_bytes_ = 0;
+  absl::btree_map<LogicalTime, Hold> holds_;
+  std::vector<std::shared_ptr<const void>> garbage_;
+};
+
+}  // namespace interlock::mvcc

@@ -1,0 +1,131 @@
+#include "storage/rows/pinned_layers.h"
+
+#include <algorithm>
+#include <mutex>
+#include <utility>
+#include <vector>
+
+#include "base/error.h"
+#include "storage/rows/parallel_scan.h"
+
+namespace interlock::storage {
+namespace {
+
+// The unflushed writes of a stack at one instant, above a snapshot of its database. Most pins are
+// never read, so the first read does the sorting.
+class PinnedLayers final : public kv::PinnedRows {
+ public:
+  PinnedLayers(LayerStack& stack, std::size_t scan_thread_count)
+      : stack_(stack),
+        scan_thread_count_(scan_thread_count),
+        position_(stack.get_write_position()) {
+    // In the order of Version::collect_runs(), so that a concurrent flush hides no write.
+    const std::shared_ptr<const Version> version = stack.get_version();
+    for (const std::shared_ptr<Layer>& layer : version->layers) {
+      PinnedWrites writes = layer->pin_writes();
+      if (layer == position_.buffer || !writes.unsorted_batch.empty() || !writes.runs.empty()) {
+        layers_.emplace_back(layer, std::move(writes));
+      }
+    }
+    database_ = version->database;
+    snapshot_ = database_->get_snapshot();
+  }
+
+  bool read_row(std::string_view key, std::string& row) const override {
+    bool is_present = false;
+    read_rows({&key, 1}, [&](std::string_view, std::optional<std::string_view> found_row) {
+      is_present = found_row.has_value();
+      if (is_present) row = *found_row;
+      return true;
+    });
+    return is_present;
+  }
+
+  // Only the stack has a hash index and a row cache, and most rows are still the same there.
+  void read_rows(std::span<const std::string_view> keys, kv::LookupVisitor visitor) const override {
+    std::string stored_row;
+    const auto visit_pinned_row = [&](std::string_view key) {
+      return visitor(key, find_pinned_row(key, stored_row));
+    };
+    if (stack_.get_write_position().buffer != position_.buffer) {
+      std::ranges::find_if_not(keys, visit_pinned_row);
+      return;
+    }
+    stack_.read_rows(keys, [&](std::string_view key, std::optional<std::string_view> row) {
+      return stack_.has_write_after(key, position_) ? visit_pinned_row(key) : visitor(key, row);
+    });
+  }
+
+  void scan_rows(const kv::KeyRange& range, kv::ScanOrder order,
+                 kv::RowVisitor visitor) const override {
+    database_->scan_rows(get_runs(), range, order, visitor, snapshot_.get());
+    check_not_erased(range.begin, range.end);
+  }
+
+  void scan_partitions(const kv::KeyRange& range, std::size_t partition_count,
+                       kv::PartitionVisitor visitor) const override {
+    scan_in_parallel(*this, *database_, range, {partition_count, scan_thread_count_}, visitor);
+  }
+
+  void visit_memory_blocks(
+      absl::FunctionRef<void(const void*, std::size_t)> visitor) const override {
+    for (const auto& [layer, writes] : layers_) {
+      visitor(layer.get(), layer->get_capacity());
+      for (const auto& run : writes.runs)
+        visitor(run.get(), run->writes.size() * sizeof(kv::Write));
+    }
+  }
+
+ private:
+  const RunList& get_runs() const {
+    std::call_once(sort_flag_, [this] {
+      for (const auto& [layer, writes] : layers_) {
+        if (!writes.unsorted_batch.empty()) runs_.push_back(sort_batch(writes.unsorted_batch));
+        runs_.insert(runs_.end(), writes.runs.begin(), writes.runs.end());
+      }
+      // Leaves the next pins less to sort, and fewer runs.
+      stack_.get_version_for_scan()->collect_runs();
+    });
+    return runs_;
+  }
+
+  // The result may point into `stored_row`.
+  std::optional<std::string_view> find_pinned_row(std::string_view key,
+                                                  std::string& stored_row) const {
+    for (const auto& run : get_runs()) {
+      const auto write = std::ranges::lower_bound(run->writes, key, std::less(), &kv::Write::key);
+      if (write != run->writes.end() && write->key == key) {
+        return write->kind == kv::WriteKind::put ? std::optional(write->value) : std::nullopt;
+      }
+      if (run->is_in_erased_range(key)) return std::nullopt;
+    }
+    const bool is_present = database_->read_row(key, stored_row, snapshot_.get());
+    check_not_erased(key, key);
+    return is_present ? std::optional<std::string_view>(stored_row) : std::nullopt;
+  }
+
+  void check_not_erased(std::string_view begin, std::string_view end) const {
+    if (!snapshot_->has_lost_rows(begin, end)) return;
+    throw Error(error_code::serialization_failure,
+                "a table or an index was truncated or dropped after the transaction's snapshot");
+  }
+
+  LayerStack& stack_;
+  const std::size_t scan_thread_count_;
+  const WritePosition position_;
+  std::vector<std::pair<std::shared_ptr<Layer>, PinnedWrites>> layers_;  // Newest first.
+  std::shared_ptr<Database> database_;
+  std::shared_ptr<const DatabaseSnapshot> snapshot_;
+
+  mutable std::once_flag sort_flag_;
+  mutable RunList runs_;
+};
+
+}  // namespace
+
+std::shared_ptr<const kv::PinnedRows> pin_layer_stack(LayerStack& stack,
+                                                      std::size_t scan_thread_count) {
+  return std::make_shared<PinnedLayers>(stack, scan_thread_count);
+}
+
+}  // namespace interlock::storage
