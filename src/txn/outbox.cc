@@ -6,20 +6,23 @@ bool Outbox::take_messages(
     SiteMask sites, TimePoint now,
     absl::FunctionRef<void(SiteId, proto::SiteMessage, bool is_bulk)> consume) {
   bool has_taken = false;
-  for (SiteId site = 1; site < messages_.size(); ++site) {
-    if ((sites & get_site_bit(site)) == 0 || send_times_[site] > now) continue;
-    send_times_[site] = TimePoint::max();
-    has_taken = true;
-    consume(site, std::exchange(messages_[site], {}), false);
-  }
-  if (bulk_messages_.empty()) return has_taken;
-  for (auto& [site, message] : std::exchange(bulk_messages_, {})) {
-    if ((sites & get_site_bit(site)) == 0) {
-      bulk_messages_.emplace_back(site, std::move(message));
+  // They precede the open messages, and `consume` may add more.
+  for (std::size_t count = complete_messages_.size(); count > 0; --count) {
+    CompleteMessage complete = std::move(complete_messages_.front());
+    complete_messages_.pop_front();
+    if ((sites & get_site_bit(complete.site)) == 0) {
+      complete_messages_.push_back(std::move(complete));
       continue;
     }
     has_taken = true;
-    consume(site, std::move(message), true);
+    consume(complete.site, std::move(complete.message), complete.is_bulk);
+  }
+  for (SiteId site = 1; site < messages_.size(); ++site) {
+    if ((sites & get_site_bit(site)) == 0 || send_times_[site] > now) continue;
+    send_times_[site] = TimePoint::max();
+    byte_counts_[site] = 0;
+    has_taken = true;
+    consume(site, std::exchange(messages_[site], {}), false);
   }
   return has_taken;
 }

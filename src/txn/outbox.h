@@ -18,15 +18,20 @@ namespace interlock::txn {
 class Outbox {
  public:
   explicit Outbox(SiteId site_count)
-      : messages_(site_count + 1), send_times_(site_count + 1, TimePoint::max()) {}
+      : messages_(site_count + 1),
+        byte_counts_(site_count + 1),
+        send_times_(site_count + 1, TimePoint::max()) {}
 
   // Returns the message to add to. A body of more than max_control_bytes gets its own message.
   // A `send_time` in the future lets the body wait until then for another that is due earlier.
   proto::SiteMessage& get_message(SiteId site, std::size_t byte_count = 0,
                                   TimePoint send_time = TimePoint::min()) {
-    if (byte_count > max_control_bytes) {
-      return bulk_messages_.emplace_back(site, proto::SiteMessage()).second;
+    if (byte_count > max_control_bytes) return complete_messages_.emplace_back(site, true).message;
+    if (byte_counts_[site] > max_message_bytes) {
+      complete_messages_.emplace_back(site, false, std::exchange(messages_[site], {}));
+      byte_counts_[site] = 0;
     }
+    byte_counts_[site] += byte_count;
     send_times_[site] = std::min(send_times_[site], send_time);
     return messages_[site];
   }
@@ -36,13 +41,23 @@ class Outbox {
                      absl::FunctionRef<void(SiteId, proto::SiteMessage, bool is_bulk)> consume);
 
   TimePoint get_next_deadline() const {
-    return bulk_messages_.empty() ? std::ranges::min(send_times_) : TimePoint::min();
+    return complete_messages_.empty() ? std::ranges::min(send_times_) : TimePoint::min();
   }
 
  private:
+  // Thousands of bodies in one turn could otherwise exceed what the network accepts.
+  static constexpr std::size_t max_message_bytes = std::size_t{4} << 20;
+
+  struct CompleteMessage {
+    SiteId site;
+    bool is_bulk;
+    proto::SiteMessage message;
+  };
+
   std::vector<proto::SiteMessage> messages_;  // By SiteId.
+  std::vector<std::size_t> byte_counts_;      // By SiteId.
   std::vector<TimePoint> send_times_;         // By SiteId.
-  std::deque<std::pair<SiteId, proto::SiteMessage>> bulk_messages_;
+  std::deque<CompleteMessage> complete_messages_;
 };
 
 }  // namespace interlock::txn

@@ -5,30 +5,50 @@
 #include <algorithm>
 
 #include "base/ascii.h"
+#include "kv/write_batch.h"
 
 namespace interlock::txn {
+namespace {
+
+// Past this count, locks cover key prefixes, whose lengths fall with each further step of locks.
+constexpr std::size_t max_exact_lock_count = 32768;
+constexpr std::size_t widening_step_lock_count = 8192;
+
+// Extends `range` to all keys that differ from its bounds only in about `suffix_size` last bytes.
+void widen_range(proto::Lock& range, std::size_t suffix_size) {
+  std::string& begin = *range.mutable_key();
+  std::string& end = *range.mutable_end_key();
+  const std::size_t prefix_size =
+      std::max(kv::key_space_size, begin.size() - std::min(begin.size(), suffix_size));
+  if (begin.size() > prefix_size) begin.resize(prefix_size);
+  if (end.size() <= prefix_size) return;
+  end.resize(prefix_size);
+  end.erase(end.find_last_not_of('\xff') + 1);  // No key starts with that byte.
+  ++end.back();
+}
+
+}  // namespace
 
 void HeldLocks::add_lock(std::string_view key, std::string_view end_key, kv::Access access) {
   if (end_key.empty()) {
     kv::Access& held = keys_[to_absl(key)];
     held = std::max(held, access);
   } else {
-    ranges_.emplace_back(kv::KeyRange{std::string(key), std::string(end_key)}, access);
+    ++range_count_;
+    ranges_.add_range(key, end_key);
+    if (access == kv::Access::exclusive) exclusive_ranges_.add_range(key, end_key);
   }
 }
 
 bool HeldLocks::covers_key(std::string_view key, kv::Access access) const {
   const auto found = keys_.find(to_absl(key));
   if (found != keys_.end() && found->second >= access) return true;
-  return std::ranges::any_of(
-      ranges_, [&](const auto& held) { return held.second >= access && held.first.contains(key); });
+  return range_count_ > 0 && get_ranges(access).contains_key(key);
 }
 
 bool HeldLocks::covers_range(std::string_view begin, std::string_view end,
                              kv::Access access) const {
-  return begin >= end || std::ranges::any_of(ranges_, [&](const auto& held) {
-           return held.second >= access && held.first.begin <= begin && end <= held.first.end;
-         });
+  return begin >= end || get_ranges(access).contains_range(begin, end);
 }
 
 void escalate_locks(std::vector<proto::Lock>& locks) {
@@ -46,6 +66,44 @@ void escalate_locks(std::vector<proto::Lock>& locks) {
   }
   locks.clear();
   for (auto& [key_space, span] : spans) locks.push_back(std::move(span));
+}
+
+void coarsen_locks(const HeldLocks& held, std::vector<proto::Lock>& locks) {
+  std::erase_if(locks, [&](const proto::Lock& lock) {
+    const kv::Access access = lock.is_exclusive() ? kv::Access::exclusive : kv::Access::shared;
+    return lock.end_key().empty() ? held.covers_key(lock.key(), access)
+                                  : held.covers_range(lock.key(), lock.end_key(), access);
+  });
+  escalate_locks(locks);
+  if (held.size() < max_exact_lock_count) return;
+  const std::size_t step = (held.size() - max_exact_lock_count) / widening_step_lock_count;
+  for (proto::Lock& lock : locks)
+    widen_range(lock, std::size_t{1} << std::min<std::size_t>(step, 16));
+}
+
+void visit_write_locks(
+    std::string_view writes, std::size_t max_lock_count,
+    absl::FunctionRef<void(std::string_view key, std::string_view end_key)> visitor) {
+  std::size_t write_count = 0;
+  kv::visit_writes(writes, [&](const kv::Write&) { ++write_count; });
+  const std::size_t max_group_size = (write_count + max_lock_count - 1) / max_lock_count;
+  std::string_view first_key;
+  std::string_view last_key;
+  std::size_t group_size = 0;
+  const auto finish_group = [&] {
+    if (group_size > 0) visitor(first_key, group_size == 1 ? "" : std::string(last_key) + '\0');
+    group_size = 0;
+  };
+  kv::visit_writes(writes, [&](const kv::Write& write) {
+    if (write.kind == kv::WriteKind::erase_range) return;
+    if (group_size == max_group_size || write.key <= last_key ||
+        write.key.substr(0, kv::key_space_size) != first_key.substr(0, kv::key_space_size)) {
+      finish_group();
+    }
+    if (group_size++ == 0) first_key = write.key;
+    last_key = write.key;
+  });
+  finish_group();
 }
 
 }  // namespace interlock::txn

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstddef>
 #include <string>
@@ -10,6 +11,7 @@
 #include "kv/key_range.h"
 #include "kv/operation_executor.h"
 #include "proto/operation.pb.h"
+#include "txn/participant/range_set.h"
 
 namespace interlock::txn {
 
@@ -26,14 +28,33 @@ class HeldLocks {
   bool covers_key(std::string_view key, kv::Access access) const;
   bool covers_range(std::string_view begin, std::string_view end, kv::Access access) const;
 
-  std::size_t size() const { return keys_.size() + ranges_.size(); }
+  std::size_t size() const { return keys_.size() + range_count_; }
 
  private:
+  const RangeSet& get_ranges(kv::Access access) const {
+    return access == kv::Access::exclusive ? exclusive_ranges_ : ranges_;
+  }
+
   absl::flat_hash_map<std::string, kv::Access> keys_;
-  std::vector<std::pair<kv::KeyRange, kv::Access>> ranges_;
+  RangeSet ranges_;  // In either mode.
+  RangeSet exclusive_ranges_;
+  std::size_t range_count_ = 0;
 };
 
 // Replaces `locks` by one range for each key space, in the strongest mode requested there.
 void escalate_locks(std::vector<proto::Lock>& locks);
+
+// Prepares `locks` for a transaction that would exceed max_row_lock_count with them: drops those
+// that `held` covers, and escalates the rest. The more it holds, the wider the resulting ranges
+// are, up to whole key spaces. That bounds its entries in the lock table, and so the time of their
+// release.
+void coarsen_locks(const HeldLocks& held, std::vector<proto::Lock>& locks);
+
+// Visits locks that cover the rows of `writes`, a write batch in key order: one for each row or, if
+// there are more than `max_lock_count`, about that many ranges. `end_key` is empty for a single
+// key.
+void visit_write_locks(
+    std::string_view writes, std::size_t max_lock_count,
+    absl::FunctionRef<void(std::string_view key, std::string_view end_key)> visitor);
 
 }  // namespace interlock::txn

@@ -16,7 +16,9 @@ void add_step(RoundProgress& round, const proto::Lock& lock) {
 }
 
 void add_owned_steps(Branch& branch, std::vector<proto::Lock> locks) {
-  if (branch.workspace->locks.size() + locks.size() > max_row_lock_count) escalate_locks(locks);
+  if (branch.workspace->locks.size() + locks.size() > max_row_lock_count) {
+    coarsen_locks(branch.workspace->locks, locks);
+  }
   branch.round->owned_locks = std::move(locks);
   for (const proto::Lock& lock : branch.round->owned_locks) add_step(*branch.round, lock);
 }

@@ -24,6 +24,13 @@ std::vector<std::pair<SiteId, int>> take_due_messages(Outbox& outbox, TimePoint 
   return messages;
 }
 
+TEST(Outbox, ManyBodiesAreSplitIntoBoundedMessages) {
+  Outbox outbox(3);
+  for (int count = 0; count < 140; ++count) outbox.get_message(2, max_control_bytes).add_executes();
+  EXPECT_THAT(take_due_messages(outbox, start_time),
+              ElementsAre(Pair(2, 65), Pair(2, 65), Pair(2, 10)));
+}
+
 TEST(Outbox, BodyWaitsUntilItsSendTime) {
   Outbox outbox(3);
   outbox.get_message(2, 0, start_time + 4ms).add_executes();
