@@ -15,11 +15,9 @@ namespace interlock {
 
 inline constexpr std::size_t max_message_bytes = std::numeric_limits<int>::max();
 
-// Appends the encoding of `message` to `output`. Throws Error, and leaves `output` unchanged, if
-// the encoding exceeds max_message_bytes.
+// As append_message(), if the caller has just obtained `byte_count` from message.ByteSizeLong().
 template <typename Message>
-void append_message(const Message& message, std::string& output) {
-  const std::size_t byte_count = message.ByteSizeLong();
+void append_measured_message(const Message& message, std::size_t byte_count, std::string& output) {
   if (byte_count > max_message_bytes) {
     throw_error(error_code::program_limit_exceeded,
                 "a message of type {} has {} bytes, and the limit is {}", message.GetTypeName(),
@@ -28,6 +26,13 @@ void append_message(const Message& message, std::string& output) {
   const std::size_t offset = output.size();
   output.resize(offset + byte_count);
   message.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(output.data() + offset));
+}
+
+// Appends the encoding of `message` to `output`. Throws Error, and leaves `output` unchanged, if
+// the encoding exceeds max_message_bytes.
+template <typename Message>
+void append_message(const Message& message, std::string& output) {
+  append_measured_message(message, message.ByteSizeLong(), output);
 }
 
 // As append_message(), into a new string.

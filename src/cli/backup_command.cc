@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/error.h"
+#include "base/serialization.h"
 #include "cli/backup/backup_directory.h"
 #include "cli/commands.h"
 #include "cli/common/parallel.h"
@@ -45,7 +46,7 @@ SiteFileSummary copy_site(const std::string& connection_string, SiteId site,
     if (text.empty()) break;
     std::string bytes;
     proto::BackupPage page;
-    if (!absl::Base64Unescape(text, &bytes) || !page.ParseFromString(bytes)) {
+    if (!absl::Base64Unescape(text, &bytes) || !parse_message(bytes, page)) {
       throw_error(error_code::protocol_violation, "page {} of site {} is malformed", page_index,
                   site);
     }

@@ -2,6 +2,7 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "base/big_endian.h"
 #include "base/check.h"
 
 namespace interlock::net {
@@ -16,18 +17,14 @@ std::size_t get_frame_size(std::string_view bytes) {
 
 }  // namespace
 
-char* append_frame(std::string& buffer, std::size_t payload_size) {
+void append_frame_header(std::string& buffer, std::size_t payload_size) {
   CHECK(payload_size <= max_payload_size);
-  const std::size_t offset = buffer.size();
-  buffer.resize(offset + frame_header_size + payload_size);
-  boost::endian::store_big_u32(reinterpret_cast<unsigned char*>(&buffer[offset]),
-                               static_cast<std::uint32_t>(payload_size));
-  return buffer.data() + offset + frame_header_size;
+  append_big_endian(buffer, payload_size, frame_header_size);
 }
 
 void append_acknowledgement(std::string& buffer, std::uint64_t byte_count) {
-  char* payload = append_frame(buffer, sizeof(byte_count));
-  boost::endian::store_big_u64(reinterpret_cast<unsigned char*>(payload), byte_count);
+  append_frame_header(buffer, sizeof(byte_count));
+  append_big_endian(buffer, byte_count, sizeof(byte_count));
 }
 
 std::uint64_t decode_acknowledgement(std::string_view payload) {

@@ -11,10 +11,11 @@ namespace interlock::net {
 
 // A frame is its payload's size as a 32-bit big-endian integer, then the payload.
 inline constexpr std::size_t frame_header_size = 4;
-inline constexpr std::size_t max_payload_size = std::size_t{160} << 20;
+// Above the largest message: a commit record with 64 MiB each of writes and results, and overhead.
+inline constexpr std::size_t max_payload_size = std::size_t{256} << 20;
 
-// Appends a frame to `buffer`, and returns the `payload_size` bytes that the caller must fill.
-char* append_frame(std::string& buffer, std::size_t payload_size);
+// The caller appends `payload_size` bytes next.
+void append_frame_header(std::string& buffer, std::size_t payload_size);
 
 // The only frame from the receiver of a stream: how many bytes of frames it has received, as a
 // 64-bit big-endian integer. A payload of another size decodes to 0.

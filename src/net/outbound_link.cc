@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/serialization.h"
 #include "net/framing.h"
 
 namespace interlock::net {
@@ -9,6 +10,10 @@ namespace {
 
 // Further messages are dropped while this much is unsent.
 constexpr std::size_t max_queued_bytes = std::size_t{96} << 20;
+// The backlog is encoded while less than this is unsent.
+constexpr std::size_t backlog_window_bytes = std::size_t{4} << 20;
+// Senders apply backpressure well below this; it bounds the memory if a peer reads very slowly.
+constexpr std::size_t max_backlog_bytes = std::size_t{4} << 30;
 constexpr Duration acknowledgement_timeout = 1500ms;
 constexpr Duration connect_timeout = 3s;
 constexpr Duration attempt_interval = 400ms;
@@ -38,6 +43,8 @@ class OutboundLink::Connection final : public StreamHandler {
   std::size_t get_queued_byte_count() const {
     return waiting_frames_.size() + stream_.get_unsent_byte_count();
   }
+
+  Stream& get_stream() { return stream_; }
 
   std::string take_waiting_frames() { return std::exchange(waiting_frames_, {}); }
 
@@ -69,6 +76,8 @@ class OutboundLink::Connection final : public StreamHandler {
     }
   }
 
+  void handle_output_drained() override { link_.send_backlog(); }
+
   void handle_closed(std::string_view reason) override { link_.remove_connection(*this, reason); }
 
  private:
@@ -94,13 +103,39 @@ std::size_t OutboundLink::send_message(const google::protobuf::MessageLite& mess
 
   std::string& buffer =
       is_established_ ? connections_.front().prepare_output(frame_size) : waiting_frames_;
-  message.SerializeWithCachedSizesToArray(
-      reinterpret_cast<std::uint8_t*>(append_frame(buffer, payload_size)));
+  append_frame_header(buffer, payload_size);
+  append_measured_message(message, payload_size, buffer);
   if (!is_established_) {
     last_waiting_frame_time_ = read_clock();
     if (last_waiting_frame_time_ >= next_attempt_time_) start_attempt(last_waiting_frame_time_);
   }
   return frame_size;
+}
+
+std::size_t OutboundLink::queue_message(std::unique_ptr<google::protobuf::MessageLite> message) {
+  const std::size_t payload_size = message->ByteSizeLong();
+  if (payload_size > max_payload_size || backlog_byte_count_ >= max_backlog_bytes) return 0;
+  backlog_byte_count_ += payload_size;
+  backlog_.push_back(std::move(message));
+  send_backlog();
+  return frame_header_size + payload_size;
+}
+
+void OutboundLink::send_backlog() {
+  while (!backlog_.empty() && get_queued_byte_count() < backlog_window_bytes) {
+    backlog_byte_count_ -= send_message(*backlog_.front()) - frame_header_size;
+    backlog_.pop_front();
+  }
+  if (!backlog_.empty() && is_established_)
+    connections_.front().get_stream().request_drain_notification();
+}
+
+LinkCounters OutboundLink::read_counters() {
+  if (!is_established_) return last_counters_;
+  const LinkCounters counters =
+      earlier_counters_ + connections_.front().get_stream().get_link_counters();
+  if (counters.sent_segment_count > last_counters_.sent_segment_count) last_counters_ = counters;
+  return last_counters_;
 }
 
 void OutboundLink::run_timers(TimePoint now) {
@@ -131,6 +166,8 @@ void OutboundLink::adopt_connection(Connection& connection) {
   send_frames(std::exchange(waiting_frames_, {}));
   connections_.remove_if([&](const Connection& other) { return &other != &connection; });
   is_established_ = true;
+  earlier_counters_ = last_counters_;
+  send_backlog();
 }
 
 void OutboundLink::remove_connection(Connection& connection, std::string_view reason) {
@@ -140,6 +177,8 @@ void OutboundLink::remove_connection(Connection& connection, std::string_view re
   }
   connections_.remove_if([&](const Connection& other) { return &other == &connection; });
   is_established_ = false;
+  backlog_.clear();
+  backlog_byte_count_ = 0;
   if (connections_.empty()) next_attempt_time_ = read_clock() + retry_interval;
 }
 

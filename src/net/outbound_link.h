@@ -3,6 +3,7 @@
 #include <google/protobuf/message_lite.h>
 
 #include <cstdint>
+#include <deque>
 #include <list>
 #include <memory>
 #include <string>
@@ -34,6 +35,15 @@ class OutboundLink {
 
   // Returns the size of the queued frame, or 0 if `message` was dropped.
   std::size_t send_message(const google::protobuf::MessageLite& message);
+  // As send_message(), for large messages. They wait for earlier ones without being encoded, so a
+  // backlog costs no copy and each turn encodes few bytes. They are dropped if the connection
+  // fails.
+  std::size_t queue_message(std::unique_ptr<google::protobuf::MessageLite> message);
+  std::size_t get_backlog_byte_count() const {
+    return backlog_byte_count_ + get_queued_byte_count();
+  }
+  // Totals over all of the link's connections, except the most recent segments of one that failed.
+  LinkCounters read_counters();
   // Call it about every 100 ms.
   void run_timers(TimePoint now);
 
@@ -41,6 +51,7 @@ class OutboundLink {
   class Connection;
 
   std::size_t get_queued_byte_count() const;
+  void send_backlog();
   void start_attempt(TimePoint now);
   void adopt_connection(Connection& connection);
   void remove_connection(Connection& connection, std::string_view reason);
@@ -57,6 +68,10 @@ class OutboundLink {
   std::string waiting_frames_;
   TimePoint next_attempt_time_;
   TimePoint last_waiting_frame_time_;
+  std::deque<std::unique_ptr<google::protobuf::MessageLite>> backlog_;
+  std::size_t backlog_byte_count_ = 0;
+  LinkCounters earlier_counters_;  // Of the connections before the established one.
+  LinkCounters last_counters_;
 };
 
 }  // namespace interlock::net

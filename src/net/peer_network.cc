@@ -103,12 +103,11 @@ PeerNetwork::PeerNetwork(EventLoop& loop, TlsContext tls, PeerNetworkOptions opt
 
 PeerNetwork::~PeerNetwork() = default;
 
-void PeerNetwork::send_message(NodeAddress destination, std::uint8_t stream_index,
-                               const google::protobuf::MessageLite& message) {
+OutboundLink* PeerNetwork::open_link(NodeAddress destination, std::uint8_t stream_index) {
   auto link = links_.find({destination, stream_index});
   if (link == links_.end()) {
     const auto peer = options_.peers.find(destination);
-    if (peer == options_.peers.end()) return;
+    if (peer == options_.peers.end()) return nullptr;
     LinkOptions options{
         .preamble = {options_.address, destination, stream_index},
         .endpoint = peer->second,
@@ -121,9 +120,35 @@ void PeerNetwork::send_message(NodeAddress destination, std::uint8_t stream_inde
                             std::make_unique<OutboundLink>(loop_, tls_, std::move(options)))
                .first;
   }
-  const std::size_t size = link->second->send_message(message);
-  ++(size > 0 ? counters_.sent_messages : counters_.overflow_messages);
-  counters_.sent_bytes += size;
+  return link->second.get();
+}
+
+void PeerNetwork::count_sent_frame(std::size_t frame_size) {
+  ++(frame_size > 0 ? counters_.sent_messages : counters_.overflow_messages);
+  counters_.sent_bytes += frame_size;
+}
+
+void PeerNetwork::send_message(NodeAddress destination, std::uint8_t stream_index,
+                               const google::protobuf::MessageLite& message) {
+  if (OutboundLink* link = open_link(destination, stream_index))
+    count_sent_frame(link->send_message(message));
+}
+
+void PeerNetwork::queue_message(NodeAddress destination, std::uint8_t stream_index,
+                                std::unique_ptr<google::protobuf::MessageLite> message) {
+  if (OutboundLink* link = open_link(destination, stream_index))
+    count_sent_frame(link->queue_message(std::move(message)));
+}
+
+std::size_t PeerNetwork::get_backlog_byte_count(NodeAddress destination,
+                                                std::uint8_t stream_index) const {
+  const auto link = links_.find({destination, stream_index});
+  return link == links_.end() ? 0 : link->second->get_backlog_byte_count();
+}
+
+LinkCounters PeerNetwork::read_link_counters(NodeAddress destination, std::uint8_t stream_index) {
+  const auto link = links_.find({destination, stream_index});
+  return link == links_.end() ? LinkCounters() : link->second->read_counters();
 }
 
 TimePoint PeerNetwork::run_timers(TimePoint now) {

@@ -53,6 +53,13 @@ class PeerNetwork {
   void send_message(NodeAddress destination, std::uint8_t stream_index,
                     const google::protobuf::MessageLite& message);
 
+  // As send_message(), for a stream of large messages; see OutboundLink::queue_message().
+  void queue_message(NodeAddress destination, std::uint8_t stream_index,
+                     std::unique_ptr<google::protobuf::MessageLite> message);
+  // Both return zeros for a stream that has not been used.
+  std::size_t get_backlog_byte_count(NodeAddress destination, std::uint8_t stream_index) const;
+  LinkCounters read_link_counters(NodeAddress destination, std::uint8_t stream_index);
+
   // Runs the timers that are due, and returns the next deadline.
   TimePoint run_timers(TimePoint now);
 
@@ -62,6 +69,9 @@ class PeerNetwork {
  private:
   class InboundConnection;
 
+  // Returns null if `destination` is not a peer.
+  OutboundLink* open_link(NodeAddress destination, std::uint8_t stream_index);
+  void count_sent_frame(std::size_t frame_size);
   void accept_connection(const AcceptedSocket& socket);
   void admit_connection(InboundConnection& connection);
   void reject_connection(InboundConnection& connection, std::string_view reason);

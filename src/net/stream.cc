@@ -13,6 +13,7 @@
 
 #include "base/error.h"
 #include "net/byte_queue.h"
+#include "net/tcp_statistics.h"
 
 namespace interlock::net {
 namespace asio = boost::asio;
@@ -99,6 +100,10 @@ class Stream::State : public std::enable_shared_from_this<State> {
 
   std::size_t get_unsent_byte_count() const {
     return unencrypted_.get_size() + unwritten_.get_size();
+  }
+
+  LinkCounters get_link_counters() {
+    return is_connected_ ? read_link_counters(socket_.native_handle()) : LinkCounters();
   }
 
   void request_drain_notification() {
@@ -300,6 +305,7 @@ Stream::~Stream() { state_->close(); }
 
 std::string& Stream::get_output_buffer() { return state_->get_output_buffer(); }
 std::size_t Stream::get_unsent_byte_count() const { return state_->get_unsent_byte_count(); }
+LinkCounters Stream::get_link_counters() const { return state_->get_link_counters(); }
 void Stream::request_drain_notification() { state_->request_drain_notification(); }
 void Stream::set_reading_paused(bool is_paused) { state_->set_reading_paused(is_paused); }
 std::string Stream::get_peer_identity() const { return state_->get_peer_identity(); }

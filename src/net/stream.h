@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/link_counters.h"
 #include "net/endpoint.h"
 #include "net/event_loop.h"
 #include "net/listener.h"
@@ -50,6 +51,7 @@ class Stream {
   // Returns the buffer of bytes to send. The caller may append to it until its next call.
   std::string& get_output_buffer();
   std::size_t get_unsent_byte_count() const;
+  LinkCounters get_link_counters() const;
   // Asks for one StreamHandler::handle_output_drained(), once all output is written.
   void request_drain_notification();
 

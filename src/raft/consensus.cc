@@ -254,6 +254,10 @@ void Consensus::become_leader(Quorum quorum) {
 
 void Consensus::advance() {
   follower_.advance_snapshot();
+  if (std::exchange(is_resignation_requested_, false) && leader_) {
+    become_follower();
+    election_deadline_ = node_.now;
+  }
   if (campaign_) advance_campaign();
   if (leader_) {
     leader_->advance_commit_index();

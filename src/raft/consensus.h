@@ -28,6 +28,9 @@ class Consensus {
   bool is_installing_snapshot() const { return follower_.is_installing_snapshot(); }
   TimePoint get_next_deadline() const;
 
+  // If this node leads, the next advance() resigns and campaigns at once.
+  void request_resignation() { is_resignation_requested_ = leader_.has_value(); }
+
   void receive_message(NodeId source, proto::RaftMessage& message);
   // Acts on timers and on completed store operations.
   void advance();
@@ -67,6 +70,7 @@ class Consensus {
   TimePoint election_deadline_;
   std::uint64_t campaign_count_ = 0;
   int failed_election_count_ = 0;
+  bool is_resignation_requested_ = false;
   TimePoint next_report_time_;
   bool has_voted_ = true;  // In the current term. The previous incarnation may have.
   // This node voted in a forced election of the current term, with the candidate's history.

@@ -109,10 +109,11 @@ std::uint64_t Leader::request_confirmation() {
   return requested_sequence_;
 }
 
-bool Leader::start_transfer() {
+bool Leader::start_transfer(std::optional<NodeId> requested_target) {
   if (transfer_) return true;
   const Replicator* target = nullptr;
   for (const auto& replicator : replicators_) {
+    if (requested_target && replicator->get_follower() != *requested_target) continue;
     if (replicator->is_responsive() &&
         replicator->get_counted_index() > (target ? target->get_counted_index() : LogIndex{})) {
       target = replicator.get();
@@ -123,7 +124,8 @@ bool Leader::start_transfer() {
   transfer_ = {.target = target->get_follower(),
                .last_index = node_.log.get_last_index(),
                .deadline = node_.now + node_.options.quorum_timeout,
-               .request_time = node_.now};
+               .request_time = node_.now,
+               .waits_for_apply = !requested_target};
   return true;
 }
 
@@ -167,7 +169,7 @@ void Leader::advance_transfer() {
   }
   const bool is_ready =
       get_replicator(transfer_->target)->get_counted_index() >= transfer_->last_index &&
-      applier_.get_applied_index() >= transfer_->last_index;
+      (!transfer_->waits_for_apply || applier_.get_applied_index() >= transfer_->last_index);
   if (node_.now < transfer_->request_time) return;
   transfer_->request_time =
       node_.now + (is_ready ? node_.options.retransmission_timeout : Duration(1ms));

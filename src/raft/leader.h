@@ -35,7 +35,8 @@ class Leader {
 
   LogIndex append_entry(std::string payload);
   std::uint64_t request_confirmation();
-  bool start_transfer();
+  // Without `requested_target`, chooses the follower with the longest log.
+  bool start_transfer(std::optional<NodeId> requested_target);
 
   void receive_response(NodeId source, const proto::RaftMessage& message);
   void advance_commit_index();
@@ -48,6 +49,7 @@ class Leader {
     LogIndex last_index = 0;
     TimePoint deadline;
     TimePoint request_time;
+    bool waits_for_apply = true;
   };
 
   // The batch whose acknowledgement by a majority is being timed.

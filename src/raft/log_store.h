@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/time.h"
 
 namespace interlock::raft {
 
@@ -64,6 +65,10 @@ class LogStore {
 
   // Allows the store to discard entries below `first_index`. It may keep any suffix of them.
   virtual void truncate_prefix(LogIndex first_index) = 0;
+
+  // Returns how long the disk took for the latest group of writes, or has taken so far for the
+  // current one if that is longer. It excludes the time in the replica thread's queue.
+  virtual Duration get_sync_duration() const { return {}; }
 
   // Reads durable entries from `first_index` through at most `last_index`, and stops after the
   // entry that reaches `max_bytes` of payload. It may return fewer, but at least one, unless a

@@ -81,7 +81,16 @@ class Driver final : public ReplicatedLog {
 
   bool transfer_leadership() override {
     Leader* leader = consensus_.get_leader();
-    return leader != nullptr && leader->start_transfer();
+    return leader != nullptr && leader->start_transfer(std::nullopt);
+  }
+
+  bool transfer_leadership_to(NodeId target) override {
+    Leader* leader = consensus_.get_leader();
+    return leader != nullptr && leader->start_transfer(target);
+  }
+
+  void end_term() override {
+    if (!transfer_leadership()) consensus_.request_resignation();
   }
 
   Status get_status() const override {

@@ -53,6 +53,11 @@ class ReplicatedLog {
   // Returns false if this node does not lead or no follower is eligible. Success shows as
   // on_leadership_lost(); an attempt is abandoned after Options::quorum_timeout.
   virtual bool transfer_leadership() = 0;
+  // As transfer_leadership(), to `target`, for a leader that is impaired. It does not wait until
+  // this node has applied its entries, so some of their callbacks may never run.
+  virtual bool transfer_leadership_to(NodeId target) = 0;
+  // Ends this leader's term: by a transfer, or else by resigning and campaigning again.
+  virtual void end_term() = 0;
 
   // Replaces Options::batch_interval, from the next batch.
   virtual void set_batch_interval(Duration interval) = 0;

@@ -29,6 +29,7 @@ class DiskQueue {
   }
 
   bool is_empty() const { return operations_.empty(); }
+  Duration get_last_latency() const { return last_latency_; }
 
   // Keeps a random prefix of the unfinished changes, as a power loss does.
   void simulate_crash() {
@@ -45,7 +46,8 @@ class DiskQueue {
   };
 
   void start_group() {
-    environment_.schedule(environment_.draw_latency(), [this, count = operations_.size()] {
+    last_latency_ = environment_.draw_latency();
+    environment_.schedule(last_latency_, [this, count = operations_.size()] {
       for (std::size_t index = 0; index < count; ++index) {
         Operation operation = std::move(operations_.front());
         operations_.pop_front();
@@ -58,6 +60,7 @@ class DiskQueue {
 
   const DiskEnvironment& environment_;
   std::deque<Operation> operations_;
+  Duration last_latency_{};
 };
 
 }  // namespace interlock::support

@@ -32,6 +32,8 @@ class MemoryLogStore final : public raft::LogStore {
   void read_entries(LogIndex first_index, LogIndex last_index, std::size_t max_bytes,
                     std::function<void(std::vector<raft::LogEntry>)> on_read) override;
 
+  Duration get_sync_duration() const override { return queue_.get_last_latency(); }
+
   bool is_synced() const { return queue_.is_empty(); }
   // Leaves `disk` as a power loss would. Only destruction may follow.
   void simulate_crash() { queue_.simulate_crash(); }

@@ -6,6 +6,7 @@
 #include <bit>
 #include <cstring>
 
+#include "base/serialization.h"
 #include "storage/io/failure.h"
 
 namespace interlock::storage {
@@ -33,7 +34,7 @@ void check_format_version(std::uint32_t version, std::string_view source) {
 std::string encode_checksummed(const google::protobuf::MessageLite& message) {
   std::string encoded(header_size, '\0');
   std::memcpy(&encoded[checksum_size], &format_version, sizeof(format_version));
-  message.AppendToString(&encoded);
+  append_message(message, encoded);
   const std::uint64_t checksum = compute_checksum(encoded);
   std::memcpy(encoded.data(), &checksum, checksum_size);
   return encoded;
@@ -53,7 +54,7 @@ void decode_checksummed(std::string_view encoded, std::string_view source,
   }
   check_format_version(version, source);
   encoded.remove_prefix(header_size);
-  if (!message.ParseFromArray(encoded.data(), static_cast<int>(encoded.size()))) {
+  if (!parse_message(encoded, message)) {
     throw make_corruption_error(fmt::format("{} is malformed", source));
   }
 }

@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <cstring>
 
+#include "base/serialization.h"
 #include "storage/io/checksummed_message.h"
 #include "storage/io/failure.h"
 
@@ -46,7 +47,7 @@ std::optional<FrameHeader> decode_header(std::string_view bytes, std::uint64_t s
 bool decode_body(const FrameHeader& header, std::string_view bytes, proto::LogFrame& frame) {
   return bytes.size() >= header.body_size &&
          XXH3_64bits(bytes.data(), header.body_size) == header.body_checksum &&
-         frame.ParseFromArray(bytes.data(), static_cast<int>(header.body_size));
+         parse_message(bytes.substr(0, header.body_size), frame);
 }
 
 }  // namespace
@@ -68,12 +69,14 @@ Segment::Segment(const std::filesystem::path& directory, SegmentName name, int o
     : name_(name), file_(name.get_path(directory), open_flags) {}
 
 std::uint64_t Segment::write_frame(std::uint64_t offset, const proto::LogFrame& frame) const {
-  FrameHeader header{.body_size = static_cast<std::uint32_t>(frame.ByteSizeLong()),
+  const std::size_t body_size = frame.ByteSizeLong();
+  FrameHeader header{.body_size = static_cast<std::uint32_t>(body_size),
                      .format_version = format_version};
-  std::string bytes(get_frame_size(header), '\0');
-  char* const body = &bytes[sizeof(header)];
-  frame.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(body));
-  header.body_checksum = XXH3_64bits(body, header.body_size);
+  std::string bytes(sizeof(header), '\0');
+  bytes.reserve(get_frame_size(header));
+  append_measured_message(frame, body_size, bytes);
+  bytes.resize(get_frame_size(header));
+  header.body_checksum = XXH3_64bits(&bytes[sizeof(header)], body_size);
   header.header_checksum = compute_header_checksum(header, name_.salt + offset);
   std::memcpy(bytes.data(), &header, sizeof(header));
   file_.write_at(offset, bytes);

@@ -1,6 +1,8 @@
 #include "storage/log/segmented_log_store.h"
 
+#include <chrono>
 #include <mutex>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -40,6 +42,12 @@ class SegmentedLogStore final : public raft::LogStore {
         nullptr);
   }
 
+  Duration get_sync_duration() const override {
+    const std::lock_guard lock(mutex_);
+    const Clock::duration current = sync_start_time_ ? Clock::now() - *sync_start_time_ : 0s;
+    return std::chrono::duration_cast<Duration>(std::max(current, last_sync_duration_));
+  }
+
   void read_entries(LogIndex first_index, LogIndex last_index, std::size_t max_bytes,
                     std::function<void(std::vector<raft::LogEntry>)> on_read) override {
     files_.read_entries(
@@ -51,6 +59,7 @@ class SegmentedLogStore final : public raft::LogStore {
 
  private:
   using Task = std::function<void()>;
+  using Clock = std::chrono::steady_clock;
 
   void enqueue_change(Task change, Task on_durable) {
     std::unique_lock lock(mutex_);
@@ -65,9 +74,14 @@ class SegmentedLogStore final : public raft::LogStore {
     std::unique_lock lock(mutex_);
     const std::vector<Task> changes = std::exchange(changes_, {});
     std::vector<Task> callbacks = std::exchange(callbacks_, {});
+    const Clock::time_point start_time = sync_start_time_.emplace(Clock::now());
     lock.unlock();
     for (const Task& change : changes) change();
     files_.sync_changes();
+    lock.lock();
+    sync_start_time_.reset();
+    last_sync_duration_ = Clock::now() - start_time;
+    lock.unlock();
     post_([callbacks = std::move(callbacks)] {
       for (const Task& callback : callbacks) callback();
     });
@@ -78,9 +92,11 @@ class SegmentedLogStore final : public raft::LogStore {
   raft::RecoveredLog recovered_;
   LogFiles files_;
 
-  std::mutex mutex_;
-  std::vector<Task> changes_;    // Guarded by mutex_.
-  std::vector<Task> callbacks_;  // Guarded by mutex_.
+  mutable std::mutex mutex_;
+  std::vector<Task> changes_;                         // Guarded by mutex_.
+  std::vector<Task> callbacks_;                       // Guarded by mutex_.
+  std::optional<Clock::time_point> sync_start_time_;  // Guarded by mutex_.
+  Clock::duration last_sync_duration_{};              // Guarded by mutex_.
 
   WorkerThread writer_thread_{"log-writer"};  // Last, so that it stops first.
 };

@@ -14,7 +14,8 @@ TEST(FrameReader, ReassemblesFramesAtEveryChunkSize) {
   const std::vector<std::string> expected = {"a", "", std::string(300, 'b'), "", "", "cd", ""};
   std::string bytes;
   for (const std::string& payload : expected) {
-    payload.copy(append_frame(bytes, payload.size()), payload.size());
+    append_frame_header(bytes, payload.size());
+    bytes += payload;
   }
   for (std::size_t chunk_size = 1; chunk_size <= bytes.size(); ++chunk_size) {
     FrameReader reader;

@@ -83,7 +83,7 @@ class PeerNetworkTest : public NetworkFixture {
     const EncodedPreamble preamble = encode_preamble({first_node, second_node});
     client.stream.get_output_buffer().append(preamble.begin(), preamble.end());
     client.stream.start_tls(tls, TlsRole::peer_dialer);
-    append_frame(client.stream.get_output_buffer(), 0);
+    append_frame_header(client.stream.get_output_buffer(), 0);
     ASSERT_TRUE(run_until([&] { return client.is_closed; }));
     EXPECT_THAT(received, ElementsAre());
     EXPECT_EQ(receiver->get_counters().rejected_connections, 1U);
@@ -121,6 +121,20 @@ TEST_F(PeerNetworkTest, DoesNotDelayOneStreamBehindAnother) {
   ASSERT_TRUE(run_until([&] { return received.size() == 2; }));
   EXPECT_TRUE(received[0] == "vote");
   EXPECT_TRUE(received[1] == large_text);
+}
+
+TEST_F(PeerNetworkTest, DeliversABacklogInOrder) {
+  constexpr std::size_t message_count = 40;
+  for (std::size_t index = 0; index < message_count; ++index) {
+    auto message = make_message(std::string((4 << 20) + index, 'x'));
+    sender->queue_message(second_node, 1, std::make_unique<decltype(message)>(std::move(message)));
+  }
+  EXPECT_GT(sender->get_backlog_byte_count(second_node, 1), std::size_t{160} << 20);
+  ASSERT_TRUE(run_until([&] { return received.size() == message_count; }));
+  for (std::size_t index = 0; index < message_count; ++index) {
+    EXPECT_EQ(received[index].size(), (4 << 20) + index);
+  }
+  EXPECT_EQ(sender->get_backlog_byte_count(second_node, 1), 0U);
 }
 
 TEST_F(PeerNetworkTest, BoundsTheQueueToAnUnreachablePeer) {
