@@ -24,27 +24,44 @@ struct NodeAddress {
 };
 
 // Identifies one attempt of a transaction. From the most significant bit: a zero, the home site
-// (6 bits), its leader's term (22 bits) and a sequence number (35 bits).
+// (6 bits), and an offset (57 bits) that ascends with its leader's term and then with a sequence
+// number. The lower half of the offsets holds 2^21 terms of 2^35 ids, and the upper half 2^30 terms
+// of 2^26 ids: 34 years of one election a second.
 enum class TransactionId : std::uint64_t {};
 
-inline constexpr int transaction_sequence_bits = 35;
-inline constexpr int transaction_term_bits = 22;
+inline constexpr int transaction_offset_bits = 57;
+inline constexpr int early_term_sequence_bits = 35;
+inline constexpr int late_term_sequence_bits = 26;
+inline constexpr std::uint64_t first_late_offset = std::uint64_t{1}
+                                                   << (transaction_offset_bits - 1);
+inline constexpr Term first_late_term = first_late_offset >> early_term_sequence_bits;
+inline constexpr Term max_term =
+    first_late_term + (first_late_offset >> late_term_sequence_bits) - 1;
 
 constexpr std::uint64_t to_integer(TransactionId id) { return static_cast<std::uint64_t>(id); }
 
+// Returns the number of transaction ids that `term` has.
+constexpr std::uint64_t get_id_count(Term term) {
+  return std::uint64_t{1} << (term < first_late_term ? early_term_sequence_bits
+                                                     : late_term_sequence_bits);
+}
+
 constexpr TransactionId make_transaction_id(SiteId site, Term term, std::uint64_t sequence) {
-  return TransactionId{
-      (((std::uint64_t{site} << transaction_term_bits) | term) << transaction_sequence_bits) |
-      sequence};
+  const std::uint64_t term_offset =
+      term < first_late_term
+          ? term << early_term_sequence_bits
+          : first_late_offset + ((term - first_late_term) << late_term_sequence_bits);
+  return TransactionId{(std::uint64_t{site} << transaction_offset_bits) | term_offset | sequence};
 }
 
 constexpr SiteId get_home_site(TransactionId id) {
-  return static_cast<SiteId>(to_integer(id) >> (transaction_term_bits + transaction_sequence_bits));
+  return static_cast<SiteId>(to_integer(id) >> transaction_offset_bits);
 }
 
 constexpr Term get_home_term(TransactionId id) {
-  return (to_integer(id) >> transaction_sequence_bits) &
-         ((std::uint64_t{1} << transaction_term_bits) - 1);
+  const std::uint64_t offset = to_integer(id) % (2 * first_late_offset);
+  if (offset < first_late_offset) return offset >> early_term_sequence_bits;
+  return first_late_term + ((offset - first_late_offset) >> late_term_sequence_bits);
 }
 
 }  // namespace interlock

@@ -6,15 +6,16 @@
 namespace interlock::txn {
 namespace {
 
-constexpr std::uint64_t ids_per_term = std::uint64_t{1} << transaction_sequence_bits;
 // If the leader's clock jumps, blocks expire here while gateways still use them.
 constexpr std::size_t min_retained_block_count = 1024;
 
 }  // namespace
 
 IdAllocator::IdAllocator(SiteId site, Term term)
-    : first_id_(to_integer(make_transaction_id(site, term, 0))), end_id_(first_id_ + ids_per_term) {
-  CHECK(term < Term{1} << transaction_term_bits);
+    : first_id_(to_integer(make_transaction_id(site, term, 0))),
+      end_id_(first_id_ + get_id_count(term)),
+      reserve_id_count_(get_id_count(term) / 16) {
+  CHECK(term <= max_term);
 }
 
 std::optional<TransactionId> IdAllocator::issue_block(TimePoint now) {
@@ -38,7 +39,7 @@ bool IdAllocator::claim_id(TransactionId id) {
 }
 
 bool IdAllocator::is_nearly_exhausted() const {
-  return end_id_ - get_next_id() < ids_per_term / 16;
+  return end_id_ - get_next_id() < reserve_id_count_;
 }
 
 }  // namespace interlock::txn

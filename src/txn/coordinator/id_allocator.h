@@ -23,7 +23,7 @@ class IdAllocator {
 
   // True for an id that this term or a later one may yet issue.
   bool is_future_id(TransactionId id) const { return to_integer(id) >= get_next_id(); }
-  // True once the site should start a new term. A site of one node does so only by restarting.
+  // True once the site should start a new term.
   bool is_nearly_exhausted() const;
 
  private:
@@ -36,6 +36,7 @@ class IdAllocator {
 
   std::uint64_t first_id_;  // Of blocks_.front().
   const std::uint64_t end_id_;
+  const std::uint64_t reserve_id_count_;  // Issued while the term is being ended.
   std::deque<Block> blocks_;
 };
 
