@@ -1,23 +1,27 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstddef>
 #include <cstdint>
+#include <list>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "sql/bind/bound_statement.h"
 #include "sql/bind/scope.h"
 #include "sql/bind/system_objects.h"
 #include "sql/catalog/catalog.h"
+#include "sql/logical/node_builder.h"
 #include "sql/parse/nodes.h"
 #include "sql/types/environment.h"
 
 namespace interlock::sql {
 
-// Bounds the work of binding one statement, with the routines that it calls. Each method throws
-// Error past its limit.
+// Bounds the work of binding one statement, with its routines and views. Each method throws Error
+// past its limit.
 class BindBudget {
  public:
   static constexpr std::size_t max_statement_count = 1000;
@@ -33,47 +37,104 @@ class BindBudget {
   std::size_t copied_node_count_ = 0;
 };
 
-// A query that encloses the one being bound, with those of its columns that have been used.
-struct OuterScope {
-  const Scope* scope = nullptr;
-  std::vector<OuterReference> references;
+// A query, or a write with RETURNING. `outputs` are not computed yet, so that their consumer can
+// choose the type of a literal, or discard them.
+struct BoundQuery {
+  LogicalNode node;
+  std::vector<Expression> outputs;  // Over the columns of `node`.
+  std::vector<std::string> names;
 };
 
-// The state that the binders of one statement, or of one routine's body, share.
+struct Aggregation;
+struct WindowCall;
+
+// What the expressions of one clause may contain, and where those parts are collected.
+struct Clause {
+  std::string_view name;  // For error messages, such as "WHERE".
+  bool allows_subqueries = false;
+  Aggregation* aggregation = nullptr;
+  std::vector<WindowCall>* window_calls = nullptr;
+  NodeList named_windows;
+  std::vector<LogicalNode>* set_returning_calls = nullptr;
+};
+
+// A clause that encloses the query being bound.
+struct OuterScope {
+  const Scope* scope = nullptr;
+  Clause clause;
+  ColumnId end_column = 0;  // The columns of the enclosed query start here.
+};
+
+// A query of a WITH clause.
+struct CommonTable {
+  enum class State { unbound, non_recursive_term, recursive_term, bound };
+
+  std::string_view name;
+  State state = State::unbound;
+  std::uint32_t table_index = 0;
+  std::vector<ResultColumn> columns;
+  bool returns_rows = true;
+  std::size_t reference_count = 0;
+  std::size_t subquery_depth = 0;
+  std::vector<Expression> outer_columns;  // Those of enclosing queries that it uses.
+};
+
+// What a statement shares with the routines and views that it uses.
+struct PlanUnderConstruction {
+  LogicalPlan plan;
+  // Identifies the function or the query of each Subquery that may be compared with another.
+  absl::flat_hash_map<std::uint32_t, std::string> subquery_texts;
+  std::uint32_t common_table_count = 0;
+  bool is_write = false;
+};
+
+// The state that the binders of one SQL text share: a statement, or a routine or view in it.
 struct BindContext {
+  // Returns the context for the stored text of a routine or view. `bindings` may be nullptr.
+  BindContext make_nested(std::string_view description, const NameBindings* bindings) const;
+
   // Sets the position of `error` to the byte offset `location`, unless it has one.
   void set_position(Error& error, int location) const;
+  // Returns the name that `relation` has in the catalog.
+  std::string resolve_relation_name(const PgQuery__RangeVar& relation) const;
   // Throws Error if there is no such table.
   std::shared_ptr<const Table> get_table(const PgQuery__RangeVar& relation) const;
-  // Returns the columns of `table`, which `relation` names, that the text can see.
-  ScopeRange make_range(const PgQuery__RangeVar& relation, const Table& table,
-                        std::uint32_t first_column = 0) const;
   // Returns nullptr unless `relation` names a virtual table.
   const VirtualTable* find_virtual_table(const PgQuery__RangeVar& relation) const;
-  // Calls `bind_nested` with `scope` as an outer scope, and returns the columns of it that were
-  // used.
-  std::vector<OuterReference> bind_inside(const Scope& scope,
-                                          absl::FunctionRef<void()> bind_nested);
-  // Returns the parameter for a column of an enclosing query, if one has that name.
-  std::optional<Expression> bind_outer_column(std::string_view range_name, std::string_view name);
-  std::uint32_t allocate_slot() { return parameter_types.size() + allocated_slot_count++; }
-  std::uint32_t get_slot_count() const { return parameter_types.size() + allocated_slot_count; }
+  // Returns the range for `relation`, with those of `columns` that the text can see. `columns` are
+  // indexed by position, and the hidden ones have no name.
+  ScopeRange make_range(const PgQuery__RangeVar& relation, std::vector<ScopeColumn> columns) const;
+  ScopeRange make_range(const PgQuery__RangeVar& relation, const TableColumns& source) const;
+  // Makes the plan invalid once the catalog row at `key` is no longer `row`.
+  void require_definition(std::string key, std::string row);
+
+  LogicalPlan& get_plan() const { return shared->plan; }
+  TableColumns allocate_columns(std::shared_ptr<const Table> table) const;
+  Expression allocate_column(Type type) const;
+  // Makes `node` compute each of `values` that is not one of its columns, and replaces it with the
+  // new column. Returns the ids of all.
+  ColumnIds project_values(LogicalNode& node, std::span<Expression> values) const;
+  // Structural equality, under which two calls or subqueries with the same text are equal.
+  bool are_equivalent(const Expression& left, const Expression& right) const;
 
   const Catalog& catalog;
   const SystemObjects& system_objects;
   BindBudget& budget;
   std::string_view query;  // Empty if positions would not refer to the client's text.
+  std::shared_ptr<PlanUnderConstruction> shared = std::make_shared<PlanUnderConstruction>();
 
-  std::vector<Type> parameter_types;         // An unknown type is inferred at its first use.
-  std::vector<std::string> parameter_names;  // In a routine's body.
-  std::vector<std::string> routine_names;    // The routines being bound, the innermost last.
-  std::uint32_t allocated_slot_count = 0;
+  std::vector<Type> parameter_types;  // An unknown type is inferred at its first use.
+  ColumnId first_parameter = 0;
+  // In a routine's body.
+  std::string routine_name;
+  std::vector<std::string> parameter_names;
+  std::vector<std::string> enclosing_objects;  // The routines and views being bound.
+
   std::vector<OuterScope> outer_scopes;  // The innermost last.
-  std::size_t outer_reference_count = 0;
-  bool is_write = false;
-  bool has_volatile_call = false;
+  std::list<CommonTable> common_tables;  // The innermost first.
+  std::size_t subquery_depth = 0;
 
-  // For the body of a routine: the bindings to apply, or those to record while it is defined.
+  // For a routine or view: the bindings to apply, or those to record while it is defined.
   const NameBindings* stored_bindings = nullptr;
   NameBindings* recorded_bindings = nullptr;
   std::optional<Environment> literal_environment;

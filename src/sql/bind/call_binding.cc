@@ -1,92 +1,92 @@
-// The methods of ExpressionBinder for functions, aggregates and subqueries.
+// The methods of ExpressionBinder for calls of functions and procedures.
+
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
 #include "sql/bind/expression_binder.h"
+#include "sql/bind/query_binder.h"
 #include "sql/bind/routine_binder.h"
-#include "sql/bind/select_binder.h"
+#include "sql/bind/window.h"
 #include "sql/expression/expression_builder.h"
 
 namespace interlock::sql {
+namespace {
+
+std::string_view get_function_name(const PgQuery__FuncCall& call) {
+  return get_object_name({call.funcname, call.n_funcname});
+}
+
+// Refuses the syntax that only aggregates and window functions have.
+void check_plain_call(const PgQuery__FuncCall& call) {
+  refuse_if(call.func_variadic != 0, "VARIADIC");
+  if (call.n_agg_order != 0 || call.agg_filter != nullptr || call.agg_star != 0 ||
+      call.agg_distinct != 0) {
+    throw_unsupported(fmt::format("{}() as an aggregate function", get_function_name(call)));
+  }
+}
+
+}  // namespace
 
 Expression ExpressionBinder::bind_call(const PgQuery__FuncCall& call) {
-  const std::string_view name = get_object_name({call.funcname, call.n_funcname});
+  const std::string_view name = get_function_name(call);
+  if (call.over != nullptr) return bind_window_call(name, call);
   if (is_aggregate_function(name)) return bind_aggregate(name, call);
+  if (is_window_function(name) && context_.catalog.find_routine(name) == nullptr) {
+    throw_error(error_code::wrong_object_type, "window function {} requires an OVER clause", name);
+  }
   check_plain_call(call);
-
-  if (name == "generate_series") {
-    refuse_if(clause_.series == nullptr || clause_.series->has_value(),
-              "generate_series() outside FROM, other than once in a SELECT without FROM,");
-    *clause_.series = bind_series(call);
-    return make_column(0, (*clause_.series)->first.type);
+  if (const SessionFunction* function = context_.system_objects.find_function(name, call.n_args)) {
+    return add_session_call(*function, bind_arguments(call, "function", &function->argument_types));
   }
-  if (!is_statement_level_function(context_, name, call.n_args)) {
-    Expression result = make_call(name, bind_list({call.args, call.n_args}));
-    context_.has_volatile_call |= is_volatile(result);
-    return result;
-  }
+  std::optional<BoundQuery> source = bind_row_source(call);
+  if (!source) return make_call(name, bind_list({call.args, call.n_args}));
 
-  const bool was_write = std::exchange(context_.is_write, false);
-  const bool had_volatile_call = std::exchange(context_.has_volatile_call, false);
-  BoundStatement query;
-  auto references =
-      context_.bind_inside(scope_, [&] { query = bind_function_call(context_, call); });
-  refuse_if(context_.is_write && !clause_.is_evaluated_once,
-            "calling a function that writes, other than as SELECT f(...) or in FROM,");
-  refuse_if((context_.has_volatile_call || name == "set_config") && !clause_.is_evaluated_once,
-            "calling this volatile function, other than as SELECT f(...) or in FROM,");
-  refuse_if(clause_.name == "RETURNING" && std::holds_alternative<BoundRoutineCall>(query.body),
-            "a SQL function in RETURNING");
-  context_.is_write |= was_write;
-  context_.has_volatile_call |= had_volatile_call;
-  const auto* routine_call = std::get_if<BoundRoutineCall>(&query.body);
-  refuse_if(query.columns.size() > 1 || (routine_call != nullptr && routine_call->returns_set),
-            "calling a function that returns a set or several columns outside FROM");
-  return add_subquery(SubqueryUse::scalar, std::move(query), std::move(references));
-}
-
-Expression ExpressionBinder::bind_aggregate(std::string_view name, const PgQuery__FuncCall& call) {
-  refuse_if(call.over != nullptr, "a window function");
-  refuse_if(call.n_agg_order != 0 || call.func_variadic != 0,
-            "ORDER BY or VARIADIC in an aggregate");
-  if (clause_.aggregates == nullptr) {
-    throw_error(error_code::grouping_error, "aggregate functions are not allowed in {}",
+  refuse_if(source->outputs.size() > 1,
+            "calling a function that returns several columns outside FROM");
+  const logical::Call* routine_call = find_call(source->node);
+  if (routine_call != nullptr && !routine_call->returns_set) return add_call(std::move(*source));
+  if (clause_.set_returning_calls == nullptr) {
+    throw_error(error_code::feature_not_supported, "set-returning functions are not allowed in {}",
                 clause_.name);
   }
-  if (call.n_args == 0 && call.agg_star == 0) {
-    throw_error(error_code::wrong_object_type, "{}() needs an argument or *", name);
-  }
-  ExpressionBinder binder(context_, scope_,
-                          {"an aggregate's argument", clause_.subqueries, clause_.correlated});
-  const std::size_t previous_reference_count = context_.outer_reference_count;
-  Aggregate aggregate =
-      make_aggregate(name, binder.bind_list({call.args, call.n_args}), call.agg_distinct != 0);
-  aggregate.argument = infer_parameters(std::move(aggregate.argument));
-  if (call.agg_filter != nullptr) {
-    const Expression null = make_constant({}, aggregate.argument.type);
-    aggregate.argument =
-        make_case({binder.bind_condition(*call.agg_filter), aggregate.argument, null});
-  }
-  // In SQL, such an aggregate belongs to the enclosing query.
-  refuse_if(context_.outer_reference_count != previous_reference_count &&
-                !contains_kind(aggregate.argument, ExpressionKind::column),
-            "an aggregate over only the columns of an enclosing query");
-  std::vector<Aggregate>& aggregates = *clause_.aggregates;
-  check_target_count(aggregates.size());
-  const std::size_t index = is_volatile(aggregate.argument)
-                                ? aggregates.size()
-                                : std::ranges::find(aggregates, aggregate) - aggregates.begin();
-  if (index == aggregates.size()) aggregates.push_back(std::move(aggregate));
-  return make_column(first_aggregate_column + index, aggregates[index].type);
+  compute_outputs(context_, *source);
+  clause_.set_returning_calls->push_back(std::move(source->node));
+  return source->outputs.front();
 }
 
-BoundSeries ExpressionBinder::bind_series(const PgQuery__FuncCall& call) {
+BoundQuery ExpressionBinder::bind_table_function(const Node& node) {
+  if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL && node.func_call->over == nullptr) {
+    if (std::optional<BoundQuery> source = bind_row_source(*node.func_call)) {
+      check_plain_call(*node.func_call);
+      return std::move(*source);
+    }
+  }
+  return {make_single_row(), make_list(bind_value(node)), {get_column_name(node)}};
+}
+
+BoundQuery ExpressionBinder::bind_procedure_call(const PgQuery__FuncCall& call) {
+  check_plain_call(call);
+  return bind_routine_call(call, true);
+}
+
+std::optional<BoundQuery> ExpressionBinder::bind_row_source(const PgQuery__FuncCall& call) {
+  const std::string_view name = get_function_name(call);
+  if (name == "generate_series") return bind_series(call);
+  if (is_builtin_function(name) ||
+      context_.system_objects.find_function(name, call.n_args) != nullptr) {
+    return std::nullopt;
+  }
+  if (context_.catalog.find_routine(name) != nullptr) return bind_routine_call(call, false);
+  if (name == "unnest" && call.n_args == 1) return bind_unnest(call);
+  return std::nullopt;
+}
+
+BoundQuery ExpressionBinder::bind_series(const PgQuery__FuncCall& call) {
   if (call.n_args != 2 && call.n_args != 3) {
     throw_error(error_code::undefined_function, "generate_series() takes 2 or 3 arguments");
   }
-  ExpressionBinder binder(context_, scope_,
-                          {.name = "generate_series()", .subqueries = clause_.subqueries});
-  std::vector<Expression> arguments = binder.bind_list({call.args, call.n_args});
+  std::vector<Expression> arguments = bind_list({call.args, call.n_args});
   std::vector<Type> types = {arguments[0].type, arguments[1].type};
   if (call.n_args == 3 && arguments[2].type.is_integer()) types.push_back(arguments[2].type);
   Type type = find_common_type(types, "generate_series").id;
@@ -100,8 +100,46 @@ BoundSeries ExpressionBinder::bind_series(const PgQuery__FuncCall& call) {
   const auto cast_argument = [&](std::size_t index, Type argument_type) {
     return cast_expression(std::move(arguments[index]), argument_type, CastContext::implicit);
   };
-  return {cast_argument(0, type), cast_argument(1, type),
-          cast_argument(2, is_temporal ? TypeId::interval : type)};
+  const Expression column = context_.allocate_column(type);
+  logical::Series series{column.index, cast_argument(0, type), cast_argument(1, type),
+                         cast_argument(2, is_temporal ? TypeId::interval : type)};
+  return {make_logical_node(std::move(series)), {column}, {"generate_series"}};
+}
+
+BoundQuery ExpressionBinder::bind_routine_call(const PgQuery__FuncCall& call, bool is_procedure) {
+  const std::string_view kind = is_procedure ? "procedure" : "function";
+  const std::shared_ptr<const Routine> routine =
+      context_.catalog.find_routine(get_function_name(call));
+  std::vector<Type> types;
+  if (routine != nullptr) {
+    if (routine->is_procedure != is_procedure) {
+      throw_error(error_code::wrong_object_type, "{} is not a {}", routine->name, kind);
+    }
+    for (const RoutineParameter& parameter : routine->parameters) types.push_back(parameter.type);
+  }
+  std::vector<Expression> arguments = bind_arguments(call, kind, routine ? &types : nullptr);
+  return bind_routine_body(context_, routine, std::move(arguments));
+}
+
+std::vector<Expression> ExpressionBinder::bind_arguments(const PgQuery__FuncCall& call,
+                                                         std::string_view kind,
+                                                         const std::vector<Type>* types) {
+  std::vector<Expression> arguments = bind_list({call.args, call.n_args});
+  const auto is_convertible = [](const Expression& argument, Type type) {
+    return can_cast(argument.type.id, type.id, CastContext::implicit);
+  };
+  if (types == nullptr || !std::ranges::equal(arguments, *types, is_convertible)) {
+    std::vector<std::string> names;
+    names.reserve(arguments.size());
+    for (const Expression& argument : arguments) names.push_back(format_type(argument.type.id));
+    throw_error(error_code::undefined_function, "{} {}({}) does not exist", kind,
+                get_function_name(call), fmt::join(names, ", "));
+  }
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    arguments[index] =
+        cast_expression(std::move(arguments[index]), (*types)[index], CastContext::implicit);
+  }
+  return arguments;
 }
 
 Expression ExpressionBinder::bind_value_function(const PgQuery__SQLValueFunction& function) {
@@ -132,69 +170,7 @@ Expression ExpressionBinder::bind_value_function(const PgQuery__SQLValueFunction
   }
   const SessionFunction* session_function = context_.system_objects.find_function(name, 0);
   refuse_if(session_function == nullptr, name);
-  return add_subquery(SubqueryUse::scalar,
-                      {.body = BoundSessionCall{session_function},
-                       .columns = {{std::string(name), session_function->result_type}}},
-                      {});
-}
-
-Expression ExpressionBinder::bind_sublink(const PgQuery__SubLink& link) {
-  BoundStatement query;
-  auto references = context_.bind_inside(scope_, [&] {
-    query = bind_query(context_, *link.subselect->select_stmt, {.is_nested = true});
-  });
-  if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) {
-    auto* select = std::get_if<BoundSelect>(&query.body);
-    if (select != nullptr && !select->limit.count) {
-      select->limit.count = make_constant(Value(1), TypeId::bigint);
-    }
-    return add_subquery(SubqueryUse::exists, std::move(query), std::move(references));
-  }
-  refuse_if(link.testexpr != nullptr && link.testexpr->node_case == PG_QUERY__NODE__NODE_ROW_EXPR,
-            "comparing a row constructor with a subquery");
-  if (query.columns.size() != 1) {
-    throw_error(error_code::syntax_error, "subquery must return only one column");
-  }
-  if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK) {
-    return add_subquery(SubqueryUse::scalar, std::move(query), std::move(references));
-  }
-
-  const std::string_view name =
-      link.n_oper_name == 0 ? "=" : get_object_name({link.oper_name, link.n_oper_name});
-  const bool is_in = link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ANY_SUBLINK && name == "=";
-  const bool is_not_in = link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ALL_SUBLINK && name == "<>";
-  refuse_if(!is_in && !is_not_in, "an ARRAY, ANY or ALL subquery, other than = ANY and <> ALL,");
-  Expression test = add_subquery(SubqueryUse::value_list, std::move(query), std::move(references),
-                                 bind_expression(*link.testexpr));
-  return is_in ? std::move(test) : make_not(std::move(test));
-}
-
-Expression ExpressionBinder::add_subquery(SubqueryUse use, BoundStatement query,
-                                          std::vector<OuterReference> outer_references,
-                                          std::optional<Expression> operand) {
-  const bool is_correlated = !outer_references.empty();
-  if (is_correlated ? clause_.correlated == nullptr : clause_.subqueries == nullptr) {
-    throw_unsupported(fmt::format("a {}subquery, session function or SQL function in {}",
-                                  is_correlated ? "correlated " : "", clause_.name));
-  }
-  context_.budget.count_statement();
-  const Type type = use == SubqueryUse::exists ? TypeId::boolean : query.columns.front().type;
-  Subquery subquery{use, context_.allocate_slot(),
-                    std::make_shared<BoundStatement>(std::move(query))};
-  Expression value = make_parameter(subquery.slot, type);
-  if (operand) value = infer_parameters(make_call("=", std::move(*operand), std::move(value)));
-  if (!is_correlated) {
-    clause_.subqueries->push_back(std::move(subquery));
-    if (use == SubqueryUse::value_list) value.kind = ExpressionKind::in_list;
-    return value;
-  }
-
-  refuse_if(contains_aggregate(value), "an aggregate IN a correlated subquery");
-  auto& [first_column, subqueries] = *clause_.correlated;
-  Expression column = make_column(first_column + subqueries.size(), value.type);
-  subqueries.push_back({std::move(subquery), std::move(outer_references)});
-  if (use == SubqueryUse::value_list) subqueries.back().test = std::move(value);
-  return column;
+  return add_session_call(*session_function, {});
 }
 
 }  // namespace interlock::sql

@@ -6,15 +6,11 @@
 #include <vector>
 
 #include "sql/bind/bind_context.h"
-#include "sql/bind/bound_statement.h"
 #include "sql/bind/scope.h"
 #include "sql/parse/nodes.h"
 #include "sql/types/cast.h"
 
 namespace interlock::sql {
-
-// Until grouping is resolved, aggregate i is the column first_aggregate_column + i.
-inline constexpr std::uint32_t first_aggregate_column = std::uint32_t{1} << 30;
 
 // Bounds each list of result columns, sort keys, group keys and aggregates. Throws Error.
 void check_target_count(std::size_t count);
@@ -22,21 +18,6 @@ void check_target_count(std::size_t count);
 // Converts literals now, so that a stored expression does not depend on a later session's time
 // zone.
 Expression convert_literals(Expression expression, Environment& environment);
-
-// True if `expression` has an aggregate whose grouping is not resolved yet.
-bool contains_aggregate(const Expression& expression);
-
-// What the expressions of one clause may contain, and where those parts are collected.
-struct Clause {
-  std::string_view name;  // For error messages, such as "WHERE".
-  std::vector<Subquery>* subqueries = nullptr;
-  CorrelatedColumns* correlated = nullptr;
-  std::vector<Aggregate>* aggregates = nullptr;
-  // Receives a call of generate_series(), which becomes column 0.
-  std::optional<BoundSeries>* series = nullptr;
-  // The clause is evaluated exactly once, so it may call a function that writes.
-  bool is_evaluated_once = false;
-};
 
 // Resolves the names in scalar expressions and infers parameter types. Every method throws Error.
 class ExpressionBinder {
@@ -48,31 +29,50 @@ class ExpressionBinder {
   Expression bind_expression(const Node& node);
   Expression bind_condition(const Node& node);
   std::vector<Expression> bind_list(NodeList nodes);
-  // Resolves the arguments of a call of generate_series().
-  BoundSeries bind_series(const PgQuery__FuncCall& call);
+  // As bind_expression(), with the type text for a literal or parameter of unknown type.
+  Expression bind_value(const Node& node);
+  // Binds the argument of LIMIT or OFFSET, or the offset of a window frame.
+  Expression bind_row_count(const Node& node);
+  // Returns the columns that `node` expands to if it is "*" or "table.*", otherwise nullptr.
+  const std::vector<ScopeColumn>* find_star_columns(const Node& node) const;
 
   // As make_cast(), and infers the type of a parameter.
   Expression cast_expression(Expression operand, Type type, CastContext cast_context);
   // Converts `value` for storage in `column`.
   Expression cast_for_column(Expression value, const Column& column);
+  // Gives `value` the type text if its type is unknown.
+  Expression resolve_unknown(Expression value);
+
+  // In call_binding.cc. Binds a function in FROM, which may return any number of rows and columns.
+  BoundQuery bind_table_function(const Node& node);
+  BoundQuery bind_procedure_call(const PgQuery__FuncCall& call);
+
+  // In subquery_binding.cc. Binds a query that sees this binder's scope.
+  BoundQuery bind_nested_query(const Node& node);
+  // Returns the value of `result` in the only row of `query`.
+  Expression make_scalar_subquery(LogicalNode query, Expression result);
 
  private:
   Expression bind_node(const Node& node);
-  // Binds an operand that may not be evaluated, such as a branch of CASE.
-  Expression bind_conditional(const Node& node);
   Expression bind_column(const PgQuery__ColumnRef& reference);
   Expression bind_parameter(std::int64_t index) const;
+  Expression bind_cast(const PgQuery__TypeCast& cast);
   Expression bind_boolean(const PgQuery__BoolExpr& expression);
   Expression bind_boolean_test(const PgQuery__BooleanTest& test);
+  Expression bind_null_test(const PgQuery__NullTest& test);
   Expression bind_case(const PgQuery__CaseExpr& expression);
   Expression infer_parameters(Expression expression);
 
   // In operator_binding.cc.
   Expression bind_operator(const PgQuery__AExpr& expression);
   Expression bind_comparison(std::string_view name, const Node& left, const Node& right);
+  Expression bind_distinctness(const Node& left, const Node& right);
   Expression bind_in_list(const Node& operand, NodeList items);
   Expression bind_between(const PgQuery__AExpr& expression);
-  Expression compare_rows(std::string_view name, NodeList left, NodeList right);
+  // Returns the fields of a row constructor, or the one value of any other expression.
+  std::vector<Expression> bind_fields(const Node& node);
+  Expression compare_rows(std::string_view name, std::vector<Expression> left,
+                          std::vector<Expression> right);
 
   // In array_binding.cc.
   Expression bind_array_test(const Node& operand, const Node& array);
@@ -80,16 +80,47 @@ class ExpressionBinder {
   std::vector<Expression> bind_array_items(const Node& array);
   // Unlike bind_expression(), accepts an array parameter and a cast to an array type.
   Expression bind_array_or_scalar(const Node& node);
+  BoundQuery bind_unnest(const PgQuery__FuncCall& call);
 
   // In call_binding.cc.
   Expression bind_call(const PgQuery__FuncCall& call);
-  Expression bind_aggregate(std::string_view name, const PgQuery__FuncCall& call);
   Expression bind_value_function(const PgQuery__SQLValueFunction& function);
+  // Returns nullopt unless `call` is of a SQL routine, or of a built-in function that returns rows.
+  std::optional<BoundQuery> bind_row_source(const PgQuery__FuncCall& call);
+  BoundQuery bind_series(const PgQuery__FuncCall& call);
+  BoundQuery bind_routine_call(const PgQuery__FuncCall& call, bool is_procedure);
+  // `types` is nullptr if there is no such routine. `kind` is "function" or "procedure".
+  std::vector<Expression> bind_arguments(const PgQuery__FuncCall& call, std::string_view kind,
+                                         const std::vector<Type>* types);
+
+  // In aggregate_binding.cc.
+  Expression bind_aggregate(std::string_view name, const PgQuery__FuncCall& call);
+  Expression bind_grouping_function(const PgQuery__GroupingFunc& function);
+  // Binds the arguments and the FILTER clause.
+  Aggregate bind_aggregate_call(std::string_view name, const PgQuery__FuncCall& call);
+  // Returns the aggregation of the innermost query whose columns `arguments` use.
+  Aggregation& find_aggregation(std::span<const Expression> arguments, std::string_view construct);
+
+  // In window_binding.cc.
+  Expression bind_window_call(std::string_view name, const PgQuery__FuncCall& call);
+  void bind_window_definition(const PgQuery__WindowDef& definition, WindowCall& call);
+  Expression bind_frame_offset(const Node& node, const WindowCall& call, bool is_preceding);
+
+  // In subquery_binding.cc.
   Expression bind_sublink(const PgQuery__SubLink& link);
-  // Returns the expression for the value of `query`, or for `operand` IN `query`.
-  Expression add_subquery(SubqueryUse use, BoundStatement query,
-                          std::vector<OuterReference> outer_references,
-                          std::optional<Expression> operand = {});
+  Expression bind_quantified_subquery(const PgQuery__SubLink& link, BoundQuery query);
+  Expression compare_with_subquery(std::string_view name, const Node& row, const Node& link);
+  // Computes the outputs of `query`, which must be `column_count` in number.
+  void finish_subquery(BoundQuery& query, std::size_t column_count);
+  // Registers `subquery`, whose `inputs` are those for `operands`, and adds an input for each
+  // column of an enclosing query that it uses.
+  Expression add_subquery(Subquery subquery, Type type, std::vector<Expression> operands = {});
+  Expression add_call(BoundQuery call);
+  Expression add_session_call(const SessionFunction& function, std::vector<Expression> arguments);
+  // Returns build(values). If one of them is volatile, it is evaluated only once, however often
+  // `build` uses it.
+  Expression share_values(std::vector<Expression> values,
+                          absl::FunctionRef<Expression(std::vector<Expression>)> build);
 
   BindContext& context_;
   const Scope& scope_;
@@ -99,5 +130,8 @@ class ExpressionBinder {
 
 // Returns the name of the result column that `node` computes.
 std::string get_column_name(const Node& node);
+
+// Returns the direction of `item`, for `column`. Throws Error.
+SortKey bind_sort_direction(const PgQuery__SortBy& item, std::uint32_t column);
 
 }  // namespace interlock::sql

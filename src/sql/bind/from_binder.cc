@@ -1,16 +1,18 @@
 #include "sql/bind/from_binder.h"
 
 #include <algorithm>
+#include <array>
 
 #include "sql/bind/expression_binder.h"
-#include "sql/bind/routine_binder.h"
-#include "sql/bind/select_binder.h"
+#include "sql/bind/query_binder.h"
+#include "sql/bind/view_binder.h"
 #include "sql/expression/expression_builder.h"
+#include "sql/logical/window_frame.h"
 
 namespace interlock::sql {
 namespace {
 
-constexpr std::size_t max_from_item_count = 32;
+using logical::JoinKind;
 
 void apply_alias(const PgQuery__Alias* alias, ScopeRange& range) {
   if (alias == nullptr) return;
@@ -26,215 +28,287 @@ void apply_alias(const PgQuery__Alias* alias, ScopeRange& range) {
   }
 }
 
-ScopeColumn get_using_column(const Scope& scope, std::string_view name, std::string_view side) {
-  if (const ScopeColumn* column = scope.find_column("", name)) return *column;
-  throw_error(error_code::undefined_column,
-              "column \"{}\" specified in USING clause does not exist in {} table", name, side);
+// Removes the column from the unqualified names of `scope`, and returns its value.
+Expression take_using_column(Scope& scope, std::string_view name, std::string_view side) {
+  const ScopeColumn* column = scope.find_column("", name);
+  if (column == nullptr) {
+    throw_error(error_code::undefined_column,
+                "column \"{}\" specified in USING clause does not exist in {} table", name, side);
+  }
+  Expression value = use_column(*column);
+  scope.columns.erase(scope.columns.begin() + (column - scope.columns.data()));
+  return value;
+}
+
+std::vector<std::string> list_using_names(const PgQuery__JoinExpr& node, const Scope& left,
+                                          const Scope& right) {
+  std::vector<std::string> names;
+  for (const std::string_view name : get_strings({node.using_clause, node.n_using_clause})) {
+    if (std::ranges::count(names, name) != 0) {
+      throw_error(error_code::duplicate_column,
+                  "column name \"{}\" appears more than once in USING clause", name);
+    }
+    names.emplace_back(name);
+  }
+  for (std::size_t index = 0; node.is_natural != 0 && index < left.columns.size(); ++index) {
+    const std::string& name = left.columns[index].name;
+    if (right.find_column("", name) != nullptr) names.push_back(name);
+  }
+  return names;
+}
+
+Expression merge_using_columns(PgQuery__JoinType join_type, Expression left, Expression right) {
+  if (join_type == PG_QUERY__JOIN_TYPE__JOIN_FULL) {
+    return make_coalesce(make_list(std::move(left), std::move(right)));
+  }
+  const Type type = find_common_type(std::array{left.type, right.type}, "JOIN/USING");
+  const bool uses_right =
+      join_type == PG_QUERY__JOIN_TYPE__JOIN_RIGHT ||
+      (join_type == PG_QUERY__JOIN_TYPE__JOIN_INNER && left.type != type && right.type == type);
+  return make_cast(std::move(uses_right ? right : left), type, CastContext::implicit);
+}
+
+LogicalNode join_nodes(PgQuery__JoinType join_type, LogicalNode left, LogicalNode right,
+                       Conditions conditions) {
+  JoinKind kind = join_type == PG_QUERY__JOIN_TYPE__JOIN_INNER ? JoinKind::inner : JoinKind::left;
+  if (join_type == PG_QUERY__JOIN_TYPE__JOIN_RIGHT || join_type == PG_QUERY__JOIN_TYPE__JOIN_FULL) {
+    const ColumnSet free_columns = find_free_columns(right);
+    if (std::ranges::any_of(get_output_columns(left),
+                            [&](ColumnId id) { return free_columns.contains(id); })) {
+      throw_error(error_code::invalid_column_reference,
+                  "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
+    }
+    if (join_type == PG_QUERY__JOIN_TYPE__JOIN_RIGHT) std::swap(left, right);
+    if (join_type == PG_QUERY__JOIN_TYPE__JOIN_FULL) kind = JoinKind::full;
+  }
+  return make_join(kind, std::move(left), std::move(right), std::move(conditions));
 }
 
 class FromBinder {
  public:
-  FromBinder(BindContext& context, std::vector<Subquery>& subqueries, bool allows_writes)
-      : context_(context), subqueries_(subqueries), allows_writes_(allows_writes) {}
+  explicit FromBinder(BindContext& context) : context_(context) {}
 
+  FromClause bind_list(NodeList items) {
+    FromClause from = bind_item(*items.front());
+    for (const Node* item : items.subspan(1)) {
+      FromClause right = bind_item_after(from.scope, *item);
+      from.node = make_join(JoinKind::inner, std::move(from.node), std::move(right.node));
+      from.scope.append(std::move(right.scope));
+    }
+    return from;
+  }
+
+ private:
   FromClause bind_item(const Node& node) {
+    if (node.node_case == PG_QUERY__NODE__NODE_JOIN_EXPR) return bind_join(*node.join_expr);
+    context_.budget.count_statement();
+    const ColumnId first_column = context_.get_plan().frame_size;
+    FromClause item = bind_leaf(node);
+    item.scope.ranges.front().first_column = first_column;
+    item.scope.ranges.front().end_column = context_.get_plan().frame_size;
+    return item;
+  }
+
+  FromClause bind_item_after(const Scope& preceding_scope, const Node& node) {
+    preceding_scopes_.push_back(&preceding_scope);
+    FromClause item = bind_item(node);
+    preceding_scopes_.pop_back();
+    return item;
+  }
+
+  Scope make_lateral_scope() const {
+    Scope scope;
+    for (const Scope* preceding : preceding_scopes_) scope.append(*preceding);
+    return scope;
+  }
+
+  FromClause bind_leaf(const Node& node) {
     switch (node.node_case) {
       case PG_QUERY__NODE__NODE_RANGE_VAR:
         return bind_relation(*node.range_var);
-      case PG_QUERY__NODE__NODE_RANGE_FUNCTION: {
-        // The arguments of a function see the items before it, even without the word LATERAL.
-        const Scope preceding_scope = preceding_scope_;
-        FromClause function;
-        const auto references = context_.bind_inside(
-            preceding_scope, [&] { function = bind_function(*node.range_function); });
-        refuse_if(!references.empty(), "a LATERAL function call");
-        return function;
-      }
+      case PG_QUERY__NODE__NODE_RANGE_FUNCTION:
+        return bind_functions(*node.range_function);
       case PG_QUERY__NODE__NODE_RANGE_SUBSELECT: {
         const PgQuery__RangeSubselect& range = *node.range_subselect;
-        refuse_if(range.lateral != 0, "LATERAL");
-        return add_statement(
-            bind_query(context_, *range.subquery->select_stmt, {.is_nested = true}), "",
+        const Scope scope = range.lateral != 0 ? make_lateral_scope() : Scope();
+        return add_query(
+            ExpressionBinder(context_, scope, {"FROM"}).bind_nested_query(*range.subquery), "",
             range.alias);
       }
-      case PG_QUERY__NODE__NODE_JOIN_EXPR:
-        return bind_join(*node.join_expr);
       default:
         throw_unsupported(describe_node(node));
     }
   }
 
-  static FromClause make_cross_join(FromClause left, FromClause right) {
-    FromItem item{left.item->first_column, left.item->column_count + right.item->column_count,
-                  BoundJoin{}};
-    std::get<BoundJoin>(item.source).inputs.push_back(std::move(*left.item));
-    std::get<BoundJoin>(item.source).inputs.push_back(std::move(*right.item));
-    left.scope.append(std::move(right.scope));
-    return {std::move(item), std::move(left.scope)};
+  std::vector<ScopeColumn> compute_columns(BoundQuery& query) {
+    compute_outputs(context_, query);
+    std::vector<ScopeColumn> columns;
+    columns.reserve(query.outputs.size());
+    for (std::size_t index = 0; index < query.outputs.size(); ++index) {
+      columns.push_back({query.names[index], query.outputs[index]});
+    }
+    return columns;
   }
 
- private:
-  FromClause add_item(decltype(FromItem::source) source, std::uint32_t column_count,
-                      ScopeRange range, const PgQuery__Alias* alias) {
-    context_.budget.count_statement();
-    if (++item_count_ > max_from_item_count) {
-      throw_error(error_code::statement_too_complex, "FROM has more than {} items",
-                  max_from_item_count);
-    }
+  static FromClause add_range(LogicalNode node, ScopeRange range, const PgQuery__Alias* alias) {
     apply_alias(alias, range);
-    preceding_scope_.append(make_scope(range));
-    const std::uint32_t first_column = std::exchange(next_column_, next_column_ + column_count);
-    return {FromItem{first_column, column_count, std::move(source)}, make_scope(std::move(range))};
+    return {std::move(node), make_scope(std::move(range))};
   }
 
-  FromClause add_columns(decltype(FromItem::source) source, std::span<const ResultColumn> columns,
-                         std::string_view name, const PgQuery__Alias* alias) {
-    ScopeRange range{.name = std::string(name)};
-    for (std::uint32_t index = 0; index < columns.size(); ++index) {
-      range.columns.push_back({columns[index].name, next_column_ + index, columns[index].type});
-    }
-    return add_item(std::move(source), columns.size(), std::move(range), alias);
-  }
-
-  FromClause add_statement(BoundStatement statement, std::string_view name,
-                           const PgQuery__Alias* alias) {
-    const BoundStatementPointer pointer = std::make_shared<BoundStatement>(std::move(statement));
-    return add_columns(pointer, pointer->columns, name, alias);
+  FromClause add_query(BoundQuery query, std::string name, const PgQuery__Alias* alias) {
+    ScopeRange range{std::move(name), compute_columns(query)};
+    return add_range(std::move(query.node), std::move(range), alias);
   }
 
   FromClause bind_relation(const PgQuery__RangeVar& relation) {
-    if (const VirtualTable* table = context_.find_virtual_table(relation)) {
-      return add_columns(table, table->columns, relation.relname, relation.alias);
+    if (std::optional<BoundQuery> query = bind_common_table(context_, relation)) {
+      return add_query(std::move(*query), relation.relname, relation.alias);
     }
-    const std::shared_ptr<const Table> table = context_.get_table(relation);
-    const char* name = relation.alias != nullptr ? relation.alias->aliasname : relation.relname;
-    return add_item(BoundTable{table, name}, table->columns.size(),
-                    context_.make_range(relation, *table, next_column_), relation.alias);
+    if (const VirtualTable* table = context_.find_virtual_table(relation)) {
+      ScopeRange range{relation.relname};
+      logical::ExternalScan scan{table};
+      for (const ResultColumn& column : table->columns) {
+        range.columns.push_back({column.name, context_.allocate_column(column.type)});
+        scan.columns.push_back(range.columns.back().value.index);
+      }
+      return add_range(make_logical_node(std::move(scan)), std::move(range), relation.alias);
+    }
+    if (const auto view = context_.find_view(relation)) {
+      BoundQuery query = bind_view(context_, *view);
+      ScopeRange range = context_.make_range(relation, compute_columns(query));
+      return add_range(std::move(query.node), std::move(range), relation.alias);
+    }
+    const logical::Scan scan{context_.allocate_columns(context_.get_table(relation))};
+    return add_range(make_logical_node(scan), context_.make_range(relation, scan), relation.alias);
   }
 
-  FromClause bind_function(const PgQuery__RangeFunction& range) {
-    refuse_if(range.ordinality != 0, "WITH ORDINALITY");
-    refuse_if(range.is_rowsfrom != 0 || range.n_coldeflist != 0,
-              "ROWS FROM or a column definition list");
-    const Node& node = *get_items(*range.functions[0]).front();
-    refuse_if(node.node_case != PG_QUERY__NODE__NODE_FUNC_CALL, "this expression in FROM");
-    const PgQuery__FuncCall& call = *node.func_call;
-    check_plain_call(call);
-    const std::string name(get_object_name({call.funcname, call.n_funcname}));
-    // The alias of a scalar function also names its column.
-    const std::string column_name = range.alias != nullptr ? range.alias->aliasname : name;
-
-    if (name == "generate_series") {
-      const Scope empty_scope;
-      BoundSeries series =
-          ExpressionBinder(context_, empty_scope, {"FROM", &subqueries_}).bind_series(call);
-      const ResultColumn column{column_name, series.first.type};
-      return add_columns(std::move(series), {&column, 1}, name, range.alias);
+  FromClause bind_functions(const PgQuery__RangeFunction& range) {
+    // The arguments of a function see the items before it, even without the word LATERAL.
+    const Scope scope = make_lateral_scope();
+    ExpressionBinder binder(context_, scope, {"functions in FROM", true});
+    BoundQuery result;
+    std::vector<LogicalNode> nodes;
+    const NodeList items(range.functions, range.n_functions);
+    for (const Node* item : items) {
+      refuse_if(range.n_coldeflist != 0 ||
+                    get_items(*item).back()->node_case == PG_QUERY__NODE__NODE_LIST,
+                "a column definition list");
+      BoundQuery function = binder.bind_table_function(*get_items(*item).front());
+      compute_outputs(context_, function);
+      std::ranges::move(function.outputs, std::back_inserter(result.outputs));
+      std::ranges::move(function.names, std::back_inserter(result.names));
+      nodes.push_back(std::move(function.node));
     }
-    if (is_builtin_function(name)) throw_unsupported(fmt::format("{}() in FROM", name));
-    const bool was_write = std::exchange(context_.is_write, false);
-    BoundStatement statement = bind_function_call(context_, call);
-    refuse_if(context_.is_write && !allows_writes_,
-              "calling a function that writes in a join or subquery, or with WHERE or LIMIT,");
-    context_.is_write |= was_write;
-    if (statement.columns.front().name == name) statement.columns.front().name = column_name;
-    return add_statement(std::move(statement), name, range.alias);
+    std::string name = get_column_name(*get_items(*items.front()).front());
+    // The alias of a scalar function also names its column.
+    if (range.alias != nullptr && result.names == std::vector{name}) {
+      result.names.front() = range.alias->aliasname;
+    }
+    if (range.ordinality != 0) result.names.emplace_back("ordinality");
+    result.node = zip_rows(context_, std::move(nodes),
+                           range.ordinality != 0 ? &result.outputs.emplace_back() : nullptr);
+    return add_query(std::move(result), std::move(name), range.alias);
   }
 
   FromClause bind_join(const PgQuery__JoinExpr& node) {
-    refuse_if(node.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT, "RIGHT JOIN");
-    refuse_if(node.jointype == PG_QUERY__JOIN_TYPE__JOIN_FULL, "FULL JOIN");
-    refuse_if(node.is_natural != 0, "NATURAL JOIN");
-    refuse_if(node.alias != nullptr || node.join_using_alias != nullptr, "an alias for a join");
-    allows_writes_ = false;
+    const ColumnId first_column = context_.get_plan().frame_size;
     FromClause left = bind_item(*node.larg);
-    FromClause right = bind_item(*node.rarg);
+    FromClause right = bind_item_after(left.scope, *node.rarg);
 
-    std::vector<Expression> conditions;
-    std::vector<ScopeColumn> merged_columns;
-    for (const std::string_view name : get_strings({node.using_clause, node.n_using_clause})) {
-      const ScopeColumn left_column = get_using_column(left.scope, name, "left");
-      const ScopeColumn right_column = get_using_column(right.scope, name, "right");
-      conditions.push_back(make_call("=", use_column(left_column), use_column(right_column)));
-      const bool has_left_type =
-          find_common_type(std::array{left_column.type, right_column.type}, "JOIN/USING").id ==
-          left_column.type.id;
-      refuse_if(!has_left_type && node.jointype == PG_QUERY__JOIN_TYPE__JOIN_LEFT,
-                "LEFT JOIN with a USING column of a narrower type on the left");
-      merged_columns.push_back(has_left_type ? left_column : right_column);
-      const auto has_name = [&](const ScopeColumn& column) { return column.name == name; };
-      std::erase_if(left.scope.columns, has_name);
-      std::erase_if(right.scope.columns, has_name);
+    Conditions conditions;
+    Scope scope;
+    for (std::string& name : list_using_names(node, left.scope, right.scope)) {
+      Expression left_value = take_using_column(left.scope, name, "left");
+      Expression right_value = take_using_column(right.scope, name, "right");
+      Expression merged = merge_using_columns(node.jointype, left_value, right_value);
+      context_.budget.count_copy(merged);
+      conditions.push_back(make_call("=", std::move(left_value), std::move(right_value)));
+      scope.columns.push_back({std::move(name), std::move(merged)});
     }
-    left.scope.columns.insert(left.scope.columns.begin(), merged_columns.begin(),
-                              merged_columns.end());
-
-    FromClause result = make_cross_join(std::move(left), std::move(right));
+    if (node.join_using_alias != nullptr) {
+      scope.ranges.push_back({node.join_using_alias->aliasname, scope.columns});
+    }
+    scope.append(std::move(left.scope));
+    scope.append(std::move(right.scope));
     if (node.quals != nullptr) {
-      ExpressionBinder binder(context_, result.scope, {"JOIN/ON", &subqueries_});
+      ExpressionBinder binder(context_, scope, {"JOIN/ON", true});
       append_conjuncts(binder.bind_condition(*node.quals), conditions);
     }
-    auto& join = std::get<BoundJoin>(result.item->source);
-    join.is_left_join = node.jointype == PG_QUERY__JOIN_TYPE__JOIN_LEFT;
-    join.conditions = std::move(conditions);
-    return result;
+    LogicalNode join = join_nodes(node.jointype, std::move(left.node), std::move(right.node),
+                                  std::move(conditions));
+    if (node.alias == nullptr) return {std::move(join), std::move(scope)};
+    return add_range(std::move(join),
+                     {.columns = std::move(scope.columns),
+                      .first_column = first_column,
+                      .end_column = context_.get_plan().frame_size},
+                     node.alias);
   }
 
   BindContext& context_;
-  std::vector<Subquery>& subqueries_;
-  bool allows_writes_;
-  Scope preceding_scope_;
-  std::uint32_t next_column_ = 0;
-  std::size_t item_count_ = 0;
+  std::vector<const Scope*> preceding_scopes_;  // What a LATERAL item can see.
 };
+
+// A routine and a WITH query do not inherit the locking clause of the query that uses them.
+void lock_scans(LogicalNode& node, const ScopeRange& range) {
+  if (auto* scan = node.get_if<logical::Scan>()) {
+    scan->is_for_update |=
+        scan->first_column >= range.first_column && scan->first_column < range.end_column;
+  } else if (node.get_if<logical::With>() != nullptr) {
+    lock_scans(node.inputs[1], range);
+  } else if (node.get_if<logical::Call>() == nullptr) {
+    for (LogicalNode& input : node.inputs) lock_scans(input, range);
+  }
+}
 
 }  // namespace
 
-FromClause bind_from(BindContext& context, NodeList items, std::vector<Subquery>& subqueries,
-                     bool allows_writes) {
-  if (items.empty()) return {};
-  FromBinder binder(context, subqueries, allows_writes && items.size() == 1);
-  FromClause from = binder.bind_item(*items.front());
-  for (const Node* item : items.subspan(1)) {
-    from = FromBinder::make_cross_join(std::move(from), binder.bind_item(*item));
-  }
-  return from;
+FromClause bind_from(BindContext& context, NodeList items) {
+  return items.empty() ? FromClause{make_single_row()} : FromBinder(context).bind_list(items);
 }
 
 void apply_locking_clause(BindContext& context, const PgQuery__LockingClause& clause,
-                          FromClause& from) {
+                          const Scope& scope, LogicalNode& node) {
   refuse_if(clause.wait_policy == PG_QUERY__LOCK_WAIT_POLICY__LockWaitSkip, "SKIP LOCKED");
   refuse_if(clause.wait_policy == PG_QUERY__LOCK_WAIT_POLICY__LockWaitError, "NOWAIT");
-  std::vector<std::string_view> names;
+  std::vector<const ScopeRange*> ranges;
   for (const Node* relation : NodeList(clause.locked_rels, clause.n_locked_rels)) {
-    names.emplace_back(relation->range_var->relname);
-    if (from.scope.find_range(names.back()) == nullptr) {
-      throw_error(error_code::undefined_table,
-                  "relation \"{}\" in FOR UPDATE clause not found in FROM clause", names.back());
-    }
+    const std::string_view name = relation->range_var->relname;
+    if (ranges.emplace_back(scope.find_range(name)) != nullptr) continue;
+    throw_error(error_code::undefined_table,
+                "relation \"{}\" in FOR UPDATE clause not found in FROM clause", name);
+  }
+  if (ranges.empty()) {
+    for (const ScopeRange& range : scope.ranges) ranges.push_back(&range);
   }
   // Every read holds a shared lock until the transaction ends, which is all that FOR SHARE asks.
-  if (!from.item || clause.strength < PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORNOKEYUPDATE) return;
-  context.is_write = true;
-  std::size_t locked_name_count = 0;
-  visit_leaves(*from.item, [&](FromItem& item) {
-    refuse_if(names.empty() && std::holds_alternative<BoundStatementPointer>(item.source),
-              "FOR UPDATE with a subquery or function in FROM");
-    auto* table = std::get_if<BoundTable>(&item.source);
-    if (table == nullptr) return;
-    const std::size_t match_count = std::ranges::count(names, table->alias);
-    locked_name_count += match_count;
-    table->is_for_update |= names.empty() || match_count != 0;
-  });
-  refuse_if(locked_name_count != names.size(), "FOR UPDATE OF a subquery, function or view");
+  if (ranges.empty() || clause.strength < PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORNOKEYUPDATE) return;
+  context.shared->is_write = true;
+  for (const ScopeRange* range : ranges) lock_scans(node, *range);
 }
 
-void visit_leaves(FromItem& item, absl::FunctionRef<void(FromItem&)> visitor) {
-  if (auto* join = std::get_if<BoundJoin>(&item.source)) {
-    for (FromItem& input : join->inputs) visit_leaves(input, visitor);
-  } else {
-    visitor(item);
+LogicalNode zip_rows(BindContext& context, std::vector<LogicalNode> inputs,
+                     Expression* ordinality) {
+  if (inputs.size() == 1 && ordinality == nullptr) return std::move(inputs.front());
+  std::optional<LogicalNode> result;
+  Expression result_number;
+  for (LogicalNode& input : inputs) {
+    Expression number = context.allocate_column(TypeId::bigint);
+    logical::Window window{.functions = {{.result = number.index,
+                                          .kind = logical::WindowFunctionKind::row_number,
+                                          .frame_options = frame_option::defaults}}};
+    input = make_logical_node(std::move(window), std::move(input));
+    if (result) {
+      input = make_join(JoinKind::full, std::move(*result), std::move(input),
+                        {make_call("=", result_number, number)});
+      number = make_coalesce({result_number, number});
+      context.project_values(input, {&number, 1});
+      input = make_logical_node(logical::Sort{{{number.index}}}, std::move(input));
+    }
+    result = std::move(input);
+    result_number = std::move(number);
   }
+  if (ordinality != nullptr) *ordinality = std::move(result_number);
+  return std::move(*result);
 }
 
 }  // namespace interlock::sql

@@ -1,29 +1,28 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "sql/bind/bind_context.h"
-#include "sql/bind/bound_statement.h"
 #include "sql/bind/scope.h"
 
+// Every function throws Error.
 namespace interlock::sql {
 
 struct FromClause {
-  std::optional<FromItem> item;
+  LogicalNode node;
   Scope scope;
 };
 
-// Binds a FROM list as one tree of joins. Subqueries in its expressions are added to `subqueries`.
-// Only if `allows_writes` may its sole item be a function that writes. Throws Error.
-FromClause bind_from(BindContext& context, NodeList items, std::vector<Subquery>& subqueries,
-                     bool allows_writes);
+// Binds a FROM list as one tree of joins. An empty list has one row.
+FromClause bind_from(BindContext& context, NodeList items);
 
-// Applies a FOR UPDATE or FOR SHARE clause to the tables of `from`. Throws Error.
+// Applies a FOR UPDATE or FOR SHARE clause to the scans in `node`, whose names are in `scope`.
 void apply_locking_clause(BindContext& context, const PgQuery__LockingClause& clause,
-                          FromClause& from);
+                          const Scope& scope, LogicalNode& node);
 
-// Calls `visitor` for each item of `item` that is not a join, from left to right.
-void visit_leaves(FromItem& item, absl::FunctionRef<void(FromItem&)> visitor);
+// Returns the first rows of all `inputs` as one row, then their second rows and so on, with NULL
+// for those that have ended. If `ordinality` is set, it receives the column of row numbers.
+LogicalNode zip_rows(BindContext& context, std::vector<LogicalNode> inputs,
+                     Expression* ordinality = nullptr);
 
 }  // namespace interlock::sql

@@ -2,51 +2,129 @@
 
 #include <algorithm>
 
-#include "sql/bind/expression_binder.h"
 #include "sql/expression/expression_builder.h"
 
 namespace interlock::sql {
 namespace {
 
-class GroupingResolver {
+using GroupingSets = std::vector<GroupingSet>;
+using KeyBinder = absl::FunctionRef<std::size_t(const Node&)>;
+
+void check_set_count(std::size_t count) {
+  constexpr std::size_t max_set_count = 4096;
+  if (count <= max_set_count) return;
+  throw_error(error_code::statement_too_complex, "too many grouping sets present (maximum {})",
+              max_set_count);
+}
+
+// Returns the union of each of `left` with each of `right`.
+GroupingSets multiply_sets(const GroupingSets& left, const GroupingSets& right) {
+  check_set_count(left.size() * right.size());
+  GroupingSets product;
+  for (const GroupingSet& left_set : left) {
+    for (const GroupingSet& right_set : right) {
+      std::ranges::set_union(left_set, right_set, std::back_inserter(product.emplace_back()));
+    }
+  }
+  return product;
+}
+
+GroupingSets expand_item(const Node& node, KeyBinder bind_key) {
+  GroupingSets sets(1);
+  if (node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR &&
+      node.row_expr->row_format == PG_QUERY__COERCION_FORM__COERCE_IMPLICIT_CAST) {
+    for (const Node* field : NodeList(node.row_expr->args, node.row_expr->n_args)) {
+      sets = multiply_sets(sets, expand_item(*field, bind_key));
+    }
+    return sets;
+  }
+  if (node.node_case != PG_QUERY__NODE__NODE_GROUPING_SET) return {{bind_key(node)}};
+
+  const PgQuery__GroupingSetKind kind = node.grouping_set->kind;
+  if (kind == PG_QUERY__GROUPING_SET_KIND__GROUPING_SET_SETS) sets.clear();
+  for (const Node* item : NodeList(node.grouping_set->content, node.grouping_set->n_content)) {
+    GroupingSets item_sets = expand_item(*item, bind_key);
+    if (kind == PG_QUERY__GROUPING_SET_KIND__GROUPING_SET_ROLLUP) {
+      sets.insert(sets.begin(), multiply_sets({sets.front()}, item_sets).front());
+    } else if (kind == PG_QUERY__GROUPING_SET_KIND__GROUPING_SET_CUBE) {
+      item_sets.emplace_back();
+      sets = multiply_sets(sets, item_sets);
+    } else {
+      std::ranges::move(item_sets, std::back_inserter(sets));
+    }
+    check_set_count(sets.size());
+  }
+  return sets;
+}
+
+Expression make_integer(std::size_t value) { return make_constant(Value(value), TypeId::integer); }
+
+class GroupBuilder {
  public:
-  GroupingResolver(std::vector<Expression>& keys, FromClause& from) : keys_(keys), from_(from) {}
+  GroupBuilder(BindContext& context, const LogicalNode& input, const Scope& scope,
+               Aggregation aggregation)
+      : context_(context), scope_(scope), aggregation_(std::move(aggregation)) {
+    const ColumnIds columns = get_output_columns(input);
+    input_columns_.insert(columns.begin(), columns.end());
+    if (aggregation_.sets.empty()) aggregation_.sets.emplace_back();
+    for (const Expression& key : aggregation_.keys) {
+      group_.keys.push_back({context_.get_plan().allocate_columns(), key});
+    }
+  }
 
   // Replaces the largest subtrees that are group keys.
   void replace_keys(Expression& expression) {
-    const std::size_t index = std::ranges::find(keys_, expression) - keys_.begin();
-    if (index == keys_.size()) {
-      if (expression.kind != ExpressionKind::column || expression.index >= first_aggregate_column) {
+    const std::size_t index = find_key(expression);
+    if (index == group_.keys.size()) {
+      if (expression.kind != ExpressionKind::column || !input_columns_.contains(expression.index)) {
         for (Expression& argument : expression.arguments) replace_keys(argument);
         return;
       }
-      refuse_if(expression.index >= from_.item->column_count,
-                "a correlated subquery that is evaluated after grouping");
-      if (!is_determined_by_keys(expression.index)) throw_ungrouped(expression.index);
-      keys_.push_back(expression);
+      check_determined_by_keys(expression.index);
+      group_.keys.push_back({context_.get_plan().allocate_columns(), expression});
+      for (GroupingSet& set : aggregation_.sets) set.push_back(index);
     }
-    expression = make_column(index, expression.type);
+    expression = make_column(group_.keys[index].id, expression.type);
+  }
+
+  LogicalNode build_node(LogicalNode input) {
+    group_.aggregates = std::move(aggregation_.aggregates);
+    group_.results = std::move(aggregation_.results);
+    if (aggregation_.sets.size() > 1) return group_by_sets(std::move(input));
+    std::vector<ComputedColumn> columns = compute_grouping_calls(make_integer(0));
+    return make_project(make_logical_node(std::move(group_), std::move(input)), std::move(columns));
   }
 
  private:
-  bool is_determined_by_keys(std::uint32_t column) const {
-    bool is_determined = false;
-    visit_leaves(*from_.item, [&](const FromItem& item) {
-      const auto* source = std::get_if<BoundTable>(&item.source);
-      if (source == nullptr || column - item.first_column >= item.column_count) return;
-      is_determined = std::ranges::all_of(source->table->get_primary_key().columns, [&](auto key) {
-        const Type type = source->table->columns[key].type;
-        return std::ranges::count(keys_, make_column(item.first_column + key, type)) != 0;
-      });
-    });
-    return is_determined;
+  std::size_t find_key(const Expression& expression) const {
+    const auto is_equivalent = [&](const ComputedColumn& key) {
+      return context_.are_equivalent(key.value, expression);
+    };
+    return std::ranges::find_if(group_.keys, is_equivalent) - group_.keys.begin();
   }
 
-  [[noreturn]] void throw_ungrouped(std::uint32_t column) const {
+  bool is_in_every_set(std::size_t key_index) const {
+    return std::ranges::all_of(aggregation_.sets, [&](const GroupingSet& set) {
+      return std::ranges::binary_search(set, key_index);
+    });
+  }
+
+  void check_determined_by_keys(ColumnId column) const {
     std::string name;
-    for (const ScopeRange& range : from_.scope.ranges) {
-      const auto match = std::ranges::find(range.columns, column, &ScopeColumn::index);
-      if (match != range.columns.end()) name = range.name + "." + match->name;
+    for (const ScopeRange& range : scope_.ranges) {
+      for (const ScopeColumn& candidate : range.columns) {
+        if (candidate.value.index == column) name = range.name + "." + candidate.name;
+      }
+      if (range.table == nullptr || column < range.first_column || column >= range.end_column) {
+        continue;
+      }
+      const auto is_grouped = [&](std::uint32_t position) {
+        return is_in_every_set(find_key(
+            make_column(range.first_column + position, range.table->columns[position].type)));
+      };
+      for (const Index& index : range.table->indexes) {
+        if (index.is_primary && std::ranges::all_of(index.columns, is_grouped)) return;
+      }
     }
     throw_error(error_code::grouping_error,
                 "column \"{}\" must appear in the GROUP BY clause or be used in an aggregate "
@@ -54,26 +132,127 @@ class GroupingResolver {
                 name);
   }
 
-  std::vector<Expression>& keys_;
-  FromClause& from_;
+  // Returns the condition that the set with the index `set_index` contains the key.
+  Expression test_membership(const Expression& set_index, std::size_t key_index) const {
+    std::vector<Expression> members;
+    for (std::size_t index = 0; index < aggregation_.sets.size(); ++index) {
+      if (std::ranges::binary_search(aggregation_.sets[index], key_index)) {
+        members.push_back(make_integer(index));
+      }
+    }
+    Expression test = make_in_list(set_index, std::move(members));
+    context_.budget.count_copy(test);
+    return test;
+  }
+
+  std::vector<ComputedColumn> compute_grouping_calls(const Expression& set_index) const {
+    std::vector<ComputedColumn> columns;
+    for (const GroupingCall& call : aggregation_.grouping_calls) {
+      Expression mask = make_integer(0);
+      for (const Expression& argument : call.arguments) {
+        const std::size_t key_index = find_key(argument);
+        if (key_index >= aggregation_.keys.size()) {
+          throw_error(error_code::grouping_error,
+                      "arguments to GROUPING must be grouping expressions of the associated query "
+                      "level");
+        }
+        mask = make_call(
+            "+", make_call("*", std::move(mask), make_integer(2)),
+            make_case({test_membership(set_index, key_index), make_integer(0), make_integer(1)}));
+      }
+      columns.push_back({call.result, std::move(mask)});
+    }
+    return columns;
+  }
+
+  // Repeats each row for each set, with NULL for the keys outside that set, and groups once.
+  LogicalNode group_by_sets(LogicalNode input) {
+    std::vector<Expression> values;
+    for (const ComputedColumn& key : group_.keys) values.push_back(key.value);
+    context_.project_values(input, values);
+    const Expression row_set = context_.allocate_column(TypeId::integer);
+    const Expression group_set = context_.allocate_column(TypeId::integer);
+    const Expression empty_set = context_.allocate_column(TypeId::integer);
+    const Expression result_set = context_.allocate_column(TypeId::integer);
+    std::vector<ComputedColumn> columns = compute_grouping_calls(result_set);
+    columns.insert(columns.begin(), {result_set.index, make_coalesce({group_set, empty_set})});
+
+    logical::Values all_sets{{row_set.index}};
+    logical::Values empty_sets{{empty_set.index}};
+    for (std::size_t index = 0; index < aggregation_.sets.size(); ++index) {
+      all_sets.rows.push_back({make_integer(index)});
+      if (aggregation_.sets[index].empty()) empty_sets.rows.push_back({make_integer(index)});
+    }
+    for (std::size_t index = 0; index < values.size(); ++index) {
+      const Expression null = make_constant({}, values[index].type);
+      group_.keys[index].value =
+          is_in_every_set(index)
+              ? values[index]
+              : make_case({test_membership(row_set, index), values[index], null});
+    }
+    group_.keys.push_back({group_set.index, row_set});
+
+    // An empty set has a row even without input. The full join supplies it, with NULL for each
+    // aggregate, so counts need a correction.
+    for (std::size_t index = 0; index < group_.aggregates.size(); ++index) {
+      if (group_.aggregates[index].kind != AggregateKind::count) continue;
+      const Expression count = context_.allocate_column(TypeId::bigint);
+      columns.push_back({std::exchange(group_.results[index], count.index),
+                         make_coalesce({count, make_integer(0)})});
+    }
+    LogicalNode groups = make_logical_node(
+        std::move(group_), make_join(logical::JoinKind::inner, std::move(input),
+                                     make_logical_node(std::move(all_sets))));
+    return make_project(make_join(logical::JoinKind::full, std::move(groups),
+                                  make_logical_node(std::move(empty_sets)),
+                                  {make_call("=", group_set, empty_set)}),
+                        std::move(columns));
+  }
+
+  BindContext& context_;
+  const Scope& scope_;
+  Aggregation aggregation_;
+  ColumnSet input_columns_;
+  logical::Group group_;
 };
 
 }  // namespace
 
-void resolve_grouping(BoundSelect& select, FromClause& from) {
-  GroupingResolver resolver(select.group_keys, from);
-  for (std::vector<Expression>* expressions : {&select.outputs, &select.having}) {
-    for (Expression& expression : *expressions) resolver.replace_keys(expression);
+bool Aggregation::is_used_by(const Expression& expression) const {
+  return std::ranges::any_of(find_columns(expression), [&](ColumnId id) {
+    return std::ranges::count(results, id) != 0 ||
+           std::ranges::count(grouping_calls, id, &GroupingCall::result) != 0;
+  });
+}
+
+GroupingSets expand_grouping_sets(NodeList items, bool is_distinct, KeyBinder bind_key) {
+  if (items.empty()) return {};
+  GroupingSets sets(1);
+  for (const Node* item : items) sets = multiply_sets(sets, expand_item(*item, bind_key));
+  if (is_distinct) {
+    std::ranges::sort(sets);
+    sets.erase(std::unique(sets.begin(), sets.end()), sets.end());
   }
-  for (std::vector<Expression>* expressions : {&select.outputs, &select.having}) {
-    for (Expression& expression : *expressions) {
-      rewrite_nodes(expression, [&](Expression& node) {
-        if (node.kind == ExpressionKind::column && node.index >= first_aggregate_column) {
-          node.index = node.index - first_aggregate_column + select.group_keys.size();
-        }
-      });
-    }
+  return sets;
+}
+
+LogicalNode group_rows(BindContext& context, LogicalNode input, const Scope& scope,
+                       Aggregation aggregation, std::span<Expression* const> expressions) {
+  GroupBuilder builder(context, input, scope, std::move(aggregation));
+  for (Expression* expression : expressions) builder.replace_keys(*expression);
+  return builder.build_node(std::move(input));
+}
+
+LogicalNode remove_duplicates(BindContext& context, LogicalNode input,
+                              std::span<Expression> values) {
+  logical::Group group;
+  for (Expression& value : values) {
+    const Expression column = context.allocate_column(value.type);
+    group.keys.push_back({column.index, std::exchange(value, column)});
   }
+  // Without a key there would be a row for an empty input too.
+  if (values.empty()) group.keys.push_back({context.get_plan().allocate_columns(), make_integer(0)});
+  return make_logical_node(std::move(group), std::move(input));
 }
 
 }  // namespace interlock::sql

@@ -1,21 +1,21 @@
 #pragma once
 
-#include <cstdint>
 #include <functional>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "sql/catalog/descriptors.h"
+#include "sql/logical/logical_plan.h"
 
 namespace interlock::sql {
 
 struct ScopeColumn {
   std::string name;
-  std::uint32_t index = 0;
-  Type type;
-  // While a routine is being defined: where use_column() records its use of a table's column.
+  Expression value;  // A column, except for one that USING merges.
+  // While a routine or view is being defined: records its use of a relation's column.
   std::function<void()> record_use;
 };
 
@@ -26,6 +26,10 @@ Expression use_column(const ScopeColumn& column);
 struct ScopeRange {
   std::string name;
   std::vector<ScopeColumn> columns;
+  const Table* table = nullptr;
+  // The ids from `first_column` to before `end_column` belong to this range.
+  ColumnId first_column = 0;
+  ColumnId end_column = 0;
 };
 
 // The column names that an expression can use.
@@ -42,7 +46,6 @@ struct Scope {
 };
 
 Scope make_scope(ScopeRange range);
-ScopeRange make_table_range(const Table& table, std::string_view name,
-                            std::uint32_t first_column = 0);
+ScopeRange make_table_range(const Table& table, std::string_view name, ColumnId first_column = 0);
 
 }  // namespace interlock::sql

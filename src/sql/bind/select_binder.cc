@@ -4,31 +4,11 @@
 
 #include "sql/bind/from_binder.h"
 #include "sql/bind/grouping.h"
+#include "sql/bind/window.h"
 #include "sql/expression/expression_builder.h"
 
 namespace interlock::sql {
 namespace {
-
-// Returns the columns that `node` expands to if it is "*" or "table.*", otherwise nullptr.
-const std::vector<ScopeColumn>* find_star_columns(const Scope& scope, const Node& node) {
-  if (node.node_case != PG_QUERY__NODE__NODE_COLUMN_REF) return nullptr;
-  const NodeList fields(node.column_ref->fields, node.column_ref->n_fields);
-  if (fields.back()->node_case != PG_QUERY__NODE__NODE_A_STAR) return nullptr;
-  if (fields.size() == 1) {
-    if (!scope.ranges.empty()) return &scope.columns;
-    throw_error(error_code::syntax_error, "SELECT * with no tables specified is not valid");
-  }
-  const std::string_view name = get_object_name(fields.first(fields.size() - 1));
-  if (const ScopeRange* range = scope.find_range(name)) return &range->columns;
-  throw_error(error_code::undefined_table, "missing FROM-clause entry for table \"{}\"", name);
-}
-
-Expression resolve_unknown(ExpressionBinder& binder, Expression expression, Type type) {
-  if (expression.type.id != TypeId::unknown) return expression;
-  // An interval's fields give a literal its unit. Other modifiers apply when the value is stored.
-  const Type literal_type = type.id == TypeId::interval ? type : Type(type.id);
-  return binder.cast_expression(std::move(expression), literal_type, CastContext::implicit);
-}
 
 // Returns the name if `node` is one unqualified identifier, otherwise an empty view.
 std::string_view get_bare_name(const Node& node) {
@@ -39,96 +19,70 @@ std::string_view get_bare_name(const Node& node) {
   return get_string(*node.column_ref->fields[0]);
 }
 
-BoundStatement bind_values(BindContext& context, NodeList lists) {
-  BoundStatement statement;
-  const Scope scope;
-  ExpressionBinder binder(context, scope, {"VALUES", &statement.subqueries});
-  BoundValues values;
-  for (const Node* list : lists) {
-    values.rows.push_back(binder.bind_list(get_items(*list)));
-    if (values.rows.back().size() != values.rows.front().size()) {
-      throw_error(error_code::syntax_error, "VALUES lists must all be the same length");
-    }
-  }
-  for (std::size_t index = 0; index < values.rows.front().size(); ++index) {
-    std::vector<Type> types;
-    types.reserve(values.rows.size());
-    for (const std::vector<Expression>& row : values.rows) types.push_back(row[index].type);
-    const Type type = find_common_type(types, "VALUES");
-    for (std::vector<Expression>& row : values.rows) {
-      row[index] = binder.cast_expression(std::move(row[index]), type, CastContext::implicit);
-    }
-    statement.columns.push_back({fmt::format("column{}", index + 1), type});
-  }
-  statement.body = std::move(values);
-  return statement;
-}
-
+// Until the end, query_.outputs has the result columns and then the expressions that only ORDER BY
+// and DISTINCT ON need.
 class SelectBinder {
  public:
-  SelectBinder(BindContext& context, const PgQuery__SelectStmt& node, QueryOptions options)
-      : context_(context), node_(node), options_(options) {}
+  SelectBinder(BindContext& context, const PgQuery__SelectStmt& node)
+      : context_(context), node_(node) {
+    check_target_count(
+        std::max({node.n_sort_clause, node.n_group_clause, node.n_distinct_clause}));
+  }
 
-  BoundStatement bind_select() {
-    from_ = bind_from(
-        context_, {node_.from_clause, node_.n_from_clause}, statement_.subqueries,
-        !options_.is_nested && node_.where_clause == nullptr && node_.limit_count == nullptr);
-    if (from_.item) select_.correlated.first_column = from_.item->column_count;
-    check_target_count(std::max(node_.n_sort_clause, node_.n_group_clause));
-    bind_select_list();
-    if (node_.where_clause != nullptr) {
-      append_conjuncts(make_binder("WHERE").bind_condition(*node_.where_clause),
-                       select_.conditions);
-    }
-    if (node_.having_clause != nullptr) {
-      select_.having.push_back(
-          make_binder("HAVING", &select_.aggregates).bind_condition(*node_.having_clause));
-    }
-    select_.is_distinct = node_.n_distinct_clause != 0;
-    for (const Node* item : NodeList(node_.sort_clause, node_.n_sort_clause)) {
-      bind_sort_key(*item->sort_by);
-    }
-    for (const Node* item : NodeList(node_.group_clause, node_.n_group_clause)) {
-      bind_group_key(*item);
-    }
-    select_.limit = {bind_row_count(node_.limit_count, "LIMIT"),
-                     bind_row_count(node_.limit_offset, "OFFSET")};
-    select_.is_aggregate =
-        !select_.aggregates.empty() || !select_.group_keys.empty() || !select_.having.empty();
-    bind_series_target();
-    if (select_.is_aggregate) resolve_grouping(select_, from_);
+  BoundQuery bind_select() {
+    FromClause from = bind_from(context_, {node_.from_clause, node_.n_from_clause});
+    scope_ = std::move(from.scope);
+    query_.node = std::move(from.node);
+    ExpressionBinder binder = make_output_binder("SELECT");
+    bind_targets(binder, {node_.target_list, node_.n_target_list}, query_);
+    Conditions conditions = bind_conditions(node_.where_clause, {"WHERE", true});
+    having_ = bind_conditions(node_.having_clause, {"HAVING", true, &aggregation_});
+    bind_order();
+    aggregation_.sets =
+        expand_grouping_sets({node_.group_clause, node_.n_group_clause}, node_.group_distinct != 0,
+                             [&](const Node& key) { return bind_group_key(key); });
+    bind_distinct();
     bind_locking();
-    select_.from = std::move(from_.item);
-    statement_.body = std::move(select_);
-    return std::move(statement_);
+
+    query_.node = make_filter(std::move(query_.node), std::move(conditions));
+    if (is_aggregate()) add_grouping();
+    query_.node = compute_windows(context_, std::move(query_.node), std::move(window_calls_));
+    expand_sets();
+    return finish_query();
+  }
+
+  BoundQuery bind_result_clauses(BoundQuery query) {
+    query_ = std::move(query);
+    ScopeRange range{.name = "*VALUES*"};
+    for (std::size_t index = 0; index < query_.outputs.size(); ++index) {
+      range.columns.push_back({query_.names[index], query_.outputs[index]});
+    }
+    scope_ = make_scope(std::move(range));
+    bind_order();
+    refuse_if(is_aggregate() || !window_calls_.empty() || !set_returning_calls_.empty() ||
+                  (node_.n_values_lists == 0 && query_.outputs.size() > query_.names.size()),
+              "this expression in the ORDER BY of VALUES, UNION, INTERSECT or EXCEPT");
+    return finish_query();
   }
 
  private:
-  ExpressionBinder make_binder(std::string_view name,
-                               std::vector<Aggregate>* aggregates = nullptr) {
-    return {context_, from_.scope, {name, &statement_.subqueries, &select_.correlated, aggregates}};
+  ExpressionBinder make_output_binder(std::string_view name) {
+    return {context_,
+            scope_,
+            {name, true, &aggregation_, &window_calls_,
+             NodeList(node_.window_clause, node_.n_window_clause), &set_returning_calls_}};
   }
 
-  void bind_select_list() {
-    const bool is_evaluated_once = !options_.is_nested && !from_.item &&
-                                   node_.where_clause == nullptr && node_.limit_count == nullptr &&
-                                   node_.having_clause == nullptr;
-    ExpressionBinder binder(
-        context_, from_.scope,
-        {"SELECT", &statement_.subqueries, &select_.correlated, &select_.aggregates,
-         from_.item ? nullptr : &series_target_, is_evaluated_once});
-    const bool was_write = std::exchange(context_.is_write, false);
-    bind_targets(binder, from_.scope, {node_.target_list, node_.n_target_list},
-                 options_.expected_types, select_.outputs, statement_.columns);
-    refuse_if(context_.is_write && series_target_,
-              "a function that writes beside generate_series()");
-    context_.is_write |= was_write;
+  Conditions bind_conditions(const Node* node, Clause clause) {
+    Conditions conditions;
+    if (node == nullptr) return conditions;
+    append_conjuncts(ExpressionBinder(context_, scope_, clause).bind_condition(*node), conditions);
+    return conditions;
   }
 
-  void bind_series_target() {
-    if (!series_target_) return;
-    refuse_if(select_.is_aggregate, "generate_series() in an aggregated select list");
-    from_.item = FromItem{0, 1, std::move(*series_target_)};
+  bool is_aggregate() const {
+    return !aggregation_.aggregates.empty() || !aggregation_.grouping_calls.empty() ||
+           !aggregation_.sets.empty() || node_.having_clause != nullptr;
   }
 
   // Resolves a position or the name of a result column.
@@ -138,129 +92,228 @@ class SelectBinder {
         throw_error(error_code::syntax_error, "non-integer constant in {}", clause_name);
       }
       const int position = node.a_const->ival->ival;
-      if (position >= 1 && position <= std::ssize(statement_.columns)) return position - 1;
+      if (position >= 1 && position <= std::ssize(query_.names)) return position - 1;
       throw_error(error_code::invalid_column_reference, "{} position {} is not in select list",
                   clause_name, position);
     }
     const std::string_view name = get_bare_name(node);
     std::optional<std::uint32_t> match;
-    for (std::uint32_t index = 0; index < statement_.columns.size(); ++index) {
-      if (statement_.columns[index].name != name) continue;
-      if (match && select_.outputs[*match] != select_.outputs[index]) {
+    for (std::uint32_t index = 0; index < query_.names.size(); ++index) {
+      if (query_.names[index] != name) continue;
+      if (match && !context_.are_equivalent(query_.outputs[*match], query_.outputs[index])) {
         throw_error(error_code::ambiguous_column, "{} \"{}\" is ambiguous", clause_name, name);
       }
-      match = index;
+      match = match.value_or(index);
     }
     return match;
   }
 
-  void bind_sort_key(const PgQuery__SortBy& item) {
-    refuse_if(item.sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_USING, "ORDER BY USING");
-    std::optional<std::uint32_t> column = find_output(*item.node, "ORDER BY");
-    if (!column) {
-      ExpressionBinder binder = make_binder("ORDER BY", &select_.aggregates);
-      Expression key = resolve_unknown(binder, binder.bind_expression(*item.node), TypeId::text);
-      column = std::ranges::find(select_.outputs, key) - select_.outputs.begin();
-      if (*column == select_.outputs.size()) select_.outputs.push_back(std::move(key));
+  // Returns the index of `value` in `list`, to which it is added if it is missing.
+  std::size_t add_unique(std::vector<Expression>& list, Expression value) const {
+    for (std::size_t index = 0; index < list.size(); ++index) {
+      if (context_.are_equivalent(list[index], value)) return index;
     }
-    if (select_.is_distinct && *column >= statement_.columns.size()) {
+    list.push_back(std::move(value));
+    return list.size() - 1;
+  }
+
+  // Returns the index of the output that an item of ORDER BY or DISTINCT ON stands for.
+  std::uint32_t bind_output_key(const Node& node, std::string_view clause_name) {
+    ExpressionBinder binder = make_output_binder(clause_name);
+    const std::optional<std::uint32_t> index = find_output(node, clause_name);
+    if (!index) return add_unique(query_.outputs, binder.bind_value(node));
+    query_.outputs[*index] = binder.resolve_unknown(std::move(query_.outputs[*index]));
+    return *index;
+  }
+
+  void bind_order() {
+    for (const Node* item : NodeList(node_.sort_clause, node_.n_sort_clause)) {
+      sort_keys_.push_back(
+          bind_sort_direction(*item->sort_by, bind_output_key(*item->sort_by->node, "ORDER BY")));
+    }
+  }
+
+  std::size_t bind_group_key(const Node& node) {
+    // Unlike ORDER BY, GROUP BY prefers an input column to a result column.
+    const bool is_input_column = scope_.find_column("", get_bare_name(node)) != nullptr;
+    const auto output = is_input_column ? std::nullopt : find_output(node, "GROUP BY");
+    ExpressionBinder binder(context_, scope_, {"GROUP BY", true});
+    if (!output) return add_unique(aggregation_.keys, binder.bind_value(node));
+
+    Expression& key = query_.outputs[*output];
+    key = binder.resolve_unknown(std::move(key));
+    context_.budget.count_copy(key);
+    if (aggregation_.is_used_by(key)) {
+      throw_error(error_code::grouping_error, "aggregate functions are not allowed in GROUP BY");
+    }
+    const ColumnSet columns = find_columns(key);
+    for (const WindowCall& call : window_calls_) {
+      if (!columns.contains(call.function.result)) continue;
+      throw_error(error_code::windowing_error, "window functions are not allowed in GROUP BY");
+    }
+    for (const LogicalNode& call : set_returning_calls_) {
+      refuse_if(std::ranges::any_of(get_output_columns(call),
+                                    [&](ColumnId id) { return columns.contains(id); }),
+                "a set-returning function in GROUP BY");
+    }
+    return add_unique(aggregation_.keys, key);
+  }
+
+  void bind_distinct() {
+    const NodeList items(node_.distinct_clause, node_.n_distinct_clause);
+    if (items.empty()) return;
+    if (items.front()->node_case == PG_QUERY__NODE__NODE__NOT_SET) {
+      is_distinct_ = true;
+      if (query_.outputs.size() == query_.names.size()) return;
       throw_error(error_code::invalid_column_reference,
                   "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
     }
-    const bool is_descending = item.sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;
-    const bool is_nulls_first =
-        item.sortby_nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT
-            ? is_descending
-            : item.sortby_nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST;
-    select_.sort_keys.push_back({*column, is_descending, is_nulls_first});
-  }
-
-  void bind_group_key(const Node& node) {
-    // Unlike ORDER BY, GROUP BY prefers an input column to a result column.
-    const bool is_input_column = from_.scope.find_column("", get_bare_name(node)) != nullptr;
-    const auto output = is_input_column ? std::nullopt : find_output(node, "GROUP BY");
-    ExpressionBinder binder = make_binder("GROUP BY");
-    Expression key = output ? select_.outputs[*output]
-                            : resolve_unknown(binder, binder.bind_expression(node), TypeId::text);
-    context_.budget.count_copy(key);
-    if (contains_aggregate(key)) {
-      throw_error(error_code::grouping_error, "aggregate functions are not allowed in GROUP BY");
+    for (const Node* item : items) unique_outputs_.insert(bind_output_key(*item, "DISTINCT ON"));
+    ColumnSet unsorted = unique_outputs_;
+    for (const SortKey& key : sort_keys_) {
+      if (!unsorted.empty() && !unique_outputs_.contains(key.column)) {
+        throw_error(error_code::invalid_column_reference,
+                    "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+      }
+      unsorted.erase(key.column);
     }
-    select_.group_keys.push_back(std::move(key));
-  }
-
-  std::optional<Expression> bind_row_count(const Node* node, std::string_view clause_name) {
-    if (node == nullptr) return std::nullopt;
-    ExpressionBinder binder = make_binder(clause_name);
-    Expression count = binder.bind_expression(*node);
-    if (contains_kind(count, ExpressionKind::column)) {
-      throw_error(error_code::invalid_column_reference, "argument of {} must not contain variables",
-                  clause_name);
-    }
-    if (!can_cast(count.type.id, TypeId::bigint, CastContext::assignment)) {
-      throw_error(error_code::datatype_mismatch, "argument of {} must be type bigint, not type {}",
-                  clause_name, format_type(count.type));
-    }
-    return binder.cast_expression(std::move(count), TypeId::bigint, CastContext::assignment);
+    for (const std::uint32_t index : unsorted) sort_keys_.push_back({index});
   }
 
   void bind_locking() {
     for (const Node* clause : NodeList(node_.locking_clause, node_.n_locking_clause)) {
-      refuse_if(select_.is_aggregate || select_.is_distinct,
-                "FOR UPDATE or FOR SHARE with DISTINCT, GROUP BY or an aggregate");
-      apply_locking_clause(context_, *clause->locking_clause, from_);
+      refuse_if(is_aggregate() || node_.n_distinct_clause != 0 || !window_calls_.empty(),
+                "FOR UPDATE or FOR SHARE with DISTINCT, GROUP BY, an aggregate or a window");
+      apply_locking_clause(context_, *clause->locking_clause, scope_, query_.node);
     }
+  }
+
+  void add_grouping() {
+    std::vector<Expression*> expressions;
+    const auto add_expression = [&](Expression& expression) { expressions.push_back(&expression); };
+    std::ranges::for_each(query_.outputs, add_expression);
+    std::ranges::for_each(having_, add_expression);
+    for (WindowCall& call : window_calls_) call.list_expressions(expressions);
+    for (LogicalNode& call : set_returning_calls_) {
+      visit_tree(call, [&](LogicalNode& node) { visit_expressions(node, add_expression); });
+    }
+    query_.node =
+        group_rows(context_, std::move(query_.node), scope_, std::move(aggregation_), expressions);
+    query_.node = make_filter(std::move(query_.node), std::move(having_));
+  }
+
+  // The set-returning calls of a select list advance together. One that is the argument of another
+  // is expanded before it.
+  void expand_sets() {
+    std::vector<LogicalNode> level;
+    ColumnSet level_columns;
+    const auto join_level = [&] {
+      if (level.empty()) return;
+      query_.node = make_join(logical::JoinKind::inner, std::move(query_.node),
+                              zip_rows(context_, std::exchange(level, {})));
+      level_columns.clear();
+    };
+    for (LogicalNode& call : set_returning_calls_) {
+      if (std::ranges::any_of(find_free_columns(call),
+                              [&](ColumnId id) { return level_columns.contains(id); })) {
+        refuse_if(set_returning_calls_.size() > 2,
+                  "a nested set-returning function beside another one");
+        join_level();
+      }
+      for (const ColumnId id : get_output_columns(call)) level_columns.insert(id);
+      level.push_back(std::move(call));
+    }
+    join_level();
+  }
+
+  // Adds DISTINCT, ORDER BY and LIMIT. As in PostgreSQL, the outputs that they do not need are
+  // computed after the sort, and only for the rows that OFFSET skips or LIMIT keeps.
+  BoundQuery finish_query() {
+    if (is_distinct_) {
+      ExpressionBinder binder = make_output_binder("DISTINCT");
+      for (Expression& output : query_.outputs) output = binder.resolve_unknown(std::move(output));
+      query_.node = remove_duplicates(context_, std::move(query_.node), query_.outputs);
+    }
+    for (SortKey& key : sort_keys_) key.column = project_output(key.column);
+    if (!sort_keys_.empty()) add_node(logical::Sort{sort_keys_});
+    if (!unique_outputs_.empty()) {
+      logical::Unique unique;
+      for (const std::uint32_t index : unique_outputs_) {
+        unique.columns.push_back(query_.outputs[index].index);
+      }
+      add_node(std::move(unique));
+    }
+    query_.outputs.resize(query_.names.size());
+    if (node_.limit_count != nullptr || node_.limit_offset != nullptr) add_limit();
+    return std::move(query_);
+  }
+
+  void add_limit() {
+    const auto bind_count = [&](const Node* node, std::string_view name) {
+      return node == nullptr
+                 ? std::nullopt
+                 : std::optional(ExpressionBinder(context_, scope_, {name, true}).bind_row_count(*node));
+    };
+    logical::Limit limit{bind_count(node_.limit_count, "LIMIT"),
+                         bind_count(node_.limit_offset, "OFFSET")};
+    if (node_.limit_option == PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_WITH_TIES) {
+      for (const SortKey& key : std::span(sort_keys_).first(node_.n_sort_clause)) {
+        limit.tie_columns.push_back(key.column);
+      }
+    }
+    for (std::uint32_t index = 0; limit.offset && index < query_.outputs.size(); ++index) {
+      if (is_volatile(query_.outputs[index])) project_output(index);
+    }
+    add_node(std::move(limit));
+  }
+
+  ColumnId project_output(std::uint32_t index) {
+    return context_.project_values(query_.node, {&query_.outputs[index], 1}).front();
+  }
+
+  template <typename Operation>
+  void add_node(Operation operation) {
+    query_.node = make_logical_node(std::move(operation), std::move(query_.node));
   }
 
   BindContext& context_;
   const PgQuery__SelectStmt& node_;
-  QueryOptions options_;
-  BoundStatement statement_;
-  BoundSelect select_;
-  FromClause from_;
-  std::optional<BoundSeries> series_target_;
+  Scope scope_;
+  BoundQuery query_;
+  Aggregation aggregation_;
+  Conditions having_;
+  std::vector<WindowCall> window_calls_;
+  std::vector<LogicalNode> set_returning_calls_;
+  bool is_distinct_ = false;
+  // These hold indexes into query_.outputs.
+  ColumnSet unique_outputs_;
+  std::vector<SortKey> sort_keys_;
 };
 
 }  // namespace
 
-BoundStatement bind_query(BindContext& context, const PgQuery__SelectStmt& node,
-                          QueryOptions options) {
-  refuse_if(node.with_clause != nullptr, "WITH");
-  refuse_if(node.op != PG_QUERY__SET_OPERATION__SETOP_NONE, "UNION, INTERSECT or EXCEPT");
-  refuse_if(node.into_clause != nullptr, "SELECT INTO");
-  refuse_if(node.n_window_clause != 0, "WINDOW");
-  refuse_if(node.limit_option == PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_WITH_TIES, "WITH TIES");
-  refuse_if(node.n_distinct_clause != 0 &&
-                node.distinct_clause[0]->node_case != PG_QUERY__NODE__NODE__NOT_SET,
-            "DISTINCT ON");
-  if (node.n_values_lists == 0) return SelectBinder(context, node, options).bind_select();
-  refuse_if(!is_plain_values(node), "ORDER BY, LIMIT or FOR UPDATE on VALUES");
-  return bind_values(context, {node.values_lists, node.n_values_lists});
+BoundQuery bind_select(BindContext& context, const PgQuery__SelectStmt& node) {
+  return SelectBinder(context, node).bind_select();
 }
 
-bool is_plain_values(const PgQuery__SelectStmt& node) {
-  return node.n_values_lists != 0 && node.n_sort_clause == 0 && node.limit_count == nullptr &&
-         node.limit_offset == nullptr && node.n_locking_clause == 0 && node.with_clause == nullptr;
+BoundQuery bind_result_clauses(BindContext& context, const PgQuery__SelectStmt& node,
+                               BoundQuery query) {
+  return SelectBinder(context, node).bind_result_clauses(std::move(query));
 }
 
-void bind_targets(ExpressionBinder& binder, const Scope& scope, NodeList targets,
-                  std::span<const Type> expected_types, std::vector<Expression>& outputs,
-                  std::vector<ResultColumn>& columns) {
+void bind_targets(ExpressionBinder& binder, NodeList targets, BoundQuery& query) {
   for (const Node* node : targets) {
     const PgQuery__ResTarget& target = *node->res_target;
-    if (const std::vector<ScopeColumn>* star_columns = find_star_columns(scope, *target.val)) {
+    if (const std::vector<ScopeColumn>* star_columns = binder.find_star_columns(*target.val)) {
       for (const ScopeColumn& column : *star_columns) {
-        outputs.push_back(use_column(column));
-        columns.push_back({column.name, column.type});
+        query.outputs.push_back(use_column(column));
+        query.names.push_back(column.name);
       }
     } else {
-      const Type type =
-          outputs.size() < expected_types.size() ? expected_types[outputs.size()] : TypeId::text;
-      outputs.push_back(resolve_unknown(binder, binder.bind_expression(*target.val), type));
-      columns.push_back(
-          {is_set(target.name) ? target.name : get_column_name(*target.val), outputs.back().type});
+      query.outputs.push_back(binder.bind_expression(*target.val));
+      query.names.push_back(is_set(target.name) ? target.name : get_column_name(*target.val));
     }
-    check_target_count(columns.size());
+    check_target_count(query.names.size());
   }
 }
 

@@ -1,28 +1,85 @@
 #include "sql/bind/statement_binder.h"
 
-#include "sql/bind/routine_binder.h"
-#include "sql/bind/select_binder.h"
+#include "sql/bind/expression_binder.h"
+#include "sql/bind/query_binder.h"
 #include "sql/bind/write_binder.h"
+#include "sql/expression/expression_builder.h"
 
 namespace interlock::sql {
+namespace {
 
-BoundStatement bind_statement(BindContext& context, const Node& node,
-                              std::span<const Type> expected_types) {
+std::vector<std::uint32_t> resolve_copied_columns(const Table& table,
+                                                  const PgQuery__CopyStmt& copy) {
+  std::vector<std::uint32_t> positions =
+      resolve_columns(table, get_strings({copy.attlist, copy.n_attlist}));
+  refuse_if(positions.empty(), "COPY of a table without columns");
+  return positions;
+}
+
+}  // namespace
+
+BoundQuery bind_statement(BindContext& context, const Node& node) {
   context.budget.count_statement();
+  if (node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT) {
+    return bind_query(context, *node.select_stmt, true);
+  }
+  if (node.node_case != PG_QUERY__NODE__NODE_CALL_STMT) return bind_write(context, node, true);
+  const Scope scope;
+  return ExpressionBinder(context, scope, {"CALL arguments", true})
+      .bind_procedure_call(*node.call_stmt->funccall);
+}
+
+BoundQuery bind_write(BindContext& context, const Node& node, bool is_top_level) {
   switch (node.node_case) {
-    case PG_QUERY__NODE__NODE_SELECT_STMT:
-      return bind_query(context, *node.select_stmt, {.expected_types = expected_types});
     case PG_QUERY__NODE__NODE_INSERT_STMT:
-      return bind_insert(context, *node.insert_stmt);
+      return bind_with_clause(context, node.insert_stmt->with_clause, is_top_level,
+                              [&] { return bind_insert(context, *node.insert_stmt); });
     case PG_QUERY__NODE__NODE_UPDATE_STMT:
-      return bind_update(context, *node.update_stmt);
+      return bind_with_clause(context, node.update_stmt->with_clause, is_top_level,
+                              [&] { return bind_update(context, *node.update_stmt); });
     case PG_QUERY__NODE__NODE_DELETE_STMT:
-      return bind_delete(context, *node.delete_stmt);
-    case PG_QUERY__NODE__NODE_CALL_STMT:
-      return bind_procedure_call(context, *node.call_stmt->funccall);
+      return bind_with_clause(context, node.delete_stmt->with_clause, is_top_level,
+                              [&] { return bind_delete(context, *node.delete_stmt); });
     default:
       throw_unsupported(describe_node(node));
   }
+}
+
+BoundQuery bind_copy_from(BindContext& context, const PgQuery__CopyStmt& copy) {
+  logical::Insert insert{context.allocate_columns(context.get_table(*copy.relation))};
+  const std::vector<std::uint32_t> targets = resolve_copied_columns(*insert.table, copy);
+  BoundQuery query;
+  logical::ExternalScan source;
+  std::vector<std::optional<Expression>> values;
+  for (const std::uint32_t position : targets) {
+    const Column& column = insert.table->columns[position];
+    const ColumnId id = source.columns.emplace_back(context.get_plan().allocate_columns());
+    values.emplace_back(
+        make_cast(make_column(id, column.type.id), column.type, CastContext::assignment));
+    query.outputs.push_back(make_column(id, column.type));
+    query.names.push_back(column.name);
+  }
+  insert.templates.push_back(make_row_template(context, *insert.table, targets, std::move(values)));
+  context.shared->is_write = true;
+  query.node = make_logical_node(std::move(insert), make_logical_node(std::move(source)));
+  return query;
+}
+
+BoundQuery bind_copy_to(BindContext& context, const PgQuery__CopyStmt& copy) {
+  BoundQuery query;
+  if (copy.query != nullptr) {
+    query = bind_statement(context, *copy.query);
+    refuse_if(query.outputs.empty(), "COPY of a query without result columns");
+    return query;
+  }
+  const logical::Scan scan{context.allocate_columns(context.get_table(*copy.relation))};
+  for (const std::uint32_t position : resolve_copied_columns(*scan.table, copy)) {
+    const Column& column = scan.table->columns[position];
+    query.outputs.push_back(make_column(scan.first_column + position, column.type));
+    query.names.push_back(column.name);
+  }
+  query.node = make_logical_node(scan);
+  return query;
 }
 
 }  // namespace interlock::sql

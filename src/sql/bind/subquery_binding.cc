@@ -1,0 +1,200 @@
+// The methods of ExpressionBinder that produce an ExpressionKind::subquery.
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "sql/bind/expression_binder.h"
+#include "sql/bind/query_binder.h"
+#include "sql/expression/expression_builder.h"
+
+namespace interlock::sql {
+namespace {
+
+bool has_volatile_expression(const Subquery& subquery) {
+  bool is_found = is_volatile(subquery.result);
+  visit_tree(subquery.query, [&](const LogicalNode& node) {
+    const auto* call = node.get_if<logical::Call>();
+    is_found |= call != nullptr && call->is_volatile;
+    visit_expressions(node, [&](const Expression& root) { is_found |= is_volatile(root); });
+  });
+  return is_found;
+}
+
+}  // namespace
+
+BoundQuery ExpressionBinder::bind_nested_query(const Node& node) {
+  context_.outer_scopes.push_back({&scope_, clause_, context_.get_plan().frame_size});
+  const absl::Cleanup leave_scope = [&] { context_.outer_scopes.pop_back(); };
+  return bind_query(context_, *node.select_stmt);
+}
+
+Expression ExpressionBinder::bind_sublink(const PgQuery__SubLink& link) {
+  ++context_.subquery_depth;
+  BoundQuery query = bind_nested_query(*link.subselect);
+  --context_.subquery_depth;
+  Expression result;
+  switch (link.sub_link_type) {
+    case PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK:
+      result = add_subquery({.use = SubqueryUse::exists, .query = std::move(query.node)},
+                            TypeId::boolean);
+      break;
+    case PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK:
+      finish_subquery(query, 1);
+      result = make_scalar_subquery(std::move(query.node), std::move(query.outputs.front()));
+      break;
+    case PG_QUERY__SUB_LINK_TYPE__ANY_SUBLINK:
+    case PG_QUERY__SUB_LINK_TYPE__ALL_SUBLINK:
+      result = bind_quantified_subquery(link, std::move(query));
+      break;
+    default:
+      throw_unsupported("an ARRAY subquery");
+  }
+  // Only these clauses match expressions with those of GROUP BY, ORDER BY and DISTINCT.
+  if (clause_.aggregation != nullptr || clause_.name == "GROUP BY") {
+    Node node = PG_QUERY__NODE__INIT;
+    node.node_case = PG_QUERY__NODE__NODE_SUB_LINK;
+    node.sub_link = const_cast<PgQuery__SubLink*>(&link);
+    context_.shared->subquery_texts[context_.get_plan().subqueries.size() - 1] =
+        deparse_expression(node);
+  }
+  return result;
+}
+
+void ExpressionBinder::finish_subquery(BoundQuery& query, std::size_t column_count) {
+  if (query.outputs.size() != column_count) {
+    throw_error(error_code::syntax_error, "subquery has too {} columns: {} instead of {}",
+                query.outputs.size() > column_count ? "many" : "few", query.outputs.size(),
+                column_count);
+  }
+  compute_outputs(context_, query);
+}
+
+// x op ALL (query) is NOT (NOT (x op value) for ANY row).
+Expression ExpressionBinder::bind_quantified_subquery(const PgQuery__SubLink& link,
+                                                      BoundQuery query) {
+  const bool is_all = link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ALL_SUBLINK;
+  std::string_view name =
+      link.n_oper_name == 0 ? "=" : get_object_name({link.oper_name, link.n_oper_name});
+  const bool is_not_in = is_all && name == "<>";
+  if (is_not_in) name = "=";
+  std::vector<Expression> operands = bind_fields(*link.testexpr);
+  finish_subquery(query, operands.size());
+
+  Subquery subquery{.use = SubqueryUse::any, .query = std::move(query.node)};
+  std::vector<Expression> parameters;
+  for (std::size_t index = 0; index < operands.size(); ++index) {
+    Expression& operand = operands[index];
+    if (operand.type.id == TypeId::unknown) {
+      const Type type = make_call(name, operand, query.outputs[index]).arguments.front().type;
+      operand = cast_expression(std::move(operand), type, CastContext::implicit);
+    }
+    subquery.inputs.push_back(context_.get_plan().allocate_columns());
+    parameters.push_back(make_parameter(subquery.inputs.back(), operand.type));
+  }
+  subquery.operand_count = operands.size();
+  subquery.result = make_condition(
+      compare_rows(name, std::move(parameters), std::move(query.outputs)), is_all ? "ALL" : "ANY");
+  if (is_all && !is_not_in) subquery.result = make_not(std::move(subquery.result));
+  Expression test = add_subquery(std::move(subquery), TypeId::boolean, std::move(operands));
+  return is_all ? make_not(std::move(test)) : std::move(test);
+}
+
+Expression ExpressionBinder::compare_with_subquery(std::string_view name, const Node& row,
+                                                   const Node& link) {
+  std::vector<Expression> fields = bind_fields(row);
+  BoundQuery query = bind_nested_query(*link.sub_link->subselect);
+  finish_subquery(query, fields.size());
+  return make_scalar_subquery(std::move(query.node),
+                              compare_rows(name, std::move(fields), std::move(query.outputs)));
+}
+
+Expression ExpressionBinder::make_scalar_subquery(LogicalNode query, Expression result) {
+  const Type type = result.type;
+  return add_subquery({.query = std::move(query), .result = std::move(result)}, type);
+}
+
+Expression ExpressionBinder::add_call(BoundQuery call) {
+  auto& operation = *find_call(call.node);
+  const std::string name = operation.routine->name;
+  Subquery subquery{.result = call.outputs.front(), .is_call = true};
+  std::vector<Expression> arguments;
+  for (ComputedColumn& argument : operation.arguments) {
+    subquery.inputs.push_back(context_.get_plan().allocate_columns());
+    arguments.push_back(
+        std::exchange(argument.value, make_parameter(subquery.inputs.back(), argument.value.type)));
+  }
+  subquery.query = std::move(call.node);
+  Expression result =
+      add_subquery(std::move(subquery), call.outputs.front().type, std::move(arguments));
+  context_.shared->subquery_texts[result.index] = name;
+  return result;
+}
+
+Expression ExpressionBinder::add_session_call(const SessionFunction& function,
+                                              std::vector<Expression> arguments) {
+  Subquery subquery{.use = SubqueryUse::session_function, .function = &function, .is_call = true};
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    subquery.inputs.push_back(context_.get_plan().allocate_columns());
+  }
+  Expression result = add_subquery(std::move(subquery), function.result_type, std::move(arguments));
+  result.value = Value(!function.is_stable);
+  context_.shared->subquery_texts[result.index] = function.name;
+  return result;
+}
+
+Expression ExpressionBinder::share_values(
+    std::vector<Expression> values, absl::FunctionRef<Expression(std::vector<Expression>)> build) {
+  Subquery subquery{.query = make_single_row(), .is_call = true};
+  std::vector<Expression> operands;
+  for (Expression& value : values) {
+    if (!is_volatile(value)) continue;
+    subquery.inputs.push_back(context_.get_plan().allocate_columns());
+    operands.push_back(std::exchange(value, make_parameter(subquery.inputs.back(), value.type)));
+  }
+  Expression result = build(std::move(values));
+  if (operands.empty()) return result;
+  const Type type = result.type;
+  subquery.result = std::move(result);
+  return add_subquery(std::move(subquery), type, std::move(operands));
+}
+
+Expression ExpressionBinder::add_subquery(Subquery subquery, Type type,
+                                          std::vector<Expression> operands) {
+  if (!clause_.allows_subqueries) {
+    throw_unsupported(
+        fmt::format("a subquery, session function or SQL function in {}", clause_.name));
+  }
+  context_.budget.count_statement();
+  LogicalPlan& plan = context_.get_plan();
+  ColumnSet defined_columns;
+  visit_tree(subquery.query, [&](LogicalNode& node) {
+    visit_defined_columns(node, [&](ColumnId id) { defined_columns.insert(id); });
+  });
+  Expression expression{.kind = ExpressionKind::subquery,
+                        .type = type,
+                        .index = static_cast<std::uint32_t>(plan.subqueries.size())};
+  ColumnIds inputs;
+  absl::flat_hash_map<ColumnId, ColumnId> inputs_by_column;
+  const auto replace_outer_column = [&](Expression& node) {
+    if (node.kind != ExpressionKind::column || defined_columns.contains(node.index)) return;
+    const auto [entry, is_new] = inputs_by_column.try_emplace(node.index);
+    if (is_new) {
+      inputs.push_back(entry->second = plan.allocate_columns());
+      expression.arguments.push_back(node);
+    }
+    node = make_parameter(entry->second, node.type);
+  };
+  rewrite_expressions(subquery.query, replace_outer_column);
+  rewrite_nodes(subquery.result, replace_outer_column);
+
+  // As in PostgreSQL, a subquery that is not correlated runs once even if it is volatile.
+  expression.value =
+      Value((subquery.is_call || !inputs.empty()) && has_volatile_expression(subquery));
+  subquery.inputs.insert(subquery.inputs.begin(), inputs.begin(), inputs.end());
+  std::ranges::move(operands, std::back_inserter(expression.arguments));
+  plan.subqueries.push_back(std::move(subquery));
+  return expression;
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,45 @@
+#include "sql/bind/view_binder.h"
+
+#include <algorithm>
+
+#include "sql/bind/query_binder.h"
+#include "sql/catalog/keys.h"
+#include "sql/parse/parser.h"
+
+namespace interlock::sql {
+
+BoundQuery bind_view(BindContext& context, const View& view) {
+  context.require_definition(make_view_key(view.name), encode_view(view));
+  const ParsedStatement parsed = parse_query(view.definition).front();
+  BindContext nested = context.make_nested("view " + view.name, &view.bindings);
+  BoundQuery query = bind_query(nested, *parsed.node->view_stmt->query->select_stmt);
+  compute_outputs(nested, query);
+  std::ranges::transform(view.columns, query.names.begin(), &ViewColumn::name);
+  return query;
+}
+
+View bind_view_definition(BindContext& context, const PgQuery__ViewStmt& node,
+                          std::string_view text) {
+  refuse_if(node.with_check_option != PG_QUERY__VIEW_CHECK_OPTION__NO_CHECK_OPTION,
+            "WITH CHECK OPTION");
+  refuse_if(node.n_options != 0, "an option of a view");
+  View view{.name = node.view->relname, .definition = std::string(text)};
+  BindContext nested = context.make_nested("view " + view.name, nullptr);
+  nested.query = context.query;
+  nested.recorded_bindings = &view.bindings;
+  BoundQuery query = bind_query(nested, *node.query->select_stmt);
+  compute_outputs(nested, query);
+  if (node.n_aliases > query.names.size()) {
+    throw_error(error_code::syntax_error, "CREATE VIEW specifies more column names than columns");
+  }
+  rename_outputs(query, {node.aliases, node.n_aliases}, view.name);
+  for (const auto& [name, type] : describe_outputs(query)) {
+    if (std::ranges::count(view.columns, name, &ViewColumn::name) != 0) {
+      throw_error(error_code::duplicate_column, "column \"{}\" specified more than once", name);
+    }
+    view.columns.push_back({name, type});
+  }
+  return view;
+}
+
+}  // namespace interlock::sql

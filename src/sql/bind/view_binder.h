@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string_view>
+
+#include "sql/bind/bind_context.h"
+
+// Every function throws Error.
+namespace interlock::sql {
+
+// Returns the query of `view`, under the view's column names.
+BoundQuery bind_view(BindContext& context, const View& view);
+
+// Validates CREATE VIEW. `text` is the statement's SQL.
+View bind_view_definition(BindContext& context, const PgQuery__ViewStmt& node,
+                          std::string_view text);
+
+}  // namespace interlock::sql

@@ -1,0 +1,97 @@
+#include "sql/logical/node_builder.h"
+
+#include <algorithm>
+#include <iterator>
+
+namespace interlock::sql {
+namespace {
+
+void add_columns(const Expression& expression, ColumnSet& columns) {
+  visit_nodes(expression, [&](const Expression& node) {
+    if (node.kind == ExpressionKind::column) columns.insert(node.index);
+  });
+}
+
+}  // namespace
+
+LogicalNode make_single_row() { return make_logical_node(logical::Values{.rows = {{}}}); }
+
+bool is_single_row(const LogicalNode& node) {
+  const auto* values = node.get_if<logical::Values>();
+  return values != nullptr && values->columns.empty() && values->rows.size() == 1;
+}
+
+LogicalNode make_join(logical::JoinKind kind, LogicalNode left, LogicalNode right,
+                      Conditions conditions) {
+  return make_logical_node(logical::Join{kind, std::move(conditions)}, std::move(left),
+                           std::move(right));
+}
+
+LogicalNode make_filter(LogicalNode input, Conditions conditions) {
+  if (conditions.empty()) return input;
+  auto* filter = input.get_if<logical::Filter>();
+  if (filter == nullptr) {
+    return make_logical_node(logical::Filter{std::move(conditions)}, std::move(input));
+  }
+  std::ranges::move(conditions, std::back_inserter(filter->conditions));
+  return input;
+}
+
+LogicalNode make_project(LogicalNode input, std::vector<ComputedColumn> columns) {
+  if (columns.empty()) return input;
+  auto* project = input.get_if<logical::Project>();
+  if (project == nullptr) {
+    return make_logical_node(logical::Project{std::move(columns)}, std::move(input));
+  }
+  std::ranges::move(columns, std::back_inserter(project->columns));
+  return input;
+}
+
+void append_conjuncts(Expression condition, Conditions& conjuncts) {
+  if (condition.kind != ExpressionKind::logical_and) {
+    return conjuncts.push_back(std::move(condition));
+  }
+  for (Expression& operand : condition.arguments) append_conjuncts(std::move(operand), conjuncts);
+}
+
+void visit_tree(LogicalNode& node, absl::FunctionRef<void(LogicalNode&)> visitor) {
+  visitor(node);
+  for (LogicalNode& input : node.inputs) visit_tree(input, visitor);
+}
+
+void visit_tree(const LogicalNode& node, absl::FunctionRef<void(const LogicalNode&)> visitor) {
+  visitor(node);
+  for (const LogicalNode& input : node.inputs) visit_tree(input, visitor);
+}
+
+void rewrite_expressions(LogicalNode& node, absl::FunctionRef<void(Expression&)> rewriter) {
+  visit_tree(node, [&](LogicalNode& member) {
+    visit_expressions(member, [&](Expression& root) { rewrite_nodes(root, rewriter); });
+  });
+}
+
+ColumnSet find_columns(const Expression& expression) {
+  ColumnSet columns;
+  add_columns(expression, columns);
+  return columns;
+}
+
+ColumnSet find_free_columns(const LogicalNode& node) {
+  ColumnSet columns;
+  visit_tree(node, [&](const LogicalNode& member) {
+    visit_expressions(member, [&](const Expression& root) { add_columns(root, columns); });
+  });
+  visit_tree(node, [&](const LogicalNode& member) {
+    visit_defined_columns(member, [&](ColumnId id) { columns.erase(id); });
+  });
+  return columns;
+}
+
+void replace_columns(Expression& expression, const ColumnValues& values) {
+  rewrite_nodes(expression, [&](Expression& node) {
+    if (node.kind != ExpressionKind::column && node.kind != ExpressionKind::parameter) return;
+    if (const auto entry = values.find(node.index); entry != values.end()) node = entry->second;
+  });
+}
+
+}  // namespace interlock::sql
