@@ -1,6 +1,7 @@
-// The methods of ExpressionBinder for = ANY (array), the only use of arrays.
+// The methods of ExpressionBinder for = ANY (array) and unnest(), the only uses of arrays.
 
 #include "sql/bind/expression_binder.h"
+#include "sql/expression/builtin_function.h"
 #include "sql/expression/expression_builder.h"
 
 namespace interlock::sql {
@@ -48,12 +49,35 @@ Expression ExpressionBinder::bind_array_test(const Node& operand, const Node& ar
                         CastContext::implicit);
   }
   if (!bound_array.type.is_array()) throw_not_array();
-  // As with IN (SELECT ...), the planner then chooses keys and locks from the elements.
-  const Type element_type = get_element_type(bound_array.type.id);
-  return add_subquery(
-      SubqueryUse::value_list,
-      {.body = BoundArrayElements{std::move(bound_array)}, .columns = {{"element", element_type}}},
-      {}, std::move(bound_operand));
+  // Both sides are converted as for a comparison with one element.
+  Expression test = make_call("=", std::move(bound_operand),
+                              make_column(0, get_element_type(bound_array.type.id)));
+  test.kind = ExpressionKind::in_array;
+  test.arguments[1] =
+      cast_expression(std::move(bound_array), get_array_type(test.arguments[1].type.id),
+                      CastContext::explicit_cast);
+  return test;
+}
+
+BoundQuery ExpressionBinder::bind_unnest(const PgQuery__FuncCall& call) {
+  const Node& argument = *call.args[0];
+  if (is_array_constructor(argument)) {
+    std::vector<Expression> items = bind_array_items(argument);
+    if (items.empty() && !is_cast(argument)) throw_unsupported("an empty ARRAY without a type");
+    std::vector<Type> types;
+    if (is_cast(argument)) types.emplace_back(get_element_type(bind_cast_array_type(argument)));
+    for (const Expression& item : items) types.push_back(item.type);
+    const Expression column = context_.allocate_column(find_common_type(types, "ARRAY"));
+    logical::Values values{{column.index}};
+    for (Expression& item : items) {
+      values.rows.push_back({cast_expression(std::move(item), column.type, CastContext::implicit)});
+    }
+    return {make_logical_node(std::move(values)), {column}, {"unnest"}};
+  }
+  Expression array = bind_array_or_scalar(argument);
+  if (!array.type.is_array()) throw_undefined_function("unnest", {&array.type.id, 1});
+  const Expression column = context_.allocate_column(get_element_type(array.type.id));
+  return {make_logical_node(logical::Unnest{column.index, std::move(array)}), {column}, {"unnest"}};
 }
 
 std::vector<Expression> ExpressionBinder::bind_array_items(const Node& array) {

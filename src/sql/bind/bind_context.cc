@@ -14,6 +14,16 @@ constexpr auto unsupported_type_names = std::to_array<std::string_view>(
      "jsonb",   "money", "name",   "oid",      "point",  "record", "regclass",
      "regtype", "time",  "timetz", "tsvector", "varbit", "xml"});
 
+// Returns the name that `relation` has in the catalog.
+std::string resolve_relation_name(const BindContext& context, const PgQuery__RangeVar& relation) {
+  std::string name(get_relation_name(relation));
+  if (context.recorded_bindings != nullptr) {
+    context.recorded_bindings->relations[name].current_name = name;
+  }
+  if (context.stored_bindings == nullptr) return name;
+  return context.stored_bindings->relations.at(name).current_name;
+}
+
 }  // namespace
 
 void BindBudget::count_statement() {
@@ -28,6 +38,27 @@ void BindBudget::count_copy(const Expression& expression) {
   if (copied_node_count_ <= max_copied_node_count) return;
   throw_error(error_code::statement_too_complex, "statement repeats more than {} expression nodes",
               max_copied_node_count);
+}
+
+BindContext BindContext::make_nested(std::string_view description,
+                                     const NameBindings* bindings) const {
+  constexpr std::size_t max_depth = 32;
+  if (std::ranges::count(enclosing_objects, description) != 0) {
+    throw_unsupported(fmt::format("the recursive {}", description));
+  }
+  if (enclosing_objects.size() == max_depth) {
+    throw_error(error_code::statement_too_complex,
+                "routines and views are nested more than {} deep", max_depth);
+  }
+  BindContext context{catalog, system_objects, budget, {}, shared};
+  context.enclosing_objects = enclosing_objects;
+  context.enclosing_objects.emplace_back(description);
+  context.stored_bindings = bindings;
+  if (bindings != nullptr && !bindings->time_zone.empty()) {
+    context.literal_environment = {find_time_zone(bindings->time_zone).value_or(TimeZone()),
+                                   bindings->timestamp};
+  }
+  return context;
 }
 
 void BindContext::set_position(Error& error, int location) const {
@@ -46,11 +77,9 @@ std::shared_ptr<const Table> BindContext::get_table(const PgQuery__RangeVar& rel
       throw_error(error_code::wrong_object_type, "\"{}\" is a read-only system view",
                   relation.relname);
     }
-    const std::string name(get_relation_name(relation));
-    if (recorded_bindings != nullptr) recorded_bindings->relations[name].current_name = name;
-    if (auto table = catalog.find_table(
-            stored_bindings != nullptr ? stored_bindings->relations.at(name).current_name : name)) {
-      return table;
+    if (auto table = catalog.find_table(resolve_relation_name(*this, relation))) return table;
+    if (find_view(relation) != nullptr) {
+      throw_error(error_code::wrong_object_type, "\"{}\" is a read-only view", relation.relname);
     }
     throw_error(error_code::undefined_table, "relation \"{}\" does not exist", relation.relname);
   } catch (Error& error) {
@@ -59,51 +88,89 @@ std::shared_ptr<const Table> BindContext::get_table(const PgQuery__RangeVar& rel
   }
 }
 
-ScopeRange BindContext::make_range(const PgQuery__RangeVar& relation, const Table& table,
-                                   std::uint32_t first_column) const {
-  ScopeRange range = make_table_range(
-      table, relation.alias != nullptr ? relation.alias->aliasname : relation.relname,
-      first_column);
+std::shared_ptr<const View> BindContext::find_view(const PgQuery__RangeVar& relation) const {
+  return catalog.find_view(resolve_relation_name(*this, relation));
+}
+
+ScopeRange BindContext::make_range(const PgQuery__RangeVar& relation,
+                                   std::vector<ScopeColumn> columns) const {
+  ScopeRange range{relation.alias != nullptr ? relation.alias->aliasname : relation.relname};
   if (stored_bindings != nullptr) {
-    range.columns.clear();
     for (const auto& [position, name] : stored_bindings->relations.at(relation.relname).columns) {
-      range.columns.push_back({name, first_column + position, table.columns[position].type});
+      range.columns.push_back({name, std::move(columns[position].value)});
     }
+    return range;
   }
-  if (recorded_bindings == nullptr) return range;
-  for (ScopeColumn& column : range.columns) {
-    column.record_use = [bindings = recorded_bindings, &relation, name = column.name,
-                         position = column.index - first_column] {
+  for (std::uint32_t position = 0; position < columns.size(); ++position) {
+    if (columns[position].name.empty()) continue;
+    ScopeColumn& column = range.columns.emplace_back(std::move(columns[position]));
+    if (recorded_bindings == nullptr) continue;
+    column.record_use = [bindings = recorded_bindings, &relation, name = column.name, position] {
       bindings->relations[relation.relname].columns[position] = name;
     };
   }
   return range;
 }
 
-std::vector<OuterReference> BindContext::bind_inside(const Scope& scope,
-                                                     absl::FunctionRef<void()> bind_nested) {
-  outer_scopes.push_back({&scope});
-  bind_nested();
-  std::vector<OuterReference> references = std::move(outer_scopes.back().references);
-  outer_scopes.pop_back();
-  return references;
+ScopeRange BindContext::make_range(const PgQuery__RangeVar& relation,
+                                   const TableColumns& source) const {
+  std::vector<ScopeColumn> columns;
+  columns.reserve(source.table->columns.size());
+  for (const Column& column : source.table->columns) {
+    columns.push_back({column.is_hidden ? "" : column.name,
+                       make_column(source.first_column + columns.size(), column.type)});
+  }
+  ScopeRange range = make_range(relation, std::move(columns));
+  range.table = source.table.get();
+  return range;
 }
 
-std::optional<Expression> BindContext::bind_outer_column(std::string_view range_name,
-                                                         std::string_view name) {
-  for (auto outer = outer_scopes.rbegin(); outer != outer_scopes.rend(); ++outer) {
-    const ScopeColumn* column = outer->scope->find_column(range_name, name);
-    if (column == nullptr) continue;
-    use_column(*column);
-    ++outer_reference_count;
-    std::vector<OuterReference>& references = outer->references;
-    auto reference = std::ranges::find(references, column->index, &OuterReference::column);
-    if (reference == references.end()) {
-      reference = references.insert(reference, {column->index, allocate_slot()});
+void BindContext::require_definition(std::string key, std::string row) const {
+  std::vector<KeyValue>& definitions = get_plan().definitions;
+  if (std::ranges::count(definitions, key, &KeyValue::key) != 0) return;
+  definitions.push_back({std::move(key), std::move(row)});
+}
+
+TableColumns BindContext::allocate_columns(std::shared_ptr<const Table> table) const {
+  const ColumnId first_column = get_plan().allocate_columns(table->columns.size());
+  return {std::move(table), first_column};
+}
+
+Expression BindContext::allocate_column(Type type) const {
+  return make_column(get_plan().allocate_columns(), type);
+}
+
+ColumnIds BindContext::project_values(LogicalNode& node, std::span<Expression> values) const {
+  ColumnIds available = get_output_columns(node);
+  std::ranges::sort(available);
+  ColumnIds ids;
+  std::vector<ComputedColumn> columns;
+  for (Expression& value : values) {
+    if (value.kind != ExpressionKind::column ||
+        !std::ranges::binary_search(available, value.index)) {
+      const Expression column = allocate_column(value.type);
+      columns.push_back({column.index, std::exchange(value, column)});
     }
-    return make_parameter(reference->slot, column->type);
+    ids.push_back(value.index);
   }
-  return std::nullopt;
+  node = make_project(std::move(node), std::move(columns));
+  return ids;
+}
+
+bool BindContext::are_equivalent(const Expression& left, const Expression& right) const {
+  if (left.kind != right.kind || left.type != right.type) return false;
+  if (left.kind == ExpressionKind::subquery && left.index != right.index) {
+    const auto& texts = shared->subquery_texts;
+    if (!texts.contains(left.index) || !texts.contains(right.index) ||
+        texts.at(left.index) != texts.at(right.index)) {
+      return false;
+    }
+  } else if (left.arguments.empty() || left.index != right.index ||
+             left.function != right.function) {
+    return left == right;
+  }
+  return std::ranges::equal(left.arguments, right.arguments,
+                            std::bind_front(&BindContext::are_equivalent, this));
 }
 
 Type bind_type(const PgQuery__TypeName& type_name) {

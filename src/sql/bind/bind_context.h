@@ -67,7 +67,7 @@ struct OuterScope {
 
 // A query of a WITH clause.
 struct CommonTable {
-  enum class State { unbound, non_recursive_term, recursive_term, bound };
+  enum class State { invisible, unbound, non_recursive_term, recursive_term, bound };
 
   std::string_view name;
   State state = State::unbound;
@@ -84,7 +84,6 @@ struct PlanUnderConstruction {
   LogicalPlan plan;
   // Identifies the function or the query of each Subquery that may be compared with another.
   absl::flat_hash_map<std::uint32_t, std::string> subquery_texts;
-  std::uint32_t common_table_count = 0;
   bool is_write = false;
 };
 
@@ -95,18 +94,17 @@ struct BindContext {
 
   // Sets the position of `error` to the byte offset `location`, unless it has one.
   void set_position(Error& error, int location) const;
-  // Returns the name that `relation` has in the catalog.
-  std::string resolve_relation_name(const PgQuery__RangeVar& relation) const;
   // Throws Error if there is no such table.
   std::shared_ptr<const Table> get_table(const PgQuery__RangeVar& relation) const;
-  // Returns nullptr unless `relation` names a virtual table.
+  // These return nullptr unless `relation` names such an object.
+  std::shared_ptr<const View> find_view(const PgQuery__RangeVar& relation) const;
   const VirtualTable* find_virtual_table(const PgQuery__RangeVar& relation) const;
   // Returns the range for `relation`, with those of `columns` that the text can see. `columns` are
   // indexed by position, and the hidden ones have no name.
   ScopeRange make_range(const PgQuery__RangeVar& relation, std::vector<ScopeColumn> columns) const;
   ScopeRange make_range(const PgQuery__RangeVar& relation, const TableColumns& source) const;
   // Makes the plan invalid once the catalog row at `key` is no longer `row`.
-  void require_definition(std::string key, std::string row);
+  void require_definition(std::string key, std::string row) const;
 
   LogicalPlan& get_plan() const { return shared->plan; }
   TableColumns allocate_columns(std::shared_ptr<const Table> table) const;

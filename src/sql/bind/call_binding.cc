@@ -44,7 +44,7 @@ Expression ExpressionBinder::bind_call(const PgQuery__FuncCall& call) {
 
   refuse_if(source->outputs.size() > 1,
             "calling a function that returns several columns outside FROM");
-  const logical::Call* routine_call = find_call(source->node);
+  const auto* routine_call = source->node.get_if<logical::Call>();
   if (routine_call != nullptr && !routine_call->returns_set) return add_call(std::move(*source));
   if (clause_.set_returning_calls == nullptr) {
     throw_error(error_code::feature_not_supported, "set-returning functions are not allowed in {}",

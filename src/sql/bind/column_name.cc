@@ -22,7 +22,9 @@ ColumnName find_name(const Node& node);
 
 ColumnName find_subquery_name(const PgQuery__SubLink& link) {
   if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) return {"exists", true};
-  const PgQuery__SelectStmt& select = *link.subselect->select_stmt;
+  const PgQuery__SelectStmt* first_term = link.subselect->select_stmt;
+  while (first_term->larg != nullptr) first_term = first_term->larg;
+  const PgQuery__SelectStmt& select = *first_term;
   if (link.sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK || select.n_target_list == 0) {
     return {};
   }
@@ -52,6 +54,8 @@ ColumnName find_name(const Node& node) {
       const ColumnName name = default_result != nullptr ? find_name(*default_result) : ColumnName{};
       return name.is_strong ? name : ColumnName{"case"};
     }
+    case PG_QUERY__NODE__NODE_GROUPING_FUNC:
+      return {"grouping", true};
     case PG_QUERY__NODE__NODE_COALESCE_EXPR:
       return {"coalesce", true};
     case PG_QUERY__NODE__NODE_MIN_MAX_EXPR:

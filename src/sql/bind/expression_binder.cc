@@ -64,10 +64,18 @@ Expression convert_literals(Expression expression, Environment& environment) {
   return expression;
 }
 
-bool contains_aggregate(const Expression& expression) {
-  return expression.kind == ExpressionKind::column
-             ? expression.index >= first_aggregate_column
-             : std::ranges::any_of(expression.arguments, contains_aggregate);
+SortKey bind_sort_direction(const PgQuery__SortBy& item, std::uint32_t column) {
+  bool is_descending = item.sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;
+  if (item.sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_USING) {
+    const std::string_view name = get_object_name({item.use_op, item.n_use_op});
+    refuse_if(name != "<" && name != ">", "ORDER BY USING an operator other than < and >");
+    is_descending = name == ">";
+  }
+  const bool is_nulls_first =
+      item.sortby_nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT
+          ? is_descending
+          : item.sortby_nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST;
+  return {column, is_descending, is_nulls_first};
 }
 
 Expression ExpressionBinder::bind_expression(const Node& node) {
@@ -94,6 +102,59 @@ std::vector<Expression> ExpressionBinder::bind_list(NodeList nodes) {
   expressions.reserve(nodes.size());
   for (const Node* node : nodes) expressions.push_back(bind_expression(*node));
   return expressions;
+}
+
+Expression ExpressionBinder::bind_value(const Node& node) {
+  return resolve_unknown(bind_expression(node));
+}
+
+Expression ExpressionBinder::bind_invariant(const Node& node) {
+  Expression value = bind_expression(node);
+  const ColumnSet columns = find_columns(value);
+  const std::vector<OuterScope>& outer = context_.outer_scopes;
+  if (columns.empty() || (!outer.empty() && *columns.rbegin() < outer.back().end_column)) {
+    return value;
+  }
+  throw_error(error_code::invalid_column_reference, "argument of {} must not contain variables",
+              clause_.name);
+}
+
+Expression ExpressionBinder::bind_row_count(const Node& node) {
+  Expression count = bind_invariant(node);
+  if (!can_cast(count.type.id, TypeId::bigint, CastContext::assignment)) {
+    throw_error(error_code::datatype_mismatch, "argument of {} must be type bigint, not type {}",
+                clause_.name, format_type(count.type));
+  }
+  return cast_expression(std::move(count), TypeId::bigint, CastContext::assignment);
+}
+
+const std::vector<ScopeColumn>* ExpressionBinder::find_star_columns(const Node& node) const {
+  if (node.node_case != PG_QUERY__NODE__NODE_COLUMN_REF) return nullptr;
+  const NodeList fields(node.column_ref->fields, node.column_ref->n_fields);
+  if (fields.back()->node_case != PG_QUERY__NODE__NODE_A_STAR) return nullptr;
+  if (fields.size() == 1) {
+    if (!scope_.ranges.empty()) return &scope_.columns;
+    throw_error(error_code::syntax_error, "SELECT * with no tables specified is not valid");
+  }
+  const std::string_view name = get_object_name(fields.first(fields.size() - 1));
+  for (const Scope* scope : list_scopes()) {
+    if (const ScopeRange* range = scope->find_range(name)) return &range->columns;
+  }
+  throw_error(error_code::undefined_table, "missing FROM-clause entry for table \"{}\"", name);
+}
+
+std::vector<const Scope*> ExpressionBinder::list_scopes() const {
+  std::vector<const Scope*> scopes = {&scope_};
+  for (auto outer = context_.outer_scopes.rbegin(); outer != context_.outer_scopes.rend();
+       ++outer) {
+    scopes.push_back(outer->scope);
+  }
+  return scopes;
+}
+
+Expression ExpressionBinder::resolve_unknown(Expression value) {
+  if (value.type.id != TypeId::unknown) return value;
+  return cast_expression(std::move(value), TypeId::text, CastContext::implicit);
 }
 
 Expression ExpressionBinder::cast_expression(Expression operand, Type type,
@@ -127,25 +188,16 @@ Expression ExpressionBinder::bind_node(const Node& node) {
       return bind_boolean(*node.bool_expr);
     case PG_QUERY__NODE__NODE_BOOLEAN_TEST:
       return bind_boolean_test(*node.boolean_test);
-    case PG_QUERY__NODE__NODE_NULL_TEST: {
-      Expression test = make_is_null(bind_array_or_scalar(*node.null_test->arg));
-      if (node.null_test->nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NULL) return test;
-      return make_not(std::move(test));
-    }
-    case PG_QUERY__NODE__NODE_TYPE_CAST: {
-      const Type type = bind_type(*node.type_cast->type_name);
-      return make_cast(bind_expression(*node.type_cast->arg), type, CastContext::explicit_cast);
-    }
+    case PG_QUERY__NODE__NODE_NULL_TEST:
+      return bind_null_test(*node.null_test);
+    case PG_QUERY__NODE__NODE_TYPE_CAST:
+      return bind_cast(*node.type_cast);
     case PG_QUERY__NODE__NODE_CASE_EXPR:
       return bind_case(*node.case_expr);
-    case PG_QUERY__NODE__NODE_COALESCE_EXPR: {
-      std::vector<Expression> arguments;
-      for (const Node* argument : NodeList(node.coalesce_expr->args, node.coalesce_expr->n_args)) {
-        arguments.push_back(arguments.empty() ? bind_expression(*argument)
-                                              : bind_conditional(*argument));
-      }
-      return make_coalesce(std::move(arguments));
-    }
+    case PG_QUERY__NODE__NODE_COALESCE_EXPR:
+      return make_coalesce(bind_list({node.coalesce_expr->args, node.coalesce_expr->n_args}));
+    case PG_QUERY__NODE__NODE_GROUPING_FUNC:
+      return bind_grouping_function(*node.grouping_func);
     case PG_QUERY__NODE__NODE_MIN_MAX_EXPR: {
       const PgQuery__MinMaxExpr& call = *node.min_max_expr;
       return make_call(call.op == PG_QUERY__MIN_MAX_OP__IS_GREATEST ? "greatest" : "least",
@@ -164,11 +216,26 @@ Expression ExpressionBinder::bind_node(const Node& node) {
   }
 }
 
-Expression ExpressionBinder::bind_conditional(const Node& node) {
-  const bool was_evaluated_once = std::exchange(clause_.is_evaluated_once, false);
-  Expression expression = bind_expression(node);
-  clause_.is_evaluated_once = was_evaluated_once;
-  return expression;
+Expression ExpressionBinder::bind_cast(const PgQuery__TypeCast& cast) {
+  const PgQuery__TypeName& name = *cast.type_name;
+  // The functions for sequences take their names as text.
+  const bool is_relation_name = get_string(*name.names[name.n_names - 1]) == "regclass";
+  const Type type = is_relation_name ? TypeId::text : bind_type(name);
+  Expression operand = bind_expression(*cast.arg);
+  refuse_if(is_relation_name && operand.type.id != TypeId::unknown && operand.type != type,
+            "type regclass");
+  return make_cast(std::move(operand), type, CastContext::explicit_cast);
+}
+
+Expression ExpressionBinder::bind_null_test(const PgQuery__NullTest& test) {
+  const bool is_row = test.arg->node_case == PG_QUERY__NODE__NODE_ROW_EXPR;
+  std::vector<Expression> tests =
+      is_row ? bind_fields(*test.arg) : make_list(bind_array_or_scalar(*test.arg));
+  for (Expression& field : tests) {
+    field = make_is_null(std::move(field));
+    if (test.nulltesttype != PG_QUERY__NULL_TEST_TYPE__IS_NULL) field = make_not(std::move(field));
+  }
+  return is_row ? make_and(std::move(tests)) : std::move(tests.front());
 }
 
 Expression ExpressionBinder::bind_column(const PgQuery__ColumnRef& reference) {
@@ -177,15 +244,17 @@ Expression ExpressionBinder::bind_column(const PgQuery__ColumnRef& reference) {
   const std::string_view name = get_string(*fields.back());
   const std::string_view range_name =
       fields.size() == 1 ? "" : get_object_name(fields.first(fields.size() - 1));
-  if (const ScopeColumn* column = scope_.find_column(range_name, name)) {
-    return use_column(*column);
-  }
-  if (scope_.find_range(range_name) == nullptr) {
-    if (auto outer_column = context_.bind_outer_column(range_name, name)) return *outer_column;
+  for (const Scope* scope : list_scopes()) {
+    if (const ScopeColumn* column = scope->find_column(range_name, name))
+      return use_column(*column);
+    if (!range_name.empty() && scope->find_range(range_name) != nullptr &&
+        range_name != context_.routine_name) {
+      throw_error(error_code::undefined_column, "column {}.{} does not exist", range_name, name);
+    }
   }
   const auto parameter = std::ranges::find(context_.parameter_names, name);
   if (parameter != context_.parameter_names.end() &&
-      (range_name.empty() || range_name == context_.routine_names.back())) {
+      (range_name.empty() || range_name == context_.routine_name)) {
     return bind_parameter(parameter - context_.parameter_names.begin());
   }
   if (range_name.empty()) {
@@ -203,7 +272,7 @@ Expression ExpressionBinder::bind_parameter(std::int64_t index) const {
   if (index < 0 || index >= std::ssize(context_.parameter_types)) {
     throw_error(error_code::undefined_parameter, "there is no parameter ${}", index + 1);
   }
-  return make_parameter(index, context_.parameter_types[index]);
+  return make_parameter(context_.first_parameter + index, context_.parameter_types[index]);
 }
 
 Expression ExpressionBinder::bind_boolean(const PgQuery__BoolExpr& expression) {
@@ -214,7 +283,7 @@ Expression ExpressionBinder::bind_boolean(const PgQuery__BoolExpr& expression) {
   std::vector<Expression> operands;
   for (const Node* operand : NodeList(expression.args, expression.n_args)) {
     operands.push_back(
-        infer_parameters(make_condition(bind_conditional(*operand), is_and ? "AND" : "OR")));
+        infer_parameters(make_condition(bind_expression(*operand), is_and ? "AND" : "OR")));
   }
   return is_and ? make_and(std::move(operands)) : make_or(std::move(operands));
 }
@@ -230,27 +299,23 @@ Expression ExpressionBinder::bind_boolean_test(const PgQuery__BooleanTest& test)
 }
 
 Expression ExpressionBinder::bind_case(const PgQuery__CaseExpr& expression) {
-  std::optional<Expression> operand;
-  if (expression.arg != nullptr) {
-    operand = bind_expression(*expression.arg);
-    refuse_if(expression.n_args > 1 && is_volatile(*operand), "CASE with a volatile operand");
-    if (operand->type.id == TypeId::unknown) {
-      operand = cast_expression(std::move(*operand), TypeId::text, CastContext::implicit);
+  std::vector<Expression> operands;
+  if (expression.arg != nullptr) operands.push_back(bind_value(*expression.arg));
+  return share_values(std::move(operands), [&](const std::vector<Expression>& shared) {
+    std::vector<Expression> arguments;
+    for (const Node* branch : NodeList(expression.args, expression.n_args)) {
+      Expression test = bind_expression(*branch->case_when->expr);
+      if (!shared.empty()) {
+        context_.budget.count_copy(shared.front());
+        test = make_call("=", shared.front(), std::move(test));
+      }
+      arguments.push_back(infer_parameters(make_condition(std::move(test), "CASE/WHEN")));
+      arguments.push_back(bind_expression(*branch->case_when->result));
     }
-  }
-  std::vector<Expression> arguments;
-  for (const Node* branch : NodeList(expression.args, expression.n_args)) {
-    Expression test = bind_conditional(*branch->case_when->expr);
-    if (operand) {
-      context_.budget.count_copy(*operand);
-      test = make_call("=", *operand, std::move(test));
-    }
-    arguments.push_back(infer_parameters(make_condition(std::move(test), "CASE/WHEN")));
-    arguments.push_back(bind_conditional(*branch->case_when->result));
-  }
-  arguments.push_back(expression.defresult != nullptr ? bind_conditional(*expression.defresult)
-                                                      : make_constant({}, TypeId::unknown));
-  return make_case(std::move(arguments));
+    arguments.push_back(expression.defresult != nullptr ? bind_expression(*expression.defresult)
+                                                        : make_constant({}, TypeId::unknown));
+    return infer_parameters(make_case(std::move(arguments)));
+  });
 }
 
 Expression ExpressionBinder::infer_parameters(Expression expression) {
@@ -260,10 +325,10 @@ Expression ExpressionBinder::infer_parameters(Expression expression) {
   if (context_.parameter_types.empty()) return expression;
   visit_nodes(expression, [&](const Expression& node) {
     if (node.kind != ExpressionKind::parameter || node.type.id == TypeId::unknown ||
-        node.index >= context_.parameter_types.size()) {
+        node.index - context_.first_parameter >= context_.parameter_types.size()) {
       return;
     }
-    Type& type = context_.parameter_types[node.index];
+    Type& type = context_.parameter_types[node.index - context_.first_parameter];
     if (type.id == TypeId::unknown) type = node.type.id;
     if (type.id != node.type.id) {
       throw_error(error_code::ambiguous_parameter,

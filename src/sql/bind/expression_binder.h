@@ -31,6 +31,8 @@ class ExpressionBinder {
   std::vector<Expression> bind_list(NodeList nodes);
   // As bind_expression(), with the type text for a literal or parameter of unknown type.
   Expression bind_value(const Node& node);
+  // Binds an expression that must have the same value for all rows of the query.
+  Expression bind_invariant(const Node& node);
   // Binds the argument of LIMIT or OFFSET, or the offset of a window frame.
   Expression bind_row_count(const Node& node);
   // Returns the columns that `node` expands to if it is "*" or "table.*", otherwise nullptr.
@@ -53,6 +55,8 @@ class ExpressionBinder {
   Expression make_scalar_subquery(LogicalNode query, Expression result);
 
  private:
+  // Returns the scopes in which a name is looked up, the innermost first.
+  std::vector<const Scope*> list_scopes() const;
   Expression bind_node(const Node& node);
   Expression bind_column(const PgQuery__ColumnRef& reference);
   Expression bind_parameter(std::int64_t index) const;
@@ -68,8 +72,9 @@ class ExpressionBinder {
   Expression bind_comparison(std::string_view name, const Node& left, const Node& right);
   Expression bind_distinctness(const Node& left, const Node& right);
   Expression bind_in_list(const Node& operand, NodeList items);
-  Expression bind_between(const PgQuery__AExpr& expression);
-  // Returns the fields of a row constructor, or the one value of any other expression.
+  Expression bind_between(const PgQuery__AExpr& expression, bool is_symmetric);
+  // Returns the fields of a row constructor, with nested rows flattened, or the one value of any
+  // other expression.
   std::vector<Expression> bind_fields(const Node& node);
   Expression compare_rows(std::string_view name, std::vector<Expression> left,
                           std::vector<Expression> right);
@@ -104,7 +109,7 @@ class ExpressionBinder {
   // In window_binding.cc.
   Expression bind_window_call(std::string_view name, const PgQuery__FuncCall& call);
   void bind_window_definition(const PgQuery__WindowDef& definition, WindowCall& call);
-  Expression bind_frame_offset(const Node& node, const WindowCall& call, bool is_preceding);
+  Expression bind_frame_offset(const Node& node, const WindowCall& call);
 
   // In subquery_binding.cc.
   Expression bind_sublink(const PgQuery__SubLink& link);

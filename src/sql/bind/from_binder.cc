@@ -281,7 +281,8 @@ void apply_locking_clause(BindContext& context, const PgQuery__LockingClause& cl
     for (const ScopeRange& range : scope.ranges) ranges.push_back(&range);
   }
   // Every read holds a shared lock until the transaction ends, which is all that FOR SHARE asks.
-  if (ranges.empty() || clause.strength < PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORNOKEYUPDATE) return;
+  if (ranges.empty() || clause.strength < PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORNOKEYUPDATE)
+    return;
   context.shared->is_write = true;
   for (const ScopeRange* range : ranges) lock_scans(node, *range);
 }

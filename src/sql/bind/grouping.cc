@@ -63,9 +63,10 @@ class GroupBuilder {
  public:
   GroupBuilder(BindContext& context, const LogicalNode& input, const Scope& scope,
                Aggregation aggregation)
-      : context_(context), scope_(scope), aggregation_(std::move(aggregation)) {
-    const ColumnIds columns = get_output_columns(input);
-    input_columns_.insert(columns.begin(), columns.end());
+      : context_(context),
+        scope_(scope),
+        aggregation_(std::move(aggregation)),
+        input_columns_(get_output_set(input)) {
     if (aggregation_.sets.empty()) aggregation_.sets.emplace_back();
     for (const Expression& key : aggregation_.keys) {
       group_.keys.push_back({context_.get_plan().allocate_columns(), key});
@@ -200,13 +201,13 @@ class GroupBuilder {
       columns.push_back({std::exchange(group_.results[index], count.index),
                          make_coalesce({count, make_integer(0)})});
     }
-    LogicalNode groups = make_logical_node(
-        std::move(group_), make_join(logical::JoinKind::inner, std::move(input),
-                                     make_logical_node(std::move(all_sets))));
-    return make_project(make_join(logical::JoinKind::full, std::move(groups),
-                                  make_logical_node(std::move(empty_sets)),
-                                  {make_call("=", group_set, empty_set)}),
-                        std::move(columns));
+    LogicalNode groups =
+        make_logical_node(std::move(group_), make_join(logical::JoinKind::inner, std::move(input),
+                                                       make_logical_node(std::move(all_sets))));
+    return make_project(
+        make_join(logical::JoinKind::full, std::move(groups),
+                  make_logical_node(std::move(empty_sets)), {make_call("=", group_set, empty_set)}),
+        std::move(columns));
   }
 
   BindContext& context_;
@@ -251,7 +252,8 @@ LogicalNode remove_duplicates(BindContext& context, LogicalNode input,
     group.keys.push_back({column.index, std::exchange(value, column)});
   }
   // Without a key there would be a row for an empty input too.
-  if (values.empty()) group.keys.push_back({context.get_plan().allocate_columns(), make_integer(0)});
+  if (values.empty())
+    group.keys.push_back({context.get_plan().allocate_columns(), make_integer(0)});
   return make_logical_node(std::move(group), std::move(input));
 }
 

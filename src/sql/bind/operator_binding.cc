@@ -1,5 +1,8 @@
 // The methods of ExpressionBinder for operators, IN, BETWEEN and row comparisons.
 
+#include <algorithm>
+#include <iterator>
+
 #include "sql/bind/expression_binder.h"
 #include "sql/expression/expression_builder.h"
 
@@ -8,7 +11,10 @@ namespace {
 
 bool is_row(const Node& node) { return node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR; }
 
-NodeList get_fields(const Node& row) { return {row.row_expr->args, row.row_expr->n_args}; }
+void check_field_counts(std::size_t left_count, std::size_t right_count) {
+  if (left_count == right_count && left_count != 0) return;
+  throw_error(error_code::syntax_error, "unequal number of entries in row expressions");
+}
 
 Expression negate_if(bool is_negated, Expression condition) {
   return is_negated ? make_not(std::move(condition)) : std::move(condition);
@@ -30,11 +36,9 @@ Expression ExpressionBinder::bind_operator(const PgQuery__AExpr& expression) {
     case PG_QUERY__A__EXPR__KIND__AEXPR_NULLIF:
       return bind_comparison("nullif", left, right);
     case PG_QUERY__A__EXPR__KIND__AEXPR_DISTINCT:
-    case PG_QUERY__A__EXPR__KIND__AEXPR_NOT_DISTINCT: {
-      Expression left_operand = bind_expression(left);
+    case PG_QUERY__A__EXPR__KIND__AEXPR_NOT_DISTINCT:
       return negate_if(expression.kind == PG_QUERY__A__EXPR__KIND__AEXPR_NOT_DISTINCT,
-                       make_is_distinct(std::move(left_operand), bind_expression(right)));
-    }
+                       bind_distinctness(left, right));
     case PG_QUERY__A__EXPR__KIND__AEXPR_IN:
       return negate_if(name == "<>", bind_in_list(left, get_items(right)));
     case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY:
@@ -43,22 +47,36 @@ Expression ExpressionBinder::bind_operator(const PgQuery__AExpr& expression) {
       refuse_if(name != (is_all ? "<>" : "="), "ANY or ALL, other than = ANY and <> ALL,");
       return negate_if(is_all, bind_array_test(left, right));
     }
-    case PG_QUERY__A__EXPR__KIND__AEXPR_BETWEEN:
-    case PG_QUERY__A__EXPR__KIND__AEXPR_NOT_BETWEEN:
-      return negate_if(expression.kind == PG_QUERY__A__EXPR__KIND__AEXPR_NOT_BETWEEN,
-                       bind_between(expression));
     case PG_QUERY__A__EXPR__KIND__AEXPR_SIMILAR:
       throw_unsupported("SIMILAR TO");
     default:
-      throw_unsupported("BETWEEN SYMMETRIC");
+      return negate_if(name.starts_with("NOT"),
+                       bind_between(expression, name.ends_with("SYMMETRIC")));
   }
 }
 
 Expression ExpressionBinder::bind_comparison(std::string_view name, const Node& left,
                                              const Node& right) {
-  if (is_row(left) && is_row(right)) return compare_rows(name, get_fields(left), get_fields(right));
+  if (is_row(left) && is_row(right)) {
+    std::vector<Expression> left_fields = bind_fields(left);
+    return compare_rows(name, std::move(left_fields), bind_fields(right));
+  }
+  if (is_row(left) && right.node_case == PG_QUERY__NODE__NODE_SUB_LINK &&
+      right.sub_link->sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK) {
+    return compare_with_subquery(name, left, right);
+  }
   Expression left_operand = bind_expression(left);
   return infer_parameters(make_call(name, std::move(left_operand), bind_expression(right)));
+}
+
+Expression ExpressionBinder::bind_distinctness(const Node& left, const Node& right) {
+  std::vector<Expression> fields = bind_fields(left);
+  std::vector<Expression> right_fields = bind_fields(right);
+  check_field_counts(fields.size(), right_fields.size());
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    fields[index] = make_is_distinct(std::move(fields[index]), std::move(right_fields[index]));
+  }
+  return fields.size() == 1 ? std::move(fields.front()) : make_or(std::move(fields));
 }
 
 Expression ExpressionBinder::bind_in_list(const Node& operand, NodeList items) {
@@ -71,46 +89,70 @@ Expression ExpressionBinder::bind_in_list(const Node& operand, NodeList items) {
   return make_or(std::move(alternatives));
 }
 
-Expression ExpressionBinder::bind_between(const PgQuery__AExpr& expression) {
+Expression ExpressionBinder::bind_between(const PgQuery__AExpr& expression, bool is_symmetric) {
+  const auto bind_range = [&](const Node& lower, const Node& upper) {
+    Expression lower_test = bind_comparison(">=", *expression.lexpr, lower);
+    context_.budget.count_copy(lower_test);
+    return make_and(
+        make_list(std::move(lower_test), bind_comparison("<=", *expression.lexpr, upper)));
+  };
   const NodeList bounds = get_items(*expression.rexpr);
-  Expression lower = bind_comparison(">=", *expression.lexpr, *bounds[0]);
-  context_.budget.count_copy(lower);
-  return make_and(
-      make_list(std::move(lower), bind_comparison("<=", *expression.lexpr, *bounds[1])));
+  Expression test = bind_range(*bounds[0], *bounds[1]);
+  if (!is_symmetric) return test;
+  return make_or(make_list(std::move(test), bind_range(*bounds[1], *bounds[0])));
 }
 
-Expression ExpressionBinder::compare_rows(std::string_view name, NodeList left, NodeList right) {
-  if (left.size() != right.size() || left.empty()) {
-    throw_error(error_code::syntax_error, "unequal number of entries in row expressions");
+std::vector<Expression> ExpressionBinder::bind_fields(const Node& node) {
+  if (!is_row(node)) return make_list(bind_expression(node));
+  std::vector<Expression> fields;
+  for (const Node* field : NodeList(node.row_expr->args, node.row_expr->n_args)) {
+    if (const std::vector<ScopeColumn>* columns = find_star_columns(*field)) {
+      std::ranges::transform(*columns, std::back_inserter(fields), use_column);
+    } else {
+      std::ranges::move(bind_fields(*field), std::back_inserter(fields));
+    }
   }
-  const auto compare_field = [&](std::string_view operator_name, std::size_t index) {
-    Expression comparison = bind_comparison(operator_name, *left[index], *right[index]);
+  return fields;
+}
+
+Expression ExpressionBinder::compare_rows(std::string_view name, std::vector<Expression> left,
+                                          std::vector<Expression> right) {
+  const std::size_t field_count = left.size();
+  check_field_counts(field_count, right.size());
+  std::vector<Expression> fields = std::move(left);
+  std::ranges::move(right, std::back_inserter(fields));
+  const auto compare_field = [&](const std::vector<Expression>& values,
+                                 std::string_view operator_name, std::size_t index) {
+    Expression comparison =
+        infer_parameters(make_call(operator_name, values[index], values[field_count + index]));
     context_.budget.count_copy(comparison);
     return comparison;
   };
-  std::vector<Expression> operands;
-  if (name == "=" || name == "<>") {
-    for (std::size_t index = 0; index < left.size(); ++index) {
-      operands.push_back(compare_field("=", index));
+  const auto compare_prefix = [&](const std::vector<Expression>& values, std::size_t count) {
+    std::vector<Expression> equalities;
+    equalities.reserve(count + 1);
+    while (equalities.size() < count) {
+      equalities.push_back(compare_field(values, "=", equalities.size()));
     }
-    return negate_if(name == "<>", make_and(std::move(operands)));
+    return equalities;
+  };
+  if (field_count == 1) return compare_field(fields, name, 0);
+  if (name == "=" || name == "<>") {
+    return negate_if(name == "<>", make_and(compare_prefix(fields, field_count)));
   }
   refuse_if(name != "<" && name != "<=" && name != ">" && name != ">=",
             "this operator on row constructors");
-  const bool was_evaluated_once = std::exchange(clause_.is_evaluated_once, false);
   // (a, b) > (x, y) is a > x OR (a = x AND b > y): each alternative is one range of a key.
-  for (std::size_t index = 0; index < left.size(); ++index) {
-    std::vector<Expression> conjuncts;
-    conjuncts.reserve(index + 1);
-    for (std::size_t equal_index = 0; equal_index < index; ++equal_index) {
-      conjuncts.push_back(compare_field("=", equal_index));
-      refuse_if(is_volatile(conjuncts.back()), "a volatile function in a row comparison");
+  return share_values(std::move(fields), [&](const std::vector<Expression>& values) {
+    std::vector<Expression> alternatives;
+    for (std::size_t index = 0; index < field_count; ++index) {
+      std::vector<Expression> conjuncts = compare_prefix(values, index);
+      conjuncts.push_back(
+          compare_field(values, index + 1 == field_count ? name : name.substr(0, 1), index));
+      alternatives.push_back(make_and(std::move(conjuncts)));
     }
-    conjuncts.push_back(compare_field(index + 1 == left.size() ? name : name.substr(0, 1), index));
-    operands.push_back(make_and(std::move(conjuncts)));
-  }
-  clause_.is_evaluated_once = was_evaluated_once;
-  return make_or(std::move(operands));
+    return make_or(std::move(alternatives));
+  });
 }
 
 }  // namespace interlock::sql

@@ -63,8 +63,8 @@ BoundQuery append_queries(BindContext& context, std::string_view construct, Boun
 }
 
 // INTERSECT and EXCEPT count how often each side has each row.
-BoundQuery compare_queries(BindContext& context, bool is_intersection, bool is_all,
-                           BoundQuery left, BoundQuery right) {
+BoundQuery compare_queries(BindContext& context, bool is_intersection, bool is_all, BoundQuery left,
+                           BoundQuery right) {
   const Expression marker = make_constant(Value(true), TypeId::boolean);
   const Expression null = make_constant({}, TypeId::boolean);
   left.outputs.insert(left.outputs.end(), {marker, null});
@@ -128,7 +128,8 @@ BoundQuery combine_queries(BindContext& context, const PgQuery__SelectStmt& node
                            node.all != 0, std::move(left), std::move(right));
   }
   BoundQuery result = append_queries(context, "UNION", std::move(left), std::move(right));
-  if (node.all == 0) result.node = remove_duplicates(context, std::move(result.node), result.outputs);
+  if (node.all == 0)
+    result.node = remove_duplicates(context, std::move(result.node), result.outputs);
   return result;
 }
 
@@ -164,11 +165,6 @@ void rename_outputs(BoundQuery& query, NodeList names, std::string_view descript
                 query.names.size(), names.size());
   }
   std::ranges::copy(get_strings(names), query.names.begin());
-}
-
-logical::Call* find_call(LogicalNode& node) {
-  return (node.get_if<logical::Project>() != nullptr ? node.inputs.front() : node)
-      .get_if<logical::Call>();
 }
 
 }  // namespace interlock::sql

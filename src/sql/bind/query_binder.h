@@ -35,7 +35,4 @@ std::vector<ResultColumn> describe_outputs(const BoundQuery& query);
 // Renames the first outputs. `description` names the query in the error for too many names.
 void rename_outputs(BoundQuery& query, NodeList names, std::string_view description);
 
-// Returns the Call that `node` is, apart from a Project, or nullptr.
-logical::Call* find_call(LogicalNode& node);
-
 }  // namespace interlock::sql

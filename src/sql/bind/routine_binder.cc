@@ -1,19 +1,18 @@
 #include "sql/bind/routine_binder.h"
 
 #include <absl/strings/ascii.h>
-#include <fmt/ranges.h>
 
 #include <algorithm>
 
 #include "sql/bind/expression_binder.h"
+#include "sql/bind/query_binder.h"
 #include "sql/bind/statement_binder.h"
+#include "sql/catalog/keys.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/parser.h"
 
 namespace interlock::sql {
 namespace {
-
-constexpr std::size_t max_call_depth = 4;
 
 // The header of a CREATE FUNCTION or CREATE PROCEDURE statement.
 struct Signature {
@@ -21,7 +20,8 @@ struct Signature {
   std::vector<RoutineParameter> parameters;
   std::vector<ResultColumn> results;  // Empty for void.
   bool returns_set = false;
-  bool allows_writes = true;
+  bool is_volatile = true;
+  bool is_strict = false;
   const char* source_text = nullptr;  // The body in the form AS '...'.
 };
 
@@ -33,10 +33,12 @@ void bind_options(NodeList options, Signature& signature) {
       const std::string language = absl::AsciiStrToLower(argument.string->sval);
       refuse_if(language != "sql", "LANGUAGE " + language);
     } else if (name == "volatility") {
-      signature.allows_writes = get_string(argument) == "volatile";
+      signature.is_volatile = get_string(argument) == "volatile";
     } else if (name == "as") {
       signature.source_text = get_items(argument).front()->string->sval;
-    } else {
+    } else if (name == "strict") {
+      signature.is_strict = argument.boolean->boolval != 0;
+    } else if (name != "parallel" && name != "cost" && name != "rows") {
       throw_unsupported("the routine option " + absl::AsciiStrToUpper(name));
     }
   }
@@ -79,20 +81,18 @@ Signature bind_signature(const PgQuery__CreateFunctionStmt& node) {
   return signature;
 }
 
-BoundStatement bind_return(BindContext& context, const Node& value, std::span<const Type> types) {
-  BoundStatement statement;
-  const Scope scope;
-  ExpressionBinder binder(
-      context, scope,
-      {.name = "RETURN", .subqueries = &statement.subqueries, .is_evaluated_once = true});
-  Expression result = binder.bind_expression(value);
-  if (result.type.id == TypeId::unknown) {
-    result = make_cast(std::move(result), types.empty() ? TypeId::text : types.front(),
-                       CastContext::implicit);
-  }
-  statement.columns.push_back({"", result.type});
-  statement.body = BoundSelect{.outputs = {std::move(result)}};
-  return statement;
+BoundQuery bind_body_statement(BindContext& context, const Node& node) {
+  if (node.node_case != PG_QUERY__NODE__NODE_RETURN_STMT) return bind_statement(context, node);
+  PgQuery__ResTarget target = PG_QUERY__RES_TARGET__INIT;
+  target.val = node.return_stmt->returnval;
+  Node target_node = PG_QUERY__NODE__INIT;
+  target_node.res_target = &target;
+  Node* targets = &target_node;
+  PgQuery__SelectStmt select = PG_QUERY__SELECT_STMT__INIT;
+  select.op = PG_QUERY__SET_OPERATION__SETOP_NONE;
+  select.n_target_list = 1;
+  select.target_list = &targets;
+  return bind_query(context, select);
 }
 
 // Returns the statements of the body. `storage` keeps alive those that it has to parse.
@@ -116,157 +116,92 @@ std::vector<const Node*> get_body(const PgQuery__CreateFunctionStmt& node,
   return body;
 }
 
-std::vector<Expression> bind_results(const Signature& signature,
-                                     std::span<const BoundStatementPointer> body) {
-  std::vector<Expression> results;
-  for (std::uint32_t index = 0; index < signature.results.size(); ++index) {
+void convert_results(BindContext& context, const Signature& signature,
+                     std::vector<Expression>& outputs) {
+  const Scope scope;
+  ExpressionBinder binder(context, scope, {"RETURN"});
+  for (std::size_t index = 0; index < signature.results.size(); ++index) {
     const Type type = signature.results[index].type;
-    if (body.empty() || body.back()->columns.size() != signature.results.size() ||
-        !can_cast(body.back()->columns[index].type.id, type.id, CastContext::assignment)) {
+    if (outputs.size() != signature.results.size() ||
+        !can_cast(outputs[index].type.id, type.id, CastContext::assignment)) {
       throw_error(error_code::invalid_function_definition,
                   "return type mismatch in routine \"{}\": its last statement must return {} "
                   "column(s), with column {} of type {}",
                   signature.name, signature.results.size(), index + 1, format_type(type));
     }
-    results.push_back(make_cast(make_column(index, body.back()->columns[index].type), type,
-                                CastContext::assignment));
+    outputs[index] =
+        binder.cast_expression(std::move(outputs[index]), type, CastContext::assignment);
   }
-  return results;
 }
 
-// Returns a call with everything but its routine and arguments.
-BoundRoutineCall bind_body(BindContext& caller, const PgQuery__CreateFunctionStmt& node,
-                           const Signature& signature, const NameBindings* stored_bindings,
-                           NameBindings* recorded_bindings = nullptr) {
-  refuse_if(std::ranges::count(caller.routine_names, signature.name) != 0, "a recursive routine");
-  if (caller.routine_names.size() == max_call_depth) {
-    throw_error(error_code::statement_too_complex, "routine calls exceed max_call_depth={}",
-                max_call_depth);
-  }
-  BindContext context{caller.catalog, caller.system_objects, caller.budget};
-  context.stored_bindings = stored_bindings;
-  context.recorded_bindings = recorded_bindings;
-  if (stored_bindings != nullptr && !stored_bindings->time_zone.empty()) {
-    context.literal_environment = {find_time_zone(stored_bindings->time_zone).value(),
-                                   stored_bindings->timestamp};
-  }
-  context.routine_names = caller.routine_names;
-  context.routine_names.push_back(signature.name);
+// Returns a Call that lacks its routine and the values of its arguments.
+BoundQuery bind_body(BindContext& context, const PgQuery__CreateFunctionStmt& node,
+                     const Signature& signature) {
+  logical::Call call{.returns_rows = !signature.results.empty(),
+                     .returns_set = signature.returns_set,
+                     .is_volatile = signature.is_volatile};
+  context.routine_name = signature.name;
+  context.first_parameter = context.get_plan().allocate_columns(signature.parameters.size());
+  Conditions null_tests;
   for (const RoutineParameter& parameter : signature.parameters) {
+    const ColumnId id = context.first_parameter + call.arguments.size();
+    call.arguments.push_back({id});
+    null_tests.push_back(make_not(make_is_null(make_parameter(id, parameter.type))));
     context.parameter_types.push_back(parameter.type);
     context.parameter_names.push_back(parameter.name);
   }
 
-  BoundRoutineCall call{.returns_set = signature.returns_set};
+  const bool was_write = std::exchange(context.shared->is_write, false);
   std::vector<ParsedStatement> storage;
-  const std::vector<const Node*> body = get_body(node, signature, storage);
-  for (const Node* statement : body) {
-    std::vector<Type> types;
-    if (statement == body.back()) {
-      for (const ResultColumn& column : signature.results) types.push_back(column.type);
-    }
-    call.body.push_back(std::make_shared<BoundStatement>(
-        statement->node_case == PG_QUERY__NODE__NODE_RETURN_STMT
-            ? bind_return(context, *statement->return_stmt->returnval, types)
-            : bind_statement(context, *statement, types)));
+  std::vector<BoundQuery> statements;
+  for (const Node* statement : get_body(node, signature, storage)) {
+    statements.push_back(bind_body_statement(context, *statement));
   }
-  refuse_if(context.is_write && !signature.allows_writes, "writing in a non-volatile function");
-  caller.is_write |= context.is_write;
-  caller.has_volatile_call |= context.has_volatile_call;
-  call.slot_count = context.get_slot_count();
-  call.results = bind_results(signature, call.body);
-  return call;
-}
+  refuse_if(context.shared->is_write && !signature.is_volatile,
+            "writing in a non-volatile function");
+  context.shared->is_write |= was_write;
+  if (statements.empty()) statements.push_back({make_single_row()});
+  convert_results(context, signature, statements.back().outputs);
 
-// `types` is nullptr if there is no routine named `name`.
-std::vector<Expression> bind_arguments(BindContext& context, const PgQuery__FuncCall& call,
-                                       std::string_view kind, const std::vector<Type>* types,
-                                       std::vector<Subquery>& subqueries) {
-  const Scope scope;
-  ExpressionBinder binder(context, scope, {"a function's argument", &subqueries});
-  std::vector<Expression> arguments = binder.bind_list({call.args, call.n_args});
-  const auto is_convertible = [](const Expression& argument, Type type) {
-    return can_cast(argument.type.id, type.id, CastContext::implicit);
-  };
-  if (types == nullptr || !std::ranges::equal(arguments, *types, is_convertible)) {
-    std::vector<std::string> names;
-    names.reserve(arguments.size());
-    for (const Expression& argument : arguments) names.push_back(format_type(argument.type.id));
-    throw_error(error_code::undefined_function, "{} {}({}) does not exist", kind,
-                get_object_name({call.funcname, call.n_funcname}), fmt::join(names, ", "));
+  BoundQuery query;
+  for (BoundQuery& statement : statements) {
+    call.result_columns = compute_outputs(context, statement);
+    query.node.inputs.push_back(signature.is_strict
+                                    ? make_gate(std::move(statement.node), null_tests)
+                                    : std::move(statement.node));
   }
-  for (std::size_t index = 0; index < arguments.size(); ++index) {
-    arguments[index] =
-        binder.cast_expression(std::move(arguments[index]), (*types)[index], CastContext::implicit);
+  call.result_columns.resize(signature.results.size());
+  for (const ResultColumn& column : signature.results) {
+    query.outputs.push_back(make_column(call.result_columns[query.outputs.size()], column.type));
+    query.names.push_back(column.name);
   }
-  return arguments;
-}
-
-BoundStatement bind_routine_call(BindContext& context, const PgQuery__FuncCall& call,
-                                 bool is_procedure) {
-  const std::string_view kind = is_procedure ? "procedure" : "function";
-  const std::shared_ptr<const Routine> routine =
-      context.catalog.find_routine(get_object_name({call.funcname, call.n_funcname}));
-  std::vector<Type> types;
-  if (routine != nullptr) {
-    if (routine->is_procedure != is_procedure) {
-      throw_error(error_code::wrong_object_type, "{} is not a {}", routine->name, kind);
-    }
-    for (const RoutineParameter& parameter : routine->parameters) types.push_back(parameter.type);
-  }
-  BoundStatement statement;
-  std::vector<Expression> arguments =
-      bind_arguments(context, call, kind, routine ? &types : nullptr, statement.subqueries);
-
-  const std::vector<ParsedStatement> definition = parse_query(routine->definition);
-  const PgQuery__CreateFunctionStmt& node = *definition.front().node->create_function_stmt;
-  const Signature signature = bind_signature(node);
-  BoundRoutineCall bound_call =
-      bind_body(context, node, signature, routine->bindings ? &*routine->bindings : nullptr);
-  if (context.recorded_bindings != nullptr)
-    context.recorded_bindings->routines.insert(routine->name);
-  bound_call.routine = routine;
-  bound_call.arguments = std::move(arguments);
-  statement.columns = signature.results;
-  // There is no type void. Its value is NULL.
-  if (!is_procedure && statement.columns.empty())
-    statement.columns = {{routine->name, TypeId::text}};
-  statement.body = std::move(bound_call);
-  return statement;
+  query.node.operation = std::move(call);
+  return query;
 }
 
 }  // namespace
 
-void check_plain_call(const PgQuery__FuncCall& call) {
-  refuse_if(call.over != nullptr, "a window function");
-  refuse_if(call.func_variadic != 0, "VARIADIC");
-  if (call.n_agg_order != 0 || call.agg_filter != nullptr || call.agg_star != 0 ||
-      call.agg_distinct != 0) {
-    throw_unsupported(fmt::format("{}() as an aggregate function",
-                                  get_object_name({call.funcname, call.n_funcname})));
+BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const Routine>& routine,
+                             std::vector<Expression> arguments) {
+  context.require_definition(make_routine_key(routine->name), encode_routine(*routine));
+  if (context.recorded_bindings != nullptr)
+    context.recorded_bindings->routines.insert(routine->name);
+  const ParsedStatement parsed = parse_query(routine->definition).front();
+  const PgQuery__CreateFunctionStmt& node = *parsed.node->create_function_stmt;
+  BindContext nested = context.make_nested("routine " + routine->name,
+                                           routine->bindings ? &*routine->bindings : nullptr);
+  BoundQuery query = bind_body(nested, node, bind_signature(node));
+  auto& call = *query.node.get_if<logical::Call>();
+  call.routine = routine;
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    call.arguments[index].value = std::move(arguments[index]);
   }
-}
-
-bool is_statement_level_function(const BindContext& context, std::string_view name,
-                                 std::size_t argument_count) {
-  return context.system_objects.find_function(name, argument_count) != nullptr ||
-         (!is_builtin_function(name) && context.catalog.find_routine(name) != nullptr);
-}
-
-BoundStatement bind_function_call(BindContext& context, const PgQuery__FuncCall& call) {
-  const std::string_view name = get_object_name({call.funcname, call.n_funcname});
-  const SessionFunction* function = context.system_objects.find_function(name, call.n_args);
-  if (function == nullptr) return bind_routine_call(context, call, false);
-  BoundStatement statement{.columns = {{std::string(name), function->result_type}}};
-  statement.body = BoundSessionCall{
-      function,
-      bind_arguments(context, call, "function", &function->argument_types, statement.subqueries)};
-  return statement;
-}
-
-BoundStatement bind_procedure_call(BindContext& context, const PgQuery__FuncCall& call) {
-  check_plain_call(call);
-  return bind_routine_call(context, call, true);
+  if (!routine->is_procedure && query.outputs.empty()) {
+    // There is no type void. Its value is NULL.
+    query.outputs.push_back(make_constant({}, TypeId::text));
+    query.names.push_back(routine->name);
+  }
+  return query;
 }
 
 Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunctionStmt& node,
@@ -279,7 +214,9 @@ Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunct
   }
   std::optional<NameBindings> bindings;
   if (node.sql_body != nullptr) bindings.emplace();
-  bind_body(context, node, signature, nullptr, bindings ? &*bindings : nullptr);
+  BindContext nested = context.make_nested("routine " + name, nullptr);
+  nested.recorded_bindings = bindings ? &*bindings : nullptr;
+  bind_body(nested, node, signature);
   return {name, node.is_procedure != 0, std::move(signature.parameters), std::string(text),
           std::move(bindings)};
 }

@@ -9,7 +9,7 @@ namespace interlock::sql {
 
 Expression use_column(const ScopeColumn& column) {
   if (column.record_use) column.record_use();
-  return make_column(column.index, column.type);
+  return column.value;
 }
 
 const ScopeRange* Scope::find_range(std::string_view name) const {
@@ -48,12 +48,12 @@ Scope make_scope(ScopeRange range) {
   return scope;
 }
 
-ScopeRange make_table_range(const Table& table, std::string_view name, std::uint32_t first_column) {
-  ScopeRange range{.name = std::string(name)};
-  for (std::uint32_t index = 0; index < table.columns.size(); ++index) {
-    const Column& column = table.columns[index];
-    if (!column.is_hidden)
-      range.columns.push_back({column.name, first_column + index, column.type});
+ScopeRange make_table_range(const Table& table, std::string_view name, ColumnId first_column) {
+  ScopeRange range{.name = std::string(name), .table = &table};
+  for (std::uint32_t position = 0; position < table.columns.size(); ++position) {
+    const Column& column = table.columns[position];
+    if (column.is_hidden) continue;
+    range.columns.push_back({column.name, make_column(first_column + position, column.type)});
   }
   return range;
 }

@@ -25,8 +25,7 @@ class SelectBinder {
  public:
   SelectBinder(BindContext& context, const PgQuery__SelectStmt& node)
       : context_(context), node_(node) {
-    check_target_count(
-        std::max({node.n_sort_clause, node.n_group_clause, node.n_distinct_clause}));
+    check_target_count(std::max({node.n_sort_clause, node.n_group_clause, node.n_distinct_clause}));
   }
 
   BoundQuery bind_select() {
@@ -252,7 +251,8 @@ class SelectBinder {
     const auto bind_count = [&](const Node* node, std::string_view name) {
       return node == nullptr
                  ? std::nullopt
-                 : std::optional(ExpressionBinder(context_, scope_, {name, true}).bind_row_count(*node));
+                 : std::optional(
+                       ExpressionBinder(context_, scope_, {name, true}).bind_row_count(*node));
     };
     logical::Limit limit{bind_count(node_.limit_count, "LIMIT"),
                          bind_count(node_.limit_offset, "OFFSET")};

@@ -9,19 +9,6 @@
 #include "sql/expression/expression_builder.h"
 
 namespace interlock::sql {
-namespace {
-
-bool has_volatile_expression(const Subquery& subquery) {
-  bool is_found = is_volatile(subquery.result);
-  visit_tree(subquery.query, [&](const LogicalNode& node) {
-    const auto* call = node.get_if<logical::Call>();
-    is_found |= call != nullptr && call->is_volatile;
-    visit_expressions(node, [&](const Expression& root) { is_found |= is_volatile(root); });
-  });
-  return is_found;
-}
-
-}  // namespace
 
 BoundQuery ExpressionBinder::bind_nested_query(const Node& node) {
   context_.outer_scopes.push_back({&scope_, clause_, context_.get_plan().frame_size});
@@ -115,7 +102,7 @@ Expression ExpressionBinder::make_scalar_subquery(LogicalNode query, Expression 
 }
 
 Expression ExpressionBinder::add_call(BoundQuery call) {
-  auto& operation = *find_call(call.node);
+  auto& operation = *call.node.get_if<logical::Call>();
   const std::string name = operation.routine->name;
   Subquery subquery{.result = call.outputs.front(), .is_call = true};
   std::vector<Expression> arguments;
@@ -190,7 +177,8 @@ Expression ExpressionBinder::add_subquery(Subquery subquery, Type type,
 
   // As in PostgreSQL, a subquery that is not correlated runs once even if it is volatile.
   expression.value =
-      Value((subquery.is_call || !inputs.empty()) && has_volatile_expression(subquery));
+      Value((subquery.is_call || !inputs.empty()) &&
+            (has_volatile_expression(subquery.query) || is_volatile(subquery.result)));
   subquery.inputs.insert(subquery.inputs.begin(), inputs.begin(), inputs.end());
   std::ranges::move(operands, std::back_inserter(expression.arguments));
   plan.subqueries.push_back(std::move(subquery));

@@ -16,12 +16,13 @@ struct ResultColumn {
   bool operator==(const ResultColumn&) const = default;
 };
 
-// A function that reads or changes session state, such as version() or set_config(). It is called
-// once for each execution of a statement, so its arguments must not refer to a table's columns.
+// A function that reads or changes session state, such as version() or set_config(). It runs at the
+// gateway.
 struct SessionFunction {
   std::string name;
   std::vector<Type> argument_types;
   Type result_type;
+  bool is_stable = false;  // It has no effect, so it may be called once for many rows.
 };
 
 // A read-only table whose rows the session supplies, such as a system view.

@@ -127,10 +127,10 @@ Expression ExpressionBinder::bind_window_call(std::string_view name,
     throw_error(error_code::wrong_object_type,
                 "OVER specified, but {} is not a window function nor an aggregate function", name);
   }
-  binder.bind_window_definition(
-      is_set(call.over->name) ? get_named_window(clause_.named_windows, call.over->name)
-                              : *call.over,
-      window_call);
+  binder.bind_window_definition(is_set(call.over->name)
+                                    ? get_named_window(clause_.named_windows, call.over->name)
+                                    : *call.over,
+                                window_call);
 
   std::vector<WindowCall>& calls = *clause_.window_calls;
   check_target_count(calls.size());
@@ -157,7 +157,8 @@ void ExpressionBinder::bind_window_definition(const PgQuery__WindowDef& definiti
     windows = {windows.begin(), std::ranges::find(windows, &definition, &Node::window_def)};
     const PgQuery__WindowDef& base = get_named_window(windows, definition.refname);
     bind_window_definition(base, call);
-    if (definition.n_partition_clause != 0 || (base.frame_options & frame_option::explicit_frame) != 0 ||
+    if (definition.n_partition_clause != 0 ||
+        (base.frame_options & frame_option::explicit_frame) != 0 ||
         (definition.n_order_clause != 0 && !call.order.empty())) {
       throw_error(error_code::windowing_error,
                   "cannot override the PARTITION BY, ORDER BY or frame clause of window \"{}\"",

@@ -70,7 +70,7 @@ BoundQuery bind_recursive_union(BindContext& context, const PgQuery__CommonTable
                                node.all == 0};
   result.node.operation = std::move(recursion);
   // References outside the recursive term read the With.
-  table.table_index = context.shared->common_table_count++;
+  table.table_index = context.get_plan().allocate_columns();
   return result;
 }
 
@@ -99,6 +99,7 @@ LogicalNode bind_definition(BindContext& context, const PgQuery__CommonTableExpr
   with.is_materialized =
       definition.ctematerialized == PG_QUERY__CTEMATERIALIZE__CTEMaterializeAlways;
   table.columns = describe_outputs(query);
+  for (const ResultColumn& column : table.columns) with.types.push_back(column.type);
   table.state = State::bound;
   const ColumnSet free_columns = find_free_columns(query.node);
   rewrite_expressions(query.node, [&](Expression& node) {
@@ -128,7 +129,7 @@ BoundQuery bind_with_clause(BindContext& context, const PgQuery__WithClause* cla
     tables.push_back(&context.common_tables.emplace_front(
         CommonTable{.name = definition.ctename,
                     .state = clause->recursive != 0 ? State::unbound : State::invisible,
-                    .table_index = context.shared->common_table_count++,
+                    .table_index = context.get_plan().allocate_columns(),
                     .subquery_depth = context.subquery_depth}));
   }
   std::vector<LogicalNode> nodes;

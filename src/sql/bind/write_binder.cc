@@ -3,135 +3,179 @@
 #include <algorithm>
 
 #include "sql/bind/expression_binder.h"
+#include "sql/bind/from_binder.h"
+#include "sql/bind/query_binder.h"
 #include "sql/bind/select_binder.h"
 #include "sql/expression/expression_builder.h"
+#include "sql/parse/parser.h"
 
 namespace interlock::sql {
 namespace {
 
 bool is_default(const Node& node) { return node.node_case == PG_QUERY__NODE__NODE_SET_TO_DEFAULT; }
 
-Expression get_default(const Column& column) {
-  return column.default_value ? *column.default_value : make_constant({}, column.type);
-}
-
-std::string_view get_target_name(const PgQuery__ResTarget& target) {
-  refuse_if(target.n_indirection != 0, "a subscript or field in a target column");
-  return target.name;
-}
-
-// Returns the value of one column in SET, which may have the form (a, b) = (1, 2).
-const Node& get_assigned_value(const PgQuery__ResTarget& target) {
-  if (target.val->node_case != PG_QUERY__NODE__NODE_MULTI_ASSIGN_REF) return *target.val;
-  const PgQuery__MultiAssignRef& reference = *target.val->multi_assign_ref;
-  refuse_if(reference.source->node_case != PG_QUERY__NODE__NODE_ROW_EXPR,
-            "assigning a subquery to several columns");
-  const PgQuery__RowExpr& row = *reference.source->row_expr;
-  if (std::cmp_not_equal(row.n_args, reference.ncolumns)) {
-    throw_error(error_code::syntax_error, "number of columns does not match number of values");
+// A default that calls a session function or a routine is stored only as text.
+Expression get_default(const BindContext& context, const Column& column) {
+  if (column.default_value) return *column.default_value;
+  if (column.default_text.empty() || column.identity != Identity::none) {
+    return make_constant({}, column.type);
   }
-  return *row.args[reference.colno - 1];
+  const ParsedStatement parsed = parse_query("SELECT " + column.default_text).front();
+  BindContext nested = context.make_nested("default of " + column.name, nullptr);
+  const Scope scope;
+  ExpressionBinder binder(nested, scope, {"DEFAULT", true});
+  return binder.cast_for_column(
+      binder.bind_expression(*parsed.node->select_stmt->target_list[0]->res_target->val), column);
+}
+
+// Returns the value of one column in SET, which may have the form (a, b) = (1, 2) or
+// (a, b) = (SELECT ...). Returns nullopt for DEFAULT.
+std::optional<Expression> bind_assigned_value(BindContext& context, ExpressionBinder& binder,
+                                              const Node& node) {
+  if (is_default(node)) return std::nullopt;
+  if (node.node_case != PG_QUERY__NODE__NODE_MULTI_ASSIGN_REF) return binder.bind_expression(node);
+  const PgQuery__MultiAssignRef& reference = *node.multi_assign_ref;
+  const Node& source = *reference.source;
+  const auto check_count = [&](std::size_t count) {
+    if (std::cmp_equal(count, reference.ncolumns)) return;
+    throw_error(error_code::syntax_error, "number of columns does not match number of values");
+  };
+  if (source.node_case == PG_QUERY__NODE__NODE_ROW_EXPR) {
+    check_count(source.row_expr->n_args);
+    return bind_assigned_value(context, binder, *source.row_expr->args[reference.colno - 1]);
+  }
+  refuse_if(source.node_case != PG_QUERY__NODE__NODE_SUB_LINK ||
+                source.sub_link->sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK,
+            "assigning this expression to several columns");
+  // Each column has its own copy of the subquery, so all copies must return the same row.
+  BoundQuery query = binder.bind_nested_query(*source.sub_link->subselect);
+  check_count(query.outputs.size());
+  compute_outputs(context, query);
+  refuse_if(has_volatile_expression(query.node),
+            "assigning a volatile subquery to several columns");
+  return binder.make_scalar_subquery(std::move(query.node), query.outputs[reference.colno - 1]);
 }
 
 // Binds the clauses of one INSERT, UPDATE or DELETE.
 class WriteBinder {
  public:
-  WriteBinder(BindContext& context, const PgQuery__RangeVar& relation,
-              const PgQuery__WithClause* with_clause, ProgramKind kind)
-      : context_(context) {
-    refuse_if(with_clause != nullptr, "WITH");
-    table_ = context.get_table(relation);
-    scope_ = make_scope(context.make_range(relation, *table_));
-    definition_.kind = kind;
-    context.is_write = true;
+  WriteBinder(BindContext& context, const PgQuery__RangeVar& relation)
+      : context_(context),
+        relation_(relation),
+        target_(context.allocate_columns(context.get_table(relation))),
+        table_(target_.table),
+        scope_(make_scope(context.make_range(relation, target_))) {
+    context.shared->is_write = true;
   }
 
-  BoundStatement bind_modification(const Node* where_clause, NodeList assignments,
-                                   NodeList returning) {
-    BoundModification modification{.table = table_};
-    if (where_clause != nullptr) {
-      modification.correlated.first_column = table_->columns.size();
-      ExpressionBinder binder(context_, scope_,
-                              {"WHERE", &statement_.subqueries, &modification.correlated});
-      append_conjuncts(binder.bind_condition(*where_clause), modification.conditions);
+  BoundQuery bind_modification(NodeList from_items, const Node* where_clause, NodeList assignments,
+                               NodeList returning) {
+    LogicalNode input = make_logical_node(logical::Scan{target_, true});
+    if (!from_items.empty()) {
+      FromClause from = bind_from(context_, from_items);
+      scope_.append(std::move(from.scope));
+      input = make_join(logical::JoinKind::inner, std::move(input), std::move(from.node));
     }
-    bind_returning(returning);
-    bind_assignments(scope_, assignments);
-    modification.definition = std::move(definition_);
-    statement_.body = std::move(modification);
-    return std::move(statement_);
+    input = make_filter(std::move(input), bind_conditions(scope_, where_clause));
+    BoundQuery query = bind_returning(returning);
+    query.node = make_logical_node(logical::Modify{target_, bind_assignments(scope_, assignments)},
+                                   std::move(input));
+    return query;
   }
 
-  BoundStatement bind_insert(const PgQuery__InsertStmt& node) {
+  BoundQuery bind_insert(const PgQuery__InsertStmt& node) {
     refuse_if(node.override == PG_QUERY__OVERRIDING_KIND__OVERRIDING_USER_VALUE,
               "OVERRIDING USER VALUE");
     overrides_identity_ = node.override == PG_QUERY__OVERRIDING_KIND__OVERRIDING_SYSTEM_VALUE;
-    std::vector<std::string_view> names;
     for (const Node* column : NodeList(node.cols, node.n_cols)) {
-      names.push_back(get_target_name(*column->res_target));
+      targets_.push_back(resolve_target(*column->res_target));
+      if (std::ranges::count(targets_, targets_.back()) == 1) continue;
+      throw_error(error_code::duplicate_column, "column \"{}\" specified more than once",
+                  column->res_target->name);
     }
-    targets_ = resolve_columns(*table_, names);
-    has_column_list_ = !names.empty();
-    std::erase_if(targets_, [&](std::uint32_t position) {
-      return std::ranges::count(scope_.columns, position, &ScopeColumn::index) == 0;
-    });
+    has_column_list_ = !targets_.empty();
+    for (std::size_t index = 0; !has_column_list_ && index < scope_.columns.size(); ++index) {
+      targets_.push_back(scope_.columns[index].value.index - target_.first_column);
+    }
 
-    BoundInsert insert{.table = table_};
+    logical::Insert insert{target_};
+    std::vector<LogicalNode> inputs;
     if (node.select_stmt == nullptr) {
-      insert.templates.push_back(make_row_template(*table_, {}, {}));
+      insert.templates.push_back(make_row_template(context_, *table_, {}, {}));
     } else if (const PgQuery__SelectStmt& source = *node.select_stmt->select_stmt;
                is_plain_values(source)) {
       bind_values({source.values_lists, source.n_values_lists}, insert);
     } else {
-      bind_source(source, insert);
+      inputs.push_back(bind_source(source, insert));
     }
-    if (node.on_conflict_clause != nullptr) bind_conflict_clause(*node.on_conflict_clause);
-    bind_returning({node.returning_list, node.n_returning_list});
-    insert.definition = std::move(definition_);
-    statement_.body = std::move(insert);
-    return std::move(statement_);
+    if (node.on_conflict_clause != nullptr) bind_conflict_clause(*node.on_conflict_clause, insert);
+    BoundQuery query = bind_returning({node.returning_list, node.n_returning_list});
+    query.node = {std::move(insert), std::move(inputs)};
+    return query;
   }
 
  private:
   ExpressionBinder make_binder(const Scope& scope, std::string_view clause_name) {
-    return {context_, scope, {clause_name, &statement_.subqueries}};
+    return {context_, scope, {clause_name, true}};
   }
 
-  void record_use(std::uint32_t position) const {
-    use_column(*std::ranges::find(scope_.columns, position, &ScopeColumn::index));
+  // Returns the position of the column that `target` names.
+  std::uint32_t resolve_target(const PgQuery__ResTarget& target) const {
+    refuse_if(target.n_indirection != 0, "a subscript or field in a target column");
+    return resolve_name(target.name);
   }
 
-  void bind_returning(NodeList targets) {
+  std::uint32_t resolve_name(std::string_view name) const {
+    if (const ScopeColumn* column = scope_.find_column(scope_.ranges.front().name, name)) {
+      return use_column(*column).index - target_.first_column;
+    }
+    return resolve_column(*table_, name);
+  }
+
+  Conditions bind_conditions(const Scope& scope, const Node* node) {
+    Conditions conditions;
+    if (node == nullptr) return conditions;
+    append_conjuncts(make_binder(scope, "WHERE").bind_condition(*node), conditions);
+    return conditions;
+  }
+
+  BoundQuery bind_returning(NodeList targets) {
     ExpressionBinder binder = make_binder(scope_, "RETURNING");
-    bind_targets(binder, scope_, targets, {}, definition_.outputs, statement_.columns);
+    BoundQuery query;
+    bind_targets(binder, targets, query);
+    for (Expression& output : query.outputs) output = binder.resolve_unknown(std::move(output));
+    return query;
   }
 
-  void bind_assignments(const Scope& scope, NodeList targets) {
+  std::vector<Assignment> bind_assignments(const Scope& scope, NodeList targets) {
     ExpressionBinder binder = make_binder(scope, "UPDATE");
+    std::vector<Assignment> assignments;
     for (const Node* node : targets) {
-      const std::uint32_t position = resolve_column(*table_, get_target_name(*node->res_target));
-      record_use(position);
+      const std::uint32_t position = resolve_target(*node->res_target);
       const Column& column = table_->columns[position];
-      if (std::ranges::count(definition_.assignments, position, &Assignment::column) != 0) {
+      if (std::ranges::count(assignments, position, &Assignment::column) != 0) {
         throw_error(error_code::syntax_error, "multiple assignments to same column \"{}\"",
                     column.name);
       }
-      const Node& source = get_assigned_value(*node->res_target);
-      refuse_if(is_default(source) && column.identity != Identity::none,
+      std::optional<Expression> source =
+          bind_assigned_value(context_, binder, *node->res_target->val);
+      refuse_if(!source && column.identity != Identity::none,
                 "updating an identity column to DEFAULT");
       if (column.identity == Identity::always) throw_generated_always(column);
-      Expression value = is_default(source)
-                             ? get_default(column)
-                             : binder.cast_for_column(binder.bind_expression(source), column);
+      Expression value = source ? binder.cast_for_column(std::move(*source), column)
+                                : get_default(context_, column);
       check_site_unchanged(position, value);
-      definition_.assignments.push_back({position, std::move(value)});
+      assignments.push_back({position, std::move(value)});
     }
+    return assignments;
   }
 
   // A row and the row that it conflicts with are at one site, so excluded.site is allowed too.
   void check_site_unchanged(std::uint32_t position, const Expression& value) const {
     if (table_->fixed_site != 0 || position != table_->get_primary_key().columns.front()) return;
-    if (value.kind == ExpressionKind::column && value.index % table_->columns.size() == position) {
+    if (value.kind == ExpressionKind::column &&
+        (value.index == target_.first_column + position ||
+         (excluded_.table != nullptr && value.index == excluded_.first_column + position))) {
       return;
     }
     throw_unsupported(
@@ -147,7 +191,9 @@ class WriteBinder {
     if (value_count > targets_.size()) {
       throw_error(error_code::syntax_error, "INSERT has more expressions than target columns");
     }
-    for (std::size_t index = 0; index < value_count; ++index) record_use(targets_[index]);
+    for (std::size_t index = 0; !has_column_list_ && index < value_count; ++index) {
+      use_column(scope_.columns[index]);
+    }
     if (value_count < targets_.size() && has_column_list_) {
       throw_error(error_code::syntax_error, "INSERT has more target columns than expressions");
     }
@@ -159,7 +205,7 @@ class WriteBinder {
     return binder.cast_for_column(std::move(value), column);
   }
 
-  void bind_values(NodeList lists, BoundInsert& insert) {
+  void bind_values(NodeList lists, logical::Insert& insert) {
     const Scope empty_scope;
     ExpressionBinder binder = make_binder(empty_scope, "VALUES");
     for (const Node* list : lists) {
@@ -173,46 +219,46 @@ class WriteBinder {
         if (is_default(*items[index])) continue;
         values[index] = cast_inserted_value(binder, binder.bind_expression(*items[index]), index);
       }
-      insert.templates.push_back(make_row_template(*table_, targets_, std::move(values)));
+      insert.templates.push_back(make_row_template(context_, *table_, targets_, std::move(values)));
       for (const Expression& value : insert.templates.back().columns) {
         context_.budget.count_copy(value);
       }
     }
   }
 
-  void bind_source(const PgQuery__SelectStmt& node, BoundInsert& insert) {
-    std::vector<Type> types;
-    types.reserve(targets_.size());
-    for (const std::uint32_t position : targets_) types.push_back(table_->columns[position].type);
-    insert.source = std::make_shared<BoundStatement>(
-        bind_query(context_, node, {.is_nested = true, .expected_types = types}));
-    const std::vector<ResultColumn>& columns = insert.source->columns;
-    check_value_count(columns.size());
+  LogicalNode bind_source(const PgQuery__SelectStmt& node, logical::Insert& insert) {
+    BoundQuery source = bind_query(context_, node);
+    check_value_count(source.outputs.size());
     ExpressionBinder binder = make_binder(scope_, "INSERT");
-    std::vector<std::optional<Expression>> values(columns.size());
-    for (std::size_t index = 0; index < columns.size(); ++index) {
-      values[index] = cast_inserted_value(binder, make_column(index, columns[index].type), index);
+    std::vector<std::optional<Expression>> values(source.outputs.size());
+    for (std::size_t index = 0; index < values.size(); ++index) {
+      Expression& output = source.outputs[index];
+      if (contains_kind(output, ExpressionKind::subquery)) {
+        context_.project_values(source.node, {&output, 1});
+      }
+      values[index] = cast_inserted_value(binder, std::move(output), index);
     }
-    insert.templates.push_back(make_row_template(*table_, targets_, std::move(values)));
+    insert.templates.push_back(make_row_template(context_, *table_, targets_, std::move(values)));
+    return std::move(source.node);
   }
 
-  void bind_conflict_clause(const PgQuery__OnConflictClause& clause) {
-    if (clause.infer != nullptr) definition_.conflict_index_position = find_arbiter(*clause.infer);
-    definition_.conflict_action = ConflictAction::do_nothing;
+  void bind_conflict_clause(const PgQuery__OnConflictClause& clause, logical::Insert& insert) {
+    if (clause.infer != nullptr) insert.conflict_index_position = find_arbiter(*clause.infer);
+    insert.conflict_action = ConflictAction::do_nothing;
     if (clause.action == PG_QUERY__ON_CONFLICT_ACTION__ONCONFLICT_NOTHING) return;
     if (clause.infer == nullptr) {
       throw_error(error_code::syntax_error,
                   "ON CONFLICT DO UPDATE requires inference specification or constraint name");
     }
-    definition_.conflict_action = ConflictAction::do_update;
+    insert.conflict_action = ConflictAction::do_update;
+    excluded_ = context_.allocate_columns(table_);
+    insert.first_excluded_column = excluded_.first_column;
+    ScopeRange excluded = context_.make_range(relation_, excluded_);
+    excluded.name = "excluded";
     Scope scope = scope_;
-    ScopeRange excluded{"excluded", scope_.columns};
-    for (ScopeColumn& column : excluded.columns) column.index += table_->columns.size();
     scope.append(make_scope(std::move(excluded)));
-    bind_assignments(scope, {clause.target_list, clause.n_target_list});
-    if (clause.where_clause != nullptr) {
-      definition_.filter = make_binder(scope, "WHERE").bind_condition(*clause.where_clause);
-    }
+    insert.assignments = bind_assignments(scope, {clause.target_list, clause.n_target_list});
+    insert.conditions = bind_conditions(scope, clause.where_clause);
   }
 
   // Returns the position of the unique index that `clause` names.
@@ -223,7 +269,7 @@ class WriteBinder {
       const PgQuery__IndexElem& element = *node->index_elem;
       refuse_if(element.expr != nullptr || element.n_collation != 0 || element.n_opclass != 0,
                 "an expression, collation or operator class in ON CONFLICT");
-      columns.push_back(resolve_column(*table_, element.name));
+      columns.push_back(resolve_name(element.name));
     }
     for (std::uint32_t position = 0; position < table_->indexes.size(); ++position) {
       const Index& index = table_->indexes[position];
@@ -242,11 +288,12 @@ class WriteBinder {
   }
 
   BindContext& context_;
+  const PgQuery__RangeVar& relation_;
+  TableColumns target_;
   std::shared_ptr<const Table> table_;
   Scope scope_;
-  BoundStatement statement_;
-  ProgramDefinition definition_;
   // For INSERT.
+  TableColumns excluded_;
   std::vector<std::uint32_t> targets_;
   bool has_column_list_ = false;
   bool overrides_identity_ = false;
@@ -254,22 +301,21 @@ class WriteBinder {
 
 }  // namespace
 
-BoundStatement bind_insert(BindContext& context, const PgQuery__InsertStmt& node) {
-  return WriteBinder(context, *node.relation, node.with_clause, ProgramKind::insert)
-      .bind_insert(node);
+BoundQuery bind_insert(BindContext& context, const PgQuery__InsertStmt& node) {
+  return WriteBinder(context, *node.relation).bind_insert(node);
 }
 
-BoundStatement bind_update(BindContext& context, const PgQuery__UpdateStmt& node) {
-  refuse_if(node.n_from_clause != 0, "UPDATE ... FROM");
-  return WriteBinder(context, *node.relation, node.with_clause, ProgramKind::update)
-      .bind_modification(node.where_clause, {node.target_list, node.n_target_list},
+BoundQuery bind_update(BindContext& context, const PgQuery__UpdateStmt& node) {
+  return WriteBinder(context, *node.relation)
+      .bind_modification({node.from_clause, node.n_from_clause}, node.where_clause,
+                         {node.target_list, node.n_target_list},
                          {node.returning_list, node.n_returning_list});
 }
 
-BoundStatement bind_delete(BindContext& context, const PgQuery__DeleteStmt& node) {
-  refuse_if(node.n_using_clause != 0, "DELETE ... USING");
-  return WriteBinder(context, *node.relation, node.with_clause, ProgramKind::erase)
-      .bind_modification(node.where_clause, {}, {node.returning_list, node.n_returning_list});
+BoundQuery bind_delete(BindContext& context, const PgQuery__DeleteStmt& node) {
+  return WriteBinder(context, *node.relation)
+      .bind_modification({node.using_clause, node.n_using_clause}, node.where_clause, {},
+                         {node.returning_list, node.n_returning_list});
 }
 
 std::uint32_t resolve_column(const Table& table, std::string_view name) {
@@ -293,18 +339,19 @@ std::vector<std::uint32_t> resolve_columns(const Table& table,
   return positions;
 }
 
-RowTemplate make_row_template(const Table& table, std::span<const std::uint32_t> targets,
-                              std::vector<std::optional<Expression>> values) {
+logical::RowTemplate make_row_template(const BindContext& context, const Table& table,
+                                       std::span<const std::uint32_t> targets,
+                                       std::vector<std::optional<Expression>> values) {
   std::vector<std::optional<Expression>*> sources(table.columns.size());
   for (std::size_t index = 0; index < values.size(); ++index) {
     if (values[index]) sources[targets[index]] = &values[index];
   }
-  RowTemplate row;
+  logical::RowTemplate row;
   row.columns.reserve(table.columns.size());
   for (std::uint32_t position = 0; position < table.columns.size(); ++position) {
     const Column& column = table.columns[position];
     const bool is_given = sources[position] != nullptr;
-    row.columns.push_back(is_given ? std::move(**sources[position]) : get_default(column));
+    row.columns.push_back(is_given ? std::move(**sources[position]) : get_default(context, column));
     if (!is_given && column.identity != Identity::none) row.identity_columns.push_back(position);
   }
   return row;

@@ -4,14 +4,14 @@
 #include <vector>
 
 #include "sql/bind/bind_context.h"
-#include "sql/bind/bound_statement.h"
 
 // Every function throws Error.
 namespace interlock::sql {
 
-BoundStatement bind_insert(BindContext& context, const PgQuery__InsertStmt& node);
-BoundStatement bind_update(BindContext& context, const PgQuery__UpdateStmt& node);
-BoundStatement bind_delete(BindContext& context, const PgQuery__DeleteStmt& node);
+// These leave the WITH clause to their caller.
+BoundQuery bind_insert(BindContext& context, const PgQuery__InsertStmt& node);
+BoundQuery bind_update(BindContext& context, const PgQuery__UpdateStmt& node);
+BoundQuery bind_delete(BindContext& context, const PgQuery__DeleteStmt& node);
 
 // Returns the positions of the columns in `names`, or of all visible columns if it is empty.
 std::vector<std::uint32_t> resolve_columns(const Table& table,
@@ -20,7 +20,8 @@ std::uint32_t resolve_column(const Table& table, std::string_view name);
 
 // Returns a row in which `targets[i]` is `values[i]`, unless that is nullopt, and every other
 // column has its default.
-RowTemplate make_row_template(const Table& table, std::span<const std::uint32_t> targets,
-                              std::vector<std::optional<Expression>> values);
+logical::RowTemplate make_row_template(const BindContext& context, const Table& table,
+                                       std::span<const std::uint32_t> targets,
+                                       std::vector<std::optional<Expression>> values);
 
 }  // namespace interlock::sql

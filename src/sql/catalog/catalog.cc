@@ -54,6 +54,12 @@ void CatalogChange::drop_routine(std::string_view name) {
   writes[make_routine_key(name)] = std::nullopt;
 }
 
+void CatalogChange::put_view(const View& view) {
+  writes[make_view_key(view.name)] = encode_view(view);
+}
+
+void CatalogChange::drop_view(std::string_view name) { writes[make_view_key(name)] = std::nullopt; }
+
 void CatalogChange::put_user(const User& user) {
   writes[make_user_key(user.name)] = encode_user(user);
 }
@@ -100,6 +106,10 @@ std::shared_ptr<const Routine> Catalog::find_routine(std::string_view name) cons
   return find_by_name(routines_, name);
 }
 
+std::shared_ptr<const View> Catalog::find_view(std::string_view name) const {
+  return find_by_name(views_, name);
+}
+
 std::shared_ptr<const User> Catalog::find_user(std::string_view name) const {
   return find_by_name(users_, name);
 }
@@ -109,6 +119,7 @@ void Catalog::add_row(std::string_view key, std::string_view row) {
   if (kind == CatalogRowKind::catalog_version) version_ = load_big_endian(row);
   if (kind == CatalogRowKind::table) add_descriptor(tables_, decode_table(row));
   if (kind == CatalogRowKind::routine) add_descriptor(routines_, decode_routine(row));
+  if (kind == CatalogRowKind::view) add_descriptor(views_, decode_view(row));
   if (kind == CatalogRowKind::user) add_descriptor(users_, decode_user(row));
 }
 
@@ -119,6 +130,7 @@ void Catalog::remove_row(std::string_view key) {
     absl::erase_if(tables_, [&](const auto& entry) { return entry.second->id == table_id; });
   }
   if (kind == CatalogRowKind::routine) routines_.erase(to_absl(get_catalog_key_suffix(key)));
+  if (kind == CatalogRowKind::view) views_.erase(to_absl(get_catalog_key_suffix(key)));
   if (kind == CatalogRowKind::user) users_.erase(to_absl(get_catalog_key_suffix(key)));
 }
 

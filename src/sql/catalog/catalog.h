@@ -31,6 +31,8 @@ struct CatalogChange {
   void drop_job(KeySpace key_space);
   void put_routine(const Routine& routine);
   void drop_routine(std::string_view name);
+  void put_view(const View& view);
+  void drop_view(std::string_view name);
   void put_user(const User& user);
   void drop_user(std::string_view name);
 
@@ -66,10 +68,12 @@ class Catalog {
   // Returns the table that has an index named `index_name`.
   std::shared_ptr<const Table> find_indexed_table(std::string_view index_name) const;
   std::shared_ptr<const Routine> find_routine(std::string_view name) const;
+  std::shared_ptr<const View> find_view(std::string_view name) const;
   std::shared_ptr<const User> find_user(std::string_view name) const;
 
   const ByName<Table>& get_tables() const { return tables_; }
   const ByName<Routine>& get_routines() const { return routines_; }
+  const ByName<View>& get_views() const { return views_; }
   const ByName<User>& get_users() const { return users_; }
 
  private:
@@ -79,6 +83,7 @@ class Catalog {
   std::uint64_t version_ = 0;
   ByName<Table> tables_;
   ByName<Routine> routines_;
+  ByName<View> views_;
   ByName<User> users_;
 };
 

@@ -149,6 +149,28 @@ Routine decode_routine(std::string_view row) {
   return routine;
 }
 
+std::string encode_view(const View& view) {
+  proto::View encoded;
+  encoded.set_name(view.name);
+  for (const ViewColumn& column : view.columns) {
+    proto::RoutineParameter& encoded_column = *encoded.add_columns();
+    encoded_column.set_name(column.name);
+    encode_type(column.type, *encoded_column.mutable_type());
+  }
+  encoded.set_definition(view.definition);
+  encode_name_bindings(view.bindings, *encoded.mutable_bindings());
+  return serialize_descriptor(encoded);
+}
+
+View decode_view(std::string_view row) {
+  const auto encoded = parse_descriptor<proto::View>(row);
+  View view{encoded.name(), {}, encoded.definition(), decode_name_bindings(encoded.bindings())};
+  for (const auto& column : encoded.columns()) {
+    view.columns.push_back({column.name(), decode_type(column.type())});
+  }
+  return view;
+}
+
 std::string encode_user(const User& user) {
   proto::User encoded;
   encoded.set_name(user.name);

@@ -90,6 +90,20 @@ struct Routine {
   std::optional<NameBindings> bindings;
 };
 
+struct ViewColumn {
+  bool operator==(const ViewColumn&) const = default;
+
+  std::string name;
+  Type type;
+};
+
+struct View {
+  std::string name;
+  std::vector<ViewColumn> columns;
+  std::string definition;  // The CREATE statement.
+  NameBindings bindings;
+};
+
 struct User {
   std::string name;
   std::string password_verifier;  // In PostgreSQL's SCRAM-SHA-256 format; empty for none.
@@ -100,11 +114,13 @@ struct User {
 
 std::string encode_table(const Table& table);
 std::string encode_routine(const Routine& routine);
+std::string encode_view(const View& view);
 std::string encode_user(const User& user);
 
 // These throw Error.
 Table decode_table(std::string_view row);
 Routine decode_routine(std::string_view row);
+View decode_view(std::string_view row);
 User decode_user(std::string_view row);
 
 }  // namespace interlock::sql

@@ -75,6 +75,10 @@ std::string make_routine_key(std::string_view name) {
   return make_catalog_key(CatalogRowKind::routine, name);
 }
 
+std::string make_view_key(std::string_view name) {
+  return make_catalog_key(CatalogRowKind::view, name);
+}
+
 std::string make_user_key(std::string_view name) {
   return make_catalog_key(CatalogRowKind::user, name);
 }

@@ -23,6 +23,7 @@ enum class CatalogRowKind : char {
   table = 't',
   user = 'u',
   table_version = 'v',
+  view = 'w',
 };
 
 // All the rows from which a Catalog is built.
@@ -41,6 +42,7 @@ std::string make_standalone_marker_key();
 std::string make_table_key(std::uint64_t table_id);
 std::string make_table_version_key(std::uint64_t table_id);
 std::string make_routine_key(std::string_view name);
+std::string make_view_key(std::string_view name);
 std::string make_user_key(std::string_view name);
 // Returns the content of a version row.
 std::string encode_version(std::uint64_t version);

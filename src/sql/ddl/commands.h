@@ -9,6 +9,7 @@ namespace interlock::sql {
 // In create_commands.cc.
 Task<> create_table(SchemaContext& context);
 Task<> create_index(SchemaContext& context);
+Task<> create_view(SchemaContext& context);
 Task<> create_routine(SchemaContext& context);
 
 // In alter_commands.cc.
@@ -18,6 +19,7 @@ Task<> rename_table(SchemaContext& context);
 // In drop_commands.cc.
 Task<> drop_tables(SchemaContext& context);
 Task<> drop_indexes(SchemaContext& context);
+Task<> drop_views(SchemaContext& context);
 Task<> drop_routines(SchemaContext& context);
 Task<> truncate_tables(SchemaContext& context);
 

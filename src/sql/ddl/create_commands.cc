@@ -1,8 +1,10 @@
 #include <algorithm>
 
 #include "sql/bind/routine_binder.h"
+#include "sql/bind/view_binder.h"
 #include "sql/bind/write_binder.h"
 #include "sql/ddl/commands.h"
+#include "sql/ddl/dependencies.h"
 #include "sql/ddl/table_change.h"
 #include "sql/ddl/table_editor.h"
 
@@ -105,6 +107,12 @@ IndexDefinition bind_index(const Table& table, const PgQuery__IndexStmt& node) {
   return {node.idxname, resolve_columns(table, names), node.unique != 0};
 }
 
+void record_environment(SchemaContext& context, NameBindings& bindings) {
+  const Environment& environment = context.get_session().get_environment();
+  bindings.time_zone = environment.time_zone.name();
+  bindings.timestamp = environment.transaction_timestamp;
+}
+
 }  // namespace
 
 Task<> create_table(SchemaContext& context) {
@@ -142,14 +150,33 @@ Task<> create_index(SchemaContext& context) {
   co_await apply_index_addition(context, std::move(edit));
 }
 
+Task<> create_view(SchemaContext& context) {
+  const PgQuery__ViewStmt& node = *context.get_node().view_stmt;
+  refuse_if(!can_store_bindings(context), "CREATE VIEW while a node runs version 0.2");
+  const std::string_view name = get_new_relation_name(*node.view);
+  View view = bind_view_definition(context.get_bind_context(), node, context.get_text());
+  record_environment(context, view.bindings);
+  const std::shared_ptr<const View> existing = context.get_catalog().find_view(name);
+  if (node.replace != 0 && existing == nullptr && context.has_relation(name)) {
+    throw_error(error_code::wrong_object_type, "\"{}\" is not a view", name);
+  }
+  if (node.replace == 0 || existing == nullptr) {
+    context.check_new_relation(name, false);
+  } else if (std::ranges::mismatch(existing->columns, view.columns).in1 !=
+             existing->columns.end()) {
+    throw_error(error_code::invalid_table_definition,
+                "cannot drop, rename or change the type of a column of view \"{}\"", name);
+  }
+  CatalogChange change;
+  change.put_view(view);
+  co_await context.apply_change(context.get_session(), std::move(change));
+}
+
 Task<> create_routine(SchemaContext& context) {
   const PgQuery__CreateFunctionStmt& node = *context.get_node().create_function_stmt;
   Routine routine = bind_routine_definition(context.get_bind_context(), node, context.get_text());
-  if (routine.bindings) {
-    const Environment& environment = context.get_session().get_environment();
-    routine.bindings->time_zone = environment.time_zone.name();
-    routine.bindings->timestamp = environment.transaction_timestamp;
-  }
+  if (!can_store_bindings(context)) routine.bindings.reset();
+  if (routine.bindings) record_environment(context, *routine.bindings);
   if (const auto existing = context.get_catalog().find_routine(routine.name)) {
     refuse_if(!std::ranges::equal(existing->parameters, routine.parameters, {},
                                   &RoutineParameter::type, &RoutineParameter::type),

@@ -33,6 +33,10 @@ std::optional<std::string> follow_change(NameBindings& bindings, const Catalog& 
     if (after.find_routine(name) == nullptr) return "function " + name;
   }
   for (auto& [name, relation] : bindings.relations) {
+    if (before.find_view(relation.current_name) != nullptr &&
+        after.find_view(relation.current_name) == nullptr) {
+      return "view " + relation.current_name;
+    }
     const std::shared_ptr<const Table> table = before.find_table(relation.current_name);
     if (table == nullptr) continue;
     const std::shared_ptr<const Table> successor = find_successor(*table, after);
@@ -65,7 +69,19 @@ std::optional<NameBindings> bind_stored_routine(SchemaContext& context, const Ro
   }
 }
 
-// Returns true if it dropped a routine, which may have dependents too.
+// Reports that `dependent` goes with `dropped`, or throws if the statement has no CASCADE.
+void report_cascade(SchemaContext& context, std::string_view dependent, std::string_view dropped) {
+  if (has_cascade(context.get_node())) {
+    return context.get_session().add_notice(fmt::format("drop cascades to {}", dependent));
+  }
+  Error error(error_code::dependent_objects_still_exist,
+              fmt::format("cannot drop {} because other objects depend on it", dropped));
+  error.detail = fmt::format("{} depends on {}", dependent, dropped);
+  error.hint = "Use DROP ... CASCADE to drop the dependent objects too.";
+  throw std::move(error);
+}
+
+// Returns true if it dropped an object, which may have dependents too.
 bool update_direct_dependents(SchemaContext& context, CatalogChange& change) {
   const Catalog& before = context.get_catalog();
   const Catalog after = before.apply_change(change);
@@ -74,30 +90,39 @@ bool update_direct_dependents(SchemaContext& context, CatalogChange& change) {
     Routine updated = *routine;
     if (!updated.bindings) updated.bindings = bind_stored_routine(context, updated);
     if (!updated.bindings) continue;
-    const std::optional<std::string> dropped = follow_change(*updated.bindings, before, after);
-    if (!dropped) {
-      if (updated.bindings != routine->bindings) change.put_routine(updated);
-      continue;
+    if (const auto dropped = follow_change(*updated.bindings, before, after)) {
+      report_cascade(context, (routine->is_procedure ? "procedure " : "function ") + name,
+                     *dropped);
+      change.drop_routine(name);
+      has_dropped = true;
+    } else if (updated.bindings != routine->bindings) {
+      change.put_routine(updated);
     }
-    const std::string dependent = (routine->is_procedure ? "procedure " : "function ") + name;
-    if (!has_cascade(context.get_node())) {
-      Error error(error_code::dependent_objects_still_exist,
-                  fmt::format("cannot drop {} because other objects depend on it", *dropped));
-      error.detail = fmt::format("{} depends on {}", dependent, *dropped);
-      error.hint = "Use DROP ... CASCADE to drop the dependent objects too.";
-      throw std::move(error);
+  }
+  for (const auto& [name, view] : after.get_views()) {
+    View updated = *view;
+    if (const auto dropped = follow_change(updated.bindings, before, after)) {
+      report_cascade(context, "view " + name, *dropped);
+      change.drop_view(name);
+      has_dropped = true;
+    } else if (updated.bindings != view->bindings) {
+      change.put_view(updated);
     }
-    context.get_session().add_notice("drop cascades to " + dependent);
-    change.drop_routine(name);
-    has_dropped = true;
   }
   return has_dropped;
 }
 
 }  // namespace
 
+bool can_store_bindings(SchemaContext& context) {
+  return context.get_session().get_cluster_version() >= ClusterVersion::v0_3;
+}
+
 void update_dependents(SchemaContext& context, CatalogChange& change) {
-  if (context.get_catalog().get_routines().empty()) return;
+  const Catalog& catalog = context.get_catalog();
+  if (!can_store_bindings(context) ||
+      (catalog.get_routines().empty() && catalog.get_views().empty()))
+    return;
   while (update_direct_dependents(context, change)) {
   }
 }

@@ -79,6 +79,21 @@ Task<> drop_indexes(SchemaContext& context) {
   }
 }
 
+Task<> drop_views(SchemaContext& context) {
+  CatalogChange change;
+  for (const Node* object : get_dropped_objects(context)) {
+    const std::string_view name = get_object_name(get_items(*object));
+    if (context.get_catalog().find_view(name) != nullptr) {
+      change.drop_view(name);
+    } else {
+      check_no_other_relation(context, name, "a view");
+      report_missing(context, error_code::undefined_table, "view", name);
+    }
+  }
+  if (change.writes.empty()) co_return;
+  co_await context.apply_change(context.get_session(), std::move(change));
+}
+
 Task<> drop_routines(SchemaContext& context) {
   const PgQuery__ObjectType kind = context.get_node().drop_stmt->remove_type;
   CatalogChange change;

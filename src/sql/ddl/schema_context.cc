@@ -22,6 +22,7 @@ const Table& SchemaContext::get_current_table(std::string_view name) const {
 
 bool SchemaContext::has_relation(std::string_view name) const {
   return catalog_->find_table(name) != nullptr || catalog_->find_indexed_table(name) != nullptr ||
+         catalog_->find_view(name) != nullptr ||
          bind_context_.system_objects.find_table("", name) != nullptr;
 }
 

@@ -30,7 +30,7 @@ class SchemaContext {
   std::uint64_t draw_id() { return session_.get_environment().draw_random_bits(); }
   KeySpace draw_key_space();
 
-  // Tables, indexes and system views share one namespace.
+  // Tables, indexes and views share one namespace.
   bool has_relation(std::string_view name) const;
   // Returns false, after a notice, if `name` exists and `allows_existing`.
   bool check_new_relation(std::string_view name, bool allows_existing);

@@ -18,6 +18,8 @@ Command get_drop_command(const PgQuery__DropStmt& node) {
       return {"DROP TABLE", drop_tables};
     case PG_QUERY__OBJECT_TYPE__OBJECT_INDEX:
       return {"DROP INDEX", drop_indexes};
+    case PG_QUERY__OBJECT_TYPE__OBJECT_VIEW:
+      return {"DROP VIEW", drop_views};
     case PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION:
       return {"DROP FUNCTION", drop_routines};
     case PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE:
@@ -25,7 +27,7 @@ Command get_drop_command(const PgQuery__DropStmt& node) {
     case PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE:
       return {"DROP ROUTINE", drop_routines};
     default:
-      // The names have the form OBJECT_VIEW.
+      // The names have the form OBJECT_TRIGGER.
       const std::string_view name =
           protobuf_c_enum_descriptor_get_value(&pg_query__object_type__descriptor, node.remove_type)
               ->name;
@@ -39,6 +41,8 @@ std::optional<Command> find_command(const Node& node) {
       return Command{"CREATE TABLE", create_table};
     case PG_QUERY__NODE__NODE_INDEX_STMT:
       return Command{"CREATE INDEX", create_index};
+    case PG_QUERY__NODE__NODE_VIEW_STMT:
+      return Command{"CREATE VIEW", create_view};
     case PG_QUERY__NODE__NODE_CREATE_FUNCTION_STMT:
       return Command{
           node.create_function_stmt->is_procedure != 0 ? "CREATE PROCEDURE" : "CREATE FUNCTION",

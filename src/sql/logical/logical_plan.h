@@ -8,7 +8,7 @@
 #include <variant>
 #include <vector>
 
-#include "sql/catalog/descriptors.h"
+#include "sql/catalog/catalog.h"
 #include "sql/expression/aggregate.h"
 #include "sql/expression/expression.h"
 
@@ -153,11 +153,13 @@ enum class WindowFunctionKind : std::uint8_t {
 };
 
 struct WindowFunction {
+  bool operator==(const WindowFunction&) const = default;
+
   ColumnId result = 0;
   WindowFunctionKind kind = WindowFunctionKind::aggregate;
   std::vector<Expression> arguments;
   std::optional<Aggregate> aggregate;
-  std::uint32_t frame_options = 0;  // PostgreSQL's FRAMEOPTION_ bits.
+  std::uint32_t frame_options = 0;  // See window_frame.h.
   std::optional<Expression> start_offset;
   std::optional<Expression> end_offset;
 };
@@ -167,6 +169,7 @@ struct Window {
   ColumnIds partition_columns;
   std::vector<SortKey> order;
   std::vector<WindowFunction> functions;
+  Type order_type;  // Of the first column of `order`.
 };
 
 // Two inputs: a common table expression, and the query whose rows and columns this node returns.
@@ -176,6 +179,8 @@ struct With {
   std::uint32_t table_index = 0;  // Unique in the statement.
   ColumnIds columns;              // Of the first input.
   bool is_eager = false;
+  bool is_materialized = false;  // It must not be inlined.
+  std::vector<Type> types;       // Of `columns`, unless it is eager.
 };
 
 // Two inputs. Returns the rows of the first, and then runs the second until it returns no new row.
@@ -229,6 +234,7 @@ struct Call {
   bool returns_set = false;
   // Unless `returns_set`: the columns of the row of NULLs that stands for an empty result.
   ColumnIds result_columns;
+  bool is_volatile = false;  // Its statements see the earlier writes of the calling statement.
 };
 
 }  // namespace logical
@@ -286,6 +292,8 @@ struct LogicalPlan {
   ColumnIds result_columns;  // Empty for a write without RETURNING.
   // An entry that no expression refers to is ignored. Several expressions may refer to one.
   std::vector<Subquery> subqueries;
+  // The catalog rows of the routines and views that it uses. It is stale if one has changed.
+  std::vector<KeyValue> definitions;
   std::uint32_t frame_size = 0;  // Starts at the number of the client's parameters.
 };
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <iterator>
 
+#include "sql/expression/expression_builder.h"
+
 namespace interlock::sql {
 namespace {
 
@@ -47,6 +49,14 @@ LogicalNode make_project(LogicalNode input, std::vector<ComputedColumn> columns)
   return input;
 }
 
+LogicalNode make_gate(LogicalNode input, Conditions conditions) {
+  if (conditions.empty()) return input;
+  Expression count =
+      make_case(make_list(make_and(std::move(conditions)), make_constant({}, TypeId::bigint),
+                          make_constant(Value(0), TypeId::bigint)));
+  return make_logical_node(logical::Limit{std::move(count)}, std::move(input));
+}
+
 void append_conjuncts(Expression condition, Conditions& conjuncts) {
   if (condition.kind != ExpressionKind::logical_and) {
     return conjuncts.push_back(std::move(condition));
@@ -70,10 +80,28 @@ void rewrite_expressions(LogicalNode& node, absl::FunctionRef<void(Expression&)>
   });
 }
 
+bool has_volatile_expression(const LogicalNode& node) {
+  const auto* call = node.get_if<logical::Call>();
+  bool is_found = call != nullptr && call->is_volatile;
+  visit_expressions(node,
+                    [&](const Expression& root) { is_found = is_found || is_volatile(root); });
+  return is_found || std::ranges::any_of(node.inputs, has_volatile_expression);
+}
+
 ColumnSet find_columns(const Expression& expression) {
   ColumnSet columns;
   add_columns(expression, columns);
   return columns;
+}
+
+bool uses_any(const Expression& expression, const ColumnSet& columns) {
+  return std::ranges::any_of(find_columns(expression),
+                             [&](ColumnId id) { return columns.contains(id); });
+}
+
+ColumnSet get_output_set(const LogicalNode& node) {
+  const ColumnIds ids = get_output_columns(node);
+  return {ids.begin(), ids.end()};
 }
 
 ColumnSet find_free_columns(const LogicalNode& node) {
@@ -85,6 +113,12 @@ ColumnSet find_free_columns(const LogicalNode& node) {
     visit_defined_columns(member, [&](ColumnId id) { columns.erase(id); });
   });
   return columns;
+}
+
+std::size_t count_nodes(const Expression& expression) {
+  std::size_t count = 0;
+  visit_nodes(expression, [&](const Expression&) { ++count; });
+  return count;
 }
 
 void replace_columns(Expression& expression, const ColumnValues& values) {

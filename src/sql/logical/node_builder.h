@@ -33,6 +33,10 @@ LogicalNode make_join(logical::JoinKind kind, LogicalNode left, LogicalNode righ
 LogicalNode make_filter(LogicalNode input, Conditions conditions);
 LogicalNode make_project(LogicalNode input, std::vector<ComputedColumn> columns);
 
+// Returns `input` below a Limit that keeps it from running unless `conditions` hold. They must not
+// use its columns.
+LogicalNode make_gate(LogicalNode input, Conditions conditions);
+
 // Appends the operands of nested ANDs to `conjuncts`.
 void append_conjuncts(Expression condition, Conditions& conjuncts);
 
@@ -42,10 +46,18 @@ void visit_tree(const LogicalNode& node, absl::FunctionRef<void(const LogicalNod
 // Calls rewrite_nodes() for every expression of the tree.
 void rewrite_expressions(LogicalNode& node, absl::FunctionRef<void(Expression&)> rewriter);
 
+// True if the tree has a volatile expression or calls a volatile routine.
+bool has_volatile_expression(const LogicalNode& node);
+
 // Parameters do not count as columns.
 ColumnSet find_columns(const Expression& expression);
+bool uses_any(const Expression& expression, const ColumnSet& columns);
+ColumnSet get_output_set(const LogicalNode& node);
 // Returns the columns that the tree uses and does not define: those of an enclosing query.
 ColumnSet find_free_columns(const LogicalNode& node);
+// A rewrite copies no expression with more nodes, so that nested copies stay small and shallow.
+inline constexpr std::size_t max_inlined_node_count = 100;
+std::size_t count_nodes(const Expression& expression);
 // Replaces each column or parameter of `expression` that has an entry in `values`.
 void replace_columns(Expression& expression, const ColumnValues& values);
 

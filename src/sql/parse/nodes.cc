@@ -39,8 +39,6 @@ std::string_view find_construct_name(const Node& node) {
       return "a row constructor outside a comparison";
     case PG_QUERY__NODE__NODE_TABLE_LIKE_CLAUSE:
       return "CREATE TABLE LIKE";
-    case PG_QUERY__NODE__NODE_VIEW_STMT:
-      return "CREATE VIEW";
     default:
       return {};
   }

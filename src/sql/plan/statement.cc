@@ -4,47 +4,16 @@
 
 #include <charconv>
 
+#include "sql/bind/query_binder.h"
 #include "sql/bind/statement_binder.h"
-#include "sql/bind/write_binder.h"
-#include "sql/expression/expression_builder.h"
 #include "sql/parse/lexer.h"
-#include "sql/plan/explain.h"
-#include "sql/plan/insert_planner.h"
-#include "sql/plan/planner.h"
-#include "sql/plan/row_sources.h"
+#include "sql/plan/planned_statement.h"
+#include "sql/rewrite/rewrite.h"
 
 namespace interlock::sql {
 namespace {
 
 constexpr std::size_t max_parameter_count = 65535;
-
-class PlannedStatement final : public Statement {
- public:
-  PlannedStatement(StatementDescription description, PlanPointer plan, std::size_t slot_count)
-      : plan_(std::move(plan)), slot_count_(slot_count) {
-    description_ = std::move(description);
-  }
-
-  Task<StatementResult> execute(StatementContext& context, Row parameters) const override {
-    if (parameters.size() < slot_count_) parameters.resize(slot_count_);
-    GatewayBudget budget;
-    const Execution execution{context, context.get_environment(), budget, parameters};
-    StatementResult result = co_await plan_->run(execution, Continuation::cannot_fail);
-    if (description_.returns_rows) result.row_count = result.rows.size();
-    co_return result;
-  }
-
-  SiteOperations build_counted_operations(StatementContext& context,
-                                          std::span<Value> parameters) const override {
-    if (description_.returns_rows || parameters.size() < slot_count_) return {};
-    GatewayBudget budget;
-    return plan_->build_single_round({context, context.get_environment(), budget, parameters});
-  }
-
- private:
-  PlanPointer plan_;
-  std::size_t slot_count_;
-};
 
 // Returns the greatest n of a $n in `text`, or 0.
 std::size_t count_parameters(std::string_view text) {
@@ -62,34 +31,37 @@ std::size_t count_parameters(std::string_view text) {
   return count;
 }
 
-StatementDescription describe_statement(const Node& node, const BoundStatement& statement,
-                                        const BindContext& context) {
+ExplainMode bind_explain_options(const PgQuery__ExplainStmt& explain) {
+  ExplainMode mode = ExplainMode::plan;
+  for (const Node* node : NodeList(explain.options, explain.n_options)) {
+    const PgQuery__DefElem& option = *node->def_elem;
+    refuse_if(std::string_view(option.defname) != "analyze" || option.arg != nullptr,
+              "EXPLAIN " + absl::AsciiStrToUpper(option.defname));
+    mode = ExplainMode::analyze;
+  }
+  return mode;
+}
+
+// Computes the outputs of `query`, which is the statement `node`.
+StatementDescription describe_statement(BindContext& context, const Node& node, BoundQuery& query) {
+  context.get_plan().result_columns = compute_outputs(context, query);
   StatementDescription description{
+      .command =
+          node.node_case == PG_QUERY__NODE__NODE_INSERT_STMT ? "INSERT 0" : describe_node(node),
       .has_row_count = node.node_case != PG_QUERY__NODE__NODE_CALL_STMT,
-      .effect = context.is_write ? StatementEffect::write : StatementEffect::read,
+      .effect = context.shared->is_write ? StatementEffect::write : StatementEffect::read,
       .parameter_types = context.parameter_types,
-      .returns_rows =
-          node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT || !statement.columns.empty(),
-      .columns = statement.columns};
-  description.command =
-      node.node_case == PG_QUERY__NODE__NODE_INSERT_STMT ? "INSERT 0" : describe_node(node);
+      .returns_rows = node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT || !query.outputs.empty(),
+      .columns = describe_outputs(query)};
   std::ranges::replace(description.parameter_types, Type(TypeId::unknown), Type(TypeId::text));
   return description;
 }
 
-const Node& get_explained_statement(const PgQuery__ExplainStmt& explain) {
-  if (explain.n_options != 0) {
-    throw_unsupported("EXPLAIN " + absl::AsciiStrToUpper(explain.options[0]->def_elem->defname));
-  }
-  return *explain.query;
-}
-
-std::vector<std::uint32_t> resolve_copied_columns(const Table& table,
-                                                  const PgQuery__CopyStmt& copy) {
-  std::vector<std::uint32_t> positions =
-      resolve_columns(table, get_strings({copy.attlist, copy.n_attlist}));
-  refuse_if(positions.empty(), "COPY of a table without columns");
-  return positions;
+LogicalPlan finish_plan(BindContext& context, BoundQuery query) {
+  LogicalPlan plan = std::move(context.get_plan());
+  plan.root = std::move(query.node);
+  rewrite_plan(plan);
+  return plan;
 }
 
 }  // namespace
@@ -101,47 +73,41 @@ std::shared_ptr<const Statement> prepare_statement(const ParsedStatement& parsed
   BindContext context{*environment.catalog, *environment.system_objects, budget, parsed.query};
   context.parameter_types.assign(declared_types.begin(), declared_types.end());
   context.parameter_types.resize(std::max(declared_types.size(), count_parameters(parsed.text)));
+  context.get_plan().allocate_columns(context.parameter_types.size());
 
   const bool is_explain = parsed.node->node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT;
-  const Node& node =
-      is_explain ? get_explained_statement(*parsed.node->explain_stmt) : *parsed.node;
-  BoundStatement statement = bind_statement(context, node);
-  StatementDescription description = describe_statement(node, statement, context);
-  PlanPointer plan = plan_statement(std::move(statement));
+  const ExplainMode mode =
+      is_explain ? bind_explain_options(*parsed.node->explain_stmt) : ExplainMode::none;
+  const Node& node = is_explain ? *parsed.node->explain_stmt->query : *parsed.node;
+  BoundQuery query = bind_statement(context, node);
+  StatementDescription description = describe_statement(context, node, query);
   if (is_explain) {
-    plan = plan_explanation(std::move(plan));
-    description = {.command = "EXPLAIN",
-                   .parameter_types = description.parameter_types,
-                   .returns_rows = true,
-                   .columns = {{"QUERY PLAN", TypeId::text}}};
+    description = {
+        .command = "EXPLAIN",
+        .effect = mode == ExplainMode::analyze ? description.effect : StatementEffect::read,
+        .parameter_types = description.parameter_types,
+        .returns_rows = true,
+        .columns = {{"QUERY PLAN", TypeId::text}}};
   }
-  return std::make_shared<PlannedStatement>(std::move(description), std::move(plan),
-                                            context.get_slot_count());
+  return make_planned_statement(std::move(description), finish_plan(context, std::move(query)),
+                                mode);
 }
 
 std::shared_ptr<const Statement> prepare_copy_from(const PgQuery__CopyStmt& copy,
                                                    const ParsedStatement& parsed,
                                                    const PrepareEnvironment& environment) {
   BindBudget budget;
-  const BindContext context{*environment.catalog, *environment.system_objects, budget,
-                            parsed.query};
-  BoundInsert insert{.table = context.get_table(*copy.relation),
-                     .definition = {.kind = ProgramKind::insert}};
-  const std::vector<std::uint32_t> targets = resolve_copied_columns(*insert.table, copy);
-  StatementDescription description{
-      .command = "COPY", .has_row_count = true, .effect = StatementEffect::write};
-  std::vector<std::optional<Expression>> values;
-  for (const std::uint32_t position : targets) {
-    const Column& column = insert.table->columns[position];
-    values.emplace_back(make_cast(make_column(values.size(), column.type.id), column.type,
-                                  CastContext::assignment));
+  BindContext context{*environment.catalog, *environment.system_objects, budget, parsed.query};
+  BoundQuery query = bind_copy_from(context, copy);
+  StatementDescription description{.command = "COPY",
+                                   .has_row_count = true,
+                                   .effect = StatementEffect::write,
+                                   .columns = describe_outputs(query)};
+  for (const ResultColumn& column : description.columns) {
     description.parameter_types.push_back(column.type);
-    description.columns.push_back({column.name, column.type});
   }
-  insert.templates.push_back(make_row_template(*insert.table, targets, std::move(values)));
-  return std::make_shared<PlannedStatement>(
-      std::move(description), plan_insert(std::move(insert), plan_parameter_rows(targets.size())),
-      0);
+  return make_planned_statement(std::move(description), finish_plan(context, std::move(query)),
+                                ExplainMode::none);
 }
 
 std::shared_ptr<const Statement> prepare_copy_to(const PgQuery__CopyStmt& copy,
@@ -149,24 +115,10 @@ std::shared_ptr<const Statement> prepare_copy_to(const PgQuery__CopyStmt& copy,
                                                  const PrepareEnvironment& environment) {
   BindBudget budget;
   BindContext context{*environment.catalog, *environment.system_objects, budget, parsed.query};
-  BoundStatement statement;
-  if (copy.query != nullptr) {
-    statement = bind_statement(context, *copy.query);
-    refuse_if(statement.columns.empty(), "COPY of a query without result columns");
-  } else {
-    const std::shared_ptr<const Table> table = context.get_table(*copy.relation);
-    BoundSelect select{
-        .from = FromItem{0, static_cast<std::uint32_t>(table->columns.size()), BoundTable{table}}};
-    for (const std::uint32_t position : resolve_copied_columns(*table, copy)) {
-      const Column& column = table->columns[position];
-      select.outputs.push_back(make_column(position, column.type));
-      statement.columns.push_back({column.name, column.type});
-    }
-    statement.body = std::move(select);
-  }
-  StatementDescription description = describe_statement(*parsed.node, statement, context);
-  return std::make_shared<PlannedStatement>(
-      std::move(description), plan_statement(std::move(statement)), context.get_slot_count());
+  BoundQuery query = bind_copy_to(context, copy);
+  StatementDescription description = describe_statement(context, *parsed.node, query);
+  return make_planned_statement(std::move(description), finish_plan(context, std::move(query)),
+                                ExplainMode::none);
 }
 
 }  // namespace interlock::sql

@@ -162,15 +162,16 @@ Task<Value> call_tuner(Session& session, Row arguments) {
 std::span<const SessionFunctionDefinition> get_session_functions() {
   using enum TypeId;
   using namespace kv::site_call;
+  constexpr bool stable = true;
   constexpr bool immediate = true;
   static const std::vector<SessionFunctionDefinition> functions = {
-      {{"current_database", {}, text}, get_database_name, immediate},
-      {{"current_schema", {}, text}, get_schema_name, immediate},
-      {{"current_setting", {text}, text}, get_setting, immediate},
-      {{"current_setting", {text, boolean}, text}, get_setting, immediate},
-      {{"current_user", {}, text}, get_user_name, immediate},
+      {{"current_database", {}, text, stable}, get_database_name, immediate},
+      {{"current_schema", {}, text, stable}, get_schema_name, immediate},
+      {{"current_setting", {text}, text, stable}, get_setting, immediate},
+      {{"current_setting", {text, boolean}, text, stable}, get_setting, immediate},
+      {{"current_user", {}, text, stable}, get_user_name, immediate},
       {{"interlock_call_site", {integer, text, text, text}, text}, run_site_call},
-      {{"interlock_home_site", {}, integer}, get_home_site, immediate},
+      {{"interlock_home_site", {}, integer, stable}, get_home_site, immediate},
       {{"interlock_pin_timeouts", {}, integer}, call_tuner<pin_timeouts>},
       {{"interlock_pin_timeouts", {integer}, integer}, call_tuner<pin_timeouts>},
       {{"interlock_pin_timeouts", {integer, text}, integer}, call_tuner<pin_timeouts>},
@@ -178,18 +179,18 @@ std::span<const SessionFunctionDefinition> get_session_functions() {
       {{"interlock_reset_timeouts", {integer}, integer}, call_tuner<reset_timeouts>},
       {{"interlock_resume_tuning", {}, integer}, call_tuner<resume_tuning>},
       {{"interlock_resume_tuning", {integer}, integer}, call_tuner<resume_tuning>},
-      {{"interlock_site_count", {}, integer}, get_site_count, immediate},
+      {{"interlock_site_count", {}, integer, stable}, get_site_count, immediate},
       {{"pg_advisory_unlock_all", {}, text}, unlock_advisory_locks, immediate},
-      {{"pg_backend_pid", {}, integer}, get_process_id, immediate},
-      {{"pg_current_xact_id", {}, bigint}, get_transaction_id},
-      {{"pg_is_in_recovery", {}, boolean}, get_recovery_state, immediate},
+      {{"pg_backend_pid", {}, integer, stable}, get_process_id, immediate},
+      {{"pg_current_xact_id", {}, bigint, stable}, get_transaction_id},
+      {{"pg_is_in_recovery", {}, boolean, stable}, get_recovery_state, immediate},
       {{"pg_sleep", {double_precision}, text}, sleep_seconds},
       {{"pg_xact_status", {bigint}, text}, sql::get_transaction_status},
-      {{"session_user", {}, text}, get_user_name, immediate},
+      {{"session_user", {}, text, stable}, get_user_name, immediate},
       {{"set_config", {text, text, boolean}, text}, set_setting},
-      {{"txid_current", {}, bigint}, get_transaction_id},
+      {{"txid_current", {}, bigint, stable}, get_transaction_id},
       {{"txid_status", {bigint}, text}, sql::get_transaction_status},
-      {{"version", {}, text}, get_version, immediate},
+      {{"version", {}, text, stable}, get_version, immediate},
   };
   return functions;
 }

@@ -1,0 +1,118 @@
+#include "sql/rewrite/inlining.h"
+
+#include <algorithm>
+
+#include "sql/expression/expression_builder.h"
+#include "sql/rewrite/effects.h"
+
+namespace interlock::sql {
+namespace {
+
+// Returns the column of `node` if it is a SELECT of one expression without FROM, otherwise nullptr.
+ComputedColumn* find_single_expression(LogicalNode& node) {
+  auto* project = node.get_if<logical::Project>();
+  const bool is_single =
+      project != nullptr && project->columns.size() == 1 && is_single_row(node.inputs.front());
+  return is_single ? &project->columns.front() : nullptr;
+}
+
+logical::Call* find_call(LogicalPlan& plan, const Expression& expression) {
+  if (expression.kind != ExpressionKind::subquery) return nullptr;
+  Subquery& subquery = plan.subqueries[expression.index];
+  return subquery.is_call ? subquery.query.get_if<logical::Call>() : nullptr;
+}
+
+void inline_call(LogicalPlan& plan, Expression& expression) {
+  const logical::Call* call = find_call(plan, expression);
+  if (call == nullptr || !call->returns_rows) return;
+  std::vector<LogicalNode>& body = plan.subqueries[expression.index].query.inputs;
+  const ComputedColumn* result = body.size() == 1 ? find_single_expression(body.front()) : nullptr;
+  // A subquery reads the parameters of its routine directly.
+  if (result == nullptr || contains_kind(result->value, ExpressionKind::subquery) ||
+      count_nodes(result->value) > max_inlined_node_count) {
+    return;
+  }
+  ColumnValues arguments;
+  for (std::size_t index = 0; index < call->arguments.size(); ++index) {
+    const ColumnId id = call->arguments[index].id;
+    const Expression& argument = arguments[id] = expression.arguments[index];
+    std::size_t use_count = 0;
+    visit_nodes(result->value, [&](const Expression& node) {
+      if (node.kind == ExpressionKind::parameter && node.index == id) ++use_count;
+    });
+    if (use_count > 1 &&
+        (is_volatile(argument) || contains_kind(argument, ExpressionKind::subquery))) {
+      return;
+    }
+    if (use_count * count_nodes(argument) > max_inlined_node_count) return;
+  }
+  expression = result->value;
+  replace_columns(expression, arguments);
+}
+
+// The executor runs a Call without suspending an expression, so COMMIT can join its last round.
+void expose_call(LogicalPlan& plan, LogicalNode& statement) {
+  ComputedColumn* column = find_single_expression(statement);
+  logical::Call* call = column != nullptr ? find_call(plan, column->value) : nullptr;
+  if (call == nullptr) return;
+  for (std::size_t index = 0; index < call->arguments.size(); ++index) {
+    call->arguments[index].value = std::move(column->value.arguments[index]);
+  }
+  Subquery subquery = std::exchange(plan.subqueries[column->value.index], {});
+  column->value = std::move(subquery.result);
+  statement.inputs.front() = std::move(subquery.query);
+}
+
+void inline_common_tables(LogicalPlan& plan, LogicalNode& node) {
+  for (LogicalNode& input : node.inputs) inline_common_tables(plan, input);
+  const auto* with = node.get_if<logical::With>();
+  if (with == nullptr || with->is_eager || with->is_materialized) return;
+  const auto is_reference = [&](const LogicalNode& member) {
+    const auto* reference = member.get_if<logical::TableReference>();
+    return reference != nullptr && reference->table_index == with->table_index;
+  };
+  std::size_t reference_count = 0;
+  visit_tree_and_subqueries(plan, node.inputs[1], [&](const LogicalNode& member) {
+    if (is_reference(member)) ++reference_count;
+  });
+  if (reference_count > 1) return;
+  if (reference_count == 1) {
+    // A subquery cannot see the columns of this tree, so a reference inside one stays.
+    LogicalNode* reference = nullptr;
+    visit_tree(node.inputs[1], [&](LogicalNode& member) {
+      if (is_reference(member)) reference = &member;
+    });
+    if (reference == nullptr || has_volatile_expression(node.inputs[0])) return;
+    const ColumnIds& columns = reference->get_if<logical::TableReference>()->columns;
+    std::vector<ComputedColumn> copies;
+    for (std::size_t index = 0; index < columns.size(); ++index) {
+      copies.push_back({columns[index], make_column(with->columns[index], with->types[index])});
+    }
+    *reference = make_project(std::move(node.inputs[0]), std::move(copies));
+  }
+  node = LogicalNode(std::move(node.inputs[1]));
+}
+
+}  // namespace
+
+void inline_routines(LogicalPlan& plan) {
+  if (plan.subqueries.empty()) return;
+  const auto inline_calls = [&](LogicalNode& node) {
+    rewrite_expressions(node, [&](Expression& expression) { inline_call(plan, expression); });
+    visit_tree(node, [&](LogicalNode& member) {
+      if (member.get_if<logical::Call>() == nullptr) return;
+      for (LogicalNode& statement : member.inputs) expose_call(plan, statement);
+    });
+  };
+  // A subquery precedes those that contain it.
+  for (Subquery& subquery : plan.subqueries) inline_calls(subquery.query);
+  inline_calls(plan.root);
+  expose_call(plan, plan.root);
+}
+
+void inline_common_tables(LogicalPlan& plan) {
+  for (Subquery& subquery : plan.subqueries) inline_common_tables(plan, subquery.query);
+  inline_common_tables(plan, plan.root);
+}
+
+}  // namespace interlock::sql
