@@ -8,14 +8,14 @@
 
 namespace interlock::tuner {
 
-// Counts the outcomes and the in-flight time of one site's attempts.
+// Counts the outcomes and the in-flight time of one site's transactions.
 class LoadMeter {
  public:
-  // `backoff` is the time that the attempt's client was delayed before it.
-  void record_start(TimePoint now, Duration backoff) {
+  // `retry_delay` is the time since the previous attempt aborted, in which the user also waited.
+  void record_start(TimePoint now, Duration retry_delay) {
     advance_time(now);
     ++running_count_;
-    in_flight_time_ += backoff;
+    in_flight_time_ += retry_delay;
   }
 
   void record_end(TimePoint now) {
@@ -23,9 +23,13 @@ class LoadMeter {
     --running_count_;
   }
 
-  void record_commit(std::uint32_t round_count) {
+  // `latency` counts from the first attempt.
+  void record_commit(Duration latency, std::uint32_t round_count) {
+    const double seconds = to_milliseconds(latency) / 1000;
     counts_.set_commits(counts_.commits() + 1);
     counts_.set_committed_rounds(counts_.committed_rounds() + round_count);
+    counts_.set_latency_seconds(counts_.latency_seconds() + seconds);
+    counts_.set_squared_latency_seconds(counts_.squared_latency_seconds() + seconds * seconds);
   }
 
   void record_lock_timeout() { counts_.set_lock_timeouts(counts_.lock_timeouts() + 1); }

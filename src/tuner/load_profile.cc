@@ -3,16 +3,12 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-#include <utility>
 
 namespace interlock::tuner {
 namespace {
 
 constexpr double max_timeouts_per_commit = 20;
-// Starving transactions raise the mean retry count themselves, so without a bound they never age.
-constexpr double max_mean_retry_count = 6;
-constexpr double ageing_rate = 0.4;
-constexpr double max_ageing_exponent = 10;
+constexpr double last_used_entry_quantile = 0.85;
 
 constexpr double min_settle_seconds = 0.4;
 constexpr double max_settle_seconds = 2;
@@ -30,10 +26,7 @@ void LoadProfile::record_trial(const proto::TrialPlan& plan, const TrialReports&
   if (own.commits > 0) rounds_per_commit_ = own.committed_rounds / own.commits;
   timeouts_per_commit_ = std::midpoint(
       timeouts_per_commit_, std::min(own.get_timeouts_per_commit(), max_timeouts_per_commit));
-  const double mean_retry_count =
-      std::exchange(retry_count_sum_, 0) / std::max(std::exchange(retried_attempt_count_, 0), 1.0);
-  mean_retry_count_ =
-      std::midpoint(mean_retry_count_, std::min(mean_retry_count, max_mean_retry_count));
+  for (double& count : timeout_counts_) count /= 2;
 
   ReportTotals all;
   double weighted_latency = 0;
@@ -46,9 +39,19 @@ void LoadProfile::record_trial(const proto::TrialPlan& plan, const TrialReports&
   commit_rate_ = (all.commits + 1) / (2e-6 * static_cast<double>(plan.measure_us()));
 }
 
-void LoadProfile::record_retry(std::uint32_t retry_count) {
-  retry_count_sum_ += retry_count;
-  ++retried_attempt_count_;
+void LoadProfile::record_lock_timeout(std::uint32_t lock_count) {
+  ++timeout_counts_[std::clamp<std::size_t>(lock_count, 1, timeout_table_size) - 1];
+}
+
+std::uint32_t LoadProfile::get_last_used_entry() const {
+  double remaining_count =
+      last_used_entry_quantile * std::reduce(timeout_counts_.begin() + 1, timeout_counts_.end());
+  if (remaining_count < 1) return timeout_table_size - 1;
+  std::uint32_t index = 1;
+  while (index + 1 < timeout_table_size && timeout_counts_[index] < remaining_count) {
+    remaining_count -= timeout_counts_[index++];
+  }
+  return index;
 }
 
 bool LoadProfile::is_similar(double rounds_per_commit) const {
@@ -60,22 +63,18 @@ Duration LoadProfile::get_retry_backoff(Duration round_trip_time) const {
   return from_milliseconds(to_milliseconds(unit) * (1 + timeouts_per_commit_));
 }
 
-double LoadProfile::get_ageing_factor(std::uint32_t retry_count) const {
-  // The two estimates agree if all attempts are equally likely to time out. If only those that need
-  // a hot row do, the first is far too low and would age that row's whole queue.
-  const double age = retry_count / std::max(1 + timeouts_per_commit_, mean_retry_count_);
-  return std::exp(std::clamp(ageing_rate * (age - 1), 0.0, max_ageing_exponent));
-}
-
-void LoadProfile::choose_windows(proto::TrialPlan& plan, double typical_timeout_ms) const {
+void LoadProfile::choose_windows(proto::TrialPlan& plan, double typical_timeout_ms,
+                                 double length_factor) const {
   // A wait keeps the timeout that it started with, so a long table takes that long to drain.
   double drain_seconds = typical_timeout_ms / 1000;
   if (latency_seconds_) drain_seconds = std::min(drain_seconds, *latency_seconds_);
   const double settle_seconds =
       std::clamp(latency_seconds_.value_or(0), min_settle_seconds, max_settle_seconds);
-  plan.set_settle_us(to_microseconds(std::max(settle_seconds, drain_seconds)));
-  plan.set_measure_us(to_microseconds(
-      std::clamp(commits_per_window / commit_rate_, min_measure_seconds, max_measure_seconds)));
+  plan.set_settle_us(
+      to_microseconds(std::sqrt(length_factor) * std::max(settle_seconds, drain_seconds)));
+  plan.set_measure_us(
+      to_microseconds(length_factor * std::clamp(commits_per_window / commit_rate_,
+                                                 min_measure_seconds, max_measure_seconds)));
 }
 
 }  // namespace interlock::tuner

@@ -11,10 +11,8 @@ namespace {
 
 using Change = proto::TableChange;
 
-constexpr std::array shape_cycle = {Change::SLOPE, Change::LEVEL, Change::SLOPE, Change::LEVEL,
-                                    Change::NEIGHBOURS};
-// Most waits are by transactions that hold at least this many locks.
-constexpr std::size_t min_center = 3;
+constexpr std::array shape_cycle = {Change::LEVEL, Change::SLOPE, Change::FIRST_ENTRY,
+                                    Change::LEVEL, Change::SLOPE, Change::NEIGHBOURS};
 
 constexpr double initial_distance = 0.5;
 constexpr double min_distance = 0.12;
@@ -50,16 +48,20 @@ Change make_level_change(double distance) {
 
 LocalSearch::LocalSearch() { distances_.fill(initial_distance); }
 
-Change LocalSearch::draw_change(Random& random, bool is_table_long) const {
+Change LocalSearch::draw_change(Random& random, bool is_table_long,
+                                std::uint32_t last_entry) const {
   if (is_table_long) {
     return make_level_change(draw_sign(random) * long_table_distance);
   }
   Change change = winning_change_;
   if (!is_following_direction()) {
     change.set_shape(shape_cycle[shape_index_]);
-    change.set_center(change.shape() == Change::SLOPE
-                          ? timeout_table_size / 2 - 1 + random.draw_below(3)
-                          : min_center + random.draw_below(timeout_table_size - min_center));
+    change.set_last_entry(last_entry);
+    // The waits that matter most are those of transactions that hold many of their locks.
+    const double share = change.shape() == Change::SLOPE ? random.draw_uniform(0.4, 0.7)
+                                                         : random.draw_uniform(0.3, 1);
+    change.set_center(std::max<std::uint32_t>(std::lround(share * last_entry), 1));
+    if (last_entry == 1 && change.shape() == Change::SLOPE) change.set_shape(Change::FIRST_ENTRY);
   }
   change.set_distance(draw_sign(random) * distances_[change.shape()]);
   return change;

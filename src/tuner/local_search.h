@@ -1,7 +1,9 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <cstddef>
+#include <cstdint>
 
 #include "base/random.h"
 #include "proto/tuner.pb.h"
@@ -28,10 +30,20 @@ class LocalSearch {
 
   // The sign of the result is random, which makes the order of a trial's two windows random.
   // Trials of a long table are slow and noisy, so they move only its level, and far.
-  proto::TableChange draw_change(Random& random, bool is_table_long) const;
+  // `last_entry` is the highest entry that matters to the load.
+  proto::TableChange draw_change(Random& random, bool is_table_long,
+                                 std::uint32_t last_entry) const;
 
   // Takes the result of a trial of `change`, and returns the multiple of it to apply.
   double record_gain(const proto::TableChange& change, Gain gain);
+
+  double get_winning_distance() const { return winning_change_.distance(); }
+  // Continues the search of another site, which drew `change` after `winning_distance` had won.
+  void adopt_direction(const proto::TableChange& change, double winning_distance) {
+    distances_[change.shape()] = std::abs(change.distance());
+    winning_change_ = change;
+    winning_change_.set_distance(winning_distance);
+  }
 
   // Returns whether the last change clearly won or lost, so that the optimum may be far away.
   bool is_following_direction() const { return winning_change_.distance() != 0; }

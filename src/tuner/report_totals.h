@@ -10,18 +10,29 @@ namespace interlock::tuner {
 
 using TrialReports = std::map<SiteId, proto::TrialReport>;
 
-// The counts of both windows of one or more reports.
+// The sum of the counts of some windows.
 struct ReportTotals {
+  // What a transaction's work at its home site counts for, in rounds to other sites.
+  static constexpr double home_round_count = 0.1;
+
   ReportTotals() = default;
+  explicit ReportTotals(const proto::WindowCounts& window) { add_window(window); }
   explicit ReportTotals(const proto::TrialReport& report) { add_report(report); }
 
+  void add_window(const proto::WindowCounts& window) {
+    commits += static_cast<double>(window.commits());
+    lock_timeouts += static_cast<double>(window.lock_timeouts());
+    committed_rounds += static_cast<double>(window.committed_rounds()) +
+                        home_round_count * static_cast<double>(window.commits());
+    in_flight_seconds += window.in_flight_seconds();
+    latency_seconds += window.latency_seconds();
+    squared_latency_seconds += window.squared_latency_seconds();
+  }
+
+  // Adds the two measured windows.
   void add_report(const proto::TrialReport& report) {
-    for (const proto::WindowCounts* window : {&report.with_change(), &report.with_opposite()}) {
-      commits += static_cast<double>(window->commits());
-      lock_timeouts += static_cast<double>(window->lock_timeouts());
-      committed_rounds += static_cast<double>(window->committed_rounds());
-      in_flight_seconds += window->in_flight_seconds();
-    }
+    add_window(report.with_change());
+    add_window(report.with_opposite());
   }
 
   // The divisors have a prior count, so that the results are finite without commits.
@@ -33,6 +44,8 @@ struct ReportTotals {
   double lock_timeouts = 0;
   double committed_rounds = 0;
   double in_flight_seconds = 0;
+  double latency_seconds = 0;
+  double squared_latency_seconds = 0;
 };
 
 // Returns whether two sites with these rounds per commit are likely to need the same table, and to

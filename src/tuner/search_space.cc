@@ -12,16 +12,19 @@ namespace {
 
 constexpr double min_timeout_ms = 1;
 constexpr double max_timeout_ms = 5000;
-// A waiter without locks blocks nobody and loses no work, so aborting it gains nothing.
-constexpr double min_first_timeout_ms = 1000;
+// Below this, a waiter without locks would only poll the row.
+constexpr double min_first_timeout_ms = 20;
 constexpr double min_offset_ms = 5;
 
 // The scales give the shapes effects of similar size.
 double get_direction(const proto::TableChange& change, std::size_t index) {
-  const double distance = static_cast<double>(index) - change.center();
+  const bool moves_first_entry = change.shape() == proto::TableChange::FIRST_ENTRY;
+  if (moves_first_entry || index == 0) return moves_first_entry && index == 0 ? 2.5 : 0;
+  const double last_entry = change.last_entry() == 0 ? timeout_table_size - 1 : change.last_entry();
+  const double distance = std::min(static_cast<double>(index), last_entry) - change.center();
   switch (change.shape()) {
     case proto::TableChange::SLOPE:
-      return distance / 2.5;
+      return 3.6 * distance / last_entry;
     case proto::TableChange::NEIGHBOURS:
       return 1.5 * std::exp(-distance * distance / 2);
     default:
@@ -55,6 +58,7 @@ TimeoutsMs SearchSpace::apply_change(const TimeoutsMs& table, const proto::Table
 
 TimeoutsMs SearchSpace::approach_median(const TimeoutsMs& table,
                                         std::span<const TimeoutsMs> targets, double weight) const {
+  if (targets.empty()) return table;
   Point point = to_point(table);
   std::vector<double> values(targets.size());
   for (std::size_t index = 0; index < point.size(); ++index) {
@@ -68,9 +72,14 @@ TimeoutsMs SearchSpace::approach_median(const TimeoutsMs& table,
   return to_table(point);
 }
 
-double SearchSpace::scale_timeout(double timeout_ms, double factor) const {
-  return std::max(timeout_ms,
-                  std::min((timeout_ms + offset_ms_) * factor - offset_ms_, max_timeout_ms));
+double SearchSpace::compute_distance(const TimeoutsMs& first, const TimeoutsMs& second) const {
+  const Point first_point = to_point(first);
+  const Point second_point = to_point(second);
+  double square_sum = 0;
+  for (std::size_t index = 0; index < first_point.size(); ++index) {
+    square_sum += std::pow(first_point[index] - second_point[index], 2);
+  }
+  return std::sqrt(square_sum / timeout_table_size);
 }
 
 SearchSpace::Point SearchSpace::to_point(const TimeoutsMs& table) const {
@@ -86,7 +95,7 @@ TimeoutsMs SearchSpace::to_table(Point point) const {
   std::ranges::transform(point, table.begin(), [this](double coordinate) {
     return std::clamp(std::exp(coordinate) - offset_ms_, min_timeout_ms, max_timeout_ms);
   });
-  table.front() = std::max(table.back(), min_first_timeout_ms);
+  table.front() = std::max(table.front(), min_first_timeout_ms);
   return table;
 }
 
@@ -96,6 +105,12 @@ std::string describe_change(const proto::TableChange& change) {
       return fmt::format("slope {:+.2f} about entry {}", change.distance(), change.center());
     case proto::TableChange::NEIGHBOURS:
       return fmt::format("entry {} {:+.2f}", change.center(), change.distance());
+    case proto::TableChange::FIRST_ENTRY:
+      return fmt::format("entry 0 {:+.2f}", change.distance());
+    case proto::TableChange::DEFAULT_TABLE:
+      return "return to the default table";
+    case proto::TableChange::BEST_TABLE:
+      return "return to the best table";
     default:
       return fmt::format("level {:+.2f}", change.distance());
   }

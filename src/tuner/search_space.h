@@ -13,8 +13,7 @@ using TimeoutsMs = std::array<double, timeout_table_size>;
 
 // Moves timeout tables in the coordinates log(timeout + RTT/2). The offset matters because an abort
 // costs a round trip anyway: 1 ms and 10 ms behave alike, and a search in log(timeout) stalls
-// there. Every result is a valid table: within bounds, with a long entry 0, and never falling after
-// it.
+// there. Every result is a valid table: within bounds, and never falling from entry 1 on.
 class SearchSpace {
  public:
   explicit SearchSpace(Duration round_trip_time);
@@ -22,12 +21,12 @@ class SearchSpace {
   // Returns `table` moved by `multiple` times `change`.
   TimeoutsMs apply_change(const TimeoutsMs& table, const proto::TableChange& change,
                           double multiple) const;
-  // Returns `table` moved by the share `weight` of its distance to the median of `targets`, which
-  // must not be empty.
+  // Returns `table` moved by the share `weight` of its distance to the median of `targets`, if
+  // there are any.
   TimeoutsMs approach_median(const TimeoutsMs& table, std::span<const TimeoutsMs> targets,
                              double weight) const;
-  // Returns `timeout_ms` with its coordinate raised by log(factor).
-  double scale_timeout(double timeout_ms, double factor) const;
+  // Returns the root mean square of the differences of the coordinates.
+  double compute_distance(const TimeoutsMs& first, const TimeoutsMs& second) const;
 
  private:
   using Point = std::array<double, timeout_table_size>;

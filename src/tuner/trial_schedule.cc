@@ -13,6 +13,12 @@ constexpr Duration first_plan_stagger = 100ms;
 // A timer that fires later than this shows that the process was paused or overloaded.
 constexpr Duration max_timer_delay = 250ms;
 
+void add_counts(const proto::WindowCounts& counts, proto::WindowCounts& sum) {
+  sum.set_commits(sum.commits() + counts.commits());
+  sum.set_in_flight_seconds(sum.in_flight_seconds() + counts.in_flight_seconds());
+  sum.set_latency_seconds(sum.latency_seconds() + counts.latency_seconds());
+}
+
 }  // namespace
 
 TrialSchedule::TrialSchedule(SiteId site, SiteId site_count, std::uint64_t last_number,
@@ -20,13 +26,13 @@ TrialSchedule::TrialSchedule(SiteId site, SiteId site_count, std::uint64_t last_
     : site_(site), site_count_(site_count) {
   plan_.set_number(last_number);
   deadline_ = now + first_plan_timeout +
-              first_plan_stagger * std::uint32_t{get_turn(site, last_number + 1)};
+              first_plan_stagger * std::uint32_t{get_proposer_rank(site, last_number + 1)};
 }
 
 bool TrialSchedule::is_preferred(const proto::TrialPlan& plan) const {
   if (plan.number() != plan_.number()) return plan.number() > plan_.number();
-  return phase_ == Phase::settling_change &&
-         get_turn(plan.proposer(), plan.number()) < get_turn(plan_.proposer(), plan.number());
+  return phase_ == Phase::settling_change && get_proposer_rank(plan.proposer(), plan.number()) <
+                                                 get_proposer_rank(plan_.proposer(), plan.number());
 }
 
 void TrialSchedule::start_trial(TimePoint now, const proto::TrialPlan& plan) {
@@ -41,10 +47,11 @@ void TrialSchedule::start_trial(TimePoint now, const proto::TrialPlan& plan) {
 
 std::optional<proto::TrialReport> TrialSchedule::advance_phase(TimePoint now, LoadMeter& meter,
                                                                Duration message_timeout) {
-  if (now - deadline_ > max_timer_delay) spoil_trial();
+  if (now - deadline_ > max_timer_delay) invalidate_trial();
   proto::WindowCounts counts = meter.take_counts(now);
   switch (phase_) {
     case Phase::settling_change:
+      *own_report_.mutable_while_settling() = std::move(counts);
       phase_ = Phase::measuring_change;
       deadline_ += Duration(plan_.measure_us());
       return std::nullopt;
@@ -54,6 +61,7 @@ std::optional<proto::TrialReport> TrialSchedule::advance_phase(TimePoint now, Lo
       deadline_ += Duration(plan_.settle_us());
       return std::nullopt;
     case Phase::settling_opposite:
+      add_counts(counts, *own_report_.mutable_while_settling());
       phase_ = Phase::measuring_opposite;
       deadline_ += Duration(plan_.measure_us());
       return std::nullopt;
@@ -74,26 +82,29 @@ void TrialSchedule::add_report(SiteId source, const proto::TrialReport& report) 
 
 bool TrialSchedule::is_trial_valid() const {
   const auto has_reported = [this](SiteId site) { return reports_.contains(site); };
-  const auto is_spoiled = [](const auto& entry) { return entry.second.is_spoiled(); };
+  const auto is_invalid = [](const auto& entry) { return entry.second.is_invalid(); };
   return 2 * reports_.size() >= site_count_ &&
+         (previous_reporters_.empty() || previous_reporters_.size() == reports_.size()) &&
          std::ranges::all_of(previous_reporters_, has_reported) &&
-         std::ranges::none_of(reports_, is_spoiled);
+         std::ranges::none_of(reports_, is_invalid);
 }
 
 void TrialSchedule::finish_trial(TimePoint now, Duration message_timeout) {
   const std::uint64_t next_number = plan_.number() + 1;
   previous_reporters_.clear();
+  const bool can_propose = reports_.contains(site_) && reports_.at(site_).can_propose();
   int earlier_proposer_count = 0;
   for (const auto& [source, report] : reports_) {
     previous_reporters_.insert(source);
-    const bool is_earlier = get_turn(source, next_number) < get_turn(site_, next_number);
-    earlier_proposer_count += report.can_propose() && is_earlier;
+    const bool is_earlier =
+        get_proposer_rank(source, next_number) < get_proposer_rank(site_, next_number);
+    earlier_proposer_count += report.can_propose() && (is_earlier || !can_propose);
   }
   phase_ = Phase::awaiting_plan;
   deadline_ = now + 2 * message_timeout * earlier_proposer_count;
 }
 
-SiteId TrialSchedule::get_turn(SiteId proposer, std::uint64_t number) const {
+SiteId TrialSchedule::get_proposer_rank(SiteId proposer, std::uint64_t number) const {
   return (proposer + site_count_ - number % site_count_) % site_count_;
 }
 

@@ -13,9 +13,9 @@
 namespace interlock::tuner {
 
 // Keeps one site's trial windows in step with the other sites', without a leader or a common clock.
-// The sites take turns to propose, and a plan starts a trial wherever it arrives. If no plan comes,
-// the next site in turn proposes. A later trial, or the same one from a proposer earlier in turn,
-// replaces the running one, so sites that lost step regain it with the next plan.
+// The sites propose in round-robin order, and a plan starts a trial wherever it arrives. If no plan
+// comes, the next site proposes. A later trial, or the same one from an earlier proposer, replaces
+// the running one, so sites that lost step regain it with the next plan.
 class TrialSchedule {
  public:
   enum class Phase {
@@ -45,17 +45,17 @@ class TrialSchedule {
   std::optional<proto::TrialReport> advance_phase(TimePoint now, LoadMeter& meter,
                                                   Duration message_timeout);
   void add_report(SiteId source, const proto::TrialReport& report);
-  void spoil_trial() { own_report_.set_is_spoiled(true); }
+  void invalidate_trial() { own_report_.set_is_invalid(true); }
 
-  // Returns whether no site saw a fault, every site of the previous trial reported again, and at
+  // Returns whether no site saw a fault, the same sites reported as in the previous trial, and at
   // least half of all sites reported: a minority sees a load that says little about the real one.
   bool is_trial_valid() const;
-  // Ends collecting_reports. The deadline becomes this site's turn to propose.
+  // Ends collecting_reports. The deadline becomes the time at which this site proposes.
   void finish_trial(TimePoint now, Duration message_timeout);
 
  private:
-  // Returns how many sites precede `proposer` in the turn to propose trial `number`.
-  SiteId get_turn(SiteId proposer, std::uint64_t number) const;
+  // Returns how many sites precede `proposer` in the order for trial `number`.
+  SiteId get_proposer_rank(SiteId proposer, std::uint64_t number) const;
 
   SiteId site_;
   SiteId site_count_;

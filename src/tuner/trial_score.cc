@@ -34,17 +34,28 @@ double compute_slowdown(const TrialReports& reports, const proto::TrialReport& r
 }
 
 Gain compute_gain(const proto::TrialReport& report) {
-  const proto::WindowCounts& first = report.with_change();
-  const proto::WindowCounts& second = report.with_opposite();
-  if (first.in_flight_seconds() <= 0 || second.in_flight_seconds() <= 0) return {0, 1};
-  const double first_count = static_cast<double>(first.commits()) + prior_commit_count;
-  const double second_count = static_cast<double>(second.commits()) + prior_commit_count;
-  return {.value = std::log(first_count / first.in_flight_seconds()) -
-                   std::log(second_count / second.in_flight_seconds()),
-          .noise = std::sqrt(1 / first_count + 1 / second_count)};
+  const ReportTotals first(report.with_change());
+  const ReportTotals second(report.with_opposite());
+  if (first.in_flight_seconds <= 0 || second.in_flight_seconds <= 0) return {0, 1};
+  const Gain first_score = compute_window_score(first);
+  const Gain second_score = compute_window_score(second);
+  return {first_score.value - second_score.value,
+          std::hypot(first_score.noise, second_score.noise)};
 }
 
 }  // namespace
+
+Gain compute_window_score(const ReportTotals& totals) {
+  if (totals.in_flight_seconds <= 0) return {0, 1};
+  const double commit_count = totals.commits + prior_commit_count;
+  const double backlog_growth =
+      std::max(1 - totals.latency_seconds / totals.in_flight_seconds, -1.0);
+  const double latency_variance = std::max(
+      totals.squared_latency_seconds - std::pow(totals.latency_seconds, 2) / commit_count, 0.0);
+  return {.value = std::log(commit_count / totals.in_flight_seconds) - backlog_growth,
+          .noise = std::sqrt(1 / commit_count +
+                             latency_variance / std::pow(totals.in_flight_seconds, 2))};
+}
 
 TrialScore compute_score(const TrialReports& reports, SiteId site) {
   ReportTotals all;

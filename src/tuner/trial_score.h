@@ -9,8 +9,18 @@
 
 namespace interlock::tuner {
 
-// A site's gain is the change in the logarithm of its commits per second of in-flight time. For
-// clients in a closed loop that is its throughput; at a fixed offered rate, its inverse latency.
+// Returns the logarithm of the commits per second of in-flight time, less the growth of the
+// backlog.
+//
+// The first term is the throughput of clients in a closed loop, and the inverse latency at a fixed
+// offered rate. Alone it is blind to slow harm: while clients join a queue or a livelock one by
+// one, the others commit as before. So each second by which the unfinished transactions have aged
+// in all counts as one more second in flight, because on average a transaction has as long to go as
+// it has run. That growth is the in-flight time less the latencies of the commits, and 0 in a
+// steady state.
+Gain compute_window_score(const ReportTotals& totals);
+
+// A site's gain is the difference of the scores of a trial's two windows.
 struct TrialScore {
   Gain own;
   // The sum of the other sites' gains, each times its weight relative to this site's.

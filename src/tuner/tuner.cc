@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 #include <vector>
 
@@ -29,6 +30,16 @@ constexpr double peer_table_weight = 0.04;
 // Solo trials alone are too rare and too noisy to keep a hub's table above its peers', so each
 // trial also raises a site's level by this share of its disadvantage.
 constexpr double disadvantage_weight = 0.5;
+// A change by one site must stand out from the effects of the other sites' changes.
+constexpr double min_solo_distance = 0.4;
+constexpr std::uint64_t min_applied_trial_count = 4;
+constexpr double comparison_length_factor = 2.5;
+constexpr double max_window_length_factor = 3;
+constexpr double window_length_decay = 0.99;  // After each trial.
+// The advantage, in standard errors, at which a baseline replaces the table entirely.
+constexpr double decisive_strength = 1.5;
+// With fewer commits in a trial, a site that has no timeouts may simply be idle.
+constexpr double min_uncontended_commit_count = 200;
 constexpr std::size_t max_history_size = 256;
 
 TimeoutsMs make_initial_table(const TunerOptions& options) {
@@ -47,6 +58,11 @@ TimeoutsMs make_table(const Values& timeouts_ms) {
   return table;
 }
 
+bool is_comparison(const proto::TableChange& change) {
+  return change.shape() == proto::TableChange::DEFAULT_TABLE ||
+         change.shape() == proto::TableChange::BEST_TABLE;
+}
+
 bool has_transactions(const TrialReports& reports) {
   return std::ranges::any_of(reports, [](const auto& entry) {
     return entry.second.with_change().in_flight_seconds() > 0;
@@ -63,23 +79,28 @@ Tuner::Tuner(const TunerOptions& options, SiteId site, SiteId site_count,
       table_(make_initial_table(options)),
       is_pinned_(state.is_pinned()),
       last_applied_trial_(state.last_applied_trial()),
+      baselines_(default_table),
       schedule_(site, site_count, last_applied_trial_, now) {
   // With the tuner off, the setting takes precedence over what was learned before.
-  if (!state.timeouts_ms().empty() && (is_pinned_ || is_learning())) {
+  if (!state.timeouts_ms().empty() && (is_pinned_ || options.mode != TunerMode::off)) {
     table_ = make_table(state.timeouts_ms());
   }
   update_active_table();
 }
 
-void Tuner::record_attempt_start(TimePoint now, std::uint32_t retry_count) {
-  if (retry_count > 0) profile_.record_retry(retry_count);
-  meter_.record_start(now, retry_count > 0 ? get_retry_backoff() : 0us);
+void Tuner::record_attempt_start(TimePoint now, const Attempt& attempt) {
+  meter_.record_start(now, now - attempt.previous_end_time.value_or(now));
 }
 
-void Tuner::record_attempt_end(TimePoint now, AttemptOutcome outcome, std::uint32_t round_count) {
+void Tuner::record_attempt_end(TimePoint now, const Attempt& attempt, AttemptOutcome outcome,
+                               std::uint32_t round_count, std::uint32_t lock_count) {
   meter_.record_end(now);
-  if (outcome == AttemptOutcome::committed) meter_.record_commit(std::max(round_count, 1U));
-  if (outcome == AttemptOutcome::lock_timeout) meter_.record_lock_timeout();
+  if (outcome == AttemptOutcome::committed) {
+    meter_.record_commit(now - attempt.first_start_time, round_count);
+  } else if (outcome == AttemptOutcome::lock_timeout) {
+    meter_.record_lock_timeout();
+    profile_.record_lock_timeout(lock_count);
+  }
 }
 
 void Tuner::receive_message(TimePoint now, SiteId source, const proto::TunerMessage& message) {
@@ -91,7 +112,7 @@ void Tuner::receive_message(TimePoint now, SiteId source, const proto::TunerMess
 }
 
 void Tuner::set_site_reachable(SiteId site, bool is_reachable) {
-  if (unreachable_sites_[site] == is_reachable) schedule_.spoil_trial();
+  if (unreachable_sites_[site] == is_reachable) schedule_.invalidate_trial();
   unreachable_sites_[site] = !is_reachable;
 }
 
@@ -122,17 +143,6 @@ TimePoint Tuner::get_next_deadline() const {
   if (is_state_dirty_) return {};
   const bool is_passive = schedule_.get_phase() == Phase::awaiting_plan && !is_learning();
   return is_passive ? TimePoint::max() : schedule_.get_deadline();
-}
-
-TimeoutTable Tuner::get_timeouts(std::uint32_t retry_count) const {
-  const double factor =
-      is_learning() && retry_count > 0 ? profile_.get_ageing_factor(retry_count) : 1;
-  const SearchSpace space = get_search_space();
-  TimeoutTable timeouts;
-  std::ranges::transform(active_table_, timeouts.begin(), [&](double timeout_ms) {
-    return from_milliseconds(space.scale_timeout(timeout_ms, factor));
-  });
-  return timeouts;
 }
 
 Duration Tuner::get_retry_backoff() const {
@@ -186,12 +196,23 @@ proto::TextTable Tuner::get_trial_rows() const {
 
 bool Tuner::has_long_table() const { return get_typical_timeout_ms() > long_timeout_ms; }
 
+bool Tuner::has_contention() const {
+  return profile_.get_timeouts_per_commit() >= min_timeouts_per_commit;
+}
+
+double Tuner::get_change_scale() const {
+  return is_contention_light_ && !has_long_table() ? 0.5 : 1;
+}
+
 // Sites start a trial up to one message delay apart, and their reports take another.
 Duration Tuner::get_message_timeout() const { return 2 * round_trip_time_ + 50ms; }
 
 proto::TableChange Tuner::draw_change() {
-  proto::TableChange change = search_.draw_change(random_, has_long_table());
-  if (is_contention_light_ && !has_long_table()) change.set_distance(change.distance() / 2);
+  proto::TableChange change =
+      search_.draw_change(random_, has_long_table(), profile_.get_last_used_entry());
+  if (!uses_joint_trials() && std::abs(change.distance()) < min_solo_distance) {
+    change.set_distance(std::copysign(min_solo_distance, change.distance()));
+  }
   return change;
 }
 
@@ -202,10 +223,21 @@ void Tuner::propose_trial(TimePoint now) {
   plan.set_number(schedule_.get_plan().number() + 1);
   plan.set_proposer(site_);
   plan.set_rounds_per_commit(profile_.get_rounds_per_commit());
-  profile_.choose_windows(plan, get_typical_timeout_ms());
+  const std::optional<BaselineMonitor::Baseline> baseline =
+      uses_joint_trials() && has_contention()
+          ? baselines_.find_due_baseline(table_, get_search_space())
+          : std::nullopt;
+  profile_.choose_windows(plan, get_typical_timeout_ms(),
+                          baseline ? comparison_length_factor : window_length_factor_);
   const bool is_solo = random_.draw_chance(solo_trial_share) && !search_.is_following_direction() &&
                        !has_long_table();
-  if (uses_joint_trials() && !is_solo) *plan.mutable_joint_change() = draw_change();
+  if (baseline) {
+    plan.mutable_joint_change()->set_shape(*baseline);
+    plan.mutable_joint_change()->set_distance(random_.draw_chance(0.5) ? 1 : -1);
+  } else if (uses_joint_trials() && !is_solo) {
+    *plan.mutable_joint_change() = draw_change();
+    plan.set_previous_winning_distance(search_.get_winning_distance());
+  }
   start_trial(now, plan);
 }
 
@@ -218,12 +250,20 @@ void Tuner::start_trial(TimePoint now, const proto::TrialPlan& plan) {
     trial_ = TrialRecord{plan, draw_balancing_change(random_)};
   } else if (profile_.is_similar(plan.rounds_per_commit())) {
     trial_ = TrialRecord{plan, plan.joint_change(), true};
+    if (is_comparison(trial_->change)) {
+      trial_->baseline = baselines_.find_table(trial_->change.shape()).value_or(table_);
+    } else {
+      search_.adopt_direction(trial_->change, plan.previous_winning_distance());
+    }
   }
   update_active_table();
 }
 
 void Tuner::report_windows(proto::TrialReport report) {
-  report.set_can_propose(is_learning());
+  // Trials are of use only to sites with contention, so those propose first. A site that has just
+  // joined the others first learns from their plans how far the search has come.
+  report.set_can_propose(is_learning() && has_contention() &&
+                         applied_trial_count_ >= min_applied_trial_count);
   report.set_is_joint(trial_ && trial_->is_joint);
   report.set_rounds_per_commit(profile_.get_rounds_per_commit());
   report.set_last_applied_trial(last_applied_trial_);
@@ -233,16 +273,22 @@ void Tuner::report_windows(proto::TrialReport report) {
 }
 
 void Tuner::finish_trial(TimePoint now) {
-  if (trial_ && is_cooperating()) catch_up_with_peers();
+  const proto::TrialPlan& plan = schedule_.get_plan();
+  if (schedule_.is_trial_valid()) {
+    profile_.record_trial(plan, schedule_.get_reports(), site_);
+    if (has_contention() && !is_comparison(plan.joint_change())) {
+      baselines_.record_trial(schedule_.get_reports(),
+                              2 * Duration(plan.settle_us() + plan.measure_us()), table_,
+                              get_search_space());
+    }
+  }
+  if (trial_ && is_cooperating() && has_contention()) catch_up_with_peers();
   if (trial_ && has_transactions(schedule_.get_reports())) {
     learn_from_trial();
     history_.push_back(*trial_);
     if (history_.size() > max_history_size) history_.pop_front();
   }
   trial_.reset();
-  if (schedule_.is_trial_valid()) {
-    profile_.record_trial(schedule_.get_plan(), schedule_.get_reports(), site_);
-  }
   schedule_.finish_trial(now, get_message_timeout());
 }
 
@@ -253,36 +299,71 @@ void Tuner::learn_from_trial() {
     trial.verdict = "discarded";
     return;
   }
-  is_contention_light_ = trial.score.timeouts_per_commit < light_timeouts_per_commit;
-  if (trial.score.timeouts_per_commit < min_timeouts_per_commit || trial.score.total.noise == 0) {
+  // Other sites' contention says nothing about the table of a site whose waits never time out.
+  if (!has_contention() || trial.score.total.noise == 0) {
     trial.verdict = "no effect";
     search_ = {};
+    const TimeoutsMs initial_table = make_initial_table(options_);
+    if (ReportTotals(schedule_.get_reports().at(site_)).commits >= min_uncontended_commit_count &&
+        get_search_space().compute_distance(table_, initial_table) > 0.01) {
+      table_ =
+          get_search_space().approach_median(table_, {&initial_table, 1}, default_table_weight);
+      is_state_dirty_ = true;
+    }
     return;
   }
 
-  // The coordination bias: a cooperative site acts on every site's gain, not on its own.
-  const Gain gain = is_cooperating() ? trial.score.total : trial.score.own;
-  trial.verdict = get_verdict(trial.score, gain);
+  if (trial.baseline) {
+    learn_from_comparison();
+  } else {
+    // The coordination bias: a cooperative site acts on every site's gain, not on its own.
+    const Gain gain = is_cooperating() ? trial.score.total : trial.score.own;
+    trial.verdict = get_verdict(trial.score, gain);
+    take_step(trial, gain);
+  }
+  is_contention_light_ = trial.score.timeouts_per_commit < light_timeouts_per_commit;
+  last_applied_trial_ = trial.plan.number();
+  ++applied_trial_count_;
+  is_state_dirty_ = true;
+}
+
+void Tuner::learn_from_comparison() {
+  TrialRecord& trial = *trial_;
+  // From here on the gains are the baseline's, whichever window it had.
+  for (double* gain :
+       {&trial.score.own.value, &trial.score.neighbour_gain, &trial.score.total.value}) {
+    *gain *= trial.change.distance();
+  }
+  const Gain advantage = trial.score.total;
+  trial.verdict = get_verdict(trial.score, advantage);
+  const double weight = std::clamp(advantage.value / advantage.noise / decisive_strength, 0.0, 1.0);
+  table_ = get_search_space().approach_median(table_, {&trial.baseline.value(), 1}, weight);
+  baselines_.record_comparison(trial.change.shape(), (1 - weight) * advantage.value);
+  if (weight < 1) return;
+  search_ = {};
+  if (applied_trial_count_ == 0) return;  // No trial chose the table that lost.
+  window_length_factor_ = std::min(1.5 * window_length_factor_, max_window_length_factor);
+}
+
+void Tuner::take_step(const TrialRecord& trial, Gain gain) {
+  const SearchSpace space = get_search_space();
   const double multiple = uses_joint_trials() && !trial.is_joint
                               ? compute_balancing_step(gain)
                               : search_.record_gain(trial.change, gain);
   // A site keeps a difference from its peers only while trials keep supporting it. Their tables are
   // from before this trial's step, so this comes first.
   if (is_cooperating()) {
-    table_ = get_search_space().approach_median(table_, get_peer_tables(last_applied_trial_),
-                                                peer_table_weight);
+    table_ = space.approach_median(table_, get_peer_tables(last_applied_trial_), peer_table_weight);
   }
-  last_applied_trial_ = trial.plan.number();
-  table_ = get_search_space().apply_change(table_, trial.change, multiple);
+  table_ = space.apply_change(table_, trial.change, multiple * get_change_scale());
   if (is_cooperating()) {
     const double disadvantage = compute_disadvantage(schedule_.get_reports(), site_);
-    table_ = get_search_space().apply_change(table_, make_level_change(disadvantage),
-                                             disadvantage_weight);
+    table_ = space.apply_change(table_, make_level_change(disadvantage), disadvantage_weight);
   }
   if (is_contention_light_) {
-    table_ = get_search_space().approach_median(table_, {&default_table, 1}, default_table_weight);
+    table_ = space.approach_median(table_, {&default_table, 1}, default_table_weight);
   }
-  is_state_dirty_ = true;
+  window_length_factor_ = std::pow(window_length_factor_, window_length_decay);
 }
 
 // Returns the tables of the cooperating sites with similar transactions, this one included.
@@ -302,24 +383,33 @@ void Tuner::catch_up_with_peers() {
   const std::vector<TimeoutsMs> tables = get_peer_tables(last_applied_trial_ + 1);
   if (tables.empty()) return;
   table_ = get_search_space().approach_median(table_, tables, 1);
+  applied_trial_count_ = 0;
   is_state_dirty_ = true;
 }
 
 void Tuner::replace_table(const TimeoutsMs& table) {
   table_ = table;
   search_ = {};
+  baselines_ = BaselineMonitor(default_table);
   trial_.reset();
-  schedule_.spoil_trial();
+  schedule_.invalidate_trial();
   is_state_dirty_ = true;
   update_active_table();
 }
 
 void Tuner::update_active_table() {
-  active_table_ = table_;
+  TimeoutsMs table = table_;
   const Phase phase = schedule_.get_phase();
-  if (!trial_ || phase == Phase::collecting_reports) return;
-  const bool is_opposite = phase == Phase::settling_opposite || phase == Phase::measuring_opposite;
-  active_table_ = get_search_space().apply_change(table_, trial_->change, is_opposite ? -1 : 1);
+  if (trial_ && phase != Phase::collecting_reports) {
+    const double sign =
+        phase == Phase::settling_opposite || phase == Phase::measuring_opposite ? -1 : 1;
+    if (!trial_->baseline) {
+      table = get_search_space().apply_change(table_, trial_->change, sign * get_change_scale());
+    } else if (sign * trial_->change.distance() > 0) {
+      table = *trial_->baseline;
+    }
+  }
+  std::ranges::transform(table, active_table_.begin(), from_milliseconds);
 }
 
 }  // namespace interlock::tuner

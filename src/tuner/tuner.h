@@ -9,12 +9,14 @@
 #include <string_view>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "base/error.h"
 #include "base/ids.h"
 #include "base/random.h"
 #include "base/time.h"
 #include "proto/operation.pb.h"
 #include "proto/tuner.pb.h"
+#include "tuner/baseline_monitor.h"
 #include "tuner/load_meter.h"
 #include "tuner/load_profile.h"
 #include "tuner/local_search.h"
@@ -32,6 +34,11 @@ enum class AttemptOutcome {
   other_abort,   // Rollback, constraint error, unreachable site, deadline.
 };
 
+struct Attempt {
+  TimePoint first_start_time;                  // Of the transaction's first attempt.
+  std::optional<TimePoint> previous_end_time;  // Of the attempt that this one retries.
+};
+
 struct TunerOutput {
   // To send to the leader of every other site, best effort.
   std::optional<proto::TunerMessage> broadcast;
@@ -47,25 +54,28 @@ class Tuner {
   Tuner(const TunerOptions& options, SiteId site, SiteId site_count, const proto::TunerState& state,
         std::uint64_t seed, TimePoint now);
 
-  // Call when an attempt's first round reaches the coordinator.
-  // `retry_count` is the number of consecutive retryable aborts before it on its connection.
-  void record_attempt_start(TimePoint now, std::uint32_t retry_count);
-  // Call exactly once for each record_attempt_start().
-  // `round_count` is the number of its rounds that involved another site.
-  void record_attempt_end(TimePoint now, AttemptOutcome outcome, std::uint32_t round_count);
+  // Call when an attempt's first round reaches the coordinator, before any backoff.
+  void record_attempt_start(TimePoint now, const Attempt& attempt);
+  // Call exactly once for each record_attempt_start(). `round_count` is the number of its rounds
+  // that involved another site, and `lock_count` the number of row locks that it requested.
+  void record_attempt_end(TimePoint now, const Attempt& attempt, AttemptOutcome outcome,
+                          std::uint32_t round_count, std::uint32_t lock_count);
 
   void receive_message(TimePoint now, SiteId source, const proto::TunerMessage& message);
   // Every site starts as reachable. Repeating the current value is harmless.
   void set_site_reachable(SiteId site, bool is_reachable);
   // Sets the typical round trip to another site, the unit of all the tuner's times.
   void set_round_trip_time(Duration round_trip_time) { round_trip_time_ = round_trip_time; }
+  // Below version 2 the site keeps its table and only reports its counts, because sites of the two
+  // versions would take different steps after one joint trial.
+  void set_cluster_version(ClusterVersion version) { cluster_version_ = version; }
 
   // Does the work that is due. Call it at get_next_deadline(); an earlier call is cheap.
   [[nodiscard]] TunerOutput advance_time(TimePoint now);
   TimePoint get_next_deadline() const;
 
   // Returns the table that a round of an attempt carries.
-  TimeoutTable get_timeouts(std::uint32_t retry_count) const;
+  const TimeoutTable& get_timeouts() const { return active_table_; }
   // Returns the mean delay before the next attempt of a connection after a retryable abort. The
   // gateway draws the delay uniformly from zero to twice this value.
   Duration get_retry_backoff() const;
@@ -85,16 +95,22 @@ class Tuner {
     proto::TrialPlan plan;
     proto::TableChange change;
     bool is_joint = false;
+    std::optional<TimeoutsMs> baseline;  // Set in a comparison.
     TrialScore score;
     std::string_view verdict;
   };
 
-  bool is_learning() const { return options_.mode != TunerMode::off && !is_pinned_; }
+  bool is_learning() const {
+    return options_.mode != TunerMode::off && !is_pinned_ &&
+           cluster_version_ >= ClusterVersion::v0_3;
+  }
   bool is_cooperating() const { return is_learning() && options_.mode == TunerMode::cooperative; }
   bool uses_joint_trials() const { return is_cooperating() && options_.joint_trials; }
   SearchSpace get_search_space() const { return SearchSpace(round_trip_time_); }
   double get_typical_timeout_ms() const { return table_[timeout_table_size / 2]; }
   bool has_long_table() const;
+  bool has_contention() const;
+  double get_change_scale() const;
   Duration get_message_timeout() const;
 
   proto::TableChange draw_change();
@@ -103,6 +119,8 @@ class Tuner {
   void report_windows(proto::TrialReport report);
   void finish_trial(TimePoint now);
   void learn_from_trial();
+  void learn_from_comparison();
+  void take_step(const TrialRecord& trial, Gain gain);
   std::vector<TimeoutsMs> get_peer_tables(std::uint64_t min_applied_trial) const;
   void catch_up_with_peers();
   // For operator commands: the running trial no longer says anything about the table.
@@ -114,15 +132,20 @@ class Tuner {
   Random random_;
   std::bitset<max_site_count + 1> unreachable_sites_;
   Duration round_trip_time_ = 100ms;
+  ClusterVersion cluster_version_ = ClusterVersion::v0_2;
 
   TimeoutsMs table_;
-  TimeoutsMs active_table_;  // table_ with the change of the current window.
+  TimeoutTable active_table_;  // table_ with the change of the current window.
   bool is_pinned_ = false;
   std::uint64_t last_applied_trial_;
+  std::uint64_t applied_trial_count_ = 0;  // Since this leader started, or missed a trial.
 
   LoadMeter meter_;
   LoadProfile profile_;
   LocalSearch search_;
+  BaselineMonitor baselines_;
+  // Lengthens the windows once a comparison has shown that shorter trials led the table astray.
+  double window_length_factor_ = 1;
   bool is_contention_light_ = false;  // In the last valid trial.
   TrialSchedule schedule_;
   std::optional<TrialRecord> trial_;  // Set while this site's table takes part in a trial.

@@ -7,7 +7,7 @@ namespace interlock::tuner {
 enum class TunerMode {
   cooperative,  // Scores each change on every site's throughput.
   selfish,      // Scores on this site's throughput alone. A control for experiments.
-  off,          // Keeps the starting table, with no ageing.
+  off,          // Keeps the starting table.
 };
 
 struct TunerOptions {

@@ -96,7 +96,7 @@ void Coordinator::receive_round(const proto::GatewayAddress& gateway, proto::Rou
   transaction.start_time = context_.now;
   transaction.deadline = context_.now + Duration(request.remaining_us());
   transaction.request = std::move(request);
-  tuner_.record_attempt_start(context_.now, transaction.request.retry_count());
+  tuner_.record_attempt_start(context_.now, {context_.now});
   admission_queue_.push_back(id);
 }
 
@@ -299,7 +299,7 @@ void Coordinator::send_execute(Transaction& transaction, SiteState& site, Durati
   };
   if (round.lock_timeout_us() != 0) return add_timeout(Duration(round.lock_timeout_us()));
   execute.mutable_timeouts_us()->Reserve(tuner::timeout_table_size);
-  std::ranges::for_each(tuner_.get_timeouts(transaction.request.retry_count()), add_timeout);
+  std::ranges::for_each(tuner_.get_timeouts(), add_timeout);
 }
 
 void Coordinator::receive_execute_reply(SiteId source, proto::ExecuteReply& reply) {
@@ -481,7 +481,8 @@ void Coordinator::end_transaction(Transaction& transaction, AttemptOutcome outco
   } else {
     ++statistics_.other_abort_count;
   }
-  tuner_.record_attempt_end(context_.now, outcome, transaction.remote_round_count);
+  tuner_.record_attempt_end(context_.now, {transaction.start_time}, outcome,
+                            transaction.remote_round_count, transaction.lock_count);
   running_serials_.erase(transaction.serial);
   transactions_.erase(TransactionId{transaction.id});
 }

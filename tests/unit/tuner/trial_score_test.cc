@@ -61,29 +61,12 @@ TEST(TrialScoreTest, SlowerSiteWeighsMoreOnlyAmongSimilarSites) {
   EXPECT_NEAR(get_neighbour_weight(make_report(100, 0, 4)), 1, 1e-9);
 }
 
-// Returns the profile of site 1 after ten trials with `reports`, in each of which one transaction
-// was retried `retry_count` times.
-LoadProfile make_profile(const TrialReports& reports, std::uint32_t retry_count) {
+TEST(LoadProfileTest, SettlingTimeCountsSlowSitesByTheirClients) {
   proto::TrialPlan plan;
   plan.set_measure_us(1'000'000);
   LoadProfile profile;
-  for (int trial = 0; trial < 10; ++trial) {
-    for (std::uint32_t retry = 1; retry <= retry_count; ++retry) profile.record_retry(retry);
-    profile.record_trial(plan, reports, 1);
-  }
-  return profile;
-}
-
-TEST(LoadProfileTest, AgeingStartsLaterIfFewTransactionsHaveAllRetries) {
-  const TrialReports reports = {{1, make_report(500, 100)}};
-  EXPECT_GT(make_profile(reports, 1).get_ageing_factor(4), 2);
-  EXPECT_EQ(make_profile(reports, 9).get_ageing_factor(4), 1);
-  EXPECT_GT(make_profile(reports, 1000).get_ageing_factor(30), 4);
-}
-
-TEST(LoadProfileTest, SettlingTimeCountsSlowSitesByTheirClients) {
-  proto::TrialPlan plan;
-  make_profile({{1, make_report(500, 0)}, {2, make_report(50, 0, 4)}}, 0).choose_windows(plan, 100);
+  profile.record_trial(plan, {{1, make_report(500, 0)}, {2, make_report(50, 0, 4)}}, 1);
+  profile.choose_windows(plan, 100, 1);
   EXPECT_NEAR(static_cast<double>(plan.settle_us()), 1.1e6, 0.05e6);  // Between 0.2 s and 2 s.
 }
 

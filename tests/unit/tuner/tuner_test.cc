@@ -31,7 +31,8 @@ class TunerTest : public ::testing::Test {
 
   void start_site(int site, const TunerOptions& options) {
     tuners[site] = std::make_unique<Tuner>(options, site + 1, site_count, states[site], site, now);
-    for (int client = 0; client < 100; ++client) tuners[site]->record_attempt_start(now, 0);
+    tuners[site]->set_cluster_version(cluster_version);
+    for (int client = 0; client < 100; ++client) tuners[site]->record_attempt_start(now, {now});
   }
 
   void run_for(Duration duration) {
@@ -41,9 +42,10 @@ class TunerTest : public ::testing::Test {
         const int commit_count = static_cast<int>(get_commits_per_step(site));
         for (int index = 0; index < 2 * commit_count; ++index) {
           const bool is_timeout = index % 2 == 0 && has_timeouts;
-          tuners[site]->record_attempt_start(now, 0);
+          tuners[site]->record_attempt_start(now, {now});
           tuners[site]->record_attempt_end(
-              now, is_timeout ? AttemptOutcome::lock_timeout : AttemptOutcome::committed, 1);
+              now, {now}, is_timeout ? AttemptOutcome::lock_timeout : AttemptOutcome::committed, 1,
+              10);
         }
       }
       for (int site = 0; site < site_count; ++site) advance_site(site);
@@ -63,7 +65,7 @@ class TunerTest : public ::testing::Test {
 
   // Returns the logarithm of the site's active timeout for five locks, relative to 100 ms.
   double get_level(int site) const {
-    return std::log((to_milliseconds(tuners[site]->get_timeouts(0)[5]) + 50) / 150);
+    return std::log((to_milliseconds(tuners[site]->get_timeouts()[5]) + 50) / 150);
   }
 
   double get_learned_timeout_ms(int site) const {
@@ -94,6 +96,7 @@ class TunerTest : public ::testing::Test {
   };
   bool has_timeouts = true;
   int isolated_site = -1;
+  ClusterVersion cluster_version = latest_cluster_version;
 };
 
 TEST_F(TunerTest, FindsTheOptimumFromEitherSide) {
@@ -103,7 +106,7 @@ TEST_F(TunerTest, FindsTheOptimumFromEitherSide) {
     run_for(120s);
     for (int site = 0; site < site_count; ++site) {
       EXPECT_NEAR(get_learned_timeout_ms(site), 100, 30) << "from " << initial_timeout_ms;
-      const TimeoutTable table = tuners[site]->get_timeouts(0);
+      const TimeoutTable table = tuners[site]->get_timeouts();
       EXPECT_TRUE(std::is_sorted(table.begin() + 1, table.end()));
     }
   }
@@ -122,7 +125,10 @@ TEST_F(TunerTest, SelfishSitesLengthenTheirTimeouts) {
   use_competing_load();
   start_sites({.mode = TunerMode::selfish, .initial_timeout_ms = 100});
   run_for(120s);
-  EXPECT_GT(get_learned_timeout_ms(0), 300);
+  // Each site's gain is mostly its neighbours' changes, so one table alone is a random walk.
+  double product = 1;
+  for (int site = 0; site < site_count; ++site) product *= get_learned_timeout_ms(site);
+  EXPECT_GT(std::pow(product, 1.0 / site_count), 300);
   EXPECT_THAT(get_verdicts(0), ElementsAre("accepted", "rejected"));
 }
 
@@ -145,7 +151,7 @@ TEST_F(TunerTest, NewLeaderContinuesFromTheLoggedTable) {
   run_for(20s);
   EXPECT_GT(tuners[2]->get_trial_rows().rows_size(), 3);
   start_site(2, {.mode = TunerMode::off, .initial_timeout_ms = 7});
-  EXPECT_THAT(tuners[2]->get_timeouts(50), Each(7ms));
+  EXPECT_THAT(tuners[2]->get_timeouts(), Each(7ms));
 }
 
 TEST_F(TunerTest, IsolatedSiteKeepsItsTableAndRejoins) {
@@ -175,8 +181,8 @@ TEST_F(TunerTest, PinSurvivesRestartUntilResumed) {
   run_for(30s);
   start_site(0, {});
   run_for(30s);
-  EXPECT_EQ(tuners[0]->get_timeouts(9)[0], 900ms);
-  EXPECT_EQ(tuners[0]->get_timeouts(9)[9], 7ms);
+  EXPECT_EQ(tuners[0]->get_timeouts()[0], 900ms);
+  EXPECT_EQ(tuners[0]->get_timeouts()[9], 7ms);
   EXPECT_EQ(tuners[0]->get_timeout_rows().rows(0).values(3), "pinned");
   EXPECT_NEAR(get_learned_timeout_ms(1), 100, 30);
   tuners[0]->resume_tuning();
@@ -194,14 +200,11 @@ TEST_F(TunerTest, InvalidPinChangesNothing) {
   EXPECT_EQ(tuners[0]->get_timeout_rows().rows(0).values(3), "cooperative");
 }
 
-TEST_F(TunerTest, BackoffAndAgeingFollowTheTimeoutRate) {
+TEST_F(TunerTest, BackoffFollowsTheTimeoutRate) {
   start_sites({});
   const Duration initial_backoff = tuners[0]->get_retry_backoff();
   run_for(30s);
   EXPECT_GT(tuners[0]->get_retry_backoff(), initial_backoff * 3 / 2);
-  EXPECT_EQ(tuners[0]->get_timeouts(1), tuners[0]->get_timeouts(0));
-  EXPECT_GT(tuners[0]->get_timeouts(8)[5], 2 * tuners[0]->get_timeouts(0)[5]);
-  EXPECT_EQ(tuners[0]->get_timeouts(UINT32_MAX)[5], 5s);
   start_site(0, {.retry_backoff_enabled = false});
   EXPECT_EQ(tuners[0]->get_retry_backoff(), 0ms);
 }
