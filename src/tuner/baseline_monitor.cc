@@ -30,7 +30,7 @@ void BaselineMonitor::record_trial(const TrialReports& reports, Duration duratio
     }
   }
   default_score_age_ += duration;
-  if (space.compute_distance(table, default_table_) < min_baseline_distance) {
+  if (space.compute_distance(table, default_timeouts_ms) < min_baseline_distance) {
     default_score_ = compute_window_score(trial).value;
     default_advantage_.reset();
     default_score_age_ = {};
@@ -64,7 +64,7 @@ std::optional<BaselineMonitor::Baseline> BaselineMonitor::find_due_baseline(
   const auto is_distant = [&](const TimeoutsMs& baseline) {
     return space.compute_distance(table, baseline) >= min_baseline_distance;
   };
-  if (!default_advantage_ && is_distant(default_table_)) {
+  if (!default_advantage_ && is_distant(default_timeouts_ms)) {
     const bool may_be_better =
         last_score_ && default_score_ > last_score_ && default_score_age_ >= min_default_interval;
     if (!default_score_ || may_be_better || default_score_age_ >= max_default_interval) {
@@ -79,7 +79,7 @@ std::optional<BaselineMonitor::Baseline> BaselineMonitor::find_due_baseline(
 }
 
 std::optional<TimeoutsMs> BaselineMonitor::find_table(Baseline baseline) const {
-  if (baseline == Change::DEFAULT_TABLE) return default_table_;
+  if (baseline == Change::DEFAULT_TABLE) return default_timeouts_ms;
   return best_ ? std::optional(best_->table) : std::nullopt;
 }
 

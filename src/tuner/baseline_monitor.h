@@ -18,8 +18,6 @@ class BaselineMonitor {
  public:
   using Baseline = proto::TableChange::Shape;  // DEFAULT_TABLE or BEST_TABLE.
 
-  explicit BaselineMonitor(const TimeoutsMs& default_table) : default_table_(default_table) {}
-
   // Takes a valid trial around `table`, which lasted `duration`.
   void record_trial(const TrialReports& reports, Duration duration, const TimeoutsMs& table,
                     const SearchSpace& space);
@@ -44,7 +42,6 @@ class BaselineMonitor {
     TimeoutsMs first_table{};
   };
 
-  TimeoutsMs default_table_;
   Period period_;
   std::optional<double> last_score_;  // Of the last period since the last comparison.
   std::optional<ScoredTable> best_;

@@ -9,8 +9,6 @@
 
 namespace interlock::tuner {
 
-using TimeoutsMs = std::array<double, timeout_table_size>;
-
 // Moves timeout tables in the coordinates log(timeout + RTT/2). The offset matters because an abort
 // costs a round trip anyway: 1 ms and 10 ms behave alike, and a search in log(timeout) stalls
 // there. Every result is a valid table: within bounds, and never falling from entry 1 on.

@@ -14,8 +14,6 @@ namespace {
 
 using Phase = TrialSchedule::Phase;
 
-// Within 1% of the best table for the main job, and a short search from that of heavier contention.
-constexpr TimeoutsMs default_table = {1000, 150, 150, 170, 200, 230, 270, 310, 350, 400};
 constexpr double min_pinned_timeout_ms = 0.1;
 constexpr double max_pinned_timeout_ms = 25'000;
 constexpr double long_timeout_ms = 800;
@@ -43,7 +41,7 @@ constexpr double min_uncontended_commit_count = 200;
 constexpr std::size_t max_history_size = 256;
 
 TimeoutsMs make_initial_table(const TunerOptions& options) {
-  TimeoutsMs table = default_table;
+  TimeoutsMs table = default_timeouts_ms;
   if (options.initial_timeout_ms) table.fill(*options.initial_timeout_ms);
   return table;
 }
@@ -79,7 +77,6 @@ Tuner::Tuner(const TunerOptions& options, SiteId site, SiteId site_count,
       table_(make_initial_table(options)),
       is_pinned_(state.is_pinned()),
       last_applied_trial_(state.last_applied_trial()),
-      baselines_(default_table),
       schedule_(site, site_count, last_applied_trial_, now) {
   // With the tuner off, the setting takes precedence over what was learned before.
   if (!state.timeouts_ms().empty() && (is_pinned_ || options.mode != TunerMode::off)) {
@@ -256,6 +253,7 @@ void Tuner::start_trial(TimePoint now, const proto::TrialPlan& plan) {
       search_.adopt_direction(trial_->change, plan.previous_winning_distance());
     }
   }
+  if (trial_) trial_->is_applied = has_contention();
   update_active_table();
 }
 
@@ -264,7 +262,7 @@ void Tuner::report_windows(proto::TrialReport report) {
   // joined the others first learns from their plans how far the search has come.
   report.set_can_propose(is_learning() && has_contention() &&
                          applied_trial_count_ >= min_applied_trial_count);
-  report.set_is_joint(trial_ && trial_->is_joint);
+  report.set_is_joint(trial_ && trial_->is_joint && trial_->is_applied);
   report.set_rounds_per_commit(profile_.get_rounds_per_commit());
   report.set_last_applied_trial(last_applied_trial_);
   if (is_cooperating()) report.mutable_timeouts_ms()->Add(table_.begin(), table_.end());
@@ -299,12 +297,12 @@ void Tuner::learn_from_trial() {
     trial.verdict = "discarded";
     return;
   }
-  // Other sites' contention says nothing about the table of a site whose waits never time out.
-  if (!has_contention() || trial.score.total.noise == 0) {
+  if (!trial.is_applied || trial.score.total.noise == 0) {
     trial.verdict = "no effect";
     search_ = {};
     const TimeoutsMs initial_table = make_initial_table(options_);
-    if (ReportTotals(schedule_.get_reports().at(site_)).commits >= min_uncontended_commit_count &&
+    if (!has_contention() &&
+        ReportTotals(schedule_.get_reports().at(site_)).commits >= min_uncontended_commit_count &&
         get_search_space().compute_distance(table_, initial_table) > 0.01) {
       table_ =
           get_search_space().approach_median(table_, {&initial_table, 1}, default_table_weight);
@@ -361,7 +359,7 @@ void Tuner::take_step(const TrialRecord& trial, Gain gain) {
     table_ = space.apply_change(table_, make_level_change(disadvantage), disadvantage_weight);
   }
   if (is_contention_light_) {
-    table_ = space.approach_median(table_, {&default_table, 1}, default_table_weight);
+    table_ = space.approach_median(table_, {&default_timeouts_ms, 1}, default_table_weight);
   }
   window_length_factor_ = std::pow(window_length_factor_, window_length_decay);
 }
@@ -390,7 +388,7 @@ void Tuner::catch_up_with_peers() {
 void Tuner::replace_table(const TimeoutsMs& table) {
   table_ = table;
   search_ = {};
-  baselines_ = BaselineMonitor(default_table);
+  baselines_ = {};
   trial_.reset();
   schedule_.invalidate_trial();
   is_state_dirty_ = true;
@@ -400,7 +398,7 @@ void Tuner::replace_table(const TimeoutsMs& table) {
 void Tuner::update_active_table() {
   TimeoutsMs table = table_;
   const Phase phase = schedule_.get_phase();
-  if (trial_ && phase != Phase::collecting_reports) {
+  if (trial_ && phase != Phase::collecting_reports && trial_->is_applied) {
     const double sign =
         phase == Phase::settling_opposite || phase == Phase::measuring_opposite ? -1 : 1;
     if (!trial_->baseline) {

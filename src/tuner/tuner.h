@@ -96,6 +96,8 @@ class Tuner {
     proto::TableChange change;
     bool is_joint = false;
     std::optional<TimeoutsMs> baseline;  // Set in a comparison.
+    // Other sites' contention says nothing about the table of a site whose waits do not time out.
+    bool is_applied = false;
     TrialScore score;
     std::string_view verdict;
   };

@@ -78,6 +78,7 @@ def test_learned_table_survives_a_restart(create_cluster):
         try:
             wait_until(lambda: cluster.execute(
                 "SELECT DISTINCT site FROM interlock_trials WHERE kind = 'joint' "
+                "AND change NOT LIKE 'return%' "
                 "AND verdict NOT IN ('discarded', 'no effect') ORDER BY 1") == [(1,), (2,)] or None,
                 timeout_seconds=120)
         finally:

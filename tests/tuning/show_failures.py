@@ -42,11 +42,9 @@ def smooth_series(series: list[float]) -> list[float]:
 
 def print_figures(label: str, run: Run) -> None:
     total, first = run.summary["commits/s"], run.summary["site1"]
-    waiters, deadlocked = (statistics.mean(run.get_series(column)[-30:])
-                           for column in ("waiters", "deadlocked"))
+    waiters = statistics.mean(run.get_series("waiters")[-30:])
     print(f"  {label:22} {total:9.0f} {first:6.0f} {(total - first) / 7:10.0f} "
-          f"{run.summary['aborts/commit']:13.1f} {run.summary['p99']:7.0f} {waiters:7.0f} "
-          f"{deadlocked:10.0f}")
+          f"{run.summary['aborts/commit']:13.1f} {run.summary['p99']:7.0f} {waiters:7.0f}")
 
 
 def draw_run(column: list[Axes], label: str, colour: str, run: Run) -> None:
@@ -66,7 +64,7 @@ def main() -> None:
 
     figure = Figure(figsize=(13, 9), layout="constrained")
     grid = figure.subplots(4, len(FAILURES), sharex="col")
-    print(f"  {'':22} commits/s site 1 each other aborts/commit  p99 ms waiters in a cycle")
+    print(f"  {'':22} commits/s site 1 each other aborts/commit  p99 ms waiters")
     for column, (title, lines) in zip(grid.T, FAILURES.items()):
         print(title)
         for label, colour, settings in lines:

@@ -36,12 +36,14 @@ class Run:
 def add_simulator_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--program", type=Path, default=REPOSITORY / "build/simulate_tuning")
     parser.add_argument("--jobs", type=int, default=8, help="scenarios to run at once")
+    parser.add_argument("--scale", type=float, default=1,
+                        help="multiplies clients and rows; a smaller run is cheaper and noisier")
 
 
 def run_scenarios(scenarios: list[str], options: argparse.Namespace) -> list[Run]:
     def run_scenario(settings: str) -> Run:
         *rows, summary = subprocess.run(
-            [options.program, "--series", *settings.split()],
+            [options.program, "--series", f"scale={options.scale}", *settings.split()],
             check=True, stdout=subprocess.PIPE, text=True).stdout.splitlines()
         figures = re.findall(r"([\w/]+)=([\d.]+)", summary)
         return Run({name: float(value) for name, value in figures}, list(csv.DictReader(rows)))

@@ -61,6 +61,14 @@ TEST(TrialScoreTest, SlowerSiteWeighsMoreOnlyAmongSimilarSites) {
   EXPECT_NEAR(get_neighbour_weight(make_report(100, 0, 4)), 1, 1e-9);
 }
 
+TEST(TrialScoreTest, WindowInWhichUnfinishedTransactionsAgeScoresLess) {
+  proto::TrialReport report = make_report(500, 100);
+  report.mutable_with_opposite()->set_latency_seconds(100);
+  // The same commits, but 20 of the 100 clients spent the window on one transaction each.
+  report.mutable_with_change()->set_latency_seconds(80);
+  EXPECT_NEAR(compute_score({{1, report}}, 1).total.value, -0.2, 1e-9);
+}
+
 TEST(LoadProfileTest, SettlingTimeCountsSlowSitesByTheirClients) {
   proto::TrialPlan plan;
   plan.set_measure_us(1'000'000);

@@ -41,7 +41,7 @@ class TunerTest : public ::testing::Test {
       for (int site = 0; site < site_count; ++site) {
         const int commit_count = static_cast<int>(get_commits_per_step(site));
         for (int index = 0; index < 2 * commit_count; ++index) {
-          const bool is_timeout = index % 2 == 0 && has_timeouts;
+          const bool is_timeout = index % 2 == 0 && site < contended_site_count;
           tuners[site]->record_attempt_start(now, {now});
           tuners[site]->record_attempt_end(
               now, {now}, is_timeout ? AttemptOutcome::lock_timeout : AttemptOutcome::committed, 1,
@@ -94,7 +94,7 @@ class TunerTest : public ::testing::Test {
   std::function<double(int)> get_commits_per_step = [this](int site) {
     return 100 / (1 + std::pow(get_level(site), 2));
   };
-  bool has_timeouts = true;
+  int contended_site_count = site_count;  // The others have no timeouts.
   int isolated_site = -1;
   ClusterVersion cluster_version = latest_cluster_version;
 };
@@ -129,17 +129,67 @@ TEST_F(TunerTest, SelfishSitesLengthenTheirTimeouts) {
   double product = 1;
   for (int site = 0; site < site_count; ++site) product *= get_learned_timeout_ms(site);
   EXPECT_GT(std::pow(product, 1.0 / site_count), 300);
-  EXPECT_THAT(get_verdicts(0), ElementsAre("accepted", "rejected"));
+  EXPECT_THAT(get_verdicts(0), ElementsAre("accepted", "no effect", "rejected"));
 }
 
 TEST_F(TunerTest, TableStaysWithoutTimeoutsOrLoad) {
-  has_timeouts = false;
+  contended_site_count = 0;
   start_sites({.initial_timeout_ms = 20});
   run_for(60s);
   get_commits_per_step = [](int) { return 0; };
   run_for(1h);
   EXPECT_EQ(get_learned_timeout_ms(0), 20);
   EXPECT_THAT(get_verdicts(0), ElementsAre("no effect"));
+}
+
+TEST_F(TunerTest, LearnsTheFirstEntry) {
+  get_commits_per_step = [this](int site) {
+    const double first_timeout_ms = to_milliseconds(tuners[site]->get_timeouts()[0]);
+    return 100 / (1 + std::pow(std::log(first_timeout_ms / 150) / 3, 2));
+  };
+  start_sites({});
+  run_for(200s);
+  EXPECT_NEAR(std::stod(tuners[0]->get_timeout_rows().rows(0).values(2)), 150, 100);
+}
+
+TEST_F(TunerTest, ContentionAtOneSiteLeavesTheOtherTables) {
+  contended_site_count = 1;
+  get_commits_per_step = [this](int site) {
+    return site == 0 ? 200 * std::exp(-0.3 * get_level(site)) : 50;
+  };
+  start_sites({});
+  run_for(120s);
+  EXPECT_LT(get_learned_timeout_ms(0), 20);
+  for (int site = 1; site < site_count; ++site) {
+    EXPECT_EQ(tuners[site]->get_timeouts()[5], from_milliseconds(default_timeouts_ms[5]));
+    EXPECT_EQ(get_learned_timeout_ms(site), default_timeouts_ms[5]);
+  }
+}
+
+// Every small change towards shorter timeouts gains, but the default table is far better.
+TEST_F(TunerTest, ReturnsFromALocalOptimumToTheDefaultTable) {
+  get_commits_per_step = [this](int site) {
+    const double timeout_ms = to_milliseconds(tuners[site]->get_timeouts()[5]);
+    return timeout_ms > 0.6 * default_timeouts_ms[5] ? 200 : 100 - timeout_ms / 4;
+  };
+  for (proto::TunerState& state : states) state.add_timeouts_ms(1);
+  start_sites({});
+  run_for(40s);
+  EXPECT_GT(get_learned_timeout_ms(0), 0.6 * default_timeouts_ms[5]);
+}
+
+TEST_F(TunerTest, KeepsItsStoredTableUntilEveryNodeIsUpgraded) {
+  cluster_version = ClusterVersion::v0_2;
+  for (proto::TunerState& state : states) state.add_timeouts_ms(7);
+  start_sites({});
+  cluster_version = latest_cluster_version;
+  for (int site = 1; site < site_count; ++site) start_site(site, {});
+  run_for(60s);
+  EXPECT_THAT(tuners[0]->get_timeouts(), Each(7ms));
+  EXPECT_THAT(get_verdicts(1), Not(Contains("discarded")));  // It still reports its counts.
+  tuners[0]->set_cluster_version(latest_cluster_version);
+  run_for(30s);
+  EXPECT_NEAR(get_learned_timeout_ms(0), 100, 50);
 }
 
 TEST_F(TunerTest, NewLeaderContinuesFromTheLoggedTable) {
@@ -189,7 +239,7 @@ TEST_F(TunerTest, PinSurvivesRestartUntilResumed) {
   run_for(60s);
   EXPECT_GT(get_learned_timeout_ms(0), 20);
   tuners[0]->reset_timeouts();
-  EXPECT_EQ(get_learned_timeout_ms(0), 230);
+  EXPECT_EQ(get_learned_timeout_ms(0), default_timeouts_ms[5]);
 }
 
 TEST_F(TunerTest, InvalidPinChangesNothing) {
