@@ -117,6 +117,10 @@ void GatewayThread::cancel_request(pgwire::CancelKey key) {
   loop_.post([this, key] { server_->cancel_request(key); });
 }
 
+void GatewayThread::set_isolated(bool is_isolated) {
+  loop_.post([this, is_isolated] { gateway_.set_isolated(is_isolated); });
+}
+
 void GatewayThread::shut_down_clients() {
   loop_.post([this] {
     for (const auto& [id, client] : clients_) client->shut_down();

@@ -38,6 +38,7 @@ class GatewayThread final : private pgwire::ServerEnvironment {
   // Thread-safe.
   void cancel_request(pgwire::CancelKey key);
   // Closes each connection as soon as it is outside a transaction.
+  void set_isolated(bool is_isolated);
   void shut_down_clients();
 
   // Counts sockets, also those that are being refused or closed.

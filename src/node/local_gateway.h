@@ -19,6 +19,7 @@ class LocalGateway final : private txn::GatewayEnvironment {
   kv::TransactionService& get_service() { return *gateway_; }
   std::uint32_t get_index() const { return index_; }
 
+  void set_isolated(bool is_isolated) { gateway_->set_isolated(is_isolated); }
   void run_timers(TimePoint now);
   // Hands the turn's requests to the replica thread, and returns the next deadline.
   TimePoint flush_requests();

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <utility>
+
 #include "node/logging.h"
 #include "node/maintenance_service.h"
 #include "node/monitor/monitor.h"
@@ -25,6 +27,7 @@ namespace {
 // Includes the time to report the outcome of a transaction that is canceled at its timeout.
 constexpr Duration client_drain_timeout = pgwire::transaction_shutdown_timeout + 1s;
 constexpr Duration client_drain_poll_interval = 10ms;
+constexpr Duration isolation_poll_interval = 50ms;
 
 // The main thread. It owns the other threads, accepts clients, serves HTTP and orders the stop.
 class Node {
@@ -64,7 +67,12 @@ class Node {
 
   TimePoint finish_turn() {
     const TimePoint now = net::read_clock();
-    const TimePoint deadline = std::min(monitor_.finish_turn(now), maintenance_.finish_turn(now));
+    const bool is_isolated = replica_.get_report().status.is_isolated;
+    if (std::exchange(is_isolated_, is_isolated) != is_isolated)
+      sql_server_.set_isolated(is_isolated);
+    const TimePoint deadline =
+        std::min(std::min(monitor_.finish_turn(now), maintenance_.finish_turn(now)),
+                 now + isolation_poll_interval);
     if (phase_ != Phase::draining_clients) return deadline;
     if (now >= drain_deadline_ || sql_server_.get_counters().open_connections == 0) {
       phase_ = Phase::stopping_replica;
@@ -81,6 +89,7 @@ class Node {
   MaintenanceService maintenance_;
   Phase phase_ = Phase::running;
   TimePoint drain_deadline_;
+  bool is_isolated_ = false;
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/serialization.h"
 #include "sql/execute/operation_executor.h"
 #include "storage/log/segmented_log_store.h"
 #include "storage/rows/rocksdb_row_store.h"
@@ -11,6 +12,9 @@ namespace {
 
 // They mostly wait for the disk, so the count does not follow the cores.
 constexpr std::size_t prefetch_thread_count = 8;
+constexpr std::size_t serialization_thread_count = 4;
+constexpr auto control_stream = static_cast<std::uint8_t>(site::StreamKind::control);
+constexpr auto bulk_stream = static_cast<std::uint8_t>(site::StreamKind::bulk);
 
 net::PeerNetworkOptions make_network_options(const NodeOptions& options, const Settings& settings) {
   const NodeConfig& self = options.config.get_node(options.address);
@@ -32,6 +36,7 @@ site::ReplicaOptions make_replica_options(const NodeOptions& options, const Sett
   site::ReplicaOptions result{.address = options.address,
                               .raft = settings.raft,
                               .tuner = settings.tuner,
+                              .worker_thread_count = settings.worker_thread_count,
                               .seed = generate_seed()};
   result.raft.force_recovery = options.is_recovery_forced;
   for (const SiteConfig& site : options.config.sites) {
@@ -59,7 +64,8 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
                                          make_post_function(loop_))),
       executor_(sql::create_operation_executor()),
       workers_(settings.worker_thread_count),
-      prefetch_workers_(prefetch_thread_count) {
+      prefetch_workers_(prefetch_thread_count),
+      serialization_workers_(serialization_thread_count) {
   replica_ = site::create_replica(make_replica_options(options, settings), *log_store_, *row_store_,
                                   *executor_, *this);
 }
@@ -105,8 +111,19 @@ ReplicaReport ReplicaThread::get_report() const {
 }
 
 void ReplicaThread::send_message(NodeAddress destination, site::StreamKind stream_kind,
-                                 const proto::PeerMessage& message) {
-  network_.send_message(destination, static_cast<std::uint8_t>(stream_kind), message);
+                                 proto::PeerMessage message) {
+  if (stream_kind == site::StreamKind::control)
+    return network_.send_message(destination, control_stream, message);
+  network_.queue_message(destination, bulk_stream,
+                         std::make_unique<proto::PeerMessage>(std::move(message)));
+}
+
+std::size_t ReplicaThread::get_bulk_backlog_bytes(NodeAddress destination) const {
+  return network_.get_backlog_byte_count(destination, bulk_stream);
+}
+
+LinkCounters ReplicaThread::read_link_counters(NodeAddress destination) {
+  return network_.read_link_counters(destination, control_stream);
 }
 
 void ReplicaThread::send_gateway_reply(proto::GatewayReply reply) {
@@ -116,10 +133,14 @@ void ReplicaThread::send_gateway_reply(proto::GatewayReply reply) {
   channel.push_message(std::move(reply));
 }
 
+WorkerPool& ReplicaThread::get_pool(txn::WorkKind kind) {
+  if (kind == txn::WorkKind::prefetch) return prefetch_workers_;
+  return kind == txn::WorkKind::serialization ? serialization_workers_ : workers_;
+}
+
 void ReplicaThread::run_in_background(txn::WorkKind kind, std::function<void()> work,
                                       std::function<void()> on_done) {
-  WorkerPool& pool = kind == txn::WorkKind::prefetch ? prefetch_workers_ : workers_;
-  pool.add_task([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
+  get_pool(kind).add_task([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
     work();
     // What `work` captured is destroyed on the replica thread too.
     loop_.post([work = std::move(work), on_done = std::move(on_done)] { on_done(); });
@@ -130,12 +151,12 @@ void ReplicaThread::log_event(std::string_view message) { spdlog::info("{}", mes
 
 void ReplicaThread::receive_message(NodeAddress source, std::string_view payload) {
   proto::PeerMessage message;
-  if (!message.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+  if (!parse_message(payload, message)) {
     spdlog::error("dropped a malformed message of {} bytes from site {} node {}", payload.size(),
                   source.site, source.node);
     return;
   }
-  pacer_.record_event(source.site != address_.site);
+  if (!message.has_node_report()) pacer_.record_event(source.site != address_.site);
   replica_->receive_message(source, std::move(message));
 }
 
@@ -143,6 +164,7 @@ TimePoint ReplicaThread::finish_turn() {
   replica_->process_pending_work();
   workers_.start_tasks();
   prefetch_workers_.start_tasks();
+  serialization_workers_.start_tasks();
   for (auto& channel : reply_channels_) channel.flush_messages();
   const TimePoint now = get_time();
   const TimePoint network_deadline = network_.run_timers(now);

@@ -48,13 +48,16 @@ class ReplicaThread final : private site::ReplicaEnvironment {
  private:
   TimePoint get_time() const override { return net::read_clock(); }
   void send_message(NodeAddress destination, site::StreamKind stream_kind,
-                    const proto::PeerMessage& message) override;
+                    proto::PeerMessage message) override;
+  std::size_t get_bulk_backlog_bytes(NodeAddress destination) const override;
+  LinkCounters read_link_counters(NodeAddress destination) override;
   void send_gateway_reply(proto::GatewayReply reply) override;
   void run_in_background(txn::WorkKind kind, std::function<void()> work,
                          std::function<void()> on_done) override;
   void log_event(std::string_view message) override;
 
   void receive_message(NodeAddress source, std::string_view payload);
+  WorkerPool& get_pool(txn::WorkKind kind);
   TimePoint finish_turn();
 
   const NodeAddress address_;
@@ -70,6 +73,7 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   std::unique_ptr<site::Replica> replica_;
   WorkerPool workers_;  // Destroyed before the replica, whose state its work may use.
   WorkerPool prefetch_workers_;
+  WorkerPool serialization_workers_;
   std::jthread thread_;
 
   mutable std::mutex report_mutex_;

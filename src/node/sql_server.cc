@@ -51,6 +51,10 @@ void SqlServer::shut_down_clients() {
   for (const auto& thread : threads_) thread->shut_down_clients();
 }
 
+void SqlServer::set_isolated(bool is_isolated) {
+  for (const auto& thread : threads_) thread->set_isolated(is_isolated);
+}
+
 void SqlServer::stop() {
   for (const auto& thread : threads_) thread->stop();
 }

@@ -29,6 +29,8 @@ class SqlServer {
   void start();
   // Closes the port, and each connection as soon as it is outside a transaction.
   void shut_down_clients();
+  // See pgwire::Server::set_isolated().
+  void set_isolated(bool is_isolated);
   // Ends the gateway threads and waits for them.
   void stop();
 

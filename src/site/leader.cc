@@ -16,6 +16,7 @@ namespace {
 // that the clock jumps in a failover.
 constexpr Duration min_clock_bound_lead = 2500ms;
 constexpr Duration max_clock_bound_lead = 3s;
+constexpr std::size_t max_bulk_backlog_bytes = std::size_t{128} << 20;
 
 }  // namespace
 
@@ -38,6 +39,7 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
                     }));
               },
           .max_worker_operation_count = 2 * resources.options.worker_thread_count,
+          .is_congested = std::bind_front(&Leader::is_congested, this),
           .random = Random(seed),
           .outbox = txn::Outbox(resources.failure_detector.get_site_count()),
           .round_trip_times =
@@ -58,8 +60,7 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
     log_.activate_cluster_version(resources.options.supported_version);
   context_.clock.start_at(resources.state.get_clock_bound() + 1, context_.now);
   renew_clock_bound();
-  for (const TransactionId id : resources.state.list_prepared_ids())
-    participant_.restore_prepared(id);
+  participant_.restore_prepared(resources.state.list_prepared_ids());
   for (const auto& [id, prepared_sites] : resources.state.get_unacknowledged_commits()) {
     delivery_.deliver_commit(id, prepared_sites);
   }
@@ -254,7 +255,21 @@ void Leader::sweep_timeouts() {
   delivery_.sweep_timeouts();
   participant_.sweep_timeouts();
   backup_.sweep_timeouts();
-  if (coordinator_.needs_new_term()) resources_.raft_log.transfer_leadership();
+  if (coordinator_.needs_new_term()) resources_.raft_log.end_term();
+}
+
+void Leader::abort_node_transactions(NodeId node) {
+  coordinator_.forget_gateways(node);
+  next_sweep_time_ = context_.now;
+}
+
+// Results travel to the leader of another site, and to any node of this one.
+bool Leader::is_congested(SiteId home_site) const {
+  for (NodeId node = 1; node <= resources_.options.node_counts[home_site - 1]; ++node) {
+    if (resources_.environment.get_bulk_backlog_bytes({home_site, node}) > max_bulk_backlog_bytes)
+      return true;
+  }
+  return false;
 }
 
 // Any change starts a sweep, which acts on it and tells the other site.
@@ -296,6 +311,7 @@ void Leader::send_heartbeat(SiteId site) {
   proto::SiteMessage message;
   message.mutable_heartbeat()->set_heard_sites(
       context_.failure_detector.get_heard_sites(context_.now));
+  message.mutable_heartbeat()->set_heard_nodes(resources_.node_monitor.get_heard_nodes(site));
   message.mutable_heartbeat()->set_site_supported_version(
       to_integer(resources_.supported_versions.get_site_version()));
   context_.round_trip_times.stamp_heartbeat(site, context_.now, *message.mutable_heartbeat());
@@ -324,7 +340,7 @@ void Leader::send_to_node(NodeAddress destination, StreamKind stream_kind,
   proto::PeerMessage envelope;
   *envelope.mutable_site() = std::move(message);
   envelope.set_supported_version(to_integer(resources_.options.supported_version));
-  resources_.environment.send_message(destination, stream_kind, envelope);
+  resources_.environment.send_message(destination, stream_kind, std::move(envelope));
 }
 
 void Leader::stamp_message(SiteId destination, proto::SiteMessage& message) const {

@@ -8,6 +8,7 @@
 #include "raft/replicated_log.h"
 #include "site/backup_source.h"
 #include "site/leader_log.h"
+#include "site/node_monitor.h"
 #include "site/replica.h"
 #include "site/replicated_state.h"
 #include "site/site_call_handler.h"
@@ -29,6 +30,7 @@ struct LeaderResources {
   kv::RowStore& row_store;
   kv::OperationExecutor& executor;
   txn::FailureDetector& failure_detector;
+  const NodeMonitor& node_monitor;
   const SupportedVersions& supported_versions;
   txn::GatewaySender send_to_gateway;
 };
@@ -52,6 +54,8 @@ class Leader {
 
   ClusterVersion get_cluster_version() const { return log_.get_cluster_version(); }
 
+  // Aborts the transactions of the clients of `node`, except those that are committing.
+  void abort_node_transactions(NodeId node);
   // Interrupts the operations on worker threads. Only destruction may follow.
   void cancel_operations() { participant_.cancel_operations(); }
   void stop_admission(TimePoint deadline) { coordinator_.stop_admission(deadline); }
@@ -66,6 +70,7 @@ class Leader {
   void receive_inquiry(SiteId source, const proto::Inquiry& inquiry);
   void receive_call(SiteId source, const proto::RemoteCall& call);
   void sweep_timeouts();
+  bool is_congested(SiteId home_site) const;
   void update_site_health();
   void advance_tuner();
   void send_heartbeat(SiteId site);

@@ -47,11 +47,28 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
             {[this](NodeId node, proto::RaftMessage message, bool is_bulk) {
                proto::PeerMessage envelope;
                *envelope.mutable_raft() = std::move(message);
-               send_within_site(node, is_bulk ? StreamKind::bulk : StreamKind::control, envelope);
+               send_within_site(node, is_bulk ? StreamKind::bulk : StreamKind::control,
+                                std::move(envelope));
              },
-             [this](std::string_view message) { environment_.log_event(message); }})) {}
+             [this](std::string_view message) { environment_.log_event(message); }})),
+        node_monitor_(
+            options.address, options.node_counts, static_cast<std::uint32_t>(random_.draw_bits()),
+            failure_detector_,
+            {.send_report = std::bind_front(&ReplicaImpl::send_node_report, this),
+             .read_link_counters =
+                 std::bind_front(&ReplicaEnvironment::read_link_counters, &environment),
+             .get_sync_duration = std::bind_front(&raft::LogStore::get_sync_duration, &log_store),
+             .on_node_lost =
+                 [this](NodeId node) {
+                   if (leader_) leader_->abort_node_transactions(node);
+                 },
+             .transfer_leadership = std::bind_front(&ReplicaImpl::transfer_leadership, this)}) {}
 
   void receive_message(NodeAddress source, proto::PeerMessage message) override {
+    node_monitor_.record_message(source);
+    if (message.has_node_report()) {
+      return node_monitor_.receive_report(source, std::move(*message.mutable_node_report()));
+    }
     const ClusterVersion supported_version = decode_cluster_version(message.supported_version());
     if (source.site != options_.address.site) {
       if (message.has_site())
@@ -75,10 +92,11 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     const StreamKind stream_kind = choose_stream_kind(txn::estimate_size(request.round()));
     proto::PeerMessage envelope;
     *envelope.mutable_gateway_request() = std::move(request);
-    send_within_site(leader_node_, stream_kind, envelope);
+    send_within_site(leader_node_, stream_kind, std::move(envelope));
   }
 
   void process_pending_work() override {
+    update_node_monitor();
     if (leader_) leader_->run_pending_work();
     raft_log_->process_pending_work(environment_.get_time());
     if (leader_) {
@@ -89,8 +107,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   }
 
   TimePoint get_next_deadline() const override {
-    return std::min(raft_log_->get_next_deadline(),
-                    leader_ ? leader_->get_next_deadline() : TimePoint::max());
+    return std::min({raft_log_->get_next_deadline(), node_monitor_.get_next_deadline(),
+                     leader_ ? leader_->get_next_deadline() : TimePoint::max()});
   }
 
   void set_log_batch_interval(Duration interval) override {
@@ -107,7 +125,9 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     const raft::Status status = raft_log_->get_status();
     const bool has_leader =
         status.leader == options_.address.node ? leader_ != nullptr : status.leader != 0;
-    return {status, has_leader && !status.is_recovering, state_.get_cluster_version()};
+    const bool is_isolated = node_monitor_.is_isolated();
+    return {status, has_leader && !status.is_recovering && !is_isolated,
+            state_.get_cluster_version(), is_isolated};
   }
 
  private:
@@ -138,6 +158,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                                     row_store_,
                                     executor_,
                                     failure_detector_,
+                                    node_monitor_,
                                     supported_versions_,
                                     std::bind_front(&ReplicaImpl::send_to_gateway, this)};
     leader_ = std::make_unique<Leader>(resources, term, random_.draw_bits());
@@ -171,7 +192,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   void receive_site_message(NodeAddress source, ClusterVersion supported_version,
                             proto::SiteMessage message) {
     using Sender = txn::FailureDetector::Sender;
-    if (source.site < 1 || source.site > failure_detector_.get_site_count()) return;
+
     // Either side would ignore fields that the other relies on, so the sites stay disconnected.
     if (supported_version <
             (leader_ ? leader_->get_cluster_version() : state_.get_cluster_version()) ||
@@ -182,6 +203,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
         failure_detector_.record_message(source, message, environment_.get_time());
     if (sender == Sender::deposed_leader) return;
     if (message.has_heartbeat()) {
+      node_monitor_.receive_heartbeat(source.site, message.heartbeat());
       supported_versions_.record_site_version(
           source.site, decode_cluster_version(message.heartbeat().site_supported_version()));
     }
@@ -234,7 +256,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
         reply.has_call() ? reply.ByteSizeLong() : txn::estimate_size(reply.round().results()));
     proto::PeerMessage envelope;
     *envelope.mutable_gateway_reply() = std::move(reply);
-    send_within_site(gateway.node(), stream_kind, envelope);
+    send_within_site(gateway.node(), stream_kind, std::move(envelope));
   }
 
   // Drops the replies for gateways from before a restart, which a log replay produces.
@@ -245,9 +267,31 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     }
   }
 
-  void send_within_site(NodeId node, StreamKind stream_kind, proto::PeerMessage& message) {
+  void send_within_site(NodeId node, StreamKind stream_kind, proto::PeerMessage message) {
     message.set_supported_version(to_integer(options_.supported_version));
-    environment_.send_message({options_.address.site, node}, stream_kind, message);
+    environment_.send_message({options_.address.site, node}, stream_kind, std::move(message));
+  }
+
+  void update_node_monitor() {
+    const bool was_isolated = node_monitor_.is_isolated();
+    node_monitor_.advance_time(environment_.get_time(), raft_log_->get_status());
+    if (node_monitor_.is_isolated() == was_isolated) return;
+    environment_.log_event(
+        was_isolated ? "accepting clients again"
+                     : "disconnecting clients: this node cannot reach the leader of its site");
+  }
+
+  void send_node_report(NodeAddress destination, const proto::NodeReport& report) {
+    proto::PeerMessage envelope;
+    *envelope.mutable_node_report() = report;
+    environment_.send_message(destination, StreamKind::control, std::move(envelope));
+  }
+
+  bool transfer_leadership(const Successor& successor) {
+    if (!raft_log_->transfer_leadership_to(successor.node)) return false;
+    environment_.log_event(
+        fmt::format("handing leadership to node={}: {}", successor.node, successor.reason));
+    return true;
   }
 
   void continue_stop() {
@@ -272,6 +316,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   SupportedVersions supported_versions_;
   absl::btree_set<NodeAddress> incompatible_nodes_;  // Each is reported once.
   const std::unique_ptr<raft::ReplicatedLog> raft_log_;
+  NodeMonitor node_monitor_;
   std::unique_ptr<Leader> leader_;
   NodeId leader_node_ = 0;
   std::vector<proto::GatewayRequest> early_requests_;  // From the election until leader_ exists.

@@ -9,6 +9,7 @@
 
 #include "base/cluster_version.h"
 #include "base/ids.h"
+#include "base/link_counters.h"
 #include "base/time.h"
 #include "kv/operation_executor.h"
 #include "kv/row_store.h"
@@ -41,7 +42,11 @@ class ReplicaEnvironment {
   virtual TimePoint get_time() const = 0;
   // Best effort: the message may be lost, delayed, reordered or repeated.
   virtual void send_message(NodeAddress destination, StreamKind stream_kind,
-                            const proto::PeerMessage& message) = 0;
+                            proto::PeerMessage message) = 0;
+  // Returns the size of the bulk messages that wait to be sent to `destination`.
+  virtual std::size_t get_bulk_backlog_bytes(NodeAddress destination) const = 0;
+  // For the control stream to `destination`.
+  virtual LinkCounters read_link_counters(NodeAddress destination) = 0;
   // Queues `reply` for the gateway of this node that reply.gateway_index() names.
   virtual void send_gateway_reply(proto::GatewayReply reply) = 0;
   // Runs `work` on a worker thread, then `on_done` on the replica thread.
@@ -55,6 +60,8 @@ struct ReplicaStatus {
   raft::Status raft;
   bool is_serving = false;  // The site has a known leader and this node has caught up.
   ClusterVersion cluster_version = ClusterVersion::v0_2;
+  // It cannot reach its site's leader, and other nodes presumably can. Its clients should go there.
+  bool is_isolated = false;
 };
 
 // One node's share of a site: Raft, the state machine and, while it leads, the coordinator, the

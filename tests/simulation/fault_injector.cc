@@ -129,7 +129,34 @@ void FaultInjector::inject_fault(FaultKind kind, Node& node, SiteId other_site) 
     case FaultKind::slow_disk:
       record_node_fault("slow disk", node, duration + 3s);
       for (Node* member : random.draw_chance(0.5) ? site_nodes : std::vector{&node}) {
-        member->machine.slow_disk_end_time = context_.get_time() + duration;
+        member->machine.slow_down_disk(20ms, 1500ms, context_.get_time() + duration);
+      }
+      return;
+    case FaultKind::throttle_disk: {
+      record_node_fault("throttle disk", node, duration + 1s);
+      const Duration latency = context_.draw_duration(10ms, 300ms);
+      return node.machine.slow_down_disk(latency, latency, context_.get_time() + duration);
+    }
+    case FaultKind::cut_node_from_other_sites:
+      record_node_fault("cut node from other sites", node, duration);
+      for (SiteId peer = 1; peer <= scenario_.get_site_count(); ++peer) {
+        if (peer != site) cut_links({&node}, cluster_.get_site_nodes(peer), duration);
+      }
+      return;
+    case FaultKind::cut_leader_link: {
+      Node* leader = cluster_.find_leader(site);
+      Node* other_leader = cluster_.find_leader(other_site);
+      if (leader == nullptr || other_leader == nullptr) return;
+      // Either leader may hand over.
+      for (const Node* affected : {leader, other_leader})
+        record_node_fault("cut link between leaders", *affected, duration);
+      return cut_links({leader}, {other_leader}, duration);
+    }
+    case FaultKind::lose_node_packets:
+      record_node_fault("lose packets of node", node, duration + 1s);
+      for (SiteId peer = 1; peer <= scenario_.get_site_count(); ++peer) {
+        add_link_faults({&node}, cluster_.get_site_nodes(peer), {.retransmission_probability = 0.1},
+                        /*is_one_way=*/false, duration);
       }
       return;
     case FaultKind::jump_clock:

@@ -57,6 +57,14 @@ struct Machine {
   Clock clock;
   Disk disk;
   TimePoint slow_disk_end_time;
+  Duration min_slow_disk_latency{};
+  Duration max_slow_disk_latency{};
+
+  void slow_down_disk(Duration min_latency, Duration max_latency, TimePoint end_time) {
+    min_slow_disk_latency = min_latency;
+    max_slow_disk_latency = max_latency;
+    slow_disk_end_time = end_time;
+  }
 };
 
 }  // namespace interlock::simulation

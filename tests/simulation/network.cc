@@ -8,6 +8,7 @@ namespace interlock::simulation {
 namespace {
 
 constexpr Duration site_latency = 100us;
+constexpr Duration min_retransmission_timeout = 200ms;
 
 }  // namespace
 
@@ -39,7 +40,13 @@ void Network::send_message(Link link, site::StreamKind stream_kind,
 
   const Duration latency = state.latency + Duration(random.draw_below(site_latency.count()));
   TimePoint arrival_time = now + latency;
+  ++state.counters.sent_segment_count;
   for (const auto& [fault, end_time] : state.faults) {
+    if (fault.retransmission_probability > 0 &&
+        random.draw_chance(fault.retransmission_probability)) {
+      state.counters = state.counters + LinkCounters{1, 1};
+      arrival_time += min_retransmission_timeout + 2 * state.latency;
+    }
     if (random.draw_chance(fault.loss_probability)) return;
     const TimePoint late_time = now + latency + context_.draw_duration(1ms, fault.max_delay);
     if (random.draw_chance(fault.repeat_probability)) schedule_delivery(link, late_time, message);

@@ -21,6 +21,8 @@ struct LinkFault {
   Duration max_delay = 1ms;
   // Every message waits until this time, in order, as on a TCP connection that stalls.
   TimePoint hold_until{};
+  // A segment that TCP has to send again delays its stream for the retransmission timeout.
+  double retransmission_probability = 0;
 };
 
 // One-way links between all nodes. Without a fault, each stream of a link delivers once and in
@@ -41,12 +43,14 @@ class Network {
 
   // Applies `fault` to `link` for `duration`, together with its other faults.
   void add_fault(Link link, const LinkFault& fault, Duration duration);
+  const LinkCounters& get_counters(Link link) const { return links_.at(link).counters; }
   // Returns the time by which every fault, and every message that one delayed, has ended.
   TimePoint get_quiet_time() const { return quiet_time_; }
 
  private:
   struct LinkState {
     Duration latency;
+    LinkCounters counters;
     std::array<TimePoint, 2> last_arrival_times;          // For each stream.
     std::vector<std::pair<LinkFault, TimePoint>> faults;  // With their end times.
   };

@@ -122,7 +122,7 @@ void Process::stop_gracefully(std::function<void()> on_stopped) {
 }
 
 void Process::send_message(NodeAddress destination, site::StreamKind stream_kind,
-                           const proto::PeerMessage& message) {
+                           proto::PeerMessage message) {
   if (*is_alive_) network_.send_message({machine_.address, destination}, stream_kind, message);
 }
 
@@ -191,6 +191,7 @@ void Process::run_turn() {
   if (get_time() >= server_->get_next_deadline()) server_->run_timers();
   if (get_time() >= gateway_->get_next_deadline()) gateway_->run_timers();
   replica_->process_pending_work();
+  gateway_->set_isolated(replica_->get_status().is_isolated);
   on_progress_();
 
   const TimePoint now = get_time();
@@ -205,7 +206,8 @@ void Process::run_turn() {
 
 Duration Process::draw_disk_latency() {
   return context_.get_time() < machine_.slow_disk_end_time
-             ? context_.draw_duration(20ms, 1500ms)
+             ? context_.draw_duration(machine_.min_slow_disk_latency,
+                                      machine_.max_slow_disk_latency)
              : context_.draw_duration(100us, scenario_.max_disk_latency);
 }
 

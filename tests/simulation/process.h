@@ -55,7 +55,11 @@ class Process final : site::ReplicaEnvironment, txn::GatewayEnvironment, pgwire:
 
   TimePoint get_time() const override { return machine_.clock.get_time(); }
   void send_message(NodeAddress destination, site::StreamKind stream_kind,
-                    const proto::PeerMessage& message) override;
+                    proto::PeerMessage message) override;
+  std::size_t get_bulk_backlog_bytes(NodeAddress /*destination*/) const override { return 0; }
+  LinkCounters read_link_counters(NodeAddress destination) override {
+    return network_.get_counters({machine_.address, destination});
+  }
   void send_gateway_reply(proto::GatewayReply reply) override;
   void run_in_background(txn::WorkKind kind, std::function<void()> work,
                          std::function<void()> on_done) override;

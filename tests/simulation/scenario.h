@@ -33,8 +33,12 @@ enum class FaultKind {
   skew_clock,
   isolate_new_leaders,
   hide_lock_loss,
+  cut_node_from_other_sites,
+  cut_leader_link,
+  lose_node_packets,
+  throttle_disk,
 };
-inline constexpr std::size_t fault_kind_count = 19;
+inline constexpr std::size_t fault_kind_count = 23;
 
 // The shape of one run. Each seed enables only some faults and statements, which finds more defects
 // than mixing all of them in every run.

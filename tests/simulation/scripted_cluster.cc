@@ -1,5 +1,6 @@
 #include "simulation/scripted_cluster.h"
 
+#include <set>
 #include <utility>
 
 #include "simulation/transaction_client.h"
@@ -63,6 +64,28 @@ void ScriptedCluster::add_link_fault(SiteId source, SiteId destination, const Li
                                        duration);
     }
   }
+}
+
+void ScriptedCluster::add_node_fault(const std::vector<Node*>& first,
+                                     const std::vector<Node*>& second, const LinkFault& fault,
+                                     Duration duration) {
+  std::set<Network::Link> links;
+  for (const Node* left : first) {
+    for (const Node* right : second) {
+      if (left == right) continue;
+      links.emplace(left->machine.address, right->machine.address);
+      links.emplace(right->machine.address, left->machine.address);
+    }
+  }
+  for (const Network::Link& link : links) cluster_.get_network().add_fault(link, fault, duration);
+}
+
+std::vector<Node*> ScriptedCluster::list_nodes(SiteId last_site) {
+  std::vector<Node*> nodes;
+  for (auto& [address, node] : cluster_.get_nodes()) {
+    if (address.site <= last_site) nodes.push_back(&node);
+  }
+  return nodes;
 }
 
 void ScriptedCluster::isolate_site(SiteId site, Duration duration) {

@@ -36,6 +36,11 @@ class ScriptedCluster {
   // Applies `fault` to the links from the nodes of `source` to those of `destination`.
   void add_link_fault(SiteId source, SiteId destination, const LinkFault& fault, Duration duration);
   void isolate_site(SiteId site, Duration duration);
+  // Applies `fault` once to each link between a node of `first` and one of `second`, both ways.
+  void add_node_fault(const std::vector<Node*>& first, const std::vector<Node*>& second,
+                      const LinkFault& fault, Duration duration);
+  // Returns the nodes of the sites from 1 to `last_site`.
+  std::vector<Node*> list_nodes(SiteId last_site);
 
  private:
   Context context_;

@@ -187,6 +187,11 @@ void Coordinator::abort_if_stalled(TransactionId id) {
   }
 }
 
+void Coordinator::forget_gateways(NodeId node) {
+  absl::erase_if(gateway_heard_times_,
+                 [node](const auto& entry) { return std::get<0>(entry.first) == node; });
+}
+
 std::uint64_t Coordinator::get_watermark() const {
   return running_serials_.empty() ? next_serial_ : *running_serials_.begin();
 }

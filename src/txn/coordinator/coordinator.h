@@ -56,6 +56,9 @@ class Coordinator {
   // Aborts `id`, which blocks another transaction, if it waits for a reply from a suspected site.
   void abort_if_stalled(TransactionId id);
 
+  // Makes the next sweep abort the transactions of the gateways of `node`.
+  void forget_gateways(NodeId node);
+
   // Starts the queued transactions unless admission is stopped. Those that need a suspected site
   // wait for the next sweep, without locks.
   void admit_transactions();

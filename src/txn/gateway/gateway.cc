@@ -72,6 +72,10 @@ class GatewayImpl final : public Gateway {
     }
   }
 
+  void set_isolated(bool is_isolated) override {
+    if (std::exchange(is_isolated_, is_isolated) != is_isolated) next_sweep_time_ = {};
+  }
+
   void run_timers() override {
     const TimePoint now = environment_.get_time();
     if (now >= next_sweep_time_) sweep_timeouts(now);
@@ -119,7 +123,9 @@ class GatewayImpl final : public Gateway {
     void run_round(proto::Round next_round,
                    std::function<void(Result<proto::RoundResult>)> callback) override {
       CHECK(phase == Phase::idle);
-      encode_round(next_round, round);
+      if (std::optional<Error> size_error = encode_round(next_round, round)) {
+        gateway.abort_attempt(*this, std::move(*size_error));
+      }
       on_result = std::move(callback);
       gateway.start_round(*this);
     }
@@ -168,10 +174,15 @@ class GatewayImpl final : public Gateway {
     return request;
   }
 
+  Error make_isolation_error() const {
+    return make_site_error(get_home_site(), "has a leader that this node cannot reach");
+  }
+
   void start_round(Attempt& attempt) {
     if (environment_.get_time() >= attempt.start_time + kv::transaction_timeout) {
       abort_attempt(attempt, make_deadline_error());
     }
+    if (is_isolated_) abort_attempt(attempt, make_isolation_error());
     if (attempt.error) return schedule_failure(attempt);
     if (attempt.id) return send_round(attempt);
     attempt.phase = Phase::unsent;
@@ -374,13 +385,15 @@ class GatewayImpl final : public Gateway {
     if (now >= attempt.start_time + kv::transaction_timeout) {
       abort_attempt(attempt, make_deadline_error());
     }
+    if (is_isolated_) abort_attempt(attempt, make_isolation_error());
     if (attempt.phase == Phase::sent && now >= attempt.progress_deadline) {
       abort_attempt(attempt,
                     Error(error_code::serialization_failure,
                           fmt::format("the leader of site {} did not answer within {} ms",
                                       get_home_site(), to_milliseconds(progress_timeout))));
     }
-    if (attempt.phase == Phase::resolving && now >= attempt.start_time + outcome_timeout) {
+    if (attempt.phase == Phase::resolving &&
+        (is_isolated_ || now >= attempt.start_time + outcome_timeout)) {
       attempt.error =
           Error(error_code::statement_completion_unknown,
                 fmt::format("the outcome of transaction {} is unknown: this node cannot reach a "
@@ -403,6 +416,7 @@ class GatewayImpl final : public Gateway {
   Term term_ = 0;
   ClusterVersion cluster_version_ = ClusterVersion::v0_2;
   Duration mean_backoff_ = initial_backoff;
+  bool is_isolated_ = false;
 
   TransactionId first_id_{};
   std::uint64_t remaining_id_count_ = 0;

@@ -32,6 +32,9 @@ class GatewayEnvironment {
 class Gateway : public kv::TransactionService {
  public:
   virtual void receive_reply(proto::GatewayReply reply) = 0;
+  // While the node is isolated from its site's leader, every round fails at once: with 40003 if it
+  // may have committed, and otherwise with 40001.
+  virtual void set_isolated(bool is_isolated) = 0;
   // Runs the timers that are due. Call it at get_next_deadline(), which any other call may move.
   virtual void run_timers() = 0;
   virtual TimePoint get_next_deadline() const = 0;

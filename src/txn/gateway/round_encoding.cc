@@ -5,9 +5,19 @@
 
 namespace interlock::txn {
 
-void encode_round(const proto::Round& round, proto::RoundRequest& request) {
+std::optional<Error> encode_round(const proto::Round& round, proto::RoundRequest& request) {
   request.mutable_parts()->Reserve(round.parts_size());
+  std::size_t round_byte_count = 0;
   for (const proto::Part& part : round.parts()) {
+    const std::size_t byte_count = part.ByteSizeLong();
+    round_byte_count += byte_count;
+    if (round_byte_count > max_round_bytes) {
+      Error error(error_code::program_limit_exceeded,
+                  fmt::format("the batch sends more than {} bytes to its sites", max_round_bytes));
+      error.hint = "Split the work into several transactions.";
+      request.Clear();
+      return error;
+    }
     std::uint32_t lock_count = 0;
     for (const proto::Operation& operation : part.operations()) {
       lock_count += operation.locks_size() + (operation.has_reservation() ? 1 : 0);
@@ -15,12 +25,13 @@ void encode_round(const proto::Round& round, proto::RoundRequest& request) {
     proto::EncodedPart& encoded = *request.add_parts();
     encoded.set_site(part.site());
     encoded.set_lock_count(lock_count);
-    append_message(part, *encoded.mutable_part());
+    append_measured_message(part, byte_count, *encoded.mutable_part());
   }
   request.set_commit(round.commit());
   request.set_record_outcome(round.record_outcome());
   request.set_has_savepoint(round.has_savepoint());
   request.set_lock_timeout_us(round.lock_timeout_us());
+  return std::nullopt;
 }
 
 proto::RoundResult decode_results(const EncodedResults& results) {

@@ -17,6 +17,10 @@ using State = Branch::State;
 
 constexpr std::size_t recent_decision_count = 4096;
 constexpr std::size_t max_listed_row_count = 10;
+// A new leader restores locks before it serves, at about a microsecond each. Transactions with more
+// rows than their share of this count get range locks.
+constexpr std::size_t max_restored_lock_count = 100'000;
+constexpr std::size_t min_restored_lock_share = 256;
 // The locks of a larger commit are released when it is applied, which saves copying its rows.
 constexpr std::size_t max_early_release_bytes = std::size_t{64} << 10;
 
@@ -49,7 +53,14 @@ Participant::Participant(LeaderContext& context, const kv::RowReader& store,
       duplicate_filters_(context.get_site_count() + 1),
       recent_decisions_(context.get_site_count() + 1) {}
 
-void Participant::restore_prepared(TransactionId id) {
+void Participant::restore_prepared(const std::vector<TransactionId>& ids) {
+  for (const TransactionId id : ids) {
+    restore_branch(id, std::clamp(max_restored_lock_count / ids.size(), min_restored_lock_share,
+                                  max_row_lock_count));
+  }
+}
+
+void Participant::restore_branch(TransactionId id, std::size_t max_lock_count) {
   const SealedWrites& sealed = *context_.log.find_prepared_writes(id);
   const proto::LoggedLocks& locks = parse_locks(sealed, scratch_locks_);
   Branch& branch = *(branches_[id] = std::make_unique<Branch>());
@@ -61,10 +72,10 @@ void Participant::restore_prepared(TransactionId id) {
   for (const std::string& key : locks.version_keys()) {
     lock_table_.restore_lock(id, {key, {}, lock::LockMode::shared, true});
   }
-  kv::visit_writes(sealed.writes, [&](const kv::Write& write) {
-    if (write.kind == kv::WriteKind::erase_range) return;
-    lock_table_.restore_lock(id, {write.key, {}, lock::LockMode::exclusive});
-  });
+  visit_write_locks(sealed.writes, max_lock_count,
+                    [&](std::string_view key, std::string_view end_key) {
+                      lock_table_.restore_lock(id, {key, end_key, lock::LockMode::exclusive});
+                    });
   for (const proto::Reservation& reservation : locks.reservations()) {
     lock_table_.restore_reservation(id, reservation);
   }

@@ -26,8 +26,8 @@ class Participant final : private RoundExecutor::Listener {
  public:
   Participant(LeaderContext& context, const kv::RowReader& store, kv::OperationExecutor& executor);
 
-  // Reinstates the locks of a transaction that an earlier leader prepared.
-  void restore_prepared(TransactionId id);
+  // Reinstates the locks of the transactions that earlier leaders prepared.
+  void restore_prepared(const std::vector<TransactionId>& ids);
 
   // Call for each message, before its bodies.
   void receive_watermark(SiteId source, Term term, std::uint64_t watermark);
@@ -62,6 +62,7 @@ class Participant final : private RoundExecutor::Listener {
   void on_round_finished(Branch& branch) override;
   void on_round_aborted(Branch& branch, const Error& error) override;
 
+  void restore_branch(TransactionId id, std::size_t max_lock_count);
   SealedWrites seal_writes(Branch& branch);
   void prepare_branch(Branch& branch);
   void send_round_reply(TransactionId id);

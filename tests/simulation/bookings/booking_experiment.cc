@@ -34,8 +34,10 @@ class BookingExperiment {
       }
     }
     context_.loop.run_for(options_.warmup_duration);
+    const std::uint64_t earlier_election_count = context_.statistics["elections"];
     inject_fault();
     context_.loop.run_for(options_.fault_duration);
+    record_.election_count = context_.statistics["elections"] - earlier_election_count;
     return std::move(record_);
   }
 
@@ -55,13 +57,47 @@ class BookingExperiment {
   void inject_fault() {
     const SiteId last_site = options_.site_count;
     const Duration duration = options_.fault_duration;
-    if (options_.fault == BookingFault::isolate_site) cluster_.isolate_site(last_site, duration);
-    if (options_.fault == BookingFault::pause_leader) {
-      cluster_.get_cluster().find_leader(last_site)->process->pause_until(fault_time_ + duration);
+    Cluster& cluster = cluster_.get_cluster();
+    const std::vector<Node*> leader = {cluster.find_leader(last_site)};
+    const std::vector<Node*> members = cluster.get_site_nodes(last_site);
+    const LinkFault cut{.loss_probability = 1};
+    const LinkFault loss{.retransmission_probability = 0.1};
+    switch (options_.fault) {
+      case BookingFault::none:
+        return;
+      case BookingFault::isolate_site:
+        return cluster_.isolate_site(last_site, duration);
+      case BookingFault::pause_leader:
+        return leader[0]->process->pause_until(fault_time_ + duration);
+      case BookingFault::stall_links:
+        return stall_links();
+      case BookingFault::cut_leader_from_other_sites:
+        return cluster_.add_node_fault(leader, cluster_.list_nodes(last_site - 1), cut, duration);
+      case BookingFault::cut_leader_link:
+        return cluster_.add_node_fault(leader, {cluster.find_leader(1)}, cut, duration);
+      case BookingFault::throttle_leader_disk:
+        return throttle_disks(leader);
+      case BookingFault::throttle_site_disks:
+        return throttle_disks(members);
+      case BookingFault::lose_leader_packets:
+        return cluster_.add_node_fault(leader, cluster_.list_nodes(last_site), loss, duration);
+      case BookingFault::lose_site_packets:
+        return cluster_.add_node_fault(members, cluster_.list_nodes(last_site), loss, duration);
+      case BookingFault::lose_wide_area_packets:
+        return cluster_.add_node_fault(members, cluster_.list_nodes(last_site - 1), loss, duration);
     }
-    if (options_.fault != BookingFault::stall_links) return;
-    for (SiteId source = 1; source <= last_site; ++source) {
-      for (SiteId destination = 1; destination <= last_site; ++destination) {
+  }
+
+  void throttle_disks(const std::vector<Node*>& nodes) {
+    const Duration latency = options_.throttled_sync_duration;
+    for (Node* node : nodes)
+      node->machine.slow_down_disk(latency * 4 / 5, latency * 6 / 5,
+                                   fault_time_ + options_.fault_duration);
+  }
+
+  void stall_links() {
+    for (SiteId source = 1; source <= options_.site_count; ++source) {
+      for (SiteId destination = 1; destination <= options_.site_count; ++destination) {
         if (source != destination) cluster_.start_task(stall_link(source, destination));
       }
     }

@@ -18,6 +18,15 @@ enum class BookingFault {
   pause_leader,
   // Every link between sites holds its messages for 200 to 400 ms, as TCP does after a lost packet.
   stall_links,
+  // Partial failures of one node.
+  cut_leader_from_other_sites,
+  cut_leader_link,  // To the leader of site 1.
+  throttle_leader_disk,
+  lose_leader_packets,
+  // The same for all nodes of the site.
+  throttle_site_disks,
+  lose_site_packets,
+  lose_wide_area_packets,  // Only on the links to other sites.
 };
 
 struct BookingOptions {
@@ -29,6 +38,7 @@ struct BookingOptions {
   Duration warmup_duration = 3s;
   Duration fault_duration = 5s;
   Duration mean_stall_interval = 10s;  // Of each link.
+  Duration throttled_sync_duration = 100ms;
 };
 
 struct BookingRecord {
@@ -36,6 +46,8 @@ struct BookingRecord {
   // those of the clients that avoid the last site, and with `pause_leader` those of the last site.
   std::vector<Duration> commit_times;
   std::map<std::string, int> abort_counts;  // By SQLSTATE, for the same clients during the fault.
+
+  std::uint64_t election_count = 0;  // At all sites, during the fault.
 
   // Returns the commits per second in [start_time, end_time).
   double compute_rate(Duration start_time, Duration end_time) const;

@@ -1,0 +1,226 @@
+#include "site/node_monitor.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "txn/protocol.h"
+
+namespace interlock::site {
+namespace {
+
+constexpr Duration sample_interval = 100ms;
+// While the leader's links are lossy, the other nodes need enough segments to show that theirs are
+// not.
+constexpr Duration fast_probe_interval = 10ms;
+// It outlasts a heartbeat interval plus a TCP retransmission.
+constexpr Duration peer_timeout = 700ms;
+// It outlasts an election.
+constexpr Duration isolation_timeout = 1400ms;
+constexpr Duration transfer_retry_interval = 3s;
+// If leadership itself makes a node slow, each node in turn would hand over. So a node that has
+// done so is not chosen for speed for this long, which doubles with each repetition.
+constexpr Duration min_hold_down_duration = 10s;
+constexpr Duration max_hold_down_duration = 10min;
+// The weight of a sample in the mean duration of a sync.
+constexpr int sync_sample_divisor = 8;
+
+constexpr NodeMask get_node_bit(NodeId node) { return NodeMask{1} << node; }
+
+}  // namespace
+
+NodeMonitor::NodeMonitor(NodeAddress address, const std::vector<NodeId>& node_counts,
+                         std::uint32_t incarnation, const txn::FailureDetector& failure_detector,
+                         Callbacks callbacks)
+    : address_(address),
+      failure_detector_(failure_detector),
+      callbacks_(std::move(callbacks)),
+      now_(peer_timeout),  // So that no initial time is recent.
+      members_(node_counts[address.site - 1]),
+      remote_sites_(node_counts.size()),
+      leader_contact_time_(now_) {
+  for (const NodeId node_count : node_counts) heard_times_.emplace_back(node_count);
+  report_.set_incarnation(incarnation);
+  for (std::size_t index = 0; index < members_.size(); ++index) report_.add_node_links();
+  for (std::size_t index = 0; index < remote_sites_.size(); ++index) report_.add_site_links();
+}
+
+bool NodeMonitor::is_recent(TimePoint time) const { return now_ - time < peer_timeout; }
+
+bool NodeMonitor::is_majority(NodeMask nodes) const {
+  return std::cmp_greater(2 * std::popcount(nodes), members_.size());
+}
+
+NodeMask NodeMonitor::get_heard_nodes(SiteId site) const {
+  NodeMask nodes = site == address_.site ? get_node_bit(address_.node) : 0;
+  for (NodeId node = 1; node <= heard_times_[site - 1].size(); ++node) {
+    if (is_recent(heard_times_[site - 1][node - 1])) nodes |= get_node_bit(node);
+  }
+  return nodes;
+}
+
+const proto::NodeReport* NodeMonitor::find_report(NodeId node) const {
+  if (node == address_.node) return &report_;
+  const Member& member = members_[node - 1];
+  return member.report && is_recent(member.report_time) ? &*member.report : nullptr;
+}
+
+bool NodeMonitor::is_connected(SiteId site, bool is_leader) const {
+  if (site == address_.site) return false;
+  if (is_leader) return failure_detector_.get_health(site) == txn::SiteHealth::healthy;
+  const RemoteSite& remote = remote_sites_[site - 1];
+  return is_recent(remote.heartbeat_time) &&
+         (remote.heard_nodes & get_node_bit(address_.node)) != 0;
+}
+
+void NodeMonitor::receive_report(NodeAddress source, proto::NodeReport report) {
+  if (source.site != address_.site || report.node_links_size() != report_.node_links_size() ||
+      report.site_links_size() != report_.site_links_size()) {
+    return;
+  }
+  Member& member = members_[source.node - 1];
+  const bool has_restarted = member.report && member.report->incarnation() != report.incarnation();
+  if (has_restarted && !member.is_lost && selector_) callbacks_.on_node_lost(source.node);
+  member.report = std::move(report);
+  member.report_time = now_;
+}
+
+void NodeMonitor::receive_heartbeat(SiteId source, const proto::Heartbeat& heartbeat) {
+  remote_sites_[source - 1].heartbeat_time = now_;
+  remote_sites_[source - 1].heard_nodes = heartbeat.heard_nodes();
+}
+
+void NodeMonitor::advance_time(TimePoint now, const raft::Status& status) {
+  now_ += std::clamp(now - last_call_time_.value_or(now), Duration::zero(), 2 * sample_interval);
+  last_call_time_ = now;
+  if (status.role != raft::Role::leader) selector_.reset();
+  const bool is_sample_due = now_ >= next_sample_time_;
+  if (is_sample_due) {
+    next_sample_time_ = now_ + sample_interval;
+    update_leader_contact(status);
+    update_report(status);
+    if (status.role == raft::Role::leader) check_leadership();
+    report_.set_requests_probes(selector_ && selector_->needs_probes());
+  }
+  if (is_sample_due || now_ >= next_report_time_) {
+    const proto::NodeReport* leader = status.leader == 0 ? nullptr : find_report(status.leader);
+    const bool is_probing_fast = !selector_ && leader != nullptr && leader->requests_probes();
+    next_report_time_ = now_ + (is_probing_fast ? fast_probe_interval : sample_interval);
+    send_reports(!selector_ && (is_probing_fast || now_ >= next_probe_time_));
+  }
+}
+
+TimePoint NodeMonitor::get_next_deadline() const {
+  if (!last_call_time_) return TimePoint{};
+  return *last_call_time_ + (std::min(next_sample_time_, next_report_time_) - now_);
+}
+
+void NodeMonitor::update_leader_contact(const raft::Status& status) {
+  if (status.leader != 0) was_last_leader_ = status.leader == address_.node;
+  const NodeMask own_bit = get_node_bit(address_.node);
+  // The nodes that this one hears, and that have not said that they do not hear it.
+  NodeMask linked_nodes = get_heard_nodes(address_.site);
+  for (NodeId node = 1; node <= members_.size(); ++node) {
+    const proto::NodeReport* report = find_report(node);
+    if (node != address_.node && report != nullptr && (report->heard_nodes() & own_bit) == 0) {
+      linked_nodes &= ~get_node_bit(node);
+    }
+  }
+  const bool has_contact =
+      status.leader == address_.node
+          ? is_majority(linked_nodes)
+          : status.leader != 0 && (linked_nodes & get_node_bit(status.leader)) != 0;
+  // Every way of losing contact is noticed a peer_timeout late.
+  if (has_contact) leader_contact_time_ = now_ - peer_timeout;
+  report_.set_has_leader_contact(has_contact);
+  is_isolated_ = now_ - leader_contact_time_ >= isolation_timeout && can_others_serve();
+}
+
+// If the whole site has no leader, its clients have no better node to go to, and keep their
+// connections and their pending outcomes.
+bool NodeMonitor::can_others_serve() const {
+  const NodeMask other_nodes =
+      ((get_node_bit(members_.size()) - 1) << 1) & ~get_node_bit(address_.node);
+  if (!is_majority(other_nodes)) return false;
+  for (NodeId node = 1; node <= members_.size(); ++node) {
+    const proto::NodeReport* report = find_report(node);
+    if (report != nullptr && report->has_leader_contact()) return true;
+  }
+  if (is_majority(get_heard_nodes(address_.site))) return false;
+  bool hears_other_site = false;
+  for (const RemoteSite& remote : remote_sites_) {
+    if (!is_recent(remote.heartbeat_time)) continue;
+    if (is_majority(remote.heard_nodes & other_nodes)) return true;
+    hears_other_site = true;
+  }
+  // With no other site to ask, a leader cannot tell its own isolation from the loss of its
+  // followers.
+  return !hears_other_site && (remote_sites_.size() > 1 || !was_last_leader_);
+}
+
+void NodeMonitor::update_report(const raft::Status& status) {
+  const NodeMask heard_nodes = get_heard_nodes(address_.site);
+  report_.set_heard_nodes(heard_nodes);
+  report_.set_commit_index(status.is_recovering ? LogIndex{} : status.commit_index);
+  report_.set_is_held_down(now_ < hold_down_end_time_);
+  const Duration mean_sync(report_.mean_sync_us());
+  report_.set_mean_sync_us(
+      (mean_sync + (callbacks_.get_sync_duration() - mean_sync) / sync_sample_divisor).count());
+
+  for (NodeId node = 1; node <= members_.size(); ++node) {
+    if (node == address_.node) continue;
+    LinkLossMeter& loss = members_[node - 1].loss;
+    loss.record_sample(callbacks_.read_link_counters({address_.site, node}),
+                       (heard_nodes & get_node_bit(node)) != 0);
+    *report_.mutable_node_links(node - 1) = loss.get_loss();
+  }
+  txn::SiteMask connected_sites = 0;
+  for (SiteId site = 1; site <= remote_sites_.size(); ++site) {
+    const NodeId leader = failure_detector_.get_leader(site);
+    if (leader == 0) continue;
+    if (is_connected(site, status.role == raft::Role::leader))
+      connected_sites |= txn::get_site_bit(site);
+    RemoteSite& remote = remote_sites_[site - 1];
+    if (std::exchange(remote.measured_leader, leader) != leader) remote.loss.reset();
+    // Loss stalls a link for longer than peer_timeout now and then.
+    remote.loss.record_sample(callbacks_.read_link_counters({site, leader}),
+                              now_ - remote.heartbeat_time < txn::silence_timeout);
+    *report_.mutable_site_links(site - 1) = remote.loss.get_loss();
+  }
+  report_.set_connected_sites(connected_sites);
+}
+
+void NodeMonitor::check_leadership() {
+  if (!selector_) selector_.emplace(address_, members_.size());
+  std::vector<const proto::NodeReport*> reports;
+  for (NodeId node = 1; node <= members_.size(); ++node) {
+    reports.push_back(find_report(node));
+    const bool is_lost = (report_.heard_nodes() & get_node_bit(node)) == 0;
+    if (!std::exchange(members_[node - 1].is_lost, is_lost) && is_lost)
+      callbacks_.on_node_lost(node);
+  }
+  const std::optional<Successor> successor =
+      selector_->select_successor(reports, callbacks_.get_sync_duration(), now_);
+  if (!successor || now_ < next_transfer_time_ || !callbacks_.transfer_leadership(*successor))
+    return;
+  next_transfer_time_ = now_ + transfer_retry_interval;
+  if (!successor->is_for_speed) return;
+  const bool is_repeated = now_ < hold_down_end_time_ + max_hold_down_duration;
+  hold_down_duration_ = std::clamp(is_repeated ? 2 * hold_down_duration_ : 0s,
+                                   min_hold_down_duration, max_hold_down_duration);
+  hold_down_end_time_ = now_ + hold_down_duration_;
+}
+
+void NodeMonitor::send_reports(bool includes_probes) {
+  for (NodeId node = 1; node <= members_.size(); ++node) {
+    if (node != address_.node) callbacks_.send_report({address_.site, node}, report_);
+  }
+  if (!includes_probes) return;
+  next_probe_time_ = now_ + 2 * sample_interval;
+  for (SiteId site = 1; site <= remote_sites_.size(); ++site) {
+    const NodeId leader = failure_detector_.get_leader(site);
+    if (leader != 0) callbacks_.send_report({site, leader}, {});
+  }
+}
+
+}  // namespace interlock::site

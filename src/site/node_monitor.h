@@ -1,0 +1,111 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/link_counters.h"
+#include "base/time.h"
+#include "proto/health.pb.h"
+#include "proto/site.pb.h"
+#include "raft/status.h"
+#include "site/link_loss_meter.h"
+#include "site/successor_selector.h"
+#include "txn/failure_detector.h"
+
+namespace interlock::site {
+
+// A set of one site's nodes: bit N stands for node N.
+using NodeMask = std::uint64_t;
+
+// Finds the partial failures that Raft does not: a node that is slow or half connected. Every node
+// measures its own disk and links, and reports them to the other nodes of its site. Followers also
+// probe the other sites' leaders, which keeps those connections open for a failover. Nothing here
+// affects safety. Not thread-safe. Performs no I/O. See docs/replication.md.
+class NodeMonitor {
+ public:
+  struct Callbacks {
+    std::function<void(NodeAddress destination, const proto::NodeReport&)> send_report;
+    std::function<LinkCounters(NodeAddress destination)> read_link_counters;
+    std::function<Duration()> get_sync_duration;
+    // While this node leads: the transactions of the clients of `node` should be aborted.
+    std::function<void(NodeId node)> on_node_lost;
+    // Returns false if the transfer could not start.
+    std::function<bool(const Successor&)> transfer_leadership;
+  };
+
+  // `failure_detector` must outlive the monitor. `incarnation` must differ after every restart.
+  NodeMonitor(NodeAddress address, const std::vector<NodeId>& node_counts,
+              std::uint32_t incarnation, const txn::FailureDetector& failure_detector,
+              Callbacks callbacks);
+
+  // Call it for every message. These take the time of the last advance_time().
+  void record_message(NodeAddress source) { heard_times_[source.site - 1][source.node - 1] = now_; }
+  void receive_report(NodeAddress source, proto::NodeReport report);
+  // From the leader of `source`.
+  void receive_heartbeat(SiteId source, const proto::Heartbeat& heartbeat);
+
+  // Call it in each turn, and at get_next_deadline().
+  void advance_time(TimePoint now, const raft::Status& status);
+  TimePoint get_next_deadline() const;
+
+  // Returns the nodes of `site` that this node hears.
+  NodeMask get_heard_nodes(SiteId site) const;
+  // True if this node cannot reach its site's leader, and other nodes presumably can.
+  bool is_isolated() const { return is_isolated_; }
+
+ private:
+  // Another node of this site.
+  struct Member {
+    std::optional<proto::NodeReport> report;  // A node of cluster version 1 sends none.
+    TimePoint report_time;
+    bool is_lost = false;
+    LinkLossMeter loss;
+  };
+  struct RemoteSite {
+    TimePoint heartbeat_time;
+    NodeMask heard_nodes = 0;  // The nodes of this site that its leader hears.
+    NodeId measured_leader{};
+    LinkLossMeter loss;
+  };
+
+  bool is_recent(TimePoint time) const;
+  bool is_majority(NodeMask nodes) const;
+  const proto::NodeReport* find_report(NodeId node) const;
+  bool is_connected(SiteId site, bool is_leader) const;
+
+  void update_leader_contact(const raft::Status& status);
+  bool can_others_serve() const;
+  void update_report(const raft::Status& status);
+  void check_leadership();
+  void send_reports(bool includes_probes);
+
+  const NodeAddress address_;
+  const txn::FailureDetector& failure_detector_;
+  const Callbacks callbacks_;
+
+  // Excludes the time for which this process was stalled, which is no evidence against a peer.
+  TimePoint now_;
+  std::optional<TimePoint> last_call_time_;
+  TimePoint next_sample_time_;
+  TimePoint next_report_time_;
+  TimePoint next_probe_time_;
+
+  std::vector<std::vector<TimePoint>> heard_times_;  // From site 1 and node 1.
+  std::vector<Member> members_;                      // From node 1.
+  std::vector<RemoteSite> remote_sites_;             // From site 1.
+  proto::NodeReport report_;
+
+  TimePoint leader_contact_time_;
+  bool was_last_leader_ = false;
+  bool is_isolated_ = false;
+
+  std::optional<SuccessorSelector> selector_;  // While this node leads.
+  TimePoint next_transfer_time_;
+  Duration hold_down_duration_{};
+  TimePoint hold_down_end_time_;
+};
+
+}  // namespace interlock::site

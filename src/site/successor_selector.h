@@ -1,0 +1,60 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "proto/health.pb.h"
+
+namespace interlock::site {
+
+struct Successor {
+  NodeId node;
+  bool is_for_speed;   // For a slow disk or lossy links, and not for a lost connection.
+  std::string reason;  // For the log.
+};
+
+// Decides when a leader that still has its majority should hand over, and to whom. It only
+// compares: a follower must be clearly better than the leader, for a while, and no worse in a more
+// important respect. So leadership stays where it is when all of a site's nodes are equally
+// impaired. It exists for one term. See docs/replication.md.
+class SuccessorSelector {
+ public:
+  SuccessorSelector(NodeAddress leader, std::size_t node_count)
+      : leader_(leader), candidates_(node_count) {}
+
+  // Call it every 100 ms. `reports` has the latest report of each node from node 1, the leader's
+  // included, or null for a node that is not heard. `sync_duration` is the leader's latest.
+  std::optional<Successor> select_successor(std::span<const proto::NodeReport* const> reports,
+                                            Duration sync_duration, TimePoint now);
+
+  // True while a link of the leader is lossy.
+  bool needs_probes() const { return loss_start_time_.has_value(); }
+
+ private:
+  struct Candidate {
+    // Since when it has been connected to more sites than the leader.
+    std::optional<TimePoint> advantage_start_time;
+  };
+  using Reports = std::span<const proto::NodeReport* const>;
+
+  bool is_eligible(NodeId node, Reports reports) const;
+  bool has_better_connections(NodeId node, Reports reports, TimePoint now);
+  void update_disk_score(Reports reports, Duration sync_duration);
+  bool has_lossy_link(NodeId node, Reports reports) const;
+  bool has_better_links(NodeId node, Reports reports) const;
+
+  NodeAddress leader_;
+  std::vector<Candidate> candidates_;  // From node 1.
+  int slow_disk_score_ = 0;
+  std::optional<TimePoint> loss_start_time_;
+  // The leader's commit index at two recent times. A candidate must have reached the older one.
+  std::uint64_t older_commit_index_ = 0;
+  std::uint64_t newer_commit_index_ = 0;
+  TimePoint next_commit_sample_time_;
+};
+
+}  // namespace interlock::site
