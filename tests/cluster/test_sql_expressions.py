@@ -22,14 +22,19 @@ DATETIME_LITERALS = [
     "1850-01-01 00:00", "0044-03-15 12:00 BC", "12345-06-07", "epoch", "infinity", "-infinity",
     "2028-02-29", "2027-02-29", "2027-13-01", "0000-01-01", "2027-01-08 25:00", "2027-01-08 1:60",
     "2027-01-08 04:05+16", "2027-01-08 04:05 Mars/Base", "2027-01-08 nonsense", "300000-01-01",
+    "2005-07-01 12:00 MSK", "2012-06-01 12:00 MSK", "2020-06-01 12:00 msk", "1900-01-01 0:00 MSK",
+    "2027-01-08 12:00 ACST", "2027-01-08 12:00 MESZ", "2027-01-08 12:00 NST",
     "", "2027", "soon"]
 LITERALS = {
     "boolean": ["t", "TRUE", " yes ", "on", "1", "f", "of", "no", "0", "o", "2", ""],
     "smallint": INTEGER_LITERALS,
     "integer": INTEGER_LITERALS,
     "bigint": INTEGER_LITERALS,
-    "numeric": NUMBER_LITERALS,
-    "numeric(5,2)": NUMBER_LITERALS,
+    "numeric": NUMBER_LITERALS + ["NaN", "-Infinity", "+inf", "-nan"],
+    "numeric(5,2)": NUMBER_LITERALS + ["NaN", "Infinity"],
+    "numeric(2,-2)": ["1250", "49", "9950"],
+    "real": NUMBER_LITERALS + ["NaN", "-inf", "1e39", "1e-46", "16777217", "999999", "1e6"],
+    "bpchar": ["", "a  "],
     "double precision": NUMBER_LITERALS + ["NaN", "-Infinity", "inf", "1e-400", "5e-324"],
     "text": ["", "Zürich 🚂 "],
     "varchar(3)": ["äöü", "abcd", "ab   "],
@@ -50,7 +55,8 @@ LITERALS = {
 
 NUMBERS = ["0", "3", "(-7)", "2147483647", "(-32768)::smallint", "2::smallint", "(-1)::bigint",
            "'-9223372036854775808'::bigint", "2.50", "(-0.003)", "12345678901234567890.12",
-           "2.5::float8", "1e308::float8", "NULL::integer"]
+           "2.5::float8", "1e308::float8", "NULL::integer", "0.7::real", "3e38::real",
+           "'NaN'::numeric", "'-inf'::numeric"]
 TIMES = ["date '2027-01-31'", "timestamp '2027-03-27 02:30:15.25'",
          "timestamptz '2027-10-30 02:30'", "timestamptz '1999-12-31 23:59:59.5+00'",
          "timestamp '0101-01-01 12:00 BC'", "interval '1 year 1 month 1 day 01:00:01.5'",
@@ -59,7 +65,8 @@ STRINGS = ["''::text", "'Zürich Hbf'::text", "'a '::varchar(4)", "'a'::char(3)"
 OTHERS = ["true", "NULL::boolean", "'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'::uuid"]
 TIME_FIELDS = ["microseconds", "milliseconds", "second", "minute", "hour", "day", "week", "month",
                "quarter", "year", "decade", "century", "millennium", "dow", "isodow", "doy",
-               "isoyear", "epoch", "timezone", "timezone_hour", "timezone_minute", "fortnight"]
+               "isoyear", "epoch", "timezone", "timezone_hour", "timezone_minute", "julian",
+               "fortnight"]
 
 
 def expand(template, *choices):
@@ -72,10 +79,16 @@ def draw_decimals(count):
             for digits in generator.choices(range(1, 30), k=count)]
 
 
-# char(n) pads only while its length is known, so these leave it out where the length is lost.
-UNPADDED = [value for value in STRINGS if "::char" not in value]
-SAMPLES = ["3", "4::bigint", "2.50", "2.5::float8", "'3'", "NULL", *UNPADDED[1:], *TIMES[:3],
-           TIMES[-1], *OTHERS]
+POWER_OPERANDS = ["0.0", "1.0", "1.05", "2.5", "(-8.0)", "9.0", "(-3.00)", "0.5", "0.000123",
+                  "1.00000000000000000004", "123456.789", "(-0.3)", "'NaN'::numeric",
+                  "'inf'::numeric", "'-inf'::numeric"]
+CHARS = ["'a'::char(3)", "'a  '::bpchar", "coalesce('a'::char(4), '')",
+         "CASE WHEN true THEN 'a'::char(2) ELSE 'b'::char(5) END", "greatest('a'::char(3), ' ')"]
+REGEXES = ["2027", "c.e", "^o", "R", "(\\d+) (\\w+)", "a|ab|abc", "b*", "[[:alpha:]]+?", "\\s\\S",
+           "x(y)?", "(z)|b", "[]a-c]{2}", "[^a-z ]{1,3}", "\\W\\w+", "f$", "(?i)ORDER", "ü.", "(",
+           "[a", "*", "a{", "\\q", "\\x41", "\\.", ""]
+SAMPLES = ["3", "4::bigint", "2.50", "2.5::float8", "'3'", "NULL", *STRINGS[1:], *TIMES[:3],
+           TIMES[-1], *OTHERS, "0.1::real", "0.1"]
 
 EXPRESSIONS = {
     "literals": [f"'{text}'::{name}" for name, texts in LITERALS.items() for text in texts],
@@ -87,6 +100,24 @@ EXPRESSIONS = {
     + expand("{}({}, {})", ["round", "trunc"], ["1234.5678", "-15", "2.5::float8"], [2, 0, -1, 6])
     + expand("{}({})", ["sqrt", "ln", "log", "exp"], ["0", "2", "-1", "1000::float8"])
     + expand("{} ^ {}", ["0", "2", "(-8)"], ["3", "(-1)", "0.5::float8", "2000"]),
+    "powers": expand("{} ^ {}", POWER_OPERANDS, POWER_OPERANDS[:10] + POWER_OPERANDS[11:])
+    + expand("log({}, {})", POWER_OPERANDS, POWER_OPERANDS)
+    + expand("{}({})", ["sqrt", "ln", "log"], POWER_OPERANDS + draw_decimals(30))
+    + ["sqrt(1.000000000000000000001)"]
+    + expand("exp({})", POWER_OPERANDS + ["100.5", "(-100.5)"])
+    + ["(2.5 ^ 1)::integer", "round(1000 * 1.05 ^ 2, 2)", "12345678901234567.89 * 10.0 ^ 2",
+       "10.0 ^ 1e9", "power(2, 0.5)"],
+    "char_padding": expand("{}({})", ["", "octet_length", "length", "concat", "upper"], CHARS)
+    + expand("{} {}", CHARS, ["LIKE 'a'", "LIKE 'a %'", "~ 'a$'", "|| 'x'", "= 'a'", "= 'a '::text",
+                              "SIMILAR TO 'a'"])
+    + expand("({})::{}", CHARS, ["text", "varchar", "varchar(2)", "bpchar", "char(2)"]),
+    "regexes": expand("'order 2027 abcdef\nZürich A.x' {} '{}'", ["~", "!~*"], REGEXES)
+    + expand("substring('order 2027 abcdef\nZürich A.x' FROM '{}')", REGEXES)
+    + expand("regexp_replace('order 2027 abc\nü', '{}', '<\\1\\&\\\\>', '{}')", REGEXES,
+             ["", "g", "gin"])
+    + expand("regexp_count('abcabc 2027', '{}')", REGEXES)
+    + expand("'a.c%' SIMILAR TO '{}'", ["a%", "a", "%(b|.)_\\%", "[a-c]._+", "abc%", "a.c#%"])
+    + ["'a%' SIMILAR TO 'a#%' ESCAPE '#'", "regexp_like('A', 'a', 'z')"],
     "comparisons": expand("{} {} {}", SAMPLES, ["=", "<", "IS DISTINCT FROM"], SAMPLES)
     + expand("{} {} {}", STRINGS + ["'a  '"], ["=", ">="], STRINGS + ["'a  '"]),
     "common_types": expand("{}({}, {})", ["coalesce", "greatest", "least"], SAMPLES, SAMPLES)
@@ -135,6 +166,7 @@ EXPRESSIONS = {
        "'1.005'::dec(5,2)", "'ab'::bpchar(1)", "'a'\n'b'", "timestamp(0) '2027-01-08 04:05:06.7'",
        "extract('year' FROM date '2027-01-08')", "'a' IS NULL", "1 WHERE 'yes' LIMIT '1'"],
     "time_fields": expand("extract({} FROM {})", TIME_FIELDS, TIMES)
+    + expand("extract({} FROM {} '-infinity')", TIME_FIELDS, ["date", "timestamp", "timestamptz"])
     + expand("date_part('{}', {})", ["second", "hour", "epoch"], TIMES)
     + expand("date_trunc('{}', {})", TIME_FIELDS[:13] + ["fortnight"], TIMES),
 }
@@ -143,7 +175,8 @@ TIME_ZONE_GROUPS = ["literals", "casts", "time_arithmetic", "time_fields"]
 COLUMN_VALUES = {
     "smallint": ["-32768", "-1", "0", "200", "32767"],
     "bigint": ["-9223372036854775808", "-257", "119", "120", "9223372036854775807", "256"],
-    "numeric": ["-100", "-99.5", "-0.001", "0.00", "1.50", "15", "1e30"],
+    "numeric": ["-100", "-99.5", "-0.001", "0.00", "1.50", "15", "1e30", "NaN", "inf", "-inf"],
+    "real": ["-1e30", "0", "0.1", "NaN"],
     "numeric(6,2)": ["-9999.99", "0.005", "10"],
     "double precision": ["-1e100", "-0.5", "0", "1e-5", "Infinity", "NaN"],
     "text": ["", "a", "a b", "ab", "B", "ü", "x" * 100],
@@ -243,9 +276,9 @@ def test_stored_values(connections, table_name, type_name):
     connections[0].execute(f"DROP TABLE {table_name}")
 
 
-@pytest.mark.parametrize("expression", ["'NaN'::numeric", "'Infinity'::float8::numeric"])
-def test_non_finite_numeric_is_refused(connections, expression):
-    assert run_query(connections[0], f"SELECT {expression}") == "0A000"
+@pytest.mark.parametrize("pattern", [r"(a)\1", "a(?=b)", r"\ma", "a*?b*", "(?x)a b"])
+def test_regex_that_would_match_differently_is_refused(connections, pattern):
+    assert run_query(connections[0], f"SELECT substring('aab' FROM '{pattern}')") == "0A000"
 
 
 def test_nested_calls_with_many_arguments(connections):

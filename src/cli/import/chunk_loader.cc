@@ -13,10 +13,7 @@ namespace {
 constexpr Duration retry_timeout = 120s;
 constexpr Duration retry_interval = 200ms;
 
-// A numeric NaN or infinity is refused as unsupported.
-bool is_value_error(const Error& error) {
-  return error.code.starts_with("22") || error.code == error_code::feature_not_supported;
-}
+bool is_value_error(const Error& error) { return error.code.starts_with("22"); }
 
 bool is_data_error(const Error& error) {
   return is_value_error(error) || error.code.starts_with("23");

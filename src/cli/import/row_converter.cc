@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/ascii.h"
 #include "cli/import/convention_detector.h"
 #include "sql/types/type.h"
 
@@ -21,6 +22,7 @@ ValueKind get_value_kind(Oid type) {
     case integer:
     case bigint:
       return ValueKind::integer;
+    case real:
     case double_precision:
     case numeric:
       return ValueKind::decimal;
@@ -74,6 +76,12 @@ void RowConverter::detect_conventions(std::string_view text, SpellingOptions spe
         }
         is_regional |= cell.text.find('.') <= 2;
       } else if (kind == ValueKind::integer || kind == ValueKind::decimal) {
+        // It usually stands for a missing value, but would pass CHECK (x >= 0) and make sums NaN.
+        if (sql::TypeId{target->type} == sql::TypeId::numeric &&
+            equals_ignoring_case(cell.text, "nan")) {
+          throw CsvError(cell.line, cell.column,
+                         "numeric NaN is not imported; leave the field empty for NULL");
+        }
         if (cell.text.find_first_of(".,") == cell.text.npos) continue;
         const Readings readings = read_number(cell.text);
         if (kind == ValueKind::integer || readings[0] != cell.text || !readings[1] ||

@@ -10,9 +10,8 @@ namespace interlock::sql {
 namespace {
 
 constexpr auto unsupported_type_names = std::to_array<std::string_view>(
-    {"bit",     "bytea", "char",   "cidr",     "float4", "inet",   "json",
-     "jsonb",   "money", "name",   "oid",      "point",  "record", "regclass",
-     "regtype", "time",  "timetz", "tsvector", "varbit", "xml"});
+    {"bit", "bytea", "char", "cidr", "inet", "json", "jsonb", "money", "name", "oid", "point",
+     "record", "regclass", "regtype", "time", "timetz", "tsvector", "varbit", "xml"});
 
 }  // namespace
 
@@ -111,7 +110,7 @@ Type bind_type(const PgQuery__TypeName& type_name) {
   refuse_if(type_name.pct_type != 0, "%TYPE");
   const std::string_view name = get_object_name({type_name.names, type_name.n_names});
   if (std::ranges::count(unsupported_type_names, name) != 0) {
-    throw_unsupported(fmt::format("type {}", name == "float4" ? "real" : name));
+    throw_unsupported(fmt::format("type {}", name));
   }
   const std::optional<TypeId> id = find_type_by_name(name);
   if (!id || id == TypeId::unknown) {

@@ -26,6 +26,7 @@ Expression ExpressionBinder::bind_operator(const PgQuery__AExpr& expression) {
     case PG_QUERY__A__EXPR__KIND__AEXPR_OP:
     case PG_QUERY__A__EXPR__KIND__AEXPR_LIKE:
     case PG_QUERY__A__EXPR__KIND__AEXPR_ILIKE:
+    case PG_QUERY__A__EXPR__KIND__AEXPR_SIMILAR:
       return bind_comparison(name, left, right);
     case PG_QUERY__A__EXPR__KIND__AEXPR_NULLIF:
       return bind_comparison("nullif", left, right);
@@ -47,8 +48,6 @@ Expression ExpressionBinder::bind_operator(const PgQuery__AExpr& expression) {
     case PG_QUERY__A__EXPR__KIND__AEXPR_NOT_BETWEEN:
       return negate_if(expression.kind == PG_QUERY__A__EXPR__KIND__AEXPR_NOT_BETWEEN,
                        bind_between(expression));
-    case PG_QUERY__A__EXPR__KIND__AEXPR_SIMILAR:
-      throw_unsupported("SIMILAR TO");
     default:
       throw_unsupported("BETWEEN SYMMETRIC");
   }

@@ -12,7 +12,8 @@ namespace {
 
 // Equal values of the other types can differ, as 1.0 and 1.00 do.
 bool is_restored_from_key(TypeId type) {
-  return type != TypeId::numeric && type != TypeId::double_precision && type != TypeId::interval;
+  return type != TypeId::numeric && type != TypeId::real && type != TypeId::double_precision &&
+         type != TypeId::interval;
 }
 
 // Returns the encoding from `column` on, which is empty if the row ends before it.

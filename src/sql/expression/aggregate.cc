@@ -45,6 +45,8 @@ std::optional<Type> find_result_type(std::string_view name, AggregateKind kind, 
     const bool is_small_sum = kind == AggregateKind::sum && argument.id != TypeId::bigint;
     return is_small_sum ? TypeId::bigint : TypeId::numeric;
   }
+  if (argument.id == TypeId::real)
+    return kind == AggregateKind::sum ? TypeId::real : TypeId::double_precision;
   const bool is_summable = argument.id == TypeId::numeric || argument.id == TypeId::interval ||
                            argument.id == TypeId::double_precision;
   return is_summable ? std::optional<Type>(argument.id) : std::nullopt;
@@ -134,7 +136,7 @@ Value Aggregator::State::get_result(const Aggregate& aggregate) const {
   if (aggregate.kind == AggregateKind::sum && aggregate.type.is_integer()) {
     return cast_value(result, TypeId::numeric, aggregate.type, CastContext::assignment, {});
   }
-  return result;
+  return aggregate.type.id == TypeId::real ? Value(round_to_real(result.get_double())) : result;
 }
 
 Aggregator::Aggregator(std::span<const Expression> group_keys,

@@ -17,8 +17,8 @@ using Candidates = std::vector<const BuiltinFunction*>;
 
 FunctionTable build_function_table() {
   FunctionTable table;
-  for (const auto get_functions :
-       {get_datetime_functions, get_math_functions, get_string_functions, get_utility_functions}) {
+  for (const auto get_functions : {get_datetime_functions, get_math_functions, get_regex_functions,
+                                   get_string_functions, get_utility_functions}) {
     for (const BuiltinFunction& function : get_functions())
       table[function.name].push_back(function);
   }
@@ -151,6 +151,14 @@ const BuiltinFunction& resolve_function(std::string_view name,
                                                   : fmt::format("function {} is not unique", call));
   error.hint = "You might need to add explicit type casts.";
   throw std::move(error);
+}
+
+void check_string_size(std::size_t byte_count) {
+  constexpr std::size_t max_byte_count = std::size_t{16} << 20;
+  if (byte_count > max_byte_count) {
+    throw_error(error_code::program_limit_exceeded, "string of {} bytes exceeds the limit of {}",
+                byte_count, max_byte_count);
+  }
 }
 
 void throw_undefined_function(std::string_view name, std::span<const TypeId> argument_types) {

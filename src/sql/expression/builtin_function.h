@@ -16,6 +16,9 @@ namespace interlock::sql {
 
 inline constexpr kv::Work string_work_per_byte{4};
 
+// Converts a char without a length to text, with its trailing spaces.
+inline constexpr std::string_view padded_text_function_name = "padded_text";
+
 // The evaluated arguments of a call.
 struct Call {
   const Value& get_value(std::size_t index) const { return *arguments[index]; }
@@ -41,7 +44,7 @@ struct BuiltinFunction {
   std::string get_signature() const;
 
   std::string_view name;
-  // At most 3. `unknown` stands for the common type of the arguments, here and in `result_type`.
+  // At most 4. `unknown` stands for the common type of the arguments, here and in `result_type`.
   std::vector<TypeId> parameter_types;
   TypeId result_type;
   Value (*implementation)(const Call&);
@@ -59,9 +62,13 @@ const BuiltinFunction& resolve_function(std::string_view name,
 [[noreturn]] void throw_undefined_function(std::string_view name,
                                            std::span<const TypeId> argument_types);
 
+// Throws Error if a computed string of `byte_count` would exceed the limit.
+void check_string_size(std::size_t byte_count);
+
 // The parts of the table.
 std::vector<BuiltinFunction> get_datetime_functions();
 std::vector<BuiltinFunction> get_math_functions();
+std::vector<BuiltinFunction> get_regex_functions();
 std::vector<BuiltinFunction> get_string_functions();
 std::vector<BuiltinFunction> get_utility_functions();
 

@@ -13,8 +13,14 @@
 namespace interlock::sql {
 namespace {
 
+constexpr std::int64_t julian_day_of_epoch = 2'451'545;
+
 bool is_calendar_field(std::string_view name) {
   return name == "dow" || name == "isodow" || name == "doy" || name == "isoyear";
+}
+
+bool is_julian_field(std::string_view name) {
+  return name == "julian" || name == "j" || name == "jd";
 }
 
 bool is_zone_field(std::string_view name) {
@@ -22,7 +28,8 @@ bool is_zone_field(std::string_view name) {
 }
 
 [[noreturn]] void throw_invalid_field(std::string_view name, TypeId type) {
-  const bool is_known = find_time_unit(name) || is_calendar_field(name) || is_zone_field(name);
+  const bool is_known = find_time_unit(name) || is_calendar_field(name) || is_julian_field(name) ||
+                        is_zone_field(name);
   throw_error(is_known ? error_code::feature_not_supported : error_code::invalid_parameter_value,
               "unit \"{}\" not {} for type {}", name, is_known ? "supported" : "recognized",
               format_type(type));
@@ -106,6 +113,10 @@ Numeric extract_datetime_field(std::string_view name, std::int64_t value, TypeId
   }
   const CivilTime time = is_date ? CivilTime{epoch_day + value}
                                  : split_timestamp(value + offset * microseconds_per_second);
+  if (is_julian_field(name)) {
+    const Numeric day(time.day - epoch_day + julian_day_of_epoch);
+    return is_date ? day : day + Numeric(time.time_of_day) / Numeric(microseconds_per_day);
+  }
   if (is_calendar_field(name)) return Numeric(extract_calendar_field(name, time.day));
   const std::optional<TimeUnit> unit = find_time_unit(name);
   if (!unit || (is_date && unit < TimeUnit::day)) throw_invalid_field(name, type);
@@ -128,9 +139,12 @@ Value extract_field(std::string_view field_name, const Value& value, TypeId type
   const std::string name = to_lower_case(field_name);
   if (type == TypeId::interval) return Value(extract_interval_field(name, value.get_interval()));
   if (is_infinite(value.get_integer())) {
-    if (name == "epoch" || name == "isoyear" || find_time_unit(name) >= TimeUnit::year) {
-      throw_non_finite_numeric();
+    // Only a field that rises with time has a value. Any other is NULL, if `type` has it.
+    if (name == "epoch" || name == "isoyear" || is_julian_field(name) ||
+        find_time_unit(name) >= TimeUnit::year) {
+      return Value(Numeric::make_infinity(value.get_integer() > 0 ? 1 : -1));
     }
+    extract_datetime_field(name, 0, type == TypeId::date ? type : TypeId::timestamptz, time_zone);
     return {};
   }
   return Value(extract_datetime_field(name, value.get_integer(), type, time_zone));
@@ -138,6 +152,7 @@ Value extract_field(std::string_view field_name, const Value& value, TypeId type
 
 Value truncate_to_unit(std::string_view unit_name, const Value& value, TypeId type,
                        const TimeZone& time_zone) {
+  if (type != TypeId::interval && is_infinite(value.get_integer())) return value;
   const std::string name = to_lower_case(unit_name);
   const std::optional<TimeUnit> unit = find_time_unit(name);
   if (!unit || (type == TypeId::interval && unit == TimeUnit::week))
@@ -145,7 +160,6 @@ Value truncate_to_unit(std::string_view unit_name, const Value& value, TypeId ty
   if (type == TypeId::interval) return Value(truncate_interval(*unit, value.get_interval()));
 
   const std::int64_t timestamp = value.get_integer();
-  if (is_infinite(timestamp)) return value;
   const TimeZone zone = type == TypeId::timestamptz ? time_zone : TimeZone();
   const CivilTime time = split_timestamp(convert_to_local(timestamp, zone));
   if (unit < TimeUnit::day) {

@@ -74,15 +74,16 @@ Value extract_double(const Call& call) {
 
 template <TypeId type>
 Value truncate_time(const Call& call) {
-  const TimeZone zone = call.arguments.size() > 2
-                            ? get_zone_by_name_or_abbreviation(call.get_string(2))
-                            : call.environment.time_zone;
+  const TimeZone zone = call.arguments.size() > 2 ? get_zone_by_name_or_abbreviation(
+                                                        call.get_string(2), call.get_integer(1))
+                                                  : call.environment.time_zone;
   return truncate_to_unit(call.get_string(0), call.get_value(1), type, zone);
 }
 
 template <std::int64_t (*convert)(std::int64_t, const TimeZone&)>
 Value convert_time_zone(const Call& call) {
-  return Value(convert(call.get_integer(1), get_zone_by_name_or_abbreviation(call.get_string(0))));
+  return Value(convert(call.get_integer(1),
+                       get_zone_by_name_or_abbreviation(call.get_string(0), call.get_integer(1))));
 }
 
 Value get_transaction_time(const Call& call) {

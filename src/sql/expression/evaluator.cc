@@ -49,9 +49,11 @@ Value evaluate_call(const Expression& call, const EvaluationContext& context) {
       return call_function<0>(call, context);
     case 2:
       return call_function<0, 1>(call, context);
-    default:
-      CHECK(call.arguments.size() == 3);
+    case 3:
       return call_function<0, 1, 2>(call, context);
+    default:
+      CHECK(call.arguments.size() == 4);
+      return call_function<0, 1, 2, 3>(call, context);
   }
 }
 

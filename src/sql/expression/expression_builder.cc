@@ -46,10 +46,12 @@ bool is_string_or_unknown(Type type) {
 
 // Casts implicitly, unless the value would stay the same.
 void convert_operand(Expression& operand, TypeId type) {
-  const bool is_unchanged = operand.type.id == type ||
-                            (operand.type.is_integer() && Type(type).is_integer()) ||
-                            (operand.type.id != TypeId::unknown &&
-                             is_string_or_unknown(operand.type) && type == TypeId::text);
+  const bool is_unchanged =
+      operand.type.id == type || (operand.type.is_integer() && Type(type).is_integer()) ||
+      (operand.type.id == TypeId::real && type == TypeId::double_precision) ||
+      (operand.type.id != TypeId::unknown && operand.type.id != TypeId::character &&
+       is_string_or_unknown(operand.type) && type == TypeId::text) ||
+      (operand.type.id == TypeId::character && operand.type.has_modifier() && type == TypeId::text);
   if (!is_unchanged) operand = make_cast(std::move(operand), type, CastContext::implicit);
 }
 
@@ -94,8 +96,20 @@ TypeId find_comparison_type(std::string_view operator_name, std::span<const Expr
 
 Expression make_comparison(ExpressionKind kind, std::string_view operator_name,
                            std::vector<Expression> operands) {
-  const TypeId type = find_comparison_type(operator_name, operands);
-  for (Expression& operand : operands) convert_operand(operand, type);
+  TypeId type = find_comparison_type(operator_name, operands);
+  // PostgreSQL compares a real with another number as double precision, but not with a list.
+  const auto is_real = [](Type each) {
+    return each.id == TypeId::real || each.id == TypeId::unknown;
+  };
+  if (type == TypeId::real && operands.size() == 2 &&
+      !std::ranges::all_of(operands, is_real, &Expression::type)) {
+    type = TypeId::double_precision;
+  }
+  for (Expression& operand : operands) {
+    convert_operand(operand, type);
+    // Padding does not affect the result, and the nodes of cluster version 1 cannot decode it.
+    if (operand.value.get_padding() != 0) operand.value = Value(operand.value.get_string());
+  }
   return make_node(kind, TypeId::boolean, std::move(operands));
 }
 
@@ -109,7 +123,8 @@ Expression make_logical(ExpressionKind kind, std::string_view name,
 // report. An invalid literal is an error at once, as in PostgreSQL.
 std::optional<Value> cast_constant(const Expression& constant, Type type, CastContext context) {
   const Environment environment;
-  const Environment other_environment{absl::FixedTimeZone(3600), 2 * microseconds_per_day};
+  const Environment other_environment{.time_zone = absl::FixedTimeZone(3600),
+                                      .transaction_timestamp = 2 * microseconds_per_day};
   const bool is_literal = constant.type.id == TypeId::unknown;
   // Two environments cannot prove that a conversion between local time and UTC is constant.
   if (!is_literal && !constant.value.is_null() && constant.type.id != type.id &&
@@ -143,6 +158,9 @@ Expression make_extreme(std::string_view name, std::vector<Expression> arguments
 
 Expression make_nullif(std::vector<Expression> arguments) {
   const Type first_type = arguments[0].type;
+  if (first_type.id == TypeId::character && arguments[1].type.id == TypeId::text) {
+    arguments[0] = make_cast(std::move(arguments[0]), TypeId::text, CastContext::implicit);
+  }
   arguments = make_comparison(ExpressionKind::equal, "=", std::move(arguments)).arguments;
   const Type type = arguments[0].type.id == TypeId::varchar ? TypeId::text : arguments[0].type;
   Expression call = make_call_node(get_overloads("nullif").front(), type, std::move(arguments));
@@ -151,11 +169,17 @@ Expression make_nullif(std::vector<Expression> arguments) {
   return make_cast(std::move(call), first_type, CastContext::assignment);
 }
 
-// Restores the trailing spaces of a char(n), which LIKE and concat() see.
+// Converts a char to text with its trailing spaces, which pattern matching and concat() see.
 Expression pad_character(Expression operand) {
-  if (operand.type.id != TypeId::character || !operand.type.has_modifier()) return operand;
+  if (operand.type.id != TypeId::character) return operand;
+  if (!operand.type.has_modifier())
+    return make_call(padded_text_function_name, make_list(std::move(operand)));
   Expression length = make_constant(Value(operand.type.get_max_length()), TypeId::integer);
   return make_call("rpad", std::move(operand), std::move(length));
+}
+
+bool is_pattern_operator(std::string_view name) {
+  return name.starts_with('~') || name.starts_with("!~");
 }
 
 // concat() uses the output format of each argument, and skips NULL.
@@ -224,13 +248,15 @@ Expression make_call(std::string_view name, std::vector<Expression> arguments) {
       if (name == operator_name) return make_comparison(kind, name, std::move(arguments));
     }
     if (name == "nullif") return make_nullif(std::move(arguments));
-    if (name.find("~~") != name.npos) arguments[0] = pad_character(std::move(arguments[0]));
+    if (is_pattern_operator(name)) arguments[0] = pad_character(std::move(arguments[0]));
     if (name == "||" && std::ranges::any_of(arguments, is_string_or_unknown, &Expression::type)) {
       for (Expression& argument : arguments) {
         argument = make_cast(std::move(argument), TypeId::text, CastContext::assignment);
       }
     }
   }
+  if (name == "octet_length" && arguments.size() == 1)
+    arguments[0] = pad_character(std::move(arguments[0]));
   if (name == "date" && arguments.size() == 1 &&
       can_cast(arguments[0].type.id, TypeId::date, CastContext::explicit_cast)) {
     return make_cast(std::move(arguments[0]), TypeId::date, CastContext::explicit_cast);

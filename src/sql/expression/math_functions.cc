@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "sql/expression/builtin_function.h"
+#include "sql/expression/numeric_math.h"
 #include "sql/types/cast.h"
 
 namespace interlock::sql {
@@ -60,6 +61,31 @@ Value apply_to_numerics(const Call& call) {
   return Value(Operator()(call.get_numeric(0), call.get_numeric(1)));
 }
 
+// These take time that grows with the precision of the result, which is at most about 2 ms.
+Value charge_for_precision(const Call& call, Numeric result) {
+  call.environment.charge_work(std::chrono::microseconds(20 + result.to_string().size()));
+  return Value(std::move(result));
+}
+
+template <Numeric (*function)(const Numeric&)>
+Value apply_transcendental(const Call& call) {
+  return charge_for_precision(call, function(call.get_numeric(0)));
+}
+
+template <Numeric (*function)(const Numeric&, const Numeric&)>
+Value apply_transcendental(const Call& call) {
+  return charge_for_precision(call, function(call.get_numeric(0), call.get_numeric(1)));
+}
+
+Numeric compute_decimal_logarithm(const Numeric& number) {
+  return compute_logarithm(Numeric(10), number);
+}
+
+Value get_numeric_sign(const Call& call) {
+  const Numeric& number = call.get_numeric(0);
+  return Value(number.is_nan() ? number : Numeric(number.get_sign()));
+}
+
 template <Rounding rounding>
 Value round_numeric(const Call& call) {
   const auto scale = static_cast<int>(call.arguments.size() > 1 ? call.get_integer(1) : 0);
@@ -78,7 +104,7 @@ Value make_double(const Call& call, double result, bool can_underflow = false) {
   if (are_arguments_finite && can_underflow && result == 0) {
     throw Error(error_code::numeric_value_out_of_range, "value out of range: underflow");
   }
-  return Value(result);
+  return Value(call.result_type == real ? round_to_real(result) : result);
 }
 
 template <typename Operator>
@@ -106,33 +132,19 @@ Value divide_doubles(const Call& call) {
 Value raise_to_power(const Call& call) {
   const double base = call.get_double(0);
   const double exponent = call.get_double(1);
-  if (base == 0 && exponent < 0) {
-    throw Error(error_code::invalid_argument_for_power_function,
-                "zero raised to a negative power is undefined");
-  }
-  if (base < 0 && std::floor(exponent) < exponent) {
-    throw Error(error_code::invalid_argument_for_power_function,
-                "a negative number raised to a non-integer power yields a complex result");
-  }
+  check_power_arguments(base == 0 && exponent < 0, base < 0 && std::floor(exponent) < exponent);
   return make_double(call, std::pow(base, exponent), base != 0);
 }
 
 Value get_square_root(const Call& call) {
-  if (call.get_double(0) < 0) {
-    throw Error(error_code::invalid_argument_for_power_function,
-                "cannot take square root of a negative number");
-  }
+  check_square_root_argument(call.get_double(0) < 0);
   return Value(std::sqrt(call.get_double(0)));
 }
 
 template <double (*function)(double)>
 Value get_logarithm(const Call& call) {
   const double value = call.get_double(0);
-  if (value <= 0) {
-    throw Error(error_code::invalid_argument_for_logarithm,
-                value == 0 ? "cannot take logarithm of zero"
-                           : "cannot take logarithm of a negative number");
-  }
+  check_logarithm_argument(value == 0, value < 0);
   return Value(function(value));
 }
 
@@ -178,10 +190,7 @@ std::vector<BuiltinFunction> get_numeric_functions() {
          const Numeric& number = call.get_numeric(0);
          return Value(number.get_sign() < 0 ? -number : number);
        }},
-      {"sign",
-       {numeric},
-       numeric,
-       [](const Call& call) { return Value(Numeric(call.get_numeric(0).get_sign())); }},
+      {"sign", {numeric}, numeric, get_numeric_sign},
       {"round", {numeric}, numeric, round_numeric<Rounding::half_away_from_zero>},
       {"round", {numeric, integer}, numeric, round_numeric<Rounding::half_away_from_zero>},
       {"trunc", {numeric}, numeric, round_numeric<Rounding::toward_zero>},
@@ -189,22 +198,43 @@ std::vector<BuiltinFunction> get_numeric_functions() {
       {"floor", {numeric}, numeric, round_numeric<Rounding::floor>},
       {"ceil", {numeric}, numeric, round_numeric<Rounding::ceiling>},
       {"ceiling", {numeric}, numeric, round_numeric<Rounding::ceiling>},
+      {"^", {numeric, numeric}, numeric, apply_transcendental<compute_power>},
+      {"pow", {numeric, numeric}, numeric, apply_transcendental<compute_power>},
+      {"power", {numeric, numeric}, numeric, apply_transcendental<compute_power>},
+      {"sqrt", {numeric}, numeric, apply_transcendental<compute_square_root>},
+      {"exp", {numeric}, numeric, apply_transcendental<compute_exponential>},
+      {"ln", {numeric}, numeric, apply_transcendental<compute_natural_logarithm>},
+      {"log", {numeric}, numeric, apply_transcendental<compute_decimal_logarithm>},
+      {"log10", {numeric}, numeric, apply_transcendental<compute_decimal_logarithm>},
+      {"log", {numeric, numeric}, numeric, apply_transcendental<compute_logarithm>},
   };
+}
+
+Value negate_double(const Call& call) { return Value(-call.get_double(0)); }
+
+// The result is real only if both operands are.
+std::vector<BuiltinFunction> get_floating_point_operators(TypeId left, TypeId right) {
+  const TypeId type = left == right ? left : double_precision;
+  std::vector<BuiltinFunction> functions = {
+      {"+", {left, right}, type, apply_to_doubles<std::plus<>>},
+      {"-", {left, right}, type, apply_to_doubles<std::minus<>>},
+      {"*", {left, right}, type, multiply_doubles},
+      {"/", {left, right}, type, divide_doubles},
+  };
+  if (left == right) {
+    functions.push_back({"+", {type}, type, get_first_argument});
+    functions.push_back({"-", {type}, type, negate_double});
+    functions.push_back({"abs", {type}, type, apply_to_double<std::fabs>});
+  }
+  return functions;
 }
 
 std::vector<BuiltinFunction> get_double_functions() {
   constexpr TypeId type = double_precision;
   return {
-      {"+", {type, type}, type, apply_to_doubles<std::plus<>>},
-      {"-", {type, type}, type, apply_to_doubles<std::minus<>>},
-      {"*", {type, type}, type, multiply_doubles},
-      {"/", {type, type}, type, divide_doubles},
       {"^", {type, type}, type, raise_to_power},
       {"pow", {type, type}, type, raise_to_power},
       {"power", {type, type}, type, raise_to_power},
-      {"+", {type}, type, get_first_argument},
-      {"-", {type}, type, [](const Call& call) { return Value(-call.get_double(0)); }},
-      {"abs", {type}, type, apply_to_double<std::fabs>},
       {"sign",
        {type},
        type,
@@ -233,9 +263,12 @@ std::vector<BuiltinFunction> get_double_functions() {
 
 std::vector<BuiltinFunction> get_math_functions() {
   std::vector<BuiltinFunction> functions;
-  for (const auto& part :
-       {get_integer_functions(smallint), get_integer_functions(integer),
-        get_integer_functions(bigint), get_numeric_functions(), get_double_functions()}) {
+  for (const auto& part : {get_integer_functions(smallint), get_integer_functions(integer),
+                           get_integer_functions(bigint), get_numeric_functions(),
+                           get_double_functions(), get_floating_point_operators(real, real),
+                           get_floating_point_operators(real, double_precision),
+                           get_floating_point_operators(double_precision, real),
+                           get_floating_point_operators(double_precision, double_precision)}) {
     functions.insert(functions.end(), part.begin(), part.end());
   }
   return functions;

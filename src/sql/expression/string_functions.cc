@@ -15,17 +15,9 @@ namespace {
 
 using enum TypeId;
 
-constexpr std::size_t max_string_size = std::size_t{16} << 20;
 constexpr char like_escape = '\\';
 constexpr std::uint64_t max_like_step_count = std::uint64_t{1} << 30;
 constexpr std::uint64_t like_steps_per_charge = 4096;
-
-void check_string_size(std::size_t size) {
-  if (size > max_string_size) {
-    throw_error(error_code::program_limit_exceeded, "string of {} bytes exceeds the limit of {}",
-                size, max_string_size);
-  }
-}
 
 // Call it before a function produces far more bytes than its arguments have.
 void charge_bytes(const Call& call, std::size_t byte_count) {
@@ -271,6 +263,12 @@ std::vector<BuiltinFunction> get_string_functions() {
       {"!~~", {text, text}, boolean, match_like<true>},
       {"~~*", {text, text}, boolean, match_ilike<false>},
       {"!~~*", {text, text}, boolean, match_ilike<true>},
+      {padded_text_function_name,
+       {character},
+       text,
+       [](const Call& call) {
+         return Value(std::string(call.get_string(0)).append(call.get_value(0).get_padding(), ' '));
+       }},
       {"like_escape", {text, text}, text, convert_like_escape},
       {"starts_with",
        {text, text},

@@ -21,6 +21,10 @@ namespace {
 // A numeric is 16-bit fields: digit count, weight, sign and scale, then digits in base 10,000.
 constexpr std::size_t numeric_header_size = 8;
 constexpr std::uint64_t numeric_negative_sign = 0x4000;
+constexpr std::uint64_t numeric_nan_sign = 0xc000;
+constexpr std::uint64_t numeric_infinity_sign = 0xd000;
+constexpr std::uint64_t numeric_negative_infinity_sign = 0xf000;
+constexpr std::uint64_t numeric_infinity_scale = 32;  // PostgreSQL sends it, and ignores it.
 
 constexpr std::int64_t binary_infinite_future_date = std::numeric_limits<std::int32_t>::max();
 constexpr std::int64_t binary_infinite_past_date = std::numeric_limits<std::int32_t>::min();
@@ -33,7 +37,10 @@ Numeric parse_numeric(std::string_view bytes) {
       bytes.size() != numeric_header_size + 2 * get_field(0)) {
     throw_invalid_binary(TypeId::numeric);
   }
-  if ((get_field(2) & ~numeric_negative_sign) != 0) throw_non_finite_numeric();
+  if (get_field(2) == numeric_nan_sign) return Numeric::make_nan();
+  if (get_field(2) == numeric_infinity_sign) return Numeric::make_infinity(1);
+  if (get_field(2) == numeric_negative_infinity_sign) return Numeric::make_infinity(-1);
+  if ((get_field(2) & ~numeric_negative_sign) != 0) throw_invalid_binary(TypeId::numeric);
   const auto digit_count = static_cast<std::int64_t>(get_field(0));
   const std::int64_t weight = load_signed_big_endian(bytes.substr(2, 2));
   std::string text = get_field(2) == numeric_negative_sign ? "-0" : "0";
@@ -47,6 +54,13 @@ Numeric parse_numeric(std::string_view bytes) {
 }
 
 void append_numeric(std::string& output, const Numeric& number) {
+  if (!number.is_finite()) {
+    const std::uint64_t infinity_sign =
+        number.get_sign() > 0 ? numeric_infinity_sign : numeric_negative_infinity_sign;
+    append_big_endian(output, 0, 4);
+    append_big_endian(output, number.is_nan() ? numeric_nan_sign : infinity_sign, 2);
+    return append_big_endian(output, number.is_nan() ? 0 : numeric_infinity_scale, 2);
+  }
   std::string digits;
   int weight = 0;
   if (number.get_sign() != 0) {
@@ -78,6 +92,9 @@ Value parse_value(std::string_view bytes, TypeId type) {
     case TypeId::integer:
     case TypeId::bigint:
       return Value(load_signed_big_endian(bytes));
+    case TypeId::real:
+      return Value(
+          double{std::bit_cast<float>(static_cast<std::uint32_t>(load_big_endian(bytes)))});
     case TypeId::double_precision:
       return Value(std::bit_cast<double>(load_big_endian(bytes)));
     case TypeId::numeric:
@@ -129,6 +146,10 @@ void append_binary(std::string& output, const Value& value, Type type) {
       return append_big_endian(output, integer, get_type_info(type.id).size);
     }
     case ValueKind::floating:
+      if (type.id == TypeId::real) {
+        return append_big_endian(
+            output, std::bit_cast<std::uint32_t>(static_cast<float>(value.get_double())), 4);
+      }
       return append_big_endian(output, std::bit_cast<std::uint64_t>(value.get_double()), 8);
     case ValueKind::numeric:
       return append_numeric(output, value.get_numeric());

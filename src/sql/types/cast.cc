@@ -34,8 +34,10 @@ int get_rank(TypeId id) {
       return 2;
     case TypeId::numeric:
       return 3;
-    case TypeId::double_precision:
+    case TypeId::real:
       return 4;
+    case TypeId::double_precision:
+      return 5;
     default:
       return 0;
   }
@@ -64,6 +66,10 @@ std::int64_t cast_to_integer(const Value& value, TypeId to) {
   if (value.get_kind() == ValueKind::integer) {
     result = value.get_integer();
   } else if (value.get_kind() == ValueKind::numeric) {
+    if (!value.get_numeric().is_finite()) {
+      throw_error(error_code::feature_not_supported, "cannot convert {} to {}",
+                  value.get_numeric().is_nan() ? "NaN" : "infinity", format_type(to));
+    }
     result = value.get_numeric().rescale(0).get_coefficient();
   } else if (const double rounded = std::rint(value.get_double());
              rounded >= -0x1p63 && rounded < 0x1p63) {
@@ -74,10 +80,10 @@ std::int64_t cast_to_integer(const Value& value, TypeId to) {
   return *result;
 }
 
-Numeric cast_to_numeric(const Value& value) {
+Numeric cast_to_numeric(const Value& value, TypeId from) {
   if (value.get_kind() == ValueKind::integer) return Numeric(value.get_integer());
-  if (!std::isfinite(value.get_double())) throw_non_finite_numeric();
-  return *Numeric::parse(fmt::format("{:.15g}", value.get_double()));
+  if (std::isnan(value.get_double())) return Numeric::make_nan();
+  return *Numeric::parse(fmt::format("{:.{}g}", value.get_double(), from == TypeId::real ? 6 : 15));
 }
 
 std::int64_t cast_datetime(std::int64_t value, TypeId from, TypeId to, const TimeZone& time_zone) {
@@ -97,7 +103,8 @@ Value cast_array(const Value& array, TypeId from, TypeId to, const Environment& 
 }
 
 Value convert_value(const Value& value, TypeId from, TypeId to, const Environment& environment) {
-  if (from == to || (is_string(from) && is_string(to))) return value;
+  if (from == to) return value;
+  if (is_string(from) && is_string(to)) return Value(value.get_string());  // Without padding.
   if (is_string(from)) return parse_text(value.get_string(), to, environment);
   switch (to) {
     case TypeId::boolean:
@@ -107,10 +114,16 @@ Value convert_value(const Value& value, TypeId from, TypeId to, const Environmen
     case TypeId::bigint:
       return Value(cast_to_integer(value, to));
     case TypeId::numeric:
-      return Value(cast_to_numeric(value));
+      return Value(cast_to_numeric(value, from));
+    case TypeId::real:
     case TypeId::double_precision:
-      if (from != TypeId::numeric) return Value(static_cast<double>(value.get_integer()));
-      return parse_text(value.get_numeric().to_string(), to, environment);
+      if (from == TypeId::numeric)
+        return parse_text(value.get_numeric().to_string(), to, environment);
+      if (value.get_kind() == ValueKind::floating) {
+        return to == TypeId::real ? Value(round_to_real(value.get_double())) : value;
+      }
+      return Value(to == TypeId::real ? static_cast<float>(value.get_integer())
+                                      : static_cast<double>(value.get_integer()));
     case TypeId::date:
     case TypeId::timestamp:
     case TypeId::timestamptz:
@@ -124,7 +137,8 @@ Value convert_value(const Value& value, TypeId from, TypeId to, const Environmen
 
 bool needs_fitting(Type type) { return type.has_modifier() || type.id == TypeId::character; }
 
-std::string fit_string(std::string_view text, Type type, CastContext context) {
+Value fit_string(const Value& value, Type type, CastContext context) {
+  std::string_view text = value.get_string();
   if (type.has_modifier()) {
     const std::size_t size = get_prefix_size(text, type.get_max_length());
     if (context != CastContext::explicit_cast && text.find_first_not_of(' ', size) != text.npos) {
@@ -133,14 +147,17 @@ std::string fit_string(std::string_view text, Type type, CastContext context) {
     }
     text = text.substr(0, size);
   }
-  if (type.id == TypeId::character) text = text.substr(0, text.find_last_not_of(' ') + 1);
-  return std::string(text);
+  if (type.id != TypeId::character) return Value(std::string(text));
+  const std::string_view trimmed = text.substr(0, text.find_last_not_of(' ') + 1);
+  return Value(std::string(trimmed),
+               type.has_modifier() ? 0 : value.get_padding() + text.size() - trimmed.size());
 }
 
 Numeric fit_numeric(const Numeric& number, Type type) {
+  if (number.is_nan()) return number;
   Numeric result = number.rescale(type.get_scale());
   const int max_exponent = type.get_precision() - type.get_scale();
-  if (result.get_sign() != 0 && result.get_exponent() > max_exponent) {
+  if (!result.is_finite() || (!result.is_zero() && result.get_exponent() > max_exponent)) {
     Error error(error_code::numeric_value_out_of_range, "numeric field overflow");
     error.detail = fmt::format(
         "A field with precision {}, scale {} must round to an absolute value less than {}.",
@@ -172,6 +189,10 @@ Value cast_value(const Value& value, Type from, Type to, CastContext context,
   if (from.id == TypeId::unknown && to.id == TypeId::interval) {
     return parse_text(value.get_string(), to, environment);
   }
+  if (from.id == TypeId::character && from.has_modifier() && to == Type(TypeId::character)) {
+    const std::size_t length = count_characters(value.get_string());
+    return Value(value.get_string(), std::max<std::size_t>(from.get_max_length(), length) - length);
+  }
   if (!needs_fitting(to)) return convert_value(value, from.id, to.id, environment);
   return apply_modifier(convert_value(value, from.id, to.id, environment), to, context);
 }
@@ -180,7 +201,7 @@ Value apply_modifier(Value value, Type type, CastContext context) {
   if (!needs_fitting(type) || value.is_null()) return value;
   switch (value.get_kind()) {
     case ValueKind::string:
-      return Value(fit_string(value.get_string(), type, context));
+      return fit_string(value, type, context);
     case ValueKind::numeric:
       return Value(fit_numeric(value.get_numeric(), type));
     case ValueKind::interval: {
@@ -219,8 +240,15 @@ void throw_out_of_range(TypeId id) {
   throw_error(error_code::numeric_value_out_of_range, "{} out of range", format_type(id));
 }
 
-void throw_non_finite_numeric() {
-  throw Error(error_code::feature_not_supported, "numeric NaN and infinity are not supported");
+double round_to_real(double value) {
+  const auto rounded = static_cast<float>(value);
+  if (std::isinf(rounded) && std::isfinite(value)) {
+    throw Error(error_code::numeric_value_out_of_range, "value out of range: overflow");
+  }
+  if (rounded == 0 && value != 0) {
+    throw Error(error_code::numeric_value_out_of_range, "value out of range: underflow");
+  }
+  return rounded;
 }
 
 }  // namespace interlock::sql

@@ -35,6 +35,8 @@ struct IntegerRange {
 // `id` is smallint, integer or bigint.
 IntegerRange get_integer_range(TypeId id);
 [[noreturn]] void throw_out_of_range(TypeId id);
-[[noreturn]] void throw_non_finite_numeric();
+
+// Returns the nearest value of type real. Throws Error if that overflows or underflows.
+double round_to_real(double value);
 
 }  // namespace interlock::sql

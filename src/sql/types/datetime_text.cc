@@ -12,6 +12,7 @@
 #include "base/ascii.h"
 #include "base/error.h"
 #include "sql/types/datetime.h"
+#include "sql/types/zone_abbreviations.h"
 
 namespace interlock::sql {
 namespace {
@@ -21,12 +22,6 @@ constexpr int max_utc_offset_seconds = 16 * 3600 - 1;
 constexpr auto month_names =
     std::to_array<std::string_view>({"january", "february", "march", "april", "may", "june", "july",
                                      "august", "september", "october", "november", "december"});
-
-// Hours east of UTC.
-constexpr auto zone_abbreviations = std::to_array<std::pair<std::string_view, int>>(
-    {{"z", 0},    {"utc", 0},  {"gmt", 0},  {"wet", 0},  {"bst", 1},  {"cet", 1},  {"cest", 2},
-     {"met", 1},  {"eet", 2},  {"eest", 3}, {"msk", 3},  {"jst", 9},  {"est", -5}, {"edt", -4},
-     {"cst", -6}, {"cdt", -5}, {"mst", -7}, {"mdt", -6}, {"pst", -8}, {"pdt", -7}});
 
 [[noreturn]] void throw_field_overflow(std::string_view text) {
   throw_error(error_code::datetime_field_overflow, "date/time field value out of range: \"{}\"",
@@ -141,13 +136,6 @@ std::int64_t consume_time_of_day(std::string_view& text) {
   return *time;
 }
 
-std::optional<TimeZone> find_abbreviation(std::string_view name) {
-  for (const auto& [abbreviation, hours] : zone_abbreviations) {
-    if (equals_ignoring_case(name, abbreviation)) return absl::FixedTimeZone(hours * 3600);
-  }
-  return std::nullopt;
-}
-
 // Returns nullopt for a syntax error.
 std::optional<std::int64_t> convert_from_zone(std::int64_t timestamp, std::string_view zone_text) {
   if (const std::optional<int> offset = parse_utc_offset(zone_text)) {
@@ -159,9 +147,9 @@ std::optional<std::int64_t> convert_from_zone(std::int64_t timestamp, std::strin
   }
   const bool is_name = absl::ascii_isalpha(zone_text.front()) &&
                        (absl::StrContains(to_absl(zone_text), '/') ||
-                        find_abbreviation(zone_text) || find_time_zone(zone_text));
+                        find_abbreviated_zone(zone_text, timestamp) || find_time_zone(zone_text));
   if (!is_name) return std::nullopt;
-  return convert_to_utc(timestamp, get_zone_by_name_or_abbreviation(zone_text));
+  return convert_to_utc(timestamp, get_zone_by_name_or_abbreviation(zone_text, timestamp));
 }
 
 std::optional<std::int64_t> find_special_value(std::string_view text, TypeId type,
@@ -279,8 +267,8 @@ std::optional<int> parse_utc_offset(std::string_view text) {
   return is_negative ? -seconds : seconds;
 }
 
-TimeZone get_zone_by_name_or_abbreviation(std::string_view name) {
-  if (const std::optional<TimeZone> zone = find_abbreviation(name)) return *zone;
+TimeZone get_zone_by_name_or_abbreviation(std::string_view name, std::int64_t timestamp) {
+  if (const std::optional<TimeZone> zone = find_abbreviated_zone(name, timestamp)) return *zone;
   // Unlike in the TimeZone setting, a bare number is a POSIX offset here.
   if (const std::optional<int> offset = parse_utc_offset(name))
     return absl::FixedTimeZone(-*offset);

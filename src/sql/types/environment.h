@@ -7,6 +7,7 @@
 #include <optional>
 #include <string_view>
 
+#include "base/cluster_version.h"
 #include "base/time.h"
 #include "kv/work_meter.h"
 
@@ -49,7 +50,8 @@ struct Environment {
   std::array<char, 16> secret_key{};
   std::uint32_t row_id_count = 0;  // The number of hidden keys generated.
 
-  kv::WorkMeter* work_meter = nullptr;  // Set only at a site.
+  ClusterVersion cluster_version = latest_cluster_version;  // Set only at a gateway.
+  kv::WorkMeter* work_meter = nullptr;                      // Set only at a site.
   kv::Work unreported_work{};
 };
 

@@ -17,7 +17,8 @@ namespace {
 constexpr unsigned char zero_tag = 0x18;
 constexpr unsigned char max_inline_tag = 0x8f;
 constexpr unsigned char double_tag = 0xa0;
-constexpr unsigned char numeric_zero_tag = 0xb1;  // Plus the sign.
+constexpr unsigned char numeric_zero_tag = 0xb1;  // Plus the sign, which an infinity counts twice.
+constexpr unsigned char numeric_nan_tag = 0xb4;
 constexpr unsigned char string_tag = 0xc0;
 constexpr unsigned char interval_tag = 0xd0;
 
@@ -46,6 +47,8 @@ void append_double(std::string& key, double value) {
 // The exponent, then the significant digits as a string. A negative number has both inverted.
 void append_numeric(std::string& key, const Numeric& value) {
   const int sign = value.get_sign();
+  if (value.is_nan()) return key.push_back(static_cast<char>(numeric_nan_tag));
+  if (!value.is_finite()) return key.push_back(static_cast<char>(numeric_zero_tag + 2 * sign));
   key.push_back(static_cast<char>(numeric_zero_tag + sign));
   if (sign == 0) return;
   append_integer(key, sign * value.get_exponent());
@@ -147,6 +150,11 @@ Value consume_key_value(std::string_view& key) {
     case numeric_zero_tag:
     case numeric_zero_tag + 1:
       return Value(consume_numeric(key, tag - numeric_zero_tag));
+    case numeric_zero_tag - 2:
+    case numeric_zero_tag + 2:
+      return Value(Numeric::make_infinity((tag - numeric_zero_tag) / 2));
+    case numeric_nan_tag:
+      return Value(Numeric::make_nan());
     case string_tag:
       return Value(consume_string(key));
     case interval_tag:

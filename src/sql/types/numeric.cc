@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <boost/multiprecision/cpp_int.hpp>
+#include <cmath>
+#include <functional>
 #include <limits>
 
 #include "base/ascii.h"
@@ -18,12 +20,8 @@ using BigInteger = boost::multiprecision::number<boost::multiprecision::cpp_int_
 constexpr int min_quotient_digits = 16;
 constexpr int max_quotient_scale = 1000;
 
-[[noreturn]] void throw_overflow() {
-  throw Error(error_code::numeric_value_out_of_range, "value overflows numeric format");
-}
-
 void check_divisor(const Numeric& divisor) {
-  if (divisor.get_sign() == 0) throw Error(error_code::division_by_zero, "division by zero");
+  if (divisor.is_zero()) throw Error(error_code::division_by_zero, "division by zero");
 }
 
 BigInteger get_power_of_ten(int exponent) { return pow(BigInteger(10), exponent); }
@@ -57,19 +55,23 @@ LeadingGroup get_leading_group(const Numeric& number) {
 
 }  // namespace
 
+void throw_numeric_overflow() {
+  throw Error(error_code::numeric_value_out_of_range, "value overflows numeric format");
+}
+
 struct Numeric::Wide {
   BigInteger value;
 };
 
 Numeric::Numeric(Wide coefficient, int scale) : scale_(scale) {
   static const BigInteger limit = get_power_of_ten(max_digit_count);
-  if (scale > max_digit_count) throw_overflow();
+  if (scale > max_digit_count) throw_numeric_overflow();
   if (coefficient.value >= std::numeric_limits<std::int64_t>::min() &&
       coefficient.value <= std::numeric_limits<std::int64_t>::max()) {
     coefficient_ = coefficient.value.convert_to<std::int64_t>();
     return;
   }
-  if (abs(coefficient.value) >= limit) throw_overflow();
+  if (abs(coefficient.value) >= limit) throw_numeric_overflow();
   wide_coefficient_ = std::make_shared<const Wide>(std::move(coefficient));
 }
 
@@ -79,9 +81,23 @@ Numeric::Wide Numeric::widen(int scale) const {
   return {std::move(value)};
 }
 
+template <typename Operation>
+Numeric Numeric::combine_non_finite(const Numeric& other, Operation operation) const {
+  const auto to_double = [](const Numeric& number) -> double {
+    return number.get_sign() * (number.is_finite() ? 1 : std::numeric_limits<double>::infinity());
+  };
+  const double result = operation(to_double(*this), to_double(other));
+  if (std::isnan(result)) return make_nan();
+  return std::isinf(result) ? make_infinity(result > 0 ? 1 : -1) : Numeric();
+}
+
 std::optional<Numeric> Numeric::parse(std::string_view text) {
+  if (equals_ignoring_case(text, "nan")) return make_nan();
   const bool is_negative = skip_prefix(text, "-");
   if (!is_negative) skip_prefix(text, "+");
+  if (equals_ignoring_case(text, "infinity") || equals_ignoring_case(text, "inf")) {
+    return make_infinity(is_negative ? -1 : 1);
+  }
   int exponent = 0;
   if (const std::size_t position = text.find_first_of("eE"); position != text.npos) {
     if (!absl::SimpleAtoi(to_absl(text.substr(position + 1)), &exponent)) return std::nullopt;
@@ -90,7 +106,7 @@ std::optional<Numeric> Numeric::parse(std::string_view text) {
   if (text.empty() || text == ".") return std::nullopt;
   if (text.size() > 2 * max_digit_count || exponent > max_digit_count ||
       exponent < -max_digit_count) {
-    throw_overflow();
+    throw_numeric_overflow();
   }
 
   const std::size_t point = text.find('.');
@@ -112,7 +128,7 @@ int Numeric::get_sign() const {
 }
 
 std::optional<std::int64_t> Numeric::get_coefficient() const {
-  return wide_coefficient_ ? std::nullopt : std::optional(coefficient_);
+  return wide_coefficient_ || !is_finite() ? std::nullopt : std::optional(coefficient_);
 }
 
 std::string Numeric::get_digits() const {
@@ -125,6 +141,8 @@ std::string Numeric::get_digits() const {
 int Numeric::get_exponent() const { return static_cast<int>(get_digits().size()) - scale_; }
 
 std::string Numeric::to_string() const {
+  if (is_nan()) return "NaN";
+  if (!is_finite()) return get_sign() > 0 ? "Infinity" : "-Infinity";
   std::string text = get_digits();
   if (std::ssize(text) <= scale_) text.insert(0, scale_ + 1 - text.size(), '0');
   if (scale_ > 0) text.insert(text.size() - scale_, 1, '.');
@@ -133,7 +151,7 @@ std::string Numeric::to_string() const {
 }
 
 Numeric Numeric::rescale(int scale, Rounding rounding) const {
-  if (scale == scale_) return *this;
+  if (scale == scale_ || !is_finite()) return *this;
   scale = std::clamp(scale, -max_digit_count - 1, max_digit_count + 1);
   if (scale > scale_) return {widen(scale), scale};
   BigInteger value =
@@ -145,6 +163,7 @@ Numeric Numeric::rescale(int scale, Rounding rounding) const {
 Numeric Numeric::operator-() const { return Numeric(0, scale_) - *this; }
 
 Numeric Numeric::operator+(const Numeric& other) const {
+  if (!is_finite() || !other.is_finite()) return combine_non_finite(other, std::plus());
   std::int64_t sum = 0;
   if (!wide_coefficient_ && !other.wide_coefficient_ && scale_ == other.scale_ &&
       !__builtin_add_overflow(coefficient_, other.coefficient_, &sum)) {
@@ -155,16 +174,19 @@ Numeric Numeric::operator+(const Numeric& other) const {
 }
 
 Numeric Numeric::operator-(const Numeric& other) const {
+  if (!is_finite() || !other.is_finite()) return combine_non_finite(other, std::minus());
   const int scale = std::max(scale_, other.scale_);
   return {Wide{widen(scale).value - other.widen(scale).value}, scale};
 }
 
 Numeric Numeric::operator*(const Numeric& other) const {
+  if (!is_finite() || !other.is_finite()) return combine_non_finite(other, std::multiplies());
   return {Wide{widen(scale_).value * other.widen(other.scale_).value}, scale_ + other.scale_};
 }
 
 Numeric Numeric::operator/(const Numeric& other) const {
-  check_divisor(other);
+  if (!is_nan()) check_divisor(other);
+  if (!is_finite() || !other.is_finite()) return combine_non_finite(other, std::divides());
   const LeadingGroup dividend = get_leading_group(*this);
   const LeadingGroup divisor = get_leading_group(other);
   const int weight = dividend.weight - divisor.weight - (dividend.value <= divisor.value ? 1 : 0);
@@ -176,12 +198,20 @@ Numeric Numeric::operator/(const Numeric& other) const {
 }
 
 Numeric Numeric::operator%(const Numeric& other) const {
-  check_divisor(other);
+  if (!is_nan()) check_divisor(other);
+  if (!is_finite() || other.is_nan()) return make_nan();
+  if (!other.is_finite()) return *this;
   const int scale = std::max(scale_, other.scale_);
   return {Wide{widen(scale).value % other.widen(scale).value}, scale};
 }
 
 int Numeric::compare(const Numeric& other) const {
+  if (!is_finite() || !other.is_finite()) {
+    const auto get_rank = [](const Numeric& number) {
+      return number.is_nan() ? 2 : (number.is_finite() ? 0 : number.get_sign());
+    };
+    return get_rank(*this) - get_rank(other);
+  }
   if (!wide_coefficient_ && !other.wide_coefficient_ && scale_ == other.scale_) {
     return (coefficient_ > other.coefficient_) - (coefficient_ < other.coefficient_);
   }

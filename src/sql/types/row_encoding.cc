@@ -16,7 +16,8 @@ constexpr unsigned char numeric_tag = 10;       // The scale and the coefficient
 constexpr unsigned char wide_numeric_tag = 11;  // The text follows.
 constexpr unsigned char interval_tag = 12;
 constexpr unsigned char long_string_tag = 13;
-constexpr unsigned char short_string_tag = 0x40;   // Plus the size.
+constexpr unsigned char padded_string_tag = 14;   // The count of trailing spaces precedes the rest.
+constexpr unsigned char short_string_tag = 0x40;  // Plus the size.
 constexpr unsigned char small_integer_tag = 0x80;  // Plus the value.
 
 void append_tag(std::string& output, std::size_t tag) { output.push_back(static_cast<char>(tag)); }
@@ -90,6 +91,10 @@ Value consume_non_integer(std::string_view& input, unsigned char tag) {
                             consume_integer(input)});
     case long_string_tag:
       return Value(std::string(consume_bytes(input)));
+    case padded_string_tag: {
+      const auto padding = static_cast<std::uint32_t>(consume_varint(input));
+      return Value(std::string(consume_bytes(input)), padding);
+    }
     default:
       break;
   }
@@ -139,7 +144,10 @@ void append_value(std::string& output, const Value& value) {
     case ValueKind::numeric:
       return append_numeric(output, value.get_numeric());
     case ValueKind::string:
-      return append_string(output, value.get_string());
+      if (value.get_padding() == 0) return append_string(output, value.get_string());
+      append_tag(output, padded_string_tag);
+      append_varint(output, value.get_padding());
+      return append_bytes(output, value.get_string());
     case ValueKind::interval:
       append_tag(output, interval_tag);
       append_integer(output, value.get_interval().months);

@@ -6,6 +6,7 @@
 #include <array>
 #include <charconv>
 #include <cmath>
+#include <limits>
 #include <optional>
 
 #include "base/ascii.h"
@@ -49,12 +50,6 @@ std::optional<std::int64_t> parse_integer(std::string_view text, TypeId type) {
   return value;
 }
 
-std::optional<Numeric> parse_numeric(std::string_view text) {
-  std::optional<Numeric> number = Numeric::parse(text);
-  if (!number && parse_number<double>(text, TypeId::numeric)) throw_non_finite_numeric();
-  return number;
-}
-
 // A hyphen may follow any group of four digits.
 std::optional<std::string> parse_uuid(std::string_view text) {
   if (skip_prefix(text, "{") && !skip_suffix(text, "}")) return std::nullopt;
@@ -79,10 +74,12 @@ std::optional<Value> parse_value(std::string_view text, Type full_type,
     case TypeId::integer:
     case TypeId::bigint:
       return to_value(parse_integer(trimmed, type));
+    case TypeId::real:
+      return to_value<double>(parse_number<float>(trimmed, type));
     case TypeId::double_precision:
       return to_value(parse_number<double>(trimmed, type));
     case TypeId::numeric:
-      return to_value(parse_numeric(trimmed));
+      return to_value(Numeric::parse(trimmed));
     case TypeId::date:
     case TypeId::timestamp:
     case TypeId::timestamptz:
@@ -92,9 +89,13 @@ std::optional<Value> parse_value(std::string_view text, Type full_type,
           trimmed, find_interval_field(full_type.get_field_mask()).value_or(TimeUnit::second)));
     case TypeId::uuid:
       return to_value(parse_uuid(text));
+    case TypeId::character:
+      // The nodes of version 1 cannot decode a value with padding.
+      if (environment.cluster_version == ClusterVersion::v0_2)
+        text = text.substr(0, text.find_last_not_of(' ') + 1);
+      [[fallthrough]];
     case TypeId::text:
     case TypeId::varchar:
-    case TypeId::character:
     case TypeId::unknown:
       return Value(std::string(text));
     default:
@@ -103,12 +104,15 @@ std::optional<Value> parse_value(std::string_view text, Type full_type,
 }
 
 // The shortest digits that read back as `value`.
-void append_double(std::string& output, double value) {
+template <typename Float>
+void append_float(std::string& output, Float value) {
   if (!std::isfinite(value)) {
     output += std::isnan(value) ? "NaN" : (value > 0 ? "Infinity" : "-Infinity");
     return;
   }
-  const bool is_fixed = value == 0 || (std::abs(value) >= 1e-4 && std::abs(value) < 1e15);
+  const bool is_fixed =
+      value == 0 || (std::abs(value) >= Float{1e-4} &&
+                     std::abs(value) < std::pow(10.0, std::numeric_limits<Float>::digits10));
   std::array<char, 32> buffer{};
   const auto format = is_fixed ? std::chars_format::fixed : std::chars_format::scientific;
   output.append(buffer.begin(), std::to_chars(buffer.begin(), buffer.end(), value, format).ptr);
@@ -158,8 +162,10 @@ void append_text(std::string& output, const Value& value, Type type, const TimeZ
       output.append(digits.data(), digits.size());
       return;
     }
+    case TypeId::real:
+      return append_float(output, static_cast<float>(value.get_double()));
     case TypeId::double_precision:
-      return append_double(output, value.get_double());
+      return append_float(output, value.get_double());
     case TypeId::numeric:
       output += value.get_numeric().to_string();
       return;
@@ -173,8 +179,9 @@ void append_text(std::string& output, const Value& value, Type type, const TimeZ
       return append_uuid(output, value.get_string());
     default:
       output += value.get_string();
+      output.append(value.get_padding(), ' ');
       if (type.id == TypeId::character && type.has_modifier()) {
-        const std::size_t length = count_characters(value.get_string());
+        const std::size_t length = count_characters(value.get_string()) + value.get_padding();
         output.append(std::max<std::size_t>(type.get_max_length(), length) - length, ' ');
       }
   }

@@ -27,6 +27,7 @@ constexpr auto type_infos = std::to_array<TypeInfo>({
     {TypeId::smallint, "smallint", "int2", 2, TypeCategory::number},
     {TypeId::integer, "integer", "int4", 4, TypeCategory::number},
     {TypeId::text, "text", "text", -1, TypeCategory::string},
+    {TypeId::real, "real", "float4", 4, TypeCategory::number},
     {TypeId::double_precision, "double precision", "float8", 8, TypeCategory::number},
     {TypeId::unknown, "unknown", "unknown", -2, TypeCategory::unknown},
     {TypeId::character, "character", "bpchar", -1, TypeCategory::string},
@@ -42,6 +43,7 @@ constexpr auto type_infos = std::to_array<TypeInfo>({
     describe_array(TypeId::smallint_array, "smallint[]", "_int2", TypeId::smallint),
     describe_array(TypeId::integer_array, "integer[]", "_int4", TypeId::integer),
     describe_array(TypeId::text_array, "text[]", "_text", TypeId::text),
+    describe_array(TypeId::real_array, "real[]", "_float4", TypeId::real),
     describe_array(TypeId::double_precision_array, "double precision[]", "_float8",
                    TypeId::double_precision),
     describe_array(TypeId::character_array, "character[]", "_bpchar", TypeId::character),
@@ -111,8 +113,8 @@ Type make_type(TypeId id, std::span<const int> modifiers) {
     case TypeId::numeric: {
       const int scale = modifiers.size() == 2 ? modifiers[1] : 0;
       check_modifier("NUMERIC precision", modifiers[0], 1, max_numeric_precision);
-      check_modifier("NUMERIC scale", scale, 0, max_numeric_precision);
-      return {id, ((modifiers[0] << 16) | scale) + 4};
+      check_modifier("NUMERIC scale", scale, -max_numeric_precision, max_numeric_precision);
+      return {id, ((modifiers[0] << 16) | (scale & 0x7ff)) + 4};
     }
     case TypeId::timestamp:
     case TypeId::timestamptz: {

@@ -15,6 +15,7 @@ enum class TypeId : std::uint32_t {
   smallint = 21,
   integer = 23,
   text = 25,
+  real = 700,
   double_precision = 701,
   unknown = 705,  // A string literal, NULL or parameter whose type the context has yet to decide.
   character = 1042,
@@ -34,6 +35,7 @@ enum class TypeId : std::uint32_t {
   character_array = 1014,
   varchar_array = 1015,
   bigint_array = 1016,
+  real_array = 1021,
   double_precision_array = 1022,
   timestamp_array = 1115,
   date_array = 1182,
@@ -72,7 +74,7 @@ struct Type {
   // These require has_modifier().
   int get_max_length() const { return modifier - 4; }         // varchar(n), char(n)
   int get_precision() const { return (modifier - 4) >> 16; }  // numeric(p,s)
-  int get_scale() const { return (modifier - 4) & 0xffff; }   // numeric(p,s)
+  int get_scale() const { return (((modifier - 4) & 0x7ff) ^ 0x400) - 0x400; }  // 11 bits, signed.
 
   // Of an interval: see find_interval_field(). -1 if there is no modifier.
   int get_field_mask() const { return modifier >> 16; }

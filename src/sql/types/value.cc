@@ -5,6 +5,9 @@
 #include "sql/types/datetime.h"
 
 namespace interlock::sql {
+
+static_assert(sizeof(Value) == sizeof(std::string) + 8);
+
 namespace {
 
 template <typename T>

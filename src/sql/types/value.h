@@ -23,8 +23,11 @@ enum class ValueKind { null, integer, floating, numeric, string, interval };
 // A SQL value without its type. The kinds represent these types:
 //   integer   boolean (0 or 1), smallint, integer, bigint, date (days from 2000-01-01), timestamp
 //             and timestamptz (microseconds from 2000-01-01 00:00 UTC)
-//   floating  double precision
+//   floating  real, double precision
 //   string    text, varchar, unknown, char (without trailing spaces), uuid (16 bytes)
+//
+// The trailing spaces of a char take no part in comparisons and keys. A char(n) has them from its
+// type. A char without a length, such as the result of CASE, keeps their count in get_padding().
 class Value {
  public:
   Value() = default;  // NULL.
@@ -32,7 +35,8 @@ class Value {
   explicit Value(T value) : data_(static_cast<std::int64_t>(value)) {}
   explicit Value(double value) : data_(value) {}
   explicit Value(Numeric value) : data_(std::move(value)) {}
-  explicit Value(std::string value) : data_(std::move(value)) {}
+  explicit Value(std::string value, std::uint32_t padding = 0)
+      : data_(std::move(value)), padding_(padding) {}
   explicit Value(Interval value) : data_(value) {}
 
   ValueKind get_kind() const { return static_cast<ValueKind>(data_.index()); }
@@ -44,12 +48,16 @@ class Value {
   double get_double() const { return std::get<double>(data_); }
   const Numeric& get_numeric() const { return std::get<Numeric>(data_); }
   const std::string& get_string() const { return std::get<std::string>(data_); }
+  std::uint32_t get_padding() const { return padding_; }  // Of a string.
   const Interval& get_interval() const { return std::get<Interval>(data_); }
 
   void set_integer(std::int64_t value) { data_ = value; }
 
  private:
-  std::variant<std::monostate, std::int64_t, double, Numeric, std::string, Interval> data_;
+  // The attribute lets padding_ use the unused bytes at the end of the variant.
+  [[no_unique_address]] std::variant<std::monostate, std::int64_t, double, Numeric, std::string,
+                                     Interval> data_;
+  std::uint32_t padding_ = 0;
 };
 
 using Row = std::vector<Value>;

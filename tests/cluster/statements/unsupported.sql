@@ -26,7 +26,6 @@ SELECT 1 = ANY('{{1}}') => dimensions;
 SELECT 1 < ANY('{1}') => ANY or ALL;
 SELECT 1 = ANY(route::integer[]) FROM slots => array;
 SELECT 'a' COLLATE "C" => COLLATE;
-SELECT 'a' SIMILAR TO 'b' => SIMILAR TO;
 SELECT B'01' => bit string;
 SELECT '{}'::jsonb => jsonb;
 UPDATE slots SET site = 2 => site column;
