@@ -19,4 +19,10 @@ struct KeyRange {
   bool contains(std::string_view key) const { return begin <= key && key < end; }
 };
 
+// Each pair is the range [key, end_key), or the single key if its end_key is empty.
+inline bool have_common_key(std::string_view key, std::string_view end_key,
+                            std::string_view other_key, std::string_view other_end_key) {
+  return key == other_key || (key < other_key ? other_key < end_key : key < other_end_key);
+}
+
 }  // namespace interlock::kv

@@ -49,9 +49,9 @@ class TransactionService {
  public:
   virtual ~TransactionService() = default;
 
-  // Starts the deadline; sends nothing. `retry_count` is the connection's number of consecutive
-  // retryable aborts. If it is not 0, the first round is delayed by the retry backoff.
-  virtual std::unique_ptr<Transaction> begin_transaction(std::uint32_t retry_count) = 0;
+  // Starts the deadline; sends nothing. `session_id` tells this service's client connections apart,
+  // which helps the coordinator to recognize a retry.
+  virtual std::unique_ptr<Transaction> begin_transaction(std::uint32_t session_id) = 0;
 
   // Runs `call` (kv/site_calls.h) at its site's leader. `on_result` runs later, within 5 s.
   virtual void call_site(proto::SiteCall call,

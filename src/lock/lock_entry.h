@@ -91,9 +91,15 @@ struct Waiter {
   TransactionId transaction{};
   LockMode mode = LockMode::shared;
   bool is_logged = false;
-  // The order of arrival in the whole table. An upgrade has 0, so that it precedes all others.
+  Priority priority = no_priority;
+  // The order of arrival in the whole table. An upgrade has 0, so that it precedes all others of
+  // its priority.
   std::uint64_t sequence = 0;
   const proto::Reservation* reservation = nullptr;  // Set with the reservation mode.
+
+  bool precedes(const Waiter& other) const {
+    return std::pair(priority, sequence) < std::pair(other.priority, other.sequence);
+  }
 };
 
 struct KeySpace;
@@ -126,8 +132,9 @@ struct LockEntry {
 
   HolderMap holders;
   ByMode<int> holder_counts;
-  std::list<Waiter> waiters;  // In order of sequence.
+  std::list<Waiter> waiters;  // Ordered by Waiter::precedes().
   ByMode<int> waiter_counts;
+  int upgrade_count = 0;           // Of the waiters.
   std::unique_ptr<Escrow> escrow;  // Set while reservations are outstanding.
 };
 

@@ -1,9 +1,11 @@
 #include "lock/lock_table.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/container/node_hash_map.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/check.h"
@@ -15,7 +17,11 @@ namespace {
 
 using EntryList = absl::InlinedVector<LockEntry*, 8>;
 
+// Bounds the work of find_cycle(). Timeouts break the cycles that it misses.
+constexpr std::size_t max_searched_edge_count = 512;
+
 struct Transaction {
+  Priority priority = no_priority;
   EntryList held_entries;  // In order of first acquisition.
   LockEntry* waiting_entry = nullptr;
   std::list<Waiter>::iterator waiter;                       // Valid with waiting_entry.
@@ -33,19 +39,6 @@ bool has_conflicting_holder(const LockEntry& entry, const Waiter& request) {
   return !own || conflict_count > own->modes.count_conflicts(request.mode);
 }
 
-// Returns whether `request` closes a cycle with another holder of `entry` that waits to upgrade.
-bool is_upgrade_cycle(const LockEntry& entry, const Holder& holder, const Waiter& request) {
-  for (const Waiter& other : entry.waiters) {
-    if (other.sequence != 0) break;
-    const Holder* other_holder = entry.holders.find(other.transaction);
-    if (other_holder && holder.modes.count_conflicts(other.mode) > 0 &&
-        other_holder->modes.count_conflicts(request.mode) > 0) {
-      return true;
-    }
-  }
-  return false;
-}
-
 void sort_unique(std::vector<TransactionId>& transactions) {
   std::ranges::sort(transactions);
   transactions.erase(std::ranges::unique(transactions).begin(), transactions.end());
@@ -57,18 +50,21 @@ class LockTable::Implementation {
  public:
   explicit Implementation(CounterReader read_counter) : read_counter_(std::move(read_counter)) {}
 
+  void set_priority(TransactionId id, Priority priority) {
+    Transaction& transaction = transactions_[id];
+    CHECK(!transaction.waiting_entry);
+    transaction.priority = priority;
+  }
+
   LockStatus acquire_entry(std::string_view key, std::string_view end_key, Waiter request) {
     Transaction& transaction = transactions_[request.transaction];
     CHECK(!transaction.waiting_entry);
     LockEntry& entry = index_.find_or_create_entry(key, end_key);
     const bool is_upgrade = entry.holders.find(request.transaction) != nullptr;
     request.sequence = is_upgrade ? 0 : ++last_sequence_;
+    request.priority = transaction.priority;
 
-    LockStatus status = try_grant(entry, request, transaction);
-    if (status == LockStatus::waiting && is_upgrade &&
-        is_upgrade_cycle(entry, *entry.holders.find(request.transaction), request)) {
-      status = LockStatus::deadlock;
-    }
+    const LockStatus status = try_grant(entry, request, transaction);
     if (status == LockStatus::waiting) {
       enqueue_waiter(entry, request, transaction);
     } else if (status != LockStatus::granted) {
@@ -164,26 +160,60 @@ class LockTable::Implementation {
   template <typename Predicate>
   static bool has_blocking_waiter(const LockEntry& entry, const Waiter& request,
                                   const Transaction& transaction, const Predicate& predicate) {
-    if (entry.waiter_counts.count_conflicts(request.mode) == 0) return false;
-    // The entry's waiters may be waiting for this transaction: to queue behind them would deadlock.
-    if (holds_overlapping_lock(entry, request.transaction, transaction)) return false;
+    if (entry.waiters.empty()) return false;
+    const bool is_outranked = entry.waiters.front().priority < request.priority;
+    if (!is_outranked && entry.waiter_counts.count_conflicts(request.mode) == 0) return false;
+    // To queue behind a waiter that waits for this transaction would deadlock.
+    const ByMode<bool> held_modes = get_overlapping_modes(entry, request.transaction, transaction);
     for (const Waiter& other : entry.waiters) {
-      if (other.sequence >= request.sequence) break;
-      if (is_conflict(other.mode, request.mode) && predicate(other)) return true;
+      if (!other.precedes(request)) break;
+      if (other.priority == request.priority) {
+        if (held_modes != ByMode<bool>()) break;
+        if (is_conflict(other.mode, request.mode) && predicate(other)) return true;
+        continue;
+      }
+      // A later reservation could take the amount that a waiting one needs.
+      const bool is_blocked_by_own_lock =
+          held_modes.count_conflicts(other.mode) > 0 || held_modes[LockMode::reservation];
+      const bool are_both_shared = other.mode == LockMode::shared && request.mode == other.mode;
+      if (!is_blocked_by_own_lock && !are_both_shared && predicate(other)) return true;
     }
     return false;
+  }
+
+  // Returns false only if no transaction waits for `transaction`, which waits itself.
+  static bool may_block_waiter(const Transaction& transaction) {
+    const auto has_other_waiter = [&](const LockEntry* entry) {
+      return entry->key_space.range_count > 0 ||
+             (!entry->waiters.empty() && &entry->waiters.back() != &*transaction.waiter) ||
+             (entry->waiters.size() > 1 && entry->holders.find(transaction.waiter->transaction));
+    };
+    return transaction.held_entries.size() > max_searched_edge_count ||
+           has_other_waiter(transaction.waiting_entry) ||
+           std::ranges::any_of(transaction.held_entries, has_other_waiter);
   }
 
   std::size_t get_total_lock_count() const { return total_lock_count_; }
 
  private:
-  static bool holds_overlapping_lock(const LockEntry& entry, TransactionId id,
-                                     const Transaction& transaction) {
-    if (entry.key_space.range_count == 0) return entry.holders.find(id) != nullptr;
+  // Returns the modes of the transaction's locks that overlap `entry`.
+  static ByMode<bool> get_overlapping_modes(const LockEntry& entry, TransactionId id,
+                                            const Transaction& transaction) {
+    ByMode<bool> modes;
+    const auto add_modes = [&](const LockEntry& held) {
+      const Holder* holder = held.holders.find(id);
+      for (const LockMode mode : lock_modes) modes[mode] |= holder && holder->modes[mode];
+    };
+    if (entry.key_space.range_count == 0) {
+      add_modes(entry);
+      return modes;
+    }
     // Recent locks are the most likely to be near the entry.
-    return std::any_of(
-        transaction.held_entries.rbegin(), transaction.held_entries.rend(),
-        [&](const LockEntry* held) { return held->get_interval().overlaps(entry.get_interval()); });
+    for (const LockEntry* held : std::views::reverse(transaction.held_entries)) {
+      if (held->get_interval().overlaps(entry.get_interval())) add_modes(*held);
+      if (modes[LockMode::exclusive]) break;
+    }
+    return modes;
   }
 
   static bool holds_exclusive_lock(LockEntry& entry, TransactionId id) {
@@ -253,11 +283,11 @@ class LockTable::Implementation {
       transaction.waiting_reservation = std::make_unique<proto::Reservation>(*request.reservation);
       request.reservation = transaction.waiting_reservation.get();
     }
-    const auto position = request.sequence != 0
-                              ? entry.waiters.end()
-                              : std::ranges::find_if(entry.waiters, [](const Waiter& other) {
-                                  return other.sequence;
-                                });
+    const auto position =
+        std::find_if(entry.waiters.rbegin(), entry.waiters.rend(), [&](const Waiter& other) {
+          return !request.precedes(other);
+        }).base();
+    entry.upgrade_count += request.sequence == 0;
     transaction.waiter = entry.waiters.insert(position, request);
     transaction.waiting_entry = &entry;
     ++entry.waiter_counts[request.mode];
@@ -266,6 +296,7 @@ class LockTable::Implementation {
   static void dequeue_waiter(Transaction& transaction) {
     LockEntry& entry = *std::exchange(transaction.waiting_entry, nullptr);
     --entry.waiter_counts[transaction.waiter->mode];
+    entry.upgrade_count -= transaction.waiter->sequence == 0;
     entry.waiters.erase(transaction.waiter);
     transaction.waiting_reservation.reset();
   }
@@ -305,7 +336,7 @@ class LockTable::Implementation {
         wakeups.push_back({waiter.transaction, status});
         has_woken_reservation |= waiter.mode == LockMode::reservation;
         dequeue_waiter(transaction);
-      } else if (waiter.mode == LockMode::exclusive && waiter.sequence != 0 &&
+      } else if (waiter.mode == LockMode::exclusive && entry.upgrade_count == 0 &&
                  entry.key_space.range_count == 0) {
         break;  // It blocks everyone behind it.
       }
@@ -324,6 +355,10 @@ LockTable::LockTable(CounterReader read_counter)
     : implementation_(std::make_unique<Implementation>(std::move(read_counter))) {}
 
 LockTable::~LockTable() = default;
+
+void LockTable::set_priority(TransactionId transaction, Priority priority) {
+  implementation_->set_priority(transaction, priority);
+}
 
 LockStatus LockTable::acquire_lock(TransactionId transaction, const LockRequest& request) {
   CHECK(request.mode != LockMode::reservation);
@@ -406,6 +441,36 @@ std::vector<TransactionId> LockTable::get_blocking_waiters(TransactionId waiter)
   });
   sort_unique(blockers);
   return blockers;
+}
+
+// Searches breadth first, so the cycle is a shortest one.
+std::vector<TransactionId> LockTable::find_cycle(TransactionId waiter) const {
+  const Transaction* transaction = implementation_->find_transaction(waiter);
+  if (!transaction || !transaction->waiting_entry ||
+      !Implementation::may_block_waiter(*transaction)) {
+    return {};
+  }
+  std::vector<TransactionId> queue = {waiter};
+  absl::flat_hash_map<TransactionId, TransactionId> predecessors;
+  std::size_t edge_count = 0;
+  for (std::size_t index = 0; index < queue.size() && edge_count < max_searched_edge_count;
+       ++index) {
+    const TransactionId current = queue[index];
+    for (const auto& blockers : {get_blocking_holders(current), get_blocking_waiters(current)}) {
+      edge_count += blockers.size();
+      for (const TransactionId blocker : blockers) {
+        if (blocker != waiter) {
+          if (predecessors.try_emplace(blocker, current).second) queue.push_back(blocker);
+          continue;
+        }
+        std::vector<TransactionId> cycle = {current};
+        while (cycle.back() != waiter) cycle.push_back(predecessors.at(cycle.back()));
+        std::ranges::reverse(cycle);
+        return cycle;
+      }
+    }
+  }
+  return {};
 }
 
 std::optional<LockRequest> LockTable::get_waiting_request(TransactionId id) const {

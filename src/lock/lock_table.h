@@ -20,14 +20,16 @@ enum class LockStatus : std::uint8_t {
   granted,
   // The request is queued. A later call yields a Wakeup for it, unless it is cancelled first.
   waiting,
-  // Not queued: the transaction and a waiter both hold the key and would wait for each other.
-  deadlock,
   // Reservations only, and nothing was acquired: a condition is false under every outcome of the
   // outstanding reservations, a counter is absent, or the transaction already holds the key
   // exclusively (so it may have rewritten the row), or a revocable change opposes the transaction's
   // earlier ones. The caller runs the plain UPDATE instead.
   refused,
 };
+
+// A waiter with a smaller value outranks one with a larger value, and precedes it in every queue.
+enum class Priority : std::uint64_t {};
+inline constexpr Priority no_priority{~std::uint64_t{0}};
 
 struct LockRequest {
   std::string_view key;
@@ -58,6 +60,9 @@ class LockTable {
  public:
   explicit LockTable(CounterReader read_counter);
   ~LockTable();
+
+  // Applies to the transaction's later requests. It must not be waiting.
+  void set_priority(TransactionId transaction, Priority priority);
 
   // request.mode is shared or exclusive. Requesting a held lock again is granted at once.
   [[nodiscard]] LockStatus acquire_lock(TransactionId transaction, const LockRequest& request);
@@ -99,6 +104,9 @@ class LockTable {
   std::vector<TransactionId> get_blocking_holders(TransactionId waiter) const;
   // Returns the earlier waiters that `waiter` may not overtake, in id order.
   std::vector<TransactionId> get_blocking_waiters(TransactionId waiter) const;
+  // Returns transactions of which each waits for the next, and the last for the first, which is
+  // `waiter`. The result is empty if a search of bounded length finds no such cycle.
+  std::vector<TransactionId> find_cycle(TransactionId waiter) const;
 
   std::optional<LockRequest> get_waiting_request(TransactionId transaction) const;
   // Returns one element for each key or range and mode, in order of first acquisition. An exclusive

@@ -10,7 +10,6 @@ LocalGateway::LocalGateway(net::EventLoop& loop, ReplicaThread& replica, const N
   gateway_ = txn::create_gateway({.address = options.address,
                                   .site_count = static_cast<SiteId>(options.config.sites.size()),
                                   .gateway_index = index_,
-                                  .is_retry_backoff_enabled = settings.tuner.retry_backoff_enabled,
                                   .seed = generate_seed()},
                                  *this);
 }

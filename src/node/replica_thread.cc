@@ -36,6 +36,7 @@ site::ReplicaOptions make_replica_options(const NodeOptions& options, const Sett
   site::ReplicaOptions result{.address = options.address,
                               .raft = settings.raft,
                               .tuner = settings.tuner,
+                              .contention = settings.contention,
                               .worker_thread_count = settings.worker_thread_count,
                               .seed = generate_seed()};
   result.raft.force_recovery = options.is_recovery_forced;

@@ -80,6 +80,14 @@ constexpr auto definitions = std::to_array<Definition>({
      }},
     {"tuner.joint_trials",
      [](Settings& settings, Value value) { settings.tuner.joint_trials = value.parse_boolean(); }},
+    {"priority.enabled",
+     [](Settings& settings, Value value) {
+       settings.contention.is_priority_enabled = value.parse_boolean();
+     }},
+    {"priority.age_ms",
+     [](Settings& settings, Value value) {
+       settings.contention.priority_age = from_milliseconds(value.parse_number(0, 25'000));
+     }},
     {"retry_backoff.enabled",
      [](Settings& settings, Value value) {
        settings.tuner.retry_backoff_enabled = value.parse_boolean();

@@ -10,6 +10,7 @@
 #include "raft/options.h"
 #include "storage/rows/rocksdb_row_store.h"
 #include "tuner/tuner_options.h"
+#include "txn/contention_options.h"
 
 namespace interlock::node {
 
@@ -19,6 +20,7 @@ using SettingValues = std::map<std::string, std::string>;
 // The settings of one site. docs/configuration.md describes each.
 struct Settings {
   tuner::TunerOptions tuner;
+  txn::ContentionOptions contention;
   raft::Options raft{.batch_interval = 100us};
   storage::RowStoreOptions row_store;
   std::size_t gateway_thread_count = 0;  // 0 derives it from the core count.

@@ -40,6 +40,7 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
               },
           .max_worker_operation_count = 2 * resources.options.worker_thread_count,
           .is_congested = std::bind_front(&Leader::is_congested, this),
+          .contention = resources.options.contention,
           .random = Random(seed),
           .outbox = txn::Outbox(resources.failure_detector.get_site_count()),
           .round_trip_times =
@@ -50,7 +51,8 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
              resources.state.get_tuner_state(), context_.random.draw_bits(), context_.now),
       participant_(context_, resources.row_store, resources.executor),
       delivery_(context_),
-      coordinator_(context_, participant_, delivery_, tuner_, resources.send_to_gateway),
+      coordinator_(context_, participant_, delivery_, tuner_, resources.executor,
+                   resources.send_to_gateway),
       backup_(context_, log_, resources.state, resources.row_store),
       call_handler_{
           resources.options.address.node, context_, coordinator_, participant_, tuner_, backup_} {
@@ -125,6 +127,9 @@ void Leader::dispatch_message(SiteId source, proto::SiteMessage& message) {
   for (const proto::Inquiry& inquiry : message.inquiries()) receive_inquiry(source, inquiry);
   for (const std::uint64_t id : message.blocking_ids()) {
     coordinator_.abort_if_stalled(TransactionId{id});
+  }
+  for (const proto::TimeoutNotice& notice : message.timeout_notices()) {
+    participant_.receive_timeout_notice(notice);
   }
   for (const proto::RemoteCall& call : message.calls()) receive_call(source, call);
   for (const proto::TunerMessage& tuner_message : message.tuner_messages()) {

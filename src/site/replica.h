@@ -17,6 +17,7 @@
 #include "raft/log_store.h"
 #include "raft/replicated_log.h"
 #include "tuner/tuner_options.h"
+#include "txn/contention_options.h"
 #include "txn/work_kind.h"
 
 namespace interlock::site {
@@ -29,6 +30,7 @@ struct ReplicaOptions {
   std::vector<NodeId> node_counts;  // For each site, in site order.
   raft::Options raft;
   tuner::TunerOptions tuner;
+  txn::ContentionOptions contention;
   std::size_t worker_thread_count = 8;
   // The simulation lowers it to model the nodes of an earlier release.
   ClusterVersion supported_version = latest_cluster_version;

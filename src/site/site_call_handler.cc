@@ -47,10 +47,10 @@ proto::TextTable get_site_rows(const SiteCallHandler& handler) {
 
 std::optional<proto::TextTable> read_view(const SiteCallHandler& handler, std::string_view name) {
   const txn::RoundExecutor& rounds = handler.participant.get_round_executor();
-  const txn::ContentionStatistics& statistics = rounds.get_statistics();
+  const txn::ContentionStatistics& statistics = rounds.get_waits().get_statistics();
   const auto describe_key = [&](std::string_view key) { return rounds.describe_key(key); };
   if (name == "interlock_sites") return get_site_rows(handler);
-  if (name == "interlock_lock_waits") return rounds.get_lock_wait_rows();
+  if (name == "interlock_lock_waits") return rounds.get_waits().get_lock_wait_rows();
   if (name == "interlock_recent_timeouts") {
     return statistics.get_recent_timeout_rows(handler.context.now, describe_key);
   }

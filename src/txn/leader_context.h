@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "base/random.h"
 #include "base/time.h"
+#include "txn/contention_options.h"
 #include "txn/failure_detector.h"
 #include "txn/logical_clock.h"
 #include "txn/outbox.h"
@@ -27,6 +28,7 @@ struct LeaderContext {
   std::size_t max_worker_operation_count = 16;
   // True while large messages for the clients of `home_site` wait for the network.
   std::function<bool(SiteId home_site)> is_congested = [](SiteId) { return false; };
+  ContentionOptions contention;
   Random random;
   Outbox outbox;
   RoundTripTimes round_trip_times;

@@ -43,6 +43,9 @@ inline constexpr Duration probe_delay = 1s;
 inline constexpr Duration probe_interval = 500ms;
 inline constexpr Duration progress_timeout = 4s;
 
+// The longest that priority lets a transaction wait for a lock while it holds others.
+inline constexpr Duration max_priority_timeout_with_locks = 2s;
+
 // A commit logs each reserved row whole, so these bound the size of its record. An UPDATE past
 // either limit takes an exclusive lock instead.
 inline constexpr std::size_t max_reserved_row_bytes = std::size_t{16} << 10;

@@ -59,11 +59,11 @@ Process::Process(Context& context, const Scenario& scenario, Network& network, M
                                    .node_counts = scenario.node_counts,
                                    .raft = scenario.raft,
                                    .tuner = tuner_options,
+                                   .contention = scenario.contention,
                                    .seed = context.random.draw_bits()},
                                   log_store_, row_store_, *executor_, *this);
   gateway_ = txn::create_gateway({.address = machine.address,
                                   .site_count = scenario.get_site_count(),
-                                  .is_retry_backoff_enabled = tuner_options.retry_backoff_enabled,
                                   .seed = context.random.draw_bits()},
                                  *this);
   server_ = pgwire::create_server({.is_authentication_enabled = false}, *gateway_, *this);

@@ -10,6 +10,7 @@
 #include "base/time.h"
 #include "raft/options.h"
 #include "tuner/tuner_options.h"
+#include "txn/contention_options.h"
 
 namespace interlock::simulation {
 
@@ -49,6 +50,7 @@ struct Scenario {
   Duration max_disk_latency{};
   double slow_worker_probability = 0.05;  // The chance that background work takes up to 300 ms.
   raft::Options raft;
+  txn::ContentionOptions contention;
   tuner::TunerOptions tuner;
   std::map<SiteId, tuner::TunerOptions> site_tuners;  // They replace `tuner` at some sites.
   bool checks_invariants = true;  // After each turn. Experiments under load save that time.

@@ -61,6 +61,15 @@ Setters bind_settings(Scenario& scenario) {
       {"seconds", bind_number(scenario.duration_s)},
       {"warmup", bind_number(scenario.warmup_s)},
       {"seed", bind_number(scenario.seed)},
+      {"priority", bind_number(scenario.contention.is_priority_enabled)},
+      {"priority_age_ms",
+       [&](const std::string& text) {
+         scenario.contention.priority_age = from_milliseconds(std::stod(text));
+       }},
+      {"remembered_locks", bind_number(scenario.contention.remembers_locks)},
+      {"learned_upgrades", bind_number(scenario.contention.learns_upgrades)},
+      {"row_cache", bind_number(scenario.contention.caches_rows)},
+      {"timeout_notices", bind_number(scenario.contention.sends_timeout_notices)},
   };
 }
 

@@ -8,6 +8,7 @@
 
 #include "tuner/tuner_options.h"
 #include "tuning/booking.h"
+#include "txn/contention_options.h"
 
 namespace interlock::tuning {
 
@@ -36,6 +37,7 @@ struct Scenario {
   int duration_s = 60;
   int warmup_s = 20;  // Excluded from the summary.
   std::uint64_t seed = 1;
+  txn::ContentionOptions contention;  // Read only at the start.
 
   // Settings to apply at a time in seconds.
   std::multimap<int, std::string> changes;

@@ -26,6 +26,7 @@ simulation::Scenario make_cluster_scenario(const Scenario& scenario) {
   for (std::size_t index = 0; index < scenario.sites.size(); ++index) {
     cluster.site_tuners[index + 1] = scenario.sites[index].tuner;
   }
+  cluster.contention = scenario.contention;
   cluster.checks_invariants = false;
   return cluster;
 }

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/check.h"
 #include "base/prefetch.h"
 #include "kv/error_conversion.h"
 #include "txn/errors.h"
@@ -37,13 +38,19 @@ Coordinator::SiteState* Coordinator::Transaction::find_site(SiteId site) {
   return found == sites.end() ? nullptr : found;
 }
 
+RowCache& Coordinator::SiteState::get_row_cache() {
+  if (!row_cache) row_cache = std::make_unique<RowCache>();
+  return *row_cache;
+}
+
 Coordinator::Coordinator(LeaderContext& context, Participant& home_participant,
                          CommitDelivery& delivery, tuner::Tuner& tuner,
-                         GatewaySender send_to_gateway)
+                         kv::OperationExecutor& executor, GatewaySender send_to_gateway)
     : context_(context),
       home_participant_(home_participant),
       delivery_(delivery),
       tuner_(tuner),
+      executor_(executor),
       send_to_gateway_(std::move(send_to_gateway)),
       ids_(context.site, context.term) {}
 
@@ -81,6 +88,8 @@ void Coordinator::receive_round(const proto::GatewayAddress& gateway, proto::Rou
       return;  // A duplicate.
     }
     transaction->request = std::move(request);
+    transaction->needs_remembered_locks =
+        retries_.record_round(transaction->attempt, transaction->request);
     return start_round(*transaction);
   }
   if (!ids_.claim_id(id) || request.round_number() != 1) {
@@ -93,11 +102,20 @@ void Coordinator::receive_round(const proto::GatewayAddress& gateway, proto::Rou
   Transaction& transaction = *(transactions_[id] = std::make_unique<Transaction>());
   transaction.id = id;
   transaction.gateway = gateway;
-  transaction.start_time = context_.now;
   transaction.deadline = context_.now + Duration(request.remaining_us());
   transaction.request = std::move(request);
-  tuner_.record_attempt_start(context_.now, {context_.now});
-  admission_queue_.push_back(id);
+  const Attempt& attempt = transaction.attempt =
+      retries_.begin_attempt(gateway, transaction.request, context_.now, context_.read_clock());
+  transaction.needs_remembered_locks = attempt.retry_count > 0;
+  transaction.tuner_attempt.first_start_time = attempt.first_start_time;
+  if (attempt.retry_count > 0)
+    transaction.tuner_attempt.previous_end_time = attempt.previous_end_time;
+  tuner_.record_attempt_start(context_.now, transaction.tuner_attempt);
+  if (const Duration backoff = retries_.get_backoff(attempt); backoff > 0us) {
+    backoff_queue_.emplace(context_.now + backoff, id);
+  } else {
+    admission_queue_.push_back(id);
+  }
 }
 
 void Coordinator::receive_status_request(const proto::GatewayAddress& gateway,
@@ -133,7 +151,10 @@ void Coordinator::abandon_transaction(TransactionId id) {
   ids_.claim_id(id);
   Transaction* transaction = find_transaction(id);
   if (transaction != nullptr && transaction->phase != Phase::committing) {
-    abort_transaction(*transaction, make_abandoned_error());
+    // The gateway enforces the deadline too, and may do so first.
+    const bool is_late = context_.now + sweep_interval >= transaction->deadline;
+    abort_transaction(*transaction, make_abandoned_error(),
+                      is_late ? AbortCause::failure : AbortCause::rollback);
   }
 }
 
@@ -154,6 +175,9 @@ void Coordinator::resolve_status(TransactionId id,
 }
 
 void Coordinator::admit_transactions() {
+  while (!backoff_queue_.empty() && backoff_queue_.begin()->first <= context_.now) {
+    admission_queue_.push_back(backoff_queue_.extract(backoff_queue_.begin()).value().second);
+  }
   while (!admission_queue_.empty() && !stop_deadline_) {
     Transaction* transaction = find_transaction(admission_queue_.front());
     admission_queue_.pop_front();
@@ -198,20 +222,98 @@ std::uint64_t Coordinator::get_watermark() const {
 
 void Coordinator::start_round(Transaction& transaction) {
   transaction.phase = Phase::executing;
+  update_rank(transaction);
+  for (SiteState& site : transaction.sites) site.part_index = -1;
+  transaction.is_preliminary_round = plan_preliminary_round(transaction);
+  if (transaction.is_preliminary_round) return send_requests(transaction);
   if (const std::optional<Error> error = enlist_sites(transaction)) {
     return abort_transaction(transaction, kv::encode_error(*error));
   }
+  const bool needs_remembered_locks = std::exchange(transaction.needs_remembered_locks, false);
+  // A last round requests all that it needs anyway.
+  if (!transaction.request.commit()) {
+    const RememberedLocks* locks =
+        needs_remembered_locks ? retries_.find_remembered_locks(transaction.attempt) : nullptr;
+    if (locks != nullptr) {
+      for (const proto::EncodedPart& part : locks->get_parts()) request_locks(transaction, part);
+    }
+    run_cached_parts(transaction);
+  }
+  send_requests(transaction);
+}
+
+// The rank is set before the first lock. It rises later only if that round shows the transaction to
+// be a retry or a schema change. Sites that have not heard of that may extend a wait for it, which
+// max_priority_timeout_with_locks bounds.
+void Coordinator::update_rank(Transaction& transaction) {
+  const Attempt& attempt = transaction.attempt;
+  RankClass rank_class = RankClass::ordinary;
+  if (context_.contention.is_priority_enabled) {
+    if (transaction.needs_remembered_locks &&
+        context_.now - attempt.first_start_time >= context_.contention.priority_age) {
+      rank_class = RankClass::old_retry;
+    }
+    if (transaction.request.is_schema_change()) rank_class = RankClass::schema_change;
+  }
+  transaction.rank =
+      std::min(transaction.rank, make_rank(rank_class, attempt.first_serial_time, context_.site));
+}
+
+// Returns true if some operations need a round of their own before transaction.request.
+bool Coordinator::plan_preliminary_round(Transaction& transaction) {
+  if (transaction.sites.empty()) {
+    RememberedLocks* locks = retries_.find_remembered_locks(transaction.attempt);
+    const auto stalled_lock = locks == nullptr ? std::nullopt : locks->take_stalled_lock();
+    if (stalled_lock) request_locks(transaction, *stalled_lock);
+    return !transaction.sites.empty();
+  }
+  bool is_needed = false;
+  for (const proto::EncodedPart& part : transaction.request.parts()) {
+    SiteState* site = transaction.find_site(part.site());
+    if (site != nullptr && site->row_cache &&
+        site->row_cache->get_deferred_operations().has_writes && !is_plain_part(part.part())) {
+      is_needed = site->has_urgent_operations = true;
+    }
+  }
+  return is_needed;
+}
+
+// The locks are only a prediction, so they must not make the transaction need a failed site.
+void Coordinator::request_locks(Transaction& transaction, const proto::EncodedPart& locks) {
+  if (!context_.is_reachable(locks.site()) || context_.is_suspected(locks.site())) return;
+  SiteState& site = enlist_site(transaction, locks.site());
+  site.get_row_cache().defer_locks(locks.part());
+  site.has_urgent_operations = true;
+  site.lock_count = std::max(site.lock_count, locks.lock_count());
+}
+
+// The results are those at the transaction's timestamp, like all that it has received, and
+// try_finish_round() checks the leases for them as for any others.
+void Coordinator::run_cached_parts(Transaction& transaction) {
+  for (SiteState& site : transaction.sites) {
+    if (site.part_index < 0 || !site.row_cache || site.site == context_.site) continue;
+    std::optional<std::string> result =
+        site.row_cache->run_part(transaction.request.parts(site.part_index).part(), executor_);
+    if (!result) continue;
+    transaction.results[std::exchange(site.part_index, -1)] = std::move(*result);
+    site.has_writes = site.has_writes || site.row_cache->get_deferred_operations().has_writes;
+  }
+}
+
+bool Coordinator::needs_request(const Transaction& transaction, const SiteState& site) {
+  return site.part_index >= 0 || site.has_urgent_operations ||
+         (transaction.request.commit() && !transaction.is_preliminary_round && site.has_writes);
+}
+
+void Coordinator::send_requests(Transaction& transaction) {
   const proto::RoundRequest& round = transaction.request;
   transaction.lock_count = 0;
-  for (SiteState& site : transaction.sites) {
-    if (site.part_index >= 0) site.lock_count += round.parts(site.part_index).lock_count();
-    transaction.lock_count += site.lock_count;
-  }
   absl::InlinedVector<SiteState*, 8> remote_sites;
   Duration longest_round_trip{};
   for (SiteState& site : transaction.sites) {
-    const bool must_prepare = round.commit() && site.has_writes;
-    if (site.site == context_.site || (site.part_index < 0 && !must_prepare)) continue;
+    if (site.part_index >= 0) site.lock_count += round.parts(site.part_index).lock_count();
+    transaction.lock_count += site.lock_count;
+    if (site.site == context_.site || !needs_request(transaction, site)) continue;
     remote_sites.push_back(&site);
     longest_round_trip =
         std::max(longest_round_trip, context_.round_trip_times.get_estimate(site.site));
@@ -230,8 +332,7 @@ void Coordinator::start_round(Transaction& transaction) {
 // the same order, which prevents most deadlocks. See journal/lock_scheduling.md.
 void Coordinator::schedule_home_part(Transaction& transaction, Duration longest_round_trip) {
   SiteState* home = transaction.find_site(context_.site);
-  if (home == nullptr) return;
-  if (home->part_index < 0 && !(transaction.request.commit() && home->has_writes)) return;
+  if (home == nullptr || !needs_request(transaction, *home)) return;
   TimePoint start_time = context_.now + longest_round_trip / 2;
   start_time -= start_time.time_since_epoch() % home_part_granularity;
   if (start_time <= context_.now) return send_execute(transaction, *home);
@@ -240,7 +341,7 @@ void Coordinator::schedule_home_part(Transaction& transaction, Duration longest_
 }
 
 void Coordinator::start_due_home_parts() {
-  while (get_next_deadline() <= context_.now) {
+  while (!deferred_home_parts_.empty() && deferred_home_parts_.begin()->first <= context_.now) {
     const TransactionId id = deferred_home_parts_.begin()->second;
     deferred_home_parts_.erase(deferred_home_parts_.begin());
     if (Transaction* transaction = find_transaction(id)) {
@@ -250,27 +351,31 @@ void Coordinator::start_due_home_parts() {
 }
 
 TimePoint Coordinator::get_next_deadline() const {
-  return deferred_home_parts_.empty() ? TimePoint::max() : deferred_home_parts_.begin()->first;
+  const auto get_first_time = [](const auto& queue) {
+    return queue.empty() ? TimePoint::max() : queue.begin()->first;
+  };
+  return std::min(get_first_time(deferred_home_parts_), get_first_time(backoff_queue_));
+}
+
+Coordinator::SiteState& Coordinator::enlist_site(Transaction& transaction, SiteId site_id) {
+  if (SiteState* site = transaction.find_site(site_id)) return *site;
+  const bool is_home = site_id == context_.site;
+  return transaction.sites.emplace_back(
+      SiteState{site_id, is_home ? context_.term : context_.failure_detector.get_term(site_id)});
 }
 
 // Assigns the round's parts to sites. Fails, before any lock is taken, if one is unreachable.
 std::optional<Error> Coordinator::enlist_sites(Transaction& transaction) {
-  for (SiteState& site : transaction.sites) site.part_index = -1;
   const auto& parts = transaction.request.parts();
   for (int index = 0; index < parts.size(); ++index) {
     const SiteId site_id = parts[index].site();
-    SiteState* site = transaction.find_site(site_id);
+    const SiteState* site = transaction.find_site(site_id);
     if (!context_.is_valid_site(site_id) || (site != nullptr && site->part_index >= 0)) {
       return Error(error_code::internal_error,
                    fmt::format("the round has an unknown or repeated site={}", site_id));
     }
     if (!context_.is_reachable(site_id)) return make_unreachable_error(site_id);
-    if (site == nullptr) {
-      const bool is_home = site_id == context_.site;
-      site = &transaction.sites.emplace_back(SiteState{
-          site_id, is_home ? context_.term : context_.failure_detector.get_term(site_id)});
-    }
-    site->part_index = index;
+    enlist_site(transaction, site_id).part_index = index;
     transaction.results.Add();
   }
   return std::nullopt;
@@ -278,8 +383,18 @@ std::optional<Error> Coordinator::enlist_sites(Transaction& transaction) {
 
 void Coordinator::send_execute(Transaction& transaction, SiteState& site, Duration max_delay) {
   proto::RoundRequest& round = transaction.request;
-  const std::size_t byte_count =
-      site.part_index >= 0 ? round.parts(site.part_index).part().size() : 0;
+  std::string part;
+  if (site.part_index >= 0) part = std::move(*round.mutable_parts(site.part_index)->mutable_part());
+  DeferredOperations deferred;
+  if (site.row_cache) deferred = site.row_cache->take_deferred_operations();
+  // Writes have had a preliminary round in that case. Reads and predicted locks are optional.
+  if (!deferred.part.empty() && !is_plain_part(part)) {
+    CHECK(!deferred.has_writes);
+    deferred = {};
+  }
+  part.insert(0, deferred.part);
+  const std::size_t byte_count = part.size() + deferred.results.size();
+  site.has_urgent_operations = false;
   site.is_reply_pending = true;
   site.request_arrival_time = context_.now + get_transfer_allowance(byte_count);
   site.next_probe_time = context_.now + probe_delay;
@@ -291,10 +406,19 @@ void Coordinator::send_execute(Transaction& transaction, SiteState& site, Durati
   execute.set_serial(transaction.serial);
   execute.set_round_number(++site.round_number);
   execute.set_participant_term(site.term);
-  execute.set_prepare(round.commit());
+  execute.set_prepare(round.commit() && !transaction.is_preliminary_round);
+  execute.set_rank(static_cast<std::uint64_t>(transaction.rank));
   execute.set_remaining_us(std::max(transaction.deadline - context_.now, Duration{}).count());
-  if (site.part_index < 0) return;
-  *execute.mutable_part() = std::move(*round.mutable_parts(site.part_index)->mutable_part());
+  if (part.empty()) return;
+  execute.set_part(std::move(part));
+  if (!deferred.results.empty()) execute.set_expected_results(std::move(deferred.results));
+  if (has_priority(transaction.rank)) {
+    // It grows with the age, so that a lock that is no longer needed at most doubles the latency. A
+    // schema change blocks its whole table while it waits.
+    const Duration age =
+        round.is_schema_change() ? 0us : context_.now - transaction.attempt.first_start_time;
+    execute.set_priority_timeout_us(std::max(age, max_priority_timeout_with_locks).count());
+  }
   execute.set_other_lock_count(transaction.lock_count - site.lock_count);
   SiteMask participant_sites = 0;
   for (const SiteState& other : transaction.sites) participant_sites |= get_site_bit(other.site);
@@ -313,7 +437,16 @@ void Coordinator::receive_execute_reply(SiteId source, proto::ExecuteReply& repl
   if (site == nullptr || !site->is_reply_pending || reply.round_number() != site->round_number) {
     return;
   }
-  if (reply.has_abort()) return abort_transaction(*transaction, reply.abort());
+  if (site->row_cache || !reply.lock_report().empty()) {
+    site->get_row_cache().replace_rows(std::move(*reply.mutable_lock_report()));
+  }
+  if (reply.has_abort()) {
+    AbortCause cause = AbortCause::failure;
+    if (reply.abort().code() == error_code::deadlock_detected) {
+      cause = reply.is_deadlock_victim() ? AbortCause::local_deadlock : AbortCause::lock_timeout;
+    }
+    return abort_transaction(*transaction, reply.abort(), cause);
+  }
   site->is_reply_pending = false;
   site->next_probe_time = {};
   site->lease = std::max<LogicalTime>(site->lease, reply.lease());
@@ -369,6 +502,7 @@ void Coordinator::try_finish_round(Transaction& transaction) {
       !check_leases(transaction)) {
     return;
   }
+  if (transaction.is_preliminary_round) return start_round(transaction);
   if (estimate_size(transaction.results) > kv::max_transaction_bytes) {
     return abort_transaction(transaction, kv::encode_error(make_result_size_error()));
   }
@@ -441,11 +575,36 @@ void Coordinator::send_result(Transaction& transaction) {
   if (transaction.request.commit()) end_transaction(transaction, AttemptOutcome::committed);
 }
 
-void Coordinator::abort_transaction(Transaction& transaction, const proto::Error& error) {
+void Coordinator::abort_transaction(Transaction& transaction, const proto::Error& error,
+                                    AbortCause cause) {
   send_abort_reply(transaction.gateway, transaction.id, error);
-  end_transaction(transaction, error.code() == error_code::deadlock_detected
-                                   ? AttemptOutcome::lock_timeout
-                                   : AttemptOutcome::other_abort);
+  if (cause != AbortCause::rollback && kv::decode_error(error).is_retryable()) {
+    expect_retry(transaction, cause);
+  }
+  // No timeout can prevent a deadlock within a site, so the tuner must not try.
+  end_transaction(transaction, cause == AbortCause::lock_timeout ? AttemptOutcome::lock_timeout
+                                                                 : AttemptOutcome::other_abort);
+}
+
+void Coordinator::expect_retry(const Transaction& transaction, AbortCause cause) {
+  // The survivor of a local deadlock holds the contested lock, so the retry simply queues for it.
+  const bool needs_backoff = cause == AbortCause::failure ||
+                             (cause == AbortCause::lock_timeout && !has_priority(transaction.rank));
+  const Duration backoff =
+      from_milliseconds(needs_backoff ? context_.random.draw_uniform(
+                                            0, 2 * to_milliseconds(tuner_.get_retry_backoff()))
+                                      : 0);
+  RememberedLocks* locks = retries_.record_abort(transaction.attempt, context_.now, backoff);
+  if (locks == nullptr) return;
+  // After a futile wait for a predicted lock, the next attempt shows whether it is still needed.
+  if (cause == AbortCause::failure || transaction.is_preliminary_round ||
+      !context_.contention.remembers_locks || !context_.is_version_active(ClusterVersion::v0_3)) {
+    *locks = {};
+    return;
+  }
+  for (const SiteState& site : transaction.sites) {
+    if (site.row_cache) locks->record_report(site.site, site.row_cache->get_encoded_report());
+  }
 }
 
 void Coordinator::send_abort_reply(const proto::GatewayAddress& gateway, TransactionId id,
@@ -453,7 +612,6 @@ void Coordinator::send_abort_reply(const proto::GatewayAddress& gateway, Transac
   proto::GatewayReply reply;
   reply.mutable_round()->set_transaction_id(to_integer(id));
   *reply.mutable_round()->mutable_error() = error;
-  reply.mutable_round()->set_backoff_us(tuner_.get_retry_backoff().count());
   send_to_gateway_(gateway, std::move(reply));
 }
 
@@ -480,14 +638,15 @@ void Coordinator::end_transaction(Transaction& transaction, AttemptOutcome outco
     ++statistics_.commit_count;
     auto& latencies = statistics_.recent_commit_latencies;
     if (latencies.size() == latency_sample_count) latencies.pop_front();
-    latencies.push_back(context_.now - transaction.start_time);
+    latencies.push_back(context_.now - transaction.attempt.first_start_time);
   } else if (outcome == AttemptOutcome::lock_timeout) {
     ++statistics_.lock_timeout_count;
   } else {
     ++statistics_.other_abort_count;
   }
-  tuner_.record_attempt_end(context_.now, {transaction.start_time}, outcome,
+  tuner_.record_attempt_end(context_.now, transaction.tuner_attempt, outcome,
                             transaction.remote_round_count, transaction.lock_count);
+  retries_.record_completion(transaction.attempt);
   running_serials_.erase(transaction.serial);
   transactions_.erase(TransactionId{transaction.id});
 }
@@ -516,6 +675,7 @@ std::optional<Error> Coordinator::find_abort_cause(const Transaction& transactio
 void Coordinator::sweep_timeouts() {
   admission_queue_.insert(admission_queue_.begin(), postponed_ids_.begin(), postponed_ids_.end());
   postponed_ids_.clear();
+  retries_.remove_expired_transactions(context_.now);
   absl::erase_if(gateway_heard_times_, [&](const auto& entry) {
     return context_.now - entry.second >= progress_timeout;
   });

@@ -20,8 +20,11 @@
 #include "tuner/tuner.h"
 #include "txn/coordinator/commit_delivery.h"
 #include "txn/coordinator/id_allocator.h"
+#include "txn/coordinator/retry_tracker.h"
+#include "txn/coordinator/row_cache.h"
 #include "txn/leader_context.h"
 #include "txn/participant/participant.h"
+#include "txn/rank.h"
 
 namespace interlock::txn {
 
@@ -32,7 +35,7 @@ struct CoordinatorStatistics {
   std::uint64_t commit_count = 0;
   std::uint64_t lock_timeout_count = 0;
   std::uint64_t other_abort_count = 0;
-  std::deque<Duration> recent_commit_latencies;
+  std::deque<Duration> recent_commit_latencies;  // From the first attempt.
 };
 
 // Runs the rounds of the transactions whose home is this site, and decides their outcome. See
@@ -42,7 +45,7 @@ struct CoordinatorStatistics {
 class Coordinator {
  public:
   Coordinator(LeaderContext& context, Participant& home_participant, CommitDelivery& delivery,
-              tuner::Tuner& tuner, GatewaySender send_to_gateway);
+              tuner::Tuner& tuner, kv::OperationExecutor& executor, GatewaySender send_to_gateway);
 
   // Handles every body but a call.
   void receive_gateway_request(proto::GatewayRequest request);
@@ -59,8 +62,8 @@ class Coordinator {
   // Makes the next sweep abort the transactions of the gateways of `node`.
   void forget_gateways(NodeId node);
 
-  // Starts the queued transactions unless admission is stopped. Those that need a suspected site
-  // wait for the next sweep, without locks.
+  // Starts the queued transactions whose backoff has passed, unless admission is stopped. Those
+  // that need a suspected site wait for the next sweep, without locks.
   void admit_transactions();
   // Starts the home parts that were deferred until now. Call it at get_next_deadline().
   void start_due_home_parts();
@@ -75,6 +78,7 @@ class Coordinator {
   std::size_t get_running_count() const { return running_serials_.size(); }
   bool needs_new_term() const { return ids_.is_nearly_exhausted(); }
   const CoordinatorStatistics& get_statistics() const { return statistics_; }
+  RetrySummary get_retry_summary() const { return retries_.get_summary(context_.now); }
 
  private:
   // A transaction's state at one participant.
@@ -90,6 +94,10 @@ class Coordinator {
     TimePoint request_arrival_time;  // Until then, a probe may overtake the request.
     TimePoint next_probe_time;
     TimePoint progress_deadline;
+    std::unique_ptr<RowCache> row_cache;  // Null in a transaction of one round.
+    bool has_urgent_operations = false;   // The deferred operations must be sent in this round.
+
+    RowCache& get_row_cache();
   };
 
   enum class Phase {
@@ -105,7 +113,12 @@ class Coordinator {
     std::uint64_t serial = 0;  // 0 until it is admitted.
     proto::GatewayAddress gateway;
     Phase phase = Phase::queued;
-    TimePoint start_time;
+    Attempt attempt;
+    tuner::Attempt tuner_attempt;  // As it was known at the start.
+    Rank rank = lowest_rank;
+    bool needs_remembered_locks = false;
+    // The running round is not `request`, but one that must precede it and has no results.
+    bool is_preliminary_round = false;
     TimePoint deadline;
     proto::RoundRequest request;
     EncodedResults results;
@@ -128,7 +141,14 @@ class Coordinator {
 
   bool needs_suspected_site(const Transaction& transaction) const;
   void start_round(Transaction& transaction);
+  void update_rank(Transaction& transaction);
+  bool plan_preliminary_round(Transaction& transaction);
+  SiteState& enlist_site(Transaction& transaction, SiteId site_id);
   std::optional<Error> enlist_sites(Transaction& transaction);
+  void request_locks(Transaction& transaction, const proto::EncodedPart& locks);
+  void run_cached_parts(Transaction& transaction);
+  static bool needs_request(const Transaction& transaction, const SiteState& site);
+  void send_requests(Transaction& transaction);
   void schedule_home_part(Transaction& transaction, Duration longest_round_trip);
   // The request may wait for `max_delay` to share a message with others.
   void send_execute(Transaction& transaction, SiteState& site, Duration max_delay = {});
@@ -141,7 +161,10 @@ class Coordinator {
   void send_result(Transaction& transaction);
 
   std::optional<Error> find_abort_cause(const Transaction& transaction) const;
-  void abort_transaction(Transaction& transaction, const proto::Error& error);
+  enum class AbortCause { rollback, lock_timeout, local_deadlock, failure };
+  void abort_transaction(Transaction& transaction, const proto::Error& error,
+                         AbortCause cause = AbortCause::failure);
+  void expect_retry(const Transaction& transaction, AbortCause cause);
   void send_abort_reply(const proto::GatewayAddress& gateway, TransactionId id,
                         const proto::Error& error);
   void end_transaction(Transaction& transaction, tuner::AttemptOutcome outcome);
@@ -150,10 +173,13 @@ class Coordinator {
   Participant& home_participant_;
   CommitDelivery& delivery_;
   tuner::Tuner& tuner_;
+  kv::OperationExecutor& executor_;
   GatewaySender send_to_gateway_;
 
   IdAllocator ids_;
   absl::btree_map<TransactionId, std::unique_ptr<Transaction>> transactions_;
+  RetryTracker retries_;
+  absl::btree_set<std::pair<TimePoint, TransactionId>> backoff_queue_;  // By admission time.
   std::deque<TransactionId> admission_queue_;
   std::vector<TransactionId> postponed_ids_;  // They need a suspected site.
   std::optional<TimePoint> stop_deadline_;

@@ -23,19 +23,18 @@ namespace {
 constexpr Duration outcome_timeout = 28500ms;
 constexpr Duration resend_interval = 100ms;
 constexpr Duration call_timeout = 4500ms;
-constexpr Duration initial_backoff = 30ms;
 
 class GatewayImpl final : public Gateway {
  public:
   GatewayImpl(const GatewayOptions& options, GatewayEnvironment& environment)
-      : options_(options), environment_(environment), random_(options.seed) {
+      : options_(options), environment_(environment) {
     address_.set_node(options.address.node);
     address_.set_index(options.gateway_index);
-    address_.set_incarnation(static_cast<std::uint32_t>(random_.draw_bits()));
+    address_.set_incarnation(static_cast<std::uint32_t>(Random(options.seed).draw_bits()));
   }
 
-  std::unique_ptr<kv::Transaction> begin_transaction(std::uint32_t retry_count) override {
-    return std::make_unique<Attempt>(*this, retry_count);
+  std::unique_ptr<kv::Transaction> begin_transaction(std::uint32_t session_id) override {
+    return std::make_unique<Attempt>(*this, session_id);
   }
 
   void call_site(proto::SiteCall call,
@@ -99,7 +98,7 @@ class GatewayImpl final : public Gateway {
 
   enum class Phase {
     idle,       // No round is outstanding.
-    unsent,     // The first round waits for the backoff or for an id.
+    unsent,     // The first round waits for an id.
     sent,       // The round waits for its reply.
     resolving,  // The commit round waits for its outcome, after `error` ended the wait for a reply.
     failing,    // `error` is about to be reported.
@@ -107,11 +106,11 @@ class GatewayImpl final : public Gateway {
   };
 
   struct Attempt final : kv::Transaction {
-    Attempt(GatewayImpl& owner, std::uint32_t retries)
+    Attempt(GatewayImpl& owner, std::uint32_t session)
         : gateway(owner),
           handle(owner.next_handle_++),
           start_time(owner.environment_.get_time()),
-          retry_count(retries) {
+          session_id(session) {
       gateway.attempts_.emplace(handle, this);
     }
     ~Attempt() override {
@@ -146,7 +145,7 @@ class GatewayImpl final : public Gateway {
     GatewayImpl& gateway;
     const Handle handle;
     TimePoint start_time;
-    const std::uint32_t retry_count;
+    const std::uint32_t session_id;
     std::optional<TransactionId> id;
     Phase phase = Phase::idle;
     std::uint32_t round_number = 0;
@@ -186,12 +185,7 @@ class GatewayImpl final : public Gateway {
     if (attempt.error) return schedule_failure(attempt);
     if (attempt.id) return send_round(attempt);
     attempt.phase = Phase::unsent;
-    if (attempt.retry_count == 0 || !options_.is_retry_backoff_enabled) {
-      return send_first_round(attempt);
-    }
-    const Duration backoff =
-        from_milliseconds(random_.draw_uniform(0, 2 * to_milliseconds(mean_backoff_)));
-    wakeups_.emplace(environment_.get_time() + backoff, attempt.handle);
+    send_first_round(attempt);
   }
 
   void send_first_round(Attempt& attempt) {
@@ -221,7 +215,7 @@ class GatewayImpl final : public Gateway {
     body.set_round_number(++attempt.round_number);
     body.set_remaining_us(
         std::max(attempt.start_time + kv::transaction_timeout - now, Duration{}).count());
-    body.set_retry_count(attempt.retry_count);
+    body.set_session_id(attempt.session_id);
     environment_.send_request(std::move(request));
   }
 
@@ -278,7 +272,6 @@ class GatewayImpl final : public Gateway {
   }
 
   void resume_attempt(Attempt& attempt) {
-    if (attempt.phase == Phase::unsent) return send_first_round(attempt);
     if (attempt.phase == Phase::failing) complete_round(attempt, Phase::ended, *attempt.error);
   }
 
@@ -297,7 +290,6 @@ class GatewayImpl final : public Gateway {
     if (attempt == nullptr) return;
     const bool is_waiting = attempt->phase == Phase::sent || attempt->phase == Phase::resolving;
     if (reply.has_error()) {
-      mean_backoff_ = Duration(reply.backoff_us());
       if (!attempt->error) attempt->error = kv::decode_error(reply.error());
       if (is_waiting) complete_round(*attempt, Phase::ended, *attempt->error);
     } else if (is_waiting && reply.round_number() == attempt->round_number) {
@@ -411,11 +403,9 @@ class GatewayImpl final : public Gateway {
 
   const GatewayOptions options_;
   GatewayEnvironment& environment_;
-  Random random_;
   proto::GatewayAddress address_;
   Term term_ = 0;
   ClusterVersion cluster_version_ = ClusterVersion::v0_2;
-  Duration mean_backoff_ = initial_backoff;
   bool is_isolated_ = false;
 
   TransactionId first_id_{};

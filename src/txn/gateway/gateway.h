@@ -15,8 +15,7 @@ struct GatewayOptions {
   NodeAddress address;
   SiteId site_count = 1;
   std::uint32_t gateway_index = 0;  // Among the gateways of this node.
-  bool is_retry_backoff_enabled = true;
-  std::uint64_t seed = 0;  // Must differ after every restart.
+  std::uint64_t seed = 0;           // Must differ after every restart.
 };
 
 class GatewayEnvironment {
@@ -27,7 +26,7 @@ class GatewayEnvironment {
   virtual void send_request(proto::GatewayRequest request) = 0;
 };
 
-// The client side of the commit protocol: ids, deadlines, retry backoff, and the outcome of a
+// The client side of the commit protocol: ids, deadlines, and the outcome of a
 // commit after a failover. Not thread-safe. Performs no I/O. Must outlive its transactions.
 class Gateway : public kv::TransactionService {
  public:

@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/ids.h"
@@ -18,6 +19,7 @@
 #include "txn/participant/operation_run.h"
 #include "txn/participant/write_account.h"
 #include "txn/protocol.h"
+#include "txn/rank.h"
 #include "txn/sealed_writes.h"
 
 namespace interlock::txn {
@@ -25,13 +27,26 @@ namespace interlock::txn {
 // One lock to acquire. The request's views point into RoundProgress.
 struct LockStep {
   lock::LockRequest request;
-  int operation_index = 0;  // For a reservation.
+  int operation_index = 0;
 };
 
 struct LockWait {
   TimePoint start_time;
   Duration timeout;
   std::size_t held_lock_count;
+  TimePoint timer_time;
+  bool is_notice_pending = false;  // The timer is for the TimeoutNotice, not for the timeout.
+  bool has_awaited_abort = false;  // It was extended for the announced aborts of its holders.
+};
+
+// A shared lock or a reservation that a later operation may upgrade.
+struct UpgradeCandidate {
+  std::uint64_t program_hash = 0;
+  std::string key;
+  std::string end_key;
+  lock::LockMode mode{};                 // As its operation requested it.
+  std::pair<std::uint32_t, int> origin;  // The round number and the operation's index.
+  bool is_upgraded = false;
 };
 
 // What a round waits for. Exactly one event resumes it, unless its branch ends first.
@@ -58,6 +73,8 @@ struct RoundProgress {
   absl::InlinedVector<LockStep, 8> steps;
   std::size_t next_step = 0;
   std::optional<LockWait> wait;
+  bool has_stalled = false;  // The wait has lasted max_priority_timeout_with_locks.
+  bool is_deadlock_victim = false;
   absl::InlinedVector<bool, 16> is_reserved;  // By operation.
   // A run of the next operation that waits for its missing locks.
   std::unique_ptr<OperationRun> unvalidated_run;
@@ -79,6 +96,7 @@ struct Branch {
 
   TransactionId id{};
   std::uint64_t serial = 0;  // 0 if it was restored from the log.
+  Rank rank = lowest_rank;
   State state = State::executing;
   std::uint32_t round_number = 0;
   std::unique_ptr<RoundProgress> round;
@@ -86,6 +104,10 @@ struct Branch {
   SealedWrites home_writes;  // At the home site, after the last round. Other sites log theirs.
   absl::InlinedVector<std::string, 4> version_keys;
   WriteCharge write_charge;
+  std::vector<UpgradeCandidate> upgrade_candidates;
+  bool has_committed = false;     // With or without writes here.
+  bool has_large_rows = false;    // Its lock reports omit all rows.
+  TimePoint expected_abort_time;  // From a TimeoutNotice.
 
   LogicalTime lease = 0;  // The largest that was promised.
   bool has_lost_locks = false;

@@ -9,10 +9,11 @@ namespace {
 
 using lock::LockMode;
 
-void add_step(RoundProgress& round, const proto::Lock& lock) {
+void add_step(RoundProgress& round, const proto::Lock& lock, int operation_index) {
   if (!lock.end_key().empty() && lock.end_key() <= lock.key()) return;
   round.steps.push_back(
-      {{lock.key(), lock.end_key(), lock.is_exclusive() ? LockMode::exclusive : LockMode::shared}});
+      {{lock.key(), lock.end_key(), lock.is_exclusive() ? LockMode::exclusive : LockMode::shared},
+       operation_index});
 }
 
 void add_owned_steps(Branch& branch, std::vector<proto::Lock> locks) {
@@ -20,7 +21,9 @@ void add_owned_steps(Branch& branch, std::vector<proto::Lock> locks) {
     coarsen_locks(branch.workspace->locks, locks);
   }
   branch.round->owned_locks = std::move(locks);
-  for (const proto::Lock& lock : branch.round->owned_locks) add_step(*branch.round, lock);
+  for (const proto::Lock& lock : branch.round->owned_locks) {
+    add_step(*branch.round, lock, branch.round->result.results_size());
+  }
 }
 
 // Sorts the steps, and merges those for one key so that the round never upgrades its own lock.
@@ -71,7 +74,7 @@ void plan_declared_locks(Branch& branch) {
       if (lock_count > max_row_lock_count) {
         escalated_locks.push_back(lock);
       } else {
-        add_step(round, lock);
+        add_step(round, lock, index);
       }
     }
   }

@@ -9,6 +9,7 @@
 #include "kv/text_table.h"
 #include "kv/write_batch.h"
 #include "txn/errors.h"
+#include "txn/participant/lock_report.h"
 
 namespace interlock::txn {
 namespace {
@@ -89,13 +90,15 @@ void Participant::receive_execute(proto::Execute request) {
   const TransactionId id{request.transaction_id()};
   const std::uint32_t round_number = request.round_number();
   if (request.participant_term() != context_.term) {
-    return send_abort_reply(id, round_number, make_leader_change_error(context_.site));
+    send_abort_reply(id, round_number, make_leader_change_error(context_.site));
+    return;
   }
   Branch* branch = find_branch(branches_, id);
   if (branch == nullptr) {
     if (round_number != 1 ||
         duplicate_filters_[get_home_site(id)].has_ended(id, request.serial())) {
-      return send_abort_reply(id, round_number, make_lost_locks_error(context_.site));
+      send_abort_reply(id, round_number, make_lost_locks_error(context_.site));
+      return;
     }
     branch = (branches_[id] = std::make_unique<Branch>()).get();
     branch->id = id;
@@ -124,8 +127,12 @@ void Participant::on_round_finished(Branch& branch) {
 }
 
 void Participant::on_round_aborted(Branch& branch, const Error& error) {
-  send_abort_reply(branch.id, branch.round_number, error);
-  if (error.code == error_code::deadlock_detected) send_abort_to_participants(branch);
+  proto::ExecuteReply& reply = send_abort_reply(branch.id, branch.round_number, error);
+  if (error.code == error_code::deadlock_detected) {
+    reply.set_lock_report(report_needed_locks(branch, lock_table_));
+    reply.set_is_deadlock_victim(branch.round->is_deadlock_victim);
+    send_abort_to_participants(branch);
+  }
   end_branch(branch, false);
 }
 
@@ -171,7 +178,8 @@ void Participant::send_round_reply(TransactionId id) {
   if (branch == nullptr || branch->state == State::decided) return;
   if (branch->has_lost_locks) {
     branch->round.reset();
-    return send_abort_reply(id, branch->round_number, make_lost_locks_error(context_.site));
+    send_abort_reply(id, branch->round_number, make_lost_locks_error(context_.site));
+    return;
   }
   const std::size_t byte_count = branch->round->encoded_result.size();
   proto::ExecuteReply& reply =
@@ -182,6 +190,10 @@ void Participant::send_round_reply(TransactionId id) {
   reply.set_has_failed(branch->round->result.has_error());
   reply.set_clock(context_.read_clock());
   reply.set_lease(extend_lease(*branch));
+  if (!branch->round->request.prepare() && context_.is_version_active(ClusterVersion::v0_3)) {
+    const bool has_rows = get_home_site(id) != context_.site && context_.contention.caches_rows;
+    reply.set_lock_report(report_held_locks(*branch, lock_table_, has_rows ? &rows_ : nullptr));
+  }
   reply.set_lock_count(rounds_.get_row_lock_count(*branch));
   reply.set_has_writes(!branch->workspace || !branch->workspace->writes.empty());
   branch->round.reset();
@@ -189,13 +201,14 @@ void Participant::send_round_reply(TransactionId id) {
   if (branch->state == State::executing) branch->state = State::idle;
 }
 
-void Participant::send_abort_reply(TransactionId id, std::uint32_t round_number,
-                                   const Error& error) {
+proto::ExecuteReply& Participant::send_abort_reply(TransactionId id, std::uint32_t round_number,
+                                                   const Error& error) {
   proto::ExecuteReply& reply =
       *context_.outbox.get_message(get_home_site(id)).add_execute_replies();
   reply.set_transaction_id(to_integer(id));
   reply.set_round_number(round_number);
   *reply.mutable_abort() = kv::encode_error(error);
+  return reply;
 }
 
 // The next leader's clock starts above the bound, so the lease outlives a failover.
@@ -234,6 +247,7 @@ void Participant::receive_decision(const proto::Decision& decision) {
   const TransactionId id{decision.transaction_id()};
   const bool is_commit = decision.outcome() == proto::OUTCOME_COMMIT;
   Branch* branch = find_branch(branches_, id);
+  if (branch != nullptr) branch->has_committed = decision.outcome() != proto::OUTCOME_ABORT;
   if (branch == nullptr) {
     duplicate_filters_[get_home_site(id)].record_end(id, decision.serial());
     // A deposed leader may never have seen the prepare.
@@ -342,7 +356,7 @@ void Participant::sweep_timeouts() {
     }
   }
   for (Branch* branch : expired_branches) expire_lease(*branch);
-  rounds_.sweep_timeouts();
+  rounds_.get_waits().sweep_timeouts();
 }
 
 void Participant::schedule_inquiries(SiteId home_site) {

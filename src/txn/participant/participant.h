@@ -33,6 +33,9 @@ class Participant final : private RoundExecutor::Listener {
   void receive_watermark(SiteId source, Term term, std::uint64_t watermark);
   void receive_execute(proto::Execute request);
   void receive_lease_request(const proto::LeaseRequest& request);
+  void receive_timeout_notice(const proto::TimeoutNotice& notice) {
+    rounds_.get_waits().receive_timeout_notice(notice);
+  }
   void receive_decision(const proto::Decision& decision);
   // Returns the decision on a transaction that was prepared here, if it is recent.
   std::optional<bool> find_decision(TransactionId id) const;
@@ -66,7 +69,8 @@ class Participant final : private RoundExecutor::Listener {
   SealedWrites seal_writes(Branch& branch);
   void prepare_branch(Branch& branch);
   void send_round_reply(TransactionId id);
-  void send_abort_reply(TransactionId id, std::uint32_t round_number, const Error& error);
+  proto::ExecuteReply& send_abort_reply(TransactionId id, std::uint32_t round_number,
+                                        const Error& error);
   void send_abort_to_participants(const Branch& branch);
   void send_lease_reply(const proto::LeaseRequest& request);
   LogicalTime extend_lease(Branch& branch);

@@ -8,7 +8,6 @@
 #include "base/check.h"
 #include "base/serialization.h"
 #include "kv/error_conversion.h"
-#include "kv/text_table.h"
 #include "kv/transaction_service.h"
 #include "txn/errors.h"
 #include "txn/participant/lock_plan.h"
@@ -19,8 +18,6 @@ namespace {
 using lock::LockMode;
 using lock::LockStatus;
 
-// Spreads timeouts, so that both sides of a cycle rarely abort.
-constexpr double timeout_jitter = 0.25;
 constexpr std::size_t max_reused_part_bytes = 4096;
 // Above these sizes, parsing, encoding and freeing take about a millisecond, and use another
 // thread.
@@ -67,15 +64,6 @@ const proto::Operation& get_next_operation(const RoundProgress& round) {
   return round.part->operations(round.result.results_size());
 }
 
-const lock::LockRequest& get_next_request(const RoundProgress& round) {
-  return round.steps[round.next_step].request;
-}
-
-std::string_view get_mode_name(LockMode mode) {
-  if (mode == LockMode::reservation) return "reservation";
-  return mode == LockMode::shared ? "shared" : "exclusive";
-}
-
 }  // namespace
 
 RoundExecutor::RoundExecutor(LeaderContext& context, const BranchMap& branches,
@@ -93,10 +81,17 @@ RoundExecutor::RoundExecutor(LeaderContext& context, const BranchMap& branches,
                       start_part(*branch, encoded_part);
                     }
                   }),
-      statistics_(context.site) {}
+      waits_(
+          context, branches, lock_table, [this](std::string_view key) { return describe_key(key); },
+          [this](Branch& branch, const Error& error) {
+            listener_.on_round_aborted(branch, error);
+          }) {}
 
 void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
   branch.workspace->is_aborted = false;
+  branch.rank = decode_rank(request.rank());
+  if (has_priority(branch.rank))
+    lock_table_.set_priority(branch.id, get_lock_priority(branch.rank));
   branch.round = std::make_unique<RoundProgress>();
   RoundProgress& round = *branch.round;
   round.deadline = context_.now + Duration(request.remaining_us());
@@ -173,6 +168,7 @@ void RoundExecutor::abort_malformed_round(Branch& branch) {
 }
 
 void RoundExecutor::apply_savepoints(Branch& branch) {
+  upgrades_.revise_steps(branch);
   Workspace& workspace = *branch.workspace;
   if (!workspace.undo_log.is_expensive(*branch.round->part, workspace.writes)) {
     revoke_reservations(branch,
@@ -204,19 +200,20 @@ void RoundExecutor::interrupt_round(Branch& branch) {
   branch.workspace->is_aborted = true;
   if (branch.round->suspension != Suspension::lock_wait) return;
   resume_round(branch.id, Suspension::lock_wait);
-  end_wait(branch);
+  waits_.end_wait(branch);
   add_wakeups(lock_table_.cancel_wait(branch.id));
   continue_round(branch);
 }
 
 void RoundExecutor::release_branch(Branch& branch) {
+  if (context_.contention.learns_upgrades) upgrades_.record_upgrades(branch);
   if (branch.workspace) branch.workspace->is_aborted = true;
   if (branch.write_charge.open_bytes + branch.write_charge.sealed_bytes > max_inline_result_bytes) {
     free_in_background(std::move(branch.workspace));
   }
   write_account_.set_charge(branch.write_charge, {});
   if (!branch.round) return;
-  end_wait(branch);
+  waits_.end_wait(branch);
   yielded_ids_.erase(branch.id);
   if (branch.round->part_byte_count > max_inline_part_bytes)
     free_in_background(std::move(branch.round));
@@ -234,7 +231,32 @@ void RoundExecutor::continue_round(Branch& branch) {
       return;
     }
   }
-  finish_round(branch);
+  if (remove_expected_results(branch)) finish_round(branch);
+}
+
+// Returns false if it has aborted the round, because a result that the client has been given does
+// not stand.
+bool RoundExecutor::remove_expected_results(Branch& branch) {
+  RoundProgress& round = *branch.round;
+  if (round.request.expected_results().empty()) return true;
+  proto::PartResult expected;
+  auto& results = *round.result.mutable_results();
+  const auto is_equal = [](const auto& first, const auto& second) {
+    return first.row_count() == second.row_count() && first.data() == second.data();
+  };
+  if (parse_message(round.request.expected_results(), expected) &&
+      expected.results_size() <= results.size() &&
+      std::equal(expected.results().begin(), expected.results().end(), results.begin(), is_equal)) {
+    results.DeleteSubrange(0, expected.results_size());
+    return true;
+  }
+  Error error =
+      make_site_error(context_.site, "could not confirm the result of an earlier statement");
+  if (round.result.has_error() && round.result.error().code() != error_code::stale_catalog) {
+    error = kv::decode_error(round.result.error());
+  }
+  listener_.on_round_aborted(branch, error);
+  return false;
 }
 
 // Encodes the result and, in the last round, the writes.
@@ -308,16 +330,8 @@ bool RoundExecutor::acquire_locks(Branch& branch) {
                   branch.id, round.part->operations(step.operation_index).reservation())
             : lock_table_.acquire_lock(branch.id, step.request);
     if (status == LockStatus::waiting) {
-      begin_wait(branch);
-      return false;
-    }
-    if (status == LockStatus::deadlock) {
-      const kv::KeyDescription key = describe_key(step.request.key);
-      listener_.on_round_aborted(
-          branch, Error(error_code::deadlock_detected,
-                        fmt::format("deadlock detected: two transactions upgrade their locks on "
-                                    "table \"{}\", key {}, at site {}",
-                                    key.table_name, key.key_text, context_.site)));
+      suspend_round(branch, Suspension::lock_wait);
+      waits_.begin_wait(branch, round.request.other_lock_count() + get_row_lock_count(branch));
       return false;
     }
     finish_lock_step(branch, status);
@@ -347,6 +361,10 @@ bool RoundExecutor::run_next_operation(Branch& branch) {
   RoundProgress& round = *branch.round;
   WriteBuffer& writes = branch.workspace->writes;
   const proto::Operation& operation = get_next_operation(round);
+  if (operation.program().empty() && !round.request.expected_results().empty()) {
+    round.result.add_results();
+    return true;
+  }
   if (!has_current_versions(branch, operation)) {
     *round.result.mutable_error() = kv::encode_error(
         Error(error_code::stale_catalog, "a table changed after the statement was planned"));
@@ -438,6 +456,7 @@ bool RoundExecutor::accept_run(Branch& branch, OperationRun run) {
   RoundProgress& round = *branch.round;
   if (!run.missing_locks.empty()) {
     plan_missing_locks(branch, std::exchange(run.missing_locks, {}));
+    upgrades_.revise_steps(branch);
     if (run.can_be_validated)
       round.unvalidated_run = std::make_unique<OperationRun>(std::move(run));
     return true;
@@ -474,85 +493,10 @@ bool RoundExecutor::accept_run(Branch& branch, OperationRun run) {
   return true;
 }
 
-void RoundExecutor::begin_wait(Branch& branch) {
-  RoundProgress& round = *branch.round;
-  const auto& timeouts = round.request.timeouts_us();
-  const std::size_t held_count = round.request.other_lock_count() + get_row_lock_count(branch);
-  const double timeout_us =
-      timeouts.empty() ? 0 : timeouts[std::min<std::size_t>(held_count, timeouts.size() - 1)];
-  const Duration timeout(static_cast<Duration::rep>(
-      timeout_us * context_.random.draw_uniform(1 - timeout_jitter, 1 + timeout_jitter)));
-  round.wait = {context_.now, std::min(timeout, round.deadline - context_.now), held_count};
-  suspend_round(branch, Suspension::lock_wait);
-  wait_deadlines_.emplace(context_.now + round.wait->timeout, branch.id);
-  statistics_.record_wait(get_next_request(round).key);
-  if (has_unhealthy_site()) handle_stalled_holders(branch);
-}
-
-void RoundExecutor::end_wait(Branch& branch) {
-  const std::optional<LockWait> wait = std::exchange(branch.round->wait, std::nullopt);
-  if (wait) wait_deadlines_.erase({wait->start_time + wait->timeout, branch.id});
-}
-
-void RoundExecutor::expire_wait(Branch& branch) {
-  const LockWait& wait = *branch.round->wait;
-  const lock::LockRequest& request = get_next_request(*branch.round);
-  const TransactionId holder = get_blocker(branch.id);
-  const kv::KeyDescription key = describe_key(request.key);
-  Error error(error_code::deadlock_detected,
-              fmt::format("lock wait timed out on table \"{}\", key {}, at site {}", key.table_name,
-                          key.key_text, context_.site));
-  error.detail = fmt::format(
-      "Waited {:.1f} ms for a {} lock behind transaction {} of site {}; timeout_ms={:.1f}, "
-      "locks_held={}.",
-      to_milliseconds(context_.now - wait.start_time), get_mode_name(request.mode),
-      to_integer(holder), get_home_site(holder), to_milliseconds(wait.timeout),
-      wait.held_lock_count);
-  error.hint = "Retry the transaction.";
-  error.table_name = key.table_name;
-  statistics_.record_timeout({context_.now, branch.id, holder, std::string(request.key),
-                              wait.held_lock_count, wait.timeout});
-  listener_.on_round_aborted(branch, error);
-}
-
-bool RoundExecutor::has_unhealthy_site() const {
-  return context_.has_site(SiteHealth::suspected) || context_.has_site(SiteHealth::unreachable);
-}
-
-// A wait for an in-doubt holder would last until its site is reachable, and would block the queue
-// behind it. While that site is only suspected, a waiter without locks stays, to outlast a
-// failover. Any other holder may itself wait for the suspected site, so its coordinator is told.
-void RoundExecutor::handle_stalled_holders(Branch& branch) {
-  for (const TransactionId holder : lock_table_.get_blocking_holders(branch.id)) {
-    const SiteId home_site = get_home_site(holder);
-    const bool is_suspected = context_.is_suspected(home_site);
-    if (context_.is_reachable(home_site) && !is_suspected) {
-      if (!context_.has_site(SiteHealth::suspected)) continue;
-      context_.outbox.get_message(home_site).add_blocking_ids(to_integer(holder));
-      continue;
-    }
-    if (find_branch(branches_, holder)->state != Branch::State::prepared) continue;
-    if (is_suspected && branch.round->wait->held_lock_count == 0) continue;
-    const kv::KeyDescription key = describe_key(get_next_request(*branch.round).key);
-    return listener_.on_round_aborted(
-        branch,
-        make_site_error(home_site, fmt::format("is unreachable, and its in-doubt transaction {} "
-                                               "locks table \"{}\", key {}, at site {}",
-                                               to_integer(holder), key.table_name, key.key_text,
-                                               context_.site)));
-  }
-}
-
-TransactionId RoundExecutor::get_blocker(TransactionId waiter) const {
-  std::vector<TransactionId> blockers = lock_table_.get_blocking_holders(waiter);
-  if (blockers.empty()) blockers = lock_table_.get_blocking_waiters(waiter);
-  return blockers.empty() ? TransactionId{} : blockers.front();
-}
-
 void RoundExecutor::add_wakeups(const std::vector<lock::Wakeup>& wakeups) {
   for (const lock::Wakeup& wakeup : wakeups) {
     Branch& branch = *resume_round(wakeup.transaction, Suspension::lock_wait);
-    end_wait(branch);
+    waits_.end_wait(branch);
     suspend_round(branch, Suspension::lock_wakeup);
     wakeups_.push_back(wakeup);
   }
@@ -569,7 +513,7 @@ void RoundExecutor::run_pending_work() {
   if (!delayed_ids_.empty() && context_.now >= next_resume_time_) resume_delayed_rounds();
   while (get_next_wait_deadline() <= context_.now) {
     if (wakeups_.empty()) {
-      expire_wait(*find_branch(branches_, wait_deadlines_.begin()->second));
+      waits_.run_next_timer();
       continue;
     }
     const lock::Wakeup wakeup = wakeups_.front();
@@ -589,15 +533,7 @@ TimePoint RoundExecutor::get_next_deadline() const {
 
 TimePoint RoundExecutor::get_next_wait_deadline() const {
   if (!wakeups_.empty()) return TimePoint::min();
-  return wait_deadlines_.empty() ? TimePoint::max() : wait_deadlines_.begin()->first;
-}
-
-void RoundExecutor::sweep_timeouts() {
-  if (!has_unhealthy_site()) return;
-  for (const auto& [deadline, id] : std::vector(wait_deadlines_.begin(), wait_deadlines_.end())) {
-    Branch* branch = find_branch(branches_, id);
-    if (branch != nullptr && branch->round->wait) handle_stalled_holders(*branch);
-  }
+  return waits_.get_next_deadline();
 }
 
 std::size_t RoundExecutor::get_row_lock_count(const Branch& branch) const {
@@ -607,22 +543,6 @@ std::size_t RoundExecutor::get_row_lock_count(const Branch& branch) const {
 
 kv::KeyDescription RoundExecutor::describe_key(std::string_view key) const {
   return executor_.describe_key(key, rows_.get_store());
-}
-
-proto::TextTable RoundExecutor::get_lock_wait_rows() const {
-  proto::TextTable table;
-  for (const auto& [deadline, id] : wait_deadlines_) {
-    const RoundProgress& round = *find_branch(branches_, id)->round;
-    const lock::LockRequest& request = get_next_request(round);
-    const kv::KeyDescription key = describe_key(request.key);
-    const TransactionId holder = get_blocker(id);
-    kv::add_text_row(table, context_.site, to_integer(id), get_home_site(id), key.table_name,
-                     key.key_text, get_mode_name(request.mode), to_integer(holder),
-                     get_home_site(holder), round.wait->held_lock_count,
-                     to_milliseconds(context_.now - round.wait->start_time),
-                     to_milliseconds(round.wait->timeout));
-  }
-  return table;
 }
 
 }  // namespace interlock::txn

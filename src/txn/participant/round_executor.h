@@ -16,8 +16,9 @@
 #include "txn/leader_context.h"
 #include "txn/participant/branch.h"
 #include "txn/participant/committed_rows.h"
-#include "txn/participant/contention_statistics.h"
+#include "txn/participant/lock_waits.h"
 #include "txn/participant/row_prefetcher.h"
+#include "txn/participant/upgrade_predictor.h"
 
 namespace interlock::txn {
 
@@ -25,8 +26,7 @@ namespace interlock::txn {
 // ms.
 inline constexpr std::size_t max_bulk_lock_count_per_turn = 512;
 
-// Executes a participant's rounds: acquires their locks, enforces lock-wait timeouts, and runs
-// their operations in order.
+// Executes a participant's rounds: acquires their locks, and runs their operations in order.
 class RoundExecutor {
  public:
   class Listener {
@@ -58,15 +58,13 @@ class RoundExecutor {
   // Resumes the rounds that can continue, and expires overdue waiters.
   void run_pending_work();
   TimePoint get_next_deadline() const;
-  // Handles the waits for transactions of silent sites.
-  void sweep_timeouts();
 
   // Does not count the locks on table versions.
   std::size_t get_row_lock_count(const Branch& branch) const;
 
   kv::KeyDescription describe_key(std::string_view key) const;
-  const ContentionStatistics& get_statistics() const { return statistics_; }
-  proto::TextTable get_lock_wait_rows() const;
+  LockWaits& get_waits() { return waits_; }
+  const LockWaits& get_waits() const { return waits_; }
 
  private:
   // Returns the branch of `id`, whose round must be suspended for `reason`, or null if it has
@@ -85,6 +83,7 @@ class RoundExecutor {
   void revoke_reservations(Branch& branch, const std::vector<proto::Reservation>& reservations);
   void continue_round(Branch& branch);
   void finish_round(Branch& branch);
+  bool remove_expected_results(Branch& branch);
   bool charge_sealed_writes(Branch& branch);
   void report_result(Branch& branch);
   // These return false if the round must not continue now: it waits, or it has been aborted.
@@ -99,12 +98,6 @@ class RoundExecutor {
   void resume_delayed_rounds();
 
   TimePoint get_next_wait_deadline() const;
-  void begin_wait(Branch& branch);
-  void end_wait(Branch& branch);
-  void expire_wait(Branch& branch);
-  bool has_unhealthy_site() const;
-  void handle_stalled_holders(Branch& branch);
-  TransactionId get_blocker(TransactionId waiter) const;
 
   LeaderContext& context_;
   const BranchMap& branches_;
@@ -113,11 +106,12 @@ class RoundExecutor {
   kv::OperationExecutor& executor_;
   Listener& listener_;
   RowPrefetcher prefetcher_;
+  LockWaits waits_;
+  UpgradePredictor upgrades_;
 
   // The last finished part. Parsing into it reuses allocations that are still in the CPU caches.
   std::shared_ptr<proto::Part> spare_part_;
   std::deque<lock::Wakeup> wakeups_;
-  absl::btree_set<std::pair<TimePoint, TransactionId>> wait_deadlines_;
   std::vector<TransactionId> delayed_ids_;  // Under backpressure, oldest first.
   TimePoint next_resume_time_;
   std::size_t worker_operation_count_ = 0;
@@ -126,8 +120,6 @@ class RoundExecutor {
   // Large rounds that have locks left to take in a later turn. The oldest continues first.
   absl::btree_set<TransactionId> yielded_ids_;
   std::size_t turn_lock_budget_ = max_bulk_lock_count_per_turn;
-
-  ContentionStatistics statistics_;
 };
 
 }  // namespace interlock::txn

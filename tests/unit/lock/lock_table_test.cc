@@ -100,8 +100,57 @@ TEST_F(LockTableTest, UpgradesPrecedeTheQueue) {
   EXPECT_EQ(lock_key(t2, "a", shared), granted);
   EXPECT_EQ(lock_key(t3, "a", exclusive), waiting);
   EXPECT_EQ(lock_key(t1, "a", exclusive), waiting);
-  EXPECT_EQ(lock_key(t2, "a", exclusive), deadlock);
+  EXPECT_THAT(table.find_cycle(t1), IsEmpty());
+  EXPECT_EQ(lock_key(t2, "a", exclusive), waiting);
+  EXPECT_THAT(table.find_cycle(t2), ElementsAre(t2, t1));
   EXPECT_THAT(abort_transaction(t2), ElementsAre(Wakeup{t1, granted}));
+}
+
+TEST_F(LockTableTest, FindsACycleThroughRangesAndQueues) {
+  EXPECT_EQ(lock_range(t1, "a", "c", shared), granted);
+  EXPECT_EQ(lock_key(t3, "z", exclusive), granted);
+  EXPECT_EQ(lock_key(t2, "b", exclusive), waiting);
+  EXPECT_EQ(lock_key(t3, "b", shared), waiting);
+  EXPECT_THAT(table.find_cycle(t3), IsEmpty());
+  EXPECT_EQ(lock_key(t1, "z", shared), waiting);
+  EXPECT_THAT(table.find_cycle(t1), ElementsAre(t1, t3, t2));
+}
+
+TEST_F(LockTableTest, WaitersQueueByPriority) {
+  table.set_priority(t3, Priority{2});
+  table.set_priority(t4, Priority{1});
+  EXPECT_EQ(lock_key(t1, "a", exclusive), granted);
+  for (const TransactionId id : {t2, t3, t4}) EXPECT_EQ(lock_key(id, "a", exclusive), waiting);
+  EXPECT_THAT(abort_transaction(t1), ElementsAre(Wakeup{t4, granted}));
+  EXPECT_THAT(abort_transaction(t4), ElementsAre(Wakeup{t3, granted}));
+  EXPECT_THAT(abort_transaction(t3), ElementsAre(Wakeup{t2, granted}));
+}
+
+TEST_F(LockTableTest, UpgradeOvertakesAHigherPriorityOnlyIfItBlocksIt) {
+  table.set_priority(t3, Priority{1});
+  EXPECT_EQ(lock_key(t1, "b", shared), granted);
+  EXPECT_EQ(lock_key(t2, "c", exclusive), granted);
+  EXPECT_EQ(lock_range(t3, "a", "z", shared), waiting);
+  EXPECT_EQ(lock_key(t1, "b", exclusive), waiting);
+  EXPECT_EQ(lock_key(t2, "d", exclusive), granted);
+  EXPECT_THAT(abort_transaction(t2), ElementsAre(Wakeup{t3, granted}));
+}
+
+TEST_F(LockTableTest, UpgradeBehindAHigherPriorityIsWoken) {
+  table.set_priority(t3, Priority{1});
+  EXPECT_EQ(lock_key(t1, "a", shared), granted);
+  EXPECT_EQ(lock_key(t2, "a", shared), granted);
+  EXPECT_EQ(lock_key(t3, "a", exclusive), waiting);
+  EXPECT_EQ(lock_key(t1, "a", exclusive), waiting);
+  EXPECT_THAT(abort_transaction(t2), ElementsAre(Wakeup{t1, granted}));
+}
+
+TEST_F(LockTableTest, ReservationQueuesBehindOneOfHigherPriority) {
+  table.set_priority(t2, Priority{1});
+  EXPECT_EQ(reserve_delta(t1, -6), granted);
+  EXPECT_EQ(reserve_delta(t2, -9), waiting);
+  EXPECT_EQ(reserve_delta(t3, -1), waiting);
+  EXPECT_THAT(abort_transaction(t1), ElementsAre(Wakeup{t2, granted}, Wakeup{t3, granted}));
 }
 
 TEST_F(LockTableTest, RangesBlockPhantomsAndExcludeTheirEnd) {

@@ -40,6 +40,7 @@ struct Request {
 struct ModelTransaction {
   std::vector<Request> granted;
   std::optional<Request> waiting;
+  Priority priority = no_priority;
 };
 
 class Model {
@@ -88,6 +89,11 @@ class Model {
   }
 
   void submit_request(int index, const Request& request) {
+    ModelTransaction& transaction = transactions_[index];
+    if (transaction.granted.empty() && random_.draw_chance(0.3)) {
+      transaction.priority = Priority{random_.draw_below(1000)};
+      table_.set_priority(get_id(index), transaction.priority);
+    }
     LockStatus status{};
     if (request.mode == LockMode::reservation) {
       proto::Reservation reservation;
@@ -101,8 +107,21 @@ class Model {
       const std::string end_key = request.is_range ? make_key(request.end) : "";
       status = table_.acquire_lock(get_id(index), {make_key(request.begin), end_key, request.mode});
     }
-    transactions_[index].waiting = request;
+    if (status == LockStatus::granted) check_no_waiter_is_overtaken(transaction, request);
+    transaction.waiting = request;
     apply_status(index, status);
+  }
+
+  void check_no_waiter_is_overtaken(const ModelTransaction& transaction, const Request& request) {
+    for (const ModelTransaction& other : transactions_) {
+      if (!other.waiting || other.priority >= transaction.priority) continue;
+      const auto blocks_other = [&](const Request& lock) {
+        return lock.conflicts_with(*other.waiting) ||
+               (lock.mode == LockMode::reservation && other.waiting->mode == lock.mode &&
+                other.waiting->begin == lock.begin);
+      };
+      EXPECT_TRUE(!blocks_other(request) || std::ranges::any_of(transaction.granted, blocks_other));
+    }
   }
 
   void apply_status(int index, LockStatus status) {
@@ -112,7 +131,6 @@ class Model {
     ASSERT_TRUE(transaction.waiting);
     const Request request = *std::exchange(transaction.waiting, std::nullopt);
     if (status == LockStatus::granted) transaction.granted.push_back(request);
-    EXPECT_TRUE(status != LockStatus::deadlock || has_conflicting_holder(index, request));
     if (status != LockStatus::refused) return;
     Request read = request;
     read.mode = LockMode::shared;
@@ -215,7 +233,7 @@ TEST(RandomizedLockTableTest, MatchesTheModel) {
     model.end_all_transactions();
     status_counts.merge(model.status_counts);
   }
-  EXPECT_EQ(status_counts.size(), 4) << "every LockStatus must occur";
+  EXPECT_EQ(status_counts.size(), 3) << "every LockStatus must occur";
 }
 
 TEST(RandomizedIntervalTreeTest, FindsExactlyTheOverlaps) {

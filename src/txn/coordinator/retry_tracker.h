@@ -1,0 +1,107 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <utility>
+
+#include "base/time.h"
+#include "proto/gateway.pb.h"
+#include "txn/coordinator/remembered_locks.h"
+#include "txn/protocol.h"
+
+namespace interlock::txn {
+
+// What identifies an attempt to the RetryTracker.
+struct AttemptSignature {
+  std::uint64_t session_hash = 0;
+  std::uint64_t program_hash = 0;    // Of its first operation.
+  std::uint64_t operation_hash = 0;  // Of its first operation's program and keys.
+  // Element N covers the keys of the rounds 0 to N.
+  absl::InlinedVector<std::uint64_t, 4> round_hashes;
+};
+
+// One attempt, and what is known of the earlier attempts of its transaction.
+struct Attempt {
+  TimePoint start_time;
+  LogicalTime serial_time{};  // The logical time of its start. Unique at this site.
+  TimePoint first_start_time;
+  LogicalTime first_serial_time{};
+  std::uint32_t retry_count = 0;  // Of earlier attempts.
+  TimePoint previous_end_time;    // Of the attempt before, if any.
+  bool has_diverged = false;      // It named other keys than the attempt that it repeats.
+  AttemptSignature signature;
+};
+
+// Of the transactions that were aborted and have not ended yet.
+struct RetrySummary {
+  std::size_t retrying_count = 0;
+  Duration oldest_age{};  // Since the first attempt.
+  Duration total_age{};
+};
+
+// Recognizes the retries of a site's aborted transactions; docs/contention.md has the rules. A
+// client does not say that it retries, so every match is a guess, and a better match takes a
+// transaction over from a worse one. Only progress depends on it. Not thread-safe. Reads no clock.
+class RetryTracker {
+ public:
+  // Call it for an attempt's first round, and record_round() for each later one.
+  Attempt begin_attempt(const proto::GatewayAddress& gateway, const proto::RoundRequest& round,
+                        TimePoint now, LogicalTime clock);
+  // Returns true if this round shows that `attempt` is a retry of another transaction than thought.
+  bool record_round(Attempt& attempt, const proto::RoundRequest& round);
+
+  // Returns null unless `attempt` has so far named the same keys as the attempt that it repeats.
+  RememberedLocks* find_remembered_locks(const Attempt& attempt);
+  // Returns the delay before `attempt` that its predecessor's abort asked for.
+  Duration get_backoff(const Attempt& attempt) const;
+
+  // For a retryable abort. The caller adds the attempt's locks to the result, unless it is null.
+  RememberedLocks* record_abort(const Attempt& attempt, TimePoint now, Duration backoff);
+  // Ends the attempt's transaction, unless record_abort() was called for it.
+  void record_completion(const Attempt& attempt);
+
+  // Forgets the transactions that were not retried.
+  void remove_expired_transactions(TimePoint now);
+  RetrySummary get_summary(TimePoint now) const;
+
+ private:
+  // In order of confidence.
+  enum class Match {
+    none,
+    partial,  // The same first statement on the same session, or with the same keys on any.
+    keys,
+    session_and_keys,
+  };
+
+  // A transaction with at least one aborted attempt.
+  struct Transaction {
+    TimePoint first_start_time;
+    TimePoint abort_time;
+    Duration backoff{};
+    std::uint32_t abort_count = 0;
+    AttemptSignature signature;  // Of the last aborted attempt.
+    RememberedLocks locks;
+    bool is_unpredictable = false;  // Its attempts lock different rows.
+    Match match = Match::none;      // Of the attempt that has claimed it since the last abort.
+    LogicalTime running_attempt{};  // Attempt::serial_time of that attempt, until it ends.
+  };
+
+  Transaction* find_claimed_transaction(const Attempt& attempt);
+  bool claim_by_keys(Attempt& attempt);
+  // Claims the oldest transaction that is indexed under `hash`, has no claim as good as `match`,
+  // and was aborted after `min_abort_time`.
+  bool claim_transaction(Attempt& attempt, std::uint64_t hash, Match match,
+                         TimePoint min_abort_time);
+  void add_to_index(LogicalTime first_serial_time, const AttemptSignature& signature);
+  void remove_from_index(LogicalTime first_serial_time, const AttemptSignature& signature);
+
+  absl::btree_map<LogicalTime, Transaction> transactions_;  // By Attempt::first_serial_time.
+  absl::btree_set<std::pair<std::uint64_t, LogicalTime>> index_;
+  LogicalTime last_serial_time_{};
+};
+
+}  // namespace interlock::txn

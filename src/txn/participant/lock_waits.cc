@@ -1,0 +1,275 @@
+#include "txn/participant/lock_waits.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "kv/text_table.h"
+#include "txn/errors.h"
+
+namespace interlock::txn {
+namespace {
+
+// Spreads timeouts, so that the members of a long cycle rarely abort together.
+constexpr double timeout_jitter = 0.25;
+// How soon a waiter past its timeout notices that a blocker now outranks it.
+constexpr Duration rank_check_interval = 20ms;
+// Covers the variation of a message's delay.
+constexpr Duration notice_margin = 15ms;
+
+const lock::LockRequest& get_request(const Branch& branch) {
+  return branch.round->steps[branch.round->next_step].request;
+}
+
+std::string_view get_mode_name(lock::LockMode mode) {
+  if (mode == lock::LockMode::reservation) return "reservation";
+  return mode == lock::LockMode::shared ? "shared" : "exclusive";
+}
+
+// True if the client chose the timeout, which is then never extended.
+bool has_fixed_timeout(const Branch& branch) {
+  return branch.round->request.timeouts_us_size() <= 1;
+}
+
+bool outranks(const Branch& first, const Branch& second) {
+  return std::pair(first.rank, first.id) < std::pair(second.rank, second.id);
+}
+
+}  // namespace
+
+LockWaits::LockWaits(LeaderContext& context, const BranchMap& branches,
+                     const lock::LockTable& lock_table, KeyDescriber describe_key,
+                     AbortHandler abort_round)
+    : context_(context),
+      branches_(branches),
+      lock_table_(lock_table),
+      describe_key_(std::move(describe_key)),
+      abort_round_(std::move(abort_round)),
+      statistics_(context.site) {}
+
+void LockWaits::begin_wait(Branch& branch, std::size_t held_lock_count) {
+  RoundProgress& round = *branch.round;
+  const auto& timeouts = round.request.timeouts_us();
+  const double timeout_us =
+      timeouts.empty() ? 0 : timeouts[std::min<std::size_t>(held_lock_count, timeouts.size() - 1)];
+  const Duration timeout(static_cast<Duration::rep>(
+      timeout_us * context_.random.draw_uniform(1 - timeout_jitter, 1 + timeout_jitter)));
+  LockWait& wait = round.wait.emplace(
+      LockWait{context_.now, std::min(timeout, round.deadline - context_.now), held_lock_count});
+  const Duration notice_lead = get_notice_lead(branch);
+  wait.is_notice_pending = notice_lead > 0us;
+  set_timer(branch, context_.now + std::max(wait.timeout - notice_lead, Duration{}));
+  statistics_.record_wait(get_request(branch).key);
+  if (break_local_deadlocks(branch.id) && has_unhealthy_site()) handle_stalled_holders(branch);
+}
+
+void LockWaits::end_wait(Branch& branch) {
+  const std::optional<LockWait> wait = std::exchange(branch.round->wait, std::nullopt);
+  if (wait) timers_.erase({wait->timer_time, branch.id});
+}
+
+void LockWaits::set_timer(Branch& branch, TimePoint time) {
+  timers_.erase({std::exchange(branch.round->wait->timer_time, time), branch.id});
+  timers_.emplace(time, branch.id);
+}
+
+void LockWaits::run_next_timer() {
+  Branch& branch = *find_branch(branches_, timers_.begin()->second);
+  LockWait& wait = *branch.round->wait;
+  if (std::exchange(wait.is_notice_pending, false)) {
+    send_timeout_notice(branch);
+    return set_timer(branch, wait.start_time + wait.timeout);
+  }
+  const TimePoint time = std::min(extend_wait(branch), branch.round->deadline);
+  if (time <= context_.now) return expire_wait(branch);
+  set_timer(branch, time);
+}
+
+std::vector<TransactionId> LockWaits::list_blockers(TransactionId waiter) const {
+  std::vector<TransactionId> blockers = lock_table_.get_blocking_holders(waiter);
+  const std::vector<TransactionId> waiters = lock_table_.get_blocking_waiters(waiter);
+  blockers.insert(blockers.end(), waiters.begin(), waiters.end());
+  return blockers;
+}
+
+TransactionId LockWaits::get_first_blocker(TransactionId waiter) const {
+  std::vector<TransactionId> blockers = lock_table_.get_blocking_holders(waiter);
+  if (blockers.empty()) blockers = lock_table_.get_blocking_waiters(waiter);
+  return blockers.empty() ? TransactionId{} : blockers.front();
+}
+
+bool LockWaits::outranks_blockers(const Branch& branch) const {
+  return std::ranges::all_of(list_blockers(branch.id), [&](TransactionId blocker) {
+    return outranks(branch, *find_branch(branches_, blocker));
+  });
+}
+
+// Two transactions that wait for each other at two sites would both abort if their timeouts ended
+// less than a one-way delay apart. So the lower rank announces its timeout a round trip ahead. If
+// the notice arrives in time, the higher rank waits for that abort. If not, its own abort does.
+Duration LockWaits::get_notice_lead(const Branch& branch) const {
+  const proto::Execute& request = branch.round->request;
+  if (!context_.contention.sends_timeout_notices || request.other_lock_count() == 0) return {};
+  Duration round_trip{};
+  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+    if (site == context_.site || (request.participant_sites() & get_site_bit(site)) == 0) continue;
+    round_trip = std::max(round_trip, context_.round_trip_times.get_estimate(site));
+  }
+  return round_trip + notice_margin;
+}
+
+void LockWaits::send_timeout_notice(const Branch& branch) {
+  if (outranks_blockers(branch)) return;
+  const LockWait& wait = *branch.round->wait;
+  const SiteMask sites = branch.round->request.participant_sites();
+  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+    if (site == context_.site || (sites & get_site_bit(site)) == 0) continue;
+    proto::TimeoutNotice& notice = *context_.outbox.get_message(site).add_timeout_notices();
+    notice.set_transaction_id(to_integer(branch.id));
+    notice.set_remaining_us(
+        std::max(wait.start_time + wait.timeout - context_.now, Duration{}).count());
+  }
+}
+
+void LockWaits::receive_timeout_notice(const proto::TimeoutNotice& notice) {
+  if (Branch* branch = find_branch(branches_, TransactionId{notice.transaction_id()})) {
+    branch->expected_abort_time = context_.now + Duration(notice.remaining_us()) + notice_margin;
+  }
+}
+
+// Every cycle has a member that does not outrank its blockers. That one is never extended, so
+// timeouts still break every cycle.
+TimePoint LockWaits::extend_wait(Branch& branch) {
+  RoundProgress& round = *branch.round;
+  LockWait& wait = *round.wait;
+  if (has_fixed_timeout(branch)) return {};
+  if (has_priority(branch.rank) && outranks_blockers(branch)) {
+    // One idle client must not block, through this waiter, rows that it never touched.
+    const bool holds_locks = wait.held_lock_count > 0;
+    const Duration timeout = holds_locks ? max_priority_timeout_with_locks
+                                         : Duration(round.request.priority_timeout_us());
+    wait.timeout = std::max(wait.timeout, timeout);
+    round.has_stalled = holds_locks && context_.now >= wait.start_time + wait.timeout;
+    return std::min(wait.start_time + wait.timeout, context_.now + rank_check_interval);
+  }
+  if (std::exchange(wait.has_awaited_abort, true)) return {};
+  TimePoint release_time{};
+  for (const TransactionId id : lock_table_.get_blocking_holders(branch.id)) {
+    const Branch& holder = *find_branch(branches_, id);
+    if (!outranks(branch, holder) || holder.expected_abort_time <= context_.now) return {};
+    release_time = std::max(release_time, holder.expected_abort_time);
+  }
+  return release_time;
+}
+
+void LockWaits::expire_wait(Branch& branch) {
+  const LockWait& wait = *branch.round->wait;
+  const lock::LockRequest& request = get_request(branch);
+  const TransactionId holder = get_first_blocker(branch.id);
+  const kv::KeyDescription key = describe_key_(request.key);
+  Error error(error_code::deadlock_detected,
+              fmt::format("lock wait timed out on table \"{}\", key {}, at site {}", key.table_name,
+                          key.key_text, context_.site));
+  const Duration waited = context_.now - wait.start_time;
+  error.detail = fmt::format(
+      "Waited {:.1f} ms for a lock in {} mode behind transaction {} of site {}; timeout_ms={:.1f}, "
+      "locks_held={}.",
+      to_milliseconds(waited), get_mode_name(request.mode), to_integer(holder),
+      get_home_site(holder), to_milliseconds(std::min(wait.timeout, waited)), wait.held_lock_count);
+  error.hint = "Retry the transaction.";
+  error.table_name = key.table_name;
+  record_timeout(branch, holder);
+  abort_round_(branch, error);
+}
+
+void LockWaits::record_timeout(const Branch& branch, TransactionId blocker) {
+  const LockWait& wait = *branch.round->wait;
+  statistics_.record_timeout({context_.now, branch.id, blocker,
+                              std::string(get_request(branch).key), wait.held_lock_count,
+                              std::min(wait.timeout, context_.now - wait.start_time)});
+}
+
+// Only a new wait can close a cycle. The lowest rank in it aborts.
+bool LockWaits::break_local_deadlocks(TransactionId waiter) {
+  while (true) {
+    const Branch* waiting = find_branch(branches_, waiter);
+    if (waiting == nullptr || !waiting->round->wait) return false;
+    const std::vector<TransactionId> cycle = lock_table_.find_cycle(waiter);
+    if (cycle.empty()) return true;
+    const auto victim_id = std::ranges::max_element(cycle, [&](auto first, auto second) {
+      return outranks(*find_branch(branches_, first), *find_branch(branches_, second));
+    });
+    const TransactionId blocker = victim_id + 1 == cycle.end() ? cycle.front() : victim_id[1];
+    Branch& victim = *find_branch(branches_, *victim_id);
+    const kv::KeyDescription key = describe_key_(get_request(victim).key);
+    Error error(error_code::deadlock_detected,
+                fmt::format("deadlock detected on table \"{}\", key {}, at site {}", key.table_name,
+                            key.key_text, context_.site));
+    error.detail = fmt::format(
+        "Waited for a lock in {} mode behind transaction {} of site {}, in a cycle of {} "
+        "transactions.",
+        get_mode_name(get_request(victim).mode), to_integer(blocker), get_home_site(blocker),
+        cycle.size());
+    error.hint = "Retry the transaction.";
+    error.table_name = key.table_name;
+    record_timeout(victim, blocker);
+    victim.round->is_deadlock_victim = true;
+    abort_round_(victim, error);
+  }
+}
+
+bool LockWaits::has_unhealthy_site() const {
+  return context_.has_site(SiteHealth::suspected) || context_.has_site(SiteHealth::unreachable);
+}
+
+// A wait for an in-doubt holder would last until its site is reachable, and would block the queue
+// behind it, whatever its priority. While that site is only suspected, a waiter without locks
+// stays, to outlast a failover. Any other holder may itself wait for the suspected site, so its
+// coordinator is told.
+void LockWaits::handle_stalled_holders(Branch& branch) {
+  for (const TransactionId holder : lock_table_.get_blocking_holders(branch.id)) {
+    const SiteId home_site = get_home_site(holder);
+    const bool is_suspected = context_.is_suspected(home_site);
+    if (context_.is_reachable(home_site) && !is_suspected) {
+      if (!context_.has_site(SiteHealth::suspected)) continue;
+      context_.outbox.get_message(home_site).add_blocking_ids(to_integer(holder));
+      continue;
+    }
+    if (find_branch(branches_, holder)->state != Branch::State::prepared) continue;
+    if (is_suspected && branch.round->wait->held_lock_count == 0) continue;
+    const kv::KeyDescription key = describe_key_(get_request(branch).key);
+    return abort_round_(
+        branch,
+        make_site_error(home_site, fmt::format("is unreachable, and its in-doubt transaction {} "
+                                               "locks table \"{}\", key {}, at site {}",
+                                               to_integer(holder), key.table_name, key.key_text,
+                                               context_.site)));
+  }
+}
+
+void LockWaits::sweep_timeouts() {
+  if (!has_unhealthy_site()) return;
+  for (const auto& [time, id] : std::vector(timers_.begin(), timers_.end())) {
+    Branch* branch = find_branch(branches_, id);
+    if (branch != nullptr && branch->round->wait) handle_stalled_holders(*branch);
+  }
+}
+
+proto::TextTable LockWaits::get_lock_wait_rows() const {
+  proto::TextTable table;
+  for (const auto& [time, id] : timers_) {
+    const Branch& branch = *find_branch(branches_, id);
+    const LockWait& wait = *branch.round->wait;
+    const lock::LockRequest& request = get_request(branch);
+    const kv::KeyDescription key = describe_key_(request.key);
+    const TransactionId holder = get_first_blocker(id);
+    kv::add_text_row(table, context_.site, to_integer(id), get_home_site(id), key.table_name,
+                     key.key_text, get_mode_name(request.mode), to_integer(holder),
+                     get_home_site(holder), wait.held_lock_count,
+                     to_milliseconds(context_.now - wait.start_time),
+                     to_milliseconds(wait.timeout));
+  }
+  return table;
+}
+
+}  // namespace interlock::txn

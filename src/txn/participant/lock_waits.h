@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <cstddef>
+#include <functional>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/error.h"
+#include "kv/operation_executor.h"
+#include "lock/lock_table.h"
+#include "txn/leader_context.h"
+#include "txn/participant/branch.h"
+#include "txn/participant/contention_statistics.h"
+
+namespace interlock::txn {
+
+// Decides when a round that waits for a lock aborts: at its timeout, in a deadlock within this
+// site, or behind an in-doubt transaction. See docs/contention.md. Not thread-safe.
+class LockWaits {
+ public:
+  using KeyDescriber = std::function<kv::KeyDescription(std::string_view key)>;
+  // Must end the branch.
+  using AbortHandler = std::function<void(Branch&, const Error&)>;
+
+  LockWaits(LeaderContext& context, const BranchMap& branches, const lock::LockTable& lock_table,
+            KeyDescriber describe_key, AbortHandler abort_round);
+
+  // The lock table has queued the next step of `branch.round`. May abort this branch, or others.
+  void begin_wait(Branch& branch, std::size_t held_lock_count);
+  // Does nothing if `branch.round` does not wait.
+  void end_wait(Branch& branch);
+
+  void receive_timeout_notice(const proto::TimeoutNotice& notice);
+
+  TimePoint get_next_deadline() const {
+    return timers_.empty() ? TimePoint::max() : timers_.begin()->first;
+  }
+  // Handles the timer of get_next_deadline(), which must be due.
+  void run_next_timer();
+  // Handles the waits for transactions of silent sites.
+  void sweep_timeouts();
+
+  const ContentionStatistics& get_statistics() const { return statistics_; }
+  proto::TextTable get_lock_wait_rows() const;
+
+ private:
+  void set_timer(Branch& branch, TimePoint time);
+  // Returns the holders, and then the earlier waiters, that `waiter` waits for.
+  std::vector<TransactionId> list_blockers(TransactionId waiter) const;
+  TransactionId get_first_blocker(TransactionId waiter) const;
+  bool outranks_blockers(const Branch& branch) const;
+
+  Duration get_notice_lead(const Branch& branch) const;
+  void send_timeout_notice(const Branch& branch);
+  // Returns the time until which `branch`, whose timeout has passed, still waits.
+  TimePoint extend_wait(Branch& branch);
+  void expire_wait(Branch& branch);
+  // Returns false if `waiter` is not waiting any more.
+  bool break_local_deadlocks(TransactionId waiter);
+  void record_timeout(const Branch& branch, TransactionId blocker);
+
+  bool has_unhealthy_site() const;
+  void handle_stalled_holders(Branch& branch);
+
+  LeaderContext& context_;
+  const BranchMap& branches_;
+  const lock::LockTable& lock_table_;
+  KeyDescriber describe_key_;
+  AbortHandler abort_round_;
+  absl::btree_set<std::pair<TimePoint, TransactionId>> timers_;  // One for each wait.
+  ContentionStatistics statistics_;
+};
+
+}  // namespace interlock::txn

@@ -1,0 +1,62 @@
+#include "txn/participant/upgrade_predictor.h"
+
+#include "base/hash.h"
+#include "kv/key_range.h"
+
+namespace interlock::txn {
+namespace {
+
+constexpr std::size_t max_candidate_count = 32;
+constexpr std::size_t max_step_count = 64;
+constexpr std::size_t max_program_count = 4096;
+constexpr double sample_weight = 1.0 / 8;
+// An aborted transaction may not have reached its upgrade. It still counts, because some drivers
+// end every transaction that only reads with ROLLBACK.
+constexpr double aborted_sample_weight = sample_weight / 4;
+constexpr double min_upgrade_ratio = 0.5;
+
+}  // namespace
+
+void UpgradePredictor::revise_steps(Branch& branch) const {
+  RoundProgress& round = *branch.round;
+  std::vector<UpgradeCandidate>& candidates = branch.upgrade_candidates;
+  const bool is_last_round = round.request.prepare();
+  if ((is_last_round && candidates.empty()) || round.steps.size() > max_step_count) return;
+  for (LockStep& step : round.steps) {
+    lock::LockRequest& request = step.request;
+    const std::string& program = round.part->operations(step.operation_index).program();
+    if (request.is_logged || program.empty()) continue;
+    const std::pair origin(branch.round_number, step.operation_index);
+    for (UpgradeCandidate& candidate : candidates) {
+      candidate.is_upgraded |=
+          candidate.mode != request.mode && candidate.origin != origin &&
+          kv::have_common_key(candidate.key, candidate.end_key, request.key, request.end_key);
+    }
+    if (is_last_round || request.mode == lock::LockMode::exclusive ||
+        candidates.size() == max_candidate_count) {
+      continue;
+    }
+    const std::uint64_t program_hash = hash_bytes(program);
+    candidates.push_back({program_hash, std::string(request.key), std::string(request.end_key),
+                          request.mode, origin});
+    const auto ratio = upgrade_ratios_.find(program_hash);
+    if (ratio != upgrade_ratios_.end() && ratio->second > min_upgrade_ratio) {
+      request.mode = lock::LockMode::exclusive;
+    }
+  }
+}
+
+void UpgradePredictor::record_upgrades(const Branch& branch) {
+  for (const UpgradeCandidate& candidate : branch.upgrade_candidates) {
+    if (candidate.is_upgraded) {
+      if (upgrade_ratios_.size() > max_program_count) upgrade_ratios_.clear();
+      double& ratio = upgrade_ratios_[candidate.program_hash];
+      ratio += sample_weight * (1 - ratio);
+    } else if (const auto ratio = upgrade_ratios_.find(candidate.program_hash);
+               ratio != upgrade_ratios_.end()) {
+      ratio->second *= 1 - (branch.has_committed ? sample_weight : aborted_sample_weight);
+    }
+  }
+}
+
+}  // namespace interlock::txn

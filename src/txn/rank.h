@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/ids.h"
+#include "lock/lock_table.h"
+#include "txn/protocol.h"
+
+namespace interlock::txn {
+
+// Orders all transactions of the cluster: the smaller rank goes first. From the most significant
+// bit: the RankClass, the home site's logical time at the first attempt, and the home site.
+enum class Rank : std::uint64_t {};
+
+enum class RankClass : std::uint64_t {
+  schema_change = 1,  // Has priority over every retry.
+  old_retry = 2,      // Has priority.
+  ordinary = 3,       // Queues in order of arrival. Its rank only chooses a deadlock's victim.
+};
+
+inline constexpr int rank_class_shift = 62;
+inline constexpr int rank_time_shift = 6;
+inline constexpr Rank lowest_rank{~std::uint64_t{0}};
+
+constexpr Rank make_rank(RankClass rank_class, LogicalTime first_start_time, SiteId home_site) {
+  constexpr std::uint64_t time_mask = (std::uint64_t{1} << rank_class_shift) - 1;
+  return Rank{static_cast<std::uint64_t>(rank_class) << rank_class_shift |
+              (std::uint64_t{first_start_time} << rank_time_shift & time_mask) |
+              std::uint64_t{home_site}};
+}
+
+// A coordinator of cluster version 1 sends no rank.
+constexpr Rank decode_rank(std::uint64_t field) { return field == 0 ? lowest_rank : Rank{field}; }
+
+constexpr bool has_priority(Rank rank) {
+  return rank < make_rank(RankClass::ordinary, LogicalTime{}, SiteId{});
+}
+
+constexpr lock::Priority get_lock_priority(Rank rank) {
+  return has_priority(rank) ? lock::Priority{static_cast<std::uint64_t>(rank)} : lock::no_priority;
+}
+
+}  // namespace interlock::txn
