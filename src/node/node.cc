@@ -94,9 +94,15 @@ class Node {
 
 }  // namespace
 
+storage::NodeIdentity make_identity(const NodeOptions& options) {
+  const ClusterConfig& config = options.config;
+  config.get_node(options.address);
+  return {config.cluster_id, options.address, static_cast<SiteId>(config.sites.size()),
+          config.sites[options.address.site - 1].nodes.size()};
+}
+
 void initialize_data_directory(const NodeOptions& options) {
-  storage::initialize_data_directory(options.data_directory,
-                                     {options.config.cluster_id, options.address});
+  storage::initialize_data_directory(options.data_directory, make_identity(options));
 }
 
 void run_node(const NodeOptions& options) {

@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "node/config.h"
+#include "storage/data_directory.h"
 
 namespace interlock::node {
 
@@ -16,6 +17,9 @@ struct NodeOptions {
   bool is_recovery_forced = false;
 };
 
+// Throws Error if the cluster has no node at options.address.
+storage::NodeIdentity make_identity(const NodeOptions& options);
+
 // Makes options.data_directory, which must be missing or empty, the directory of a founding node
 // of a new cluster. Call it once for each node. Without it, a node that starts on an empty
 // directory waits until it can copy its site's data. Throws Error.
@@ -27,6 +31,7 @@ void initialize_data_directory(const NodeOptions& options);
 // GET /health on the node's HTTP port needs no authentication, and no TLS on loopback. Its status
 // is 200 if the node is serving and 503 otherwise, and its body is
 //   {"site": 1, "node": 2, "role": "leader", "is_serving": true}
+// with a "problem" if an operator's mistake keeps the node from serving.
 void run_node(const NodeOptions& options);
 
 }  // namespace interlock::node

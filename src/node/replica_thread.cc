@@ -57,7 +57,7 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
     : address_(options.address),
       settings_(settings),
       pacer_(settings.batch_interval),
-      directory_(options.data_directory, {options.config.cluster_id, options.address}),
+      directory_(options.data_directory, make_identity(options), options.is_recovery_forced),
       network_(loop_, tls, make_network_options(options, settings),
                std::bind_front(&ReplicaThread::receive_message, this)),
       log_store_(storage::open_log_store(directory_.get_log_path(), {}, make_post_function(loop_))),

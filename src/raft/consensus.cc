@@ -222,7 +222,9 @@ void Consensus::advance_campaign() {
   const std::optional<Quorum> quorum = campaign_->find_quorum();
   if (!quorum) return;
   if (campaign_->is_pre_vote()) {
-    start_campaign(Campaign::Phase::election);
+    // If all disks are old, the other sites accept the loss only after a forced recovery.
+    const bool is_forced = *quorum == Quorum::unanimous && campaign_->can_force_recovery();
+    start_campaign(is_forced ? Campaign::Phase::forced_election : Campaign::Phase::election);
   } else {
     become_leader(*quorum);
   }

@@ -101,7 +101,8 @@ class Driver final : public ReplicatedLog {
             .commit_index = node_.commit_index,
             .applied_index = applier_.get_applied_index(),
             .checkpoint_index = applier_.get_checkpoint_index(),
-            .is_recovering = node_.is_recovering};
+            .is_recovering = node_.is_recovering,
+            .forced_recovery_term = node_.log.get_hard_state().forced_recovery_term};
   }
 
  private:

@@ -16,6 +16,7 @@ struct Status {
   LogIndex checkpoint_index = 0;
   // True from the start until the node has caught up. It then counts toward no majority.
   bool is_recovering = true;
+  Term forced_recovery_term = 0;  // Of the last forced recovery in this node's history.
 };
 
 }  // namespace interlock::raft

@@ -260,6 +260,13 @@ void Leader::sweep_timeouts() {
   delivery_.sweep_timeouts();
   participant_.sweep_timeouts();
   backup_.sweep_timeouts();
+  if (log_.get_cluster_version() >= ClusterVersion::v0_3) {
+    if (auto lineage = resources_.lineage_guard.take_record(context_.now)) {
+      proto::Record record;
+      *record.mutable_lineage() = std::move(*lineage);
+      log_.append_record(std::move(record), nullptr);
+    }
+  }
   if (coordinator_.needs_new_term()) resources_.raft_log.end_term();
 }
 
@@ -344,6 +351,7 @@ void Leader::send_to_node(NodeAddress destination, StreamKind stream_kind,
   stamp_message(destination.site, message);
   proto::PeerMessage envelope;
   *envelope.mutable_site() = std::move(message);
+  resources_.lineage_guard.stamp_message(destination.site, envelope);
   envelope.set_supported_version(to_integer(resources_.options.supported_version));
   resources_.environment.send_message(destination, stream_kind, std::move(envelope));
 }

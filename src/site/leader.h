@@ -8,6 +8,7 @@
 #include "raft/replicated_log.h"
 #include "site/backup_source.h"
 #include "site/leader_log.h"
+#include "site/lineage_guard.h"
 #include "site/node_monitor.h"
 #include "site/replica.h"
 #include "site/replicated_state.h"
@@ -32,6 +33,7 @@ struct LeaderResources {
   txn::FailureDetector& failure_detector;
   const NodeMonitor& node_monitor;
   const SupportedVersions& supported_versions;
+  LineageGuard& lineage_guard;
   txn::GatewaySender send_to_gateway;
 };
 

@@ -10,7 +10,9 @@
 #include <vector>
 
 #include "base/random.h"
+#include "kv/error_conversion.h"
 #include "site/leader.h"
+#include "site/lineage_guard.h"
 #include "site/replicated_state.h"
 #include "txn/failure_detector.h"
 #include "txn/protocol.h"
@@ -41,12 +43,16 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
         failure_detector_(options.address.site, options.node_counts.size()),
         supported_versions_(options.address, options.node_counts[options.address.site - 1],
                             options.node_counts.size(), options.supported_version),
+        lineage_guard_({options.address, static_cast<SiteId>(options.node_counts.size()),
+                        options.node_counts[options.address.site - 1], options.seed},
+                       state_, std::bind_front(&ReplicaEnvironment::log_event, &environment)),
         raft_log_(raft::create_replicated_log(
             options.raft, {options.address.node, options.node_counts[options.address.site - 1]},
             random_.draw_bits(), log_store, row_store, *this,
             {[this](NodeId node, proto::RaftMessage message, bool is_bulk) {
                proto::PeerMessage envelope;
                *envelope.mutable_raft() = std::move(message);
+               lineage_guard_.stamp_message(options_.address.site, envelope);
                send_within_site(node, is_bulk ? StreamKind::bulk : StreamKind::control,
                                 std::move(envelope));
              },
@@ -66,6 +72,11 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
 
   void receive_message(NodeAddress source, proto::PeerMessage message) override {
     node_monitor_.record_message(source);
+    if ((message.has_raft() || message.has_site()) &&
+        !lineage_guard_.admit_message(source, message, raft_log_->get_status().term,
+                                      environment_.get_time())) {
+      return;
+    }
     if (message.has_node_report()) {
       return node_monitor_.receive_report(source, std::move(*message.mutable_node_report()));
     }
@@ -87,7 +98,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
 
   void receive_gateway_request(proto::GatewayRequest request) override {
     gateway_incarnations_[request.gateway().index()] = request.gateway().incarnation();
-    if (leader_) return leader_->receive_gateway_request(std::move(request));
+    if (leader_) return receive_request_as_leader(std::move(request));
     if (leader_node_ == 0 || leader_node_ == options_.address.node) return;
     const StreamKind stream_kind = choose_stream_kind(txn::estimate_size(request.round()));
     proto::PeerMessage envelope;
@@ -97,6 +108,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
 
   void process_pending_work() override {
     update_node_monitor();
+    if (leader_ && !early_requests_.empty()) release_early_requests();
     if (leader_) leader_->run_pending_work();
     raft_log_->process_pending_work(environment_.get_time());
     if (leader_) {
@@ -126,8 +138,11 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     const bool has_leader =
         status.leader == options_.address.node ? leader_ != nullptr : status.leader != 0;
     const bool is_isolated = node_monitor_.is_isolated();
-    return {status, has_leader && !status.is_recovering && !is_isolated,
-            state_.get_cluster_version(), is_isolated};
+    const bool is_serving = has_leader && !status.is_recovering && !is_isolated &&
+                            !lineage_guard_.is_site_refused() &&
+                            !lineage_guard_.is_awaiting_acceptance(environment_.get_time());
+    return {status, is_serving, state_.get_cluster_version(), is_isolated,
+            is_serving ? "" : lineage_guard_.get_problem()};
   }
 
  private:
@@ -136,6 +151,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     proto::EntryPayload& entry = *ReplicatedState::parse_entry(payload, arena);
     const ClusterVersion previous_version = state_.get_cluster_version();
     state_.apply_entry(entry);
+    lineage_guard_.record_applied_index(index);
     if (state_.get_cluster_version() != previous_version) {
       environment_.log_event(
           fmt::format("cluster version {} is active", to_integer(state_.get_cluster_version())));
@@ -151,6 +167,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   void restore_state(std::string_view state) override { state_.restore_state(state); }
 
   void on_leadership_acquired(Term term) override {
+    lineage_guard_.record_leadership_start(raft_log_->get_status(), environment_.get_time());
     const LeaderResources resources{options_,
                                     environment_,
                                     *raft_log_,
@@ -160,17 +177,17 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                                     failure_detector_,
                                     node_monitor_,
                                     supported_versions_,
+                                    lineage_guard_,
                                     std::bind_front(&ReplicaImpl::send_to_gateway, this)};
     leader_ = std::make_unique<Leader>(resources, term, random_.draw_bits());
     announce_term(term);
-    for (proto::GatewayRequest& request : std::exchange(early_requests_, {})) {
-      leader_->receive_gateway_request(std::move(request));
-    }
+    release_early_requests();
   }
 
   void on_leadership_lost() override {
     leader_->cancel_operations();
     leader_.reset();
+    lineage_guard_.record_leadership_end();
   }
 
   void on_leader_changed(NodeId leader, Term term) override {
@@ -185,8 +202,30 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
 
   // Followers hear of an election before its winner has applied the earlier terms' entries.
   void receive_forwarded_request(proto::GatewayRequest request) {
-    if (leader_) return leader_->receive_gateway_request(std::move(request));
+    if (leader_) return receive_request_as_leader(std::move(request));
     if (leader_node_ == options_.address.node) early_requests_.push_back(std::move(request));
+  }
+
+  void receive_request_as_leader(proto::GatewayRequest request) {
+    if (lineage_guard_.is_awaiting_acceptance(environment_.get_time())) {
+      return early_requests_.push_back(std::move(request));
+    }
+    if (!lineage_guard_.is_site_refused() || request.round().round_number() != 1) {
+      return leader_->receive_gateway_request(std::move(request));
+    }
+    proto::GatewayReply reply;
+    reply.mutable_round()->set_transaction_id(request.round().transaction_id());
+    reply.mutable_round()->set_round_number(1);
+    *reply.mutable_round()->mutable_error() =
+        kv::encode_error(Error(error_code::serialization_failure, lineage_guard_.get_problem()));
+    send_to_gateway(request.gateway(), std::move(reply));
+  }
+
+  void release_early_requests() {
+    if (lineage_guard_.is_awaiting_acceptance(environment_.get_time())) return;
+    for (proto::GatewayRequest& request : std::exchange(early_requests_, {})) {
+      receive_request_as_leader(std::move(request));
+    }
   }
 
   void receive_site_message(NodeAddress source, ClusterVersion supported_version,
@@ -315,11 +354,12 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   txn::FailureDetector failure_detector_;
   SupportedVersions supported_versions_;
   absl::btree_set<NodeAddress> incompatible_nodes_;  // Each is reported once.
+  LineageGuard lineage_guard_;
   const std::unique_ptr<raft::ReplicatedLog> raft_log_;
   NodeMonitor node_monitor_;
   std::unique_ptr<Leader> leader_;
   NodeId leader_node_ = 0;
-  std::vector<proto::GatewayRequest> early_requests_;  // From the election until leader_ exists.
+  std::vector<proto::GatewayRequest> early_requests_;  // From the election until it serves.
   absl::btree_map<std::uint32_t, std::uint32_t> gateway_incarnations_;  // By gateway index.
 
   std::function<void()> on_stopped_;

@@ -64,6 +64,7 @@ struct ReplicaStatus {
   ClusterVersion cluster_version = ClusterVersion::v0_2;
   // It cannot reach its site's leader, and other nodes presumably can. Its clients should go there.
   bool is_isolated = false;
+  std::string problem;  // The operator's mistake that keeps it from serving, if any.
 };
 
 // One node's share of a site: Raft, the state machine and, while it leads, the coordinator, the

@@ -107,6 +107,9 @@ void ReplicatedState::apply_record(proto::Record& record, std::string& writes) {
     case proto::Record::kTunerState:
       tuner_state_ = record.tuner_state();
       break;
+    case proto::Record::kLineage:
+      lineage_ = record.lineage();
+      break;
     case proto::Record::kBackupId:
       backup_id_ = record.backup_id();
       break;
@@ -137,6 +140,7 @@ std::string ReplicatedState::serialize_state() const {
   }
   state.set_clock_bound(clock_bound_);
   *state.mutable_tuner_state() = tuner_state_;
+  *state.mutable_lineage() = lineage_;
   state.set_backup_id(backup_id_);
   outcomes_.save_state(state);
   return serialize_message(state);
@@ -154,6 +158,7 @@ void ReplicatedState::restore_state(std::string_view serialized) {
   }
   clock_bound_ = state.clock_bound();
   tuner_state_ = state.tuner_state();
+  lineage_ = state.lineage();
   backup_id_ = state.backup_id();
   outcomes_.restore_state(state);
 }

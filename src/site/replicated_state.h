@@ -44,6 +44,7 @@ class ReplicatedState {
   bool is_initial() const { return clock_bound_ == 0; }
   txn::LogicalTime get_clock_bound() const { return clock_bound_; }
   std::uint64_t get_backup_id() const { return backup_id_; }
+  const proto::SiteLineage& get_lineage() const { return lineage_; }
   const proto::TunerState& get_tuner_state() const { return tuner_state_; }
 
  private:
@@ -57,6 +58,7 @@ class ReplicatedState {
   ClusterVersion cluster_version_ = ClusterVersion::v0_2;
   txn::LogicalTime clock_bound_ = 0;
   proto::TunerState tuner_state_;
+  proto::SiteLineage lineage_;
   std::uint64_t backup_id_ = 0;
 };
 

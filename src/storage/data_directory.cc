@@ -21,6 +21,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view identity_name = "identity";
+constexpr std::string_view log_name = "log";
+constexpr std::string_view rows_name = "rows";
+constexpr std::string_view topology_name = "topology";
+constexpr std::string_view incomplete_marker_name = "incomplete";
 constexpr std::string_view version_prefix = "format_version=";
 
 bool has_node_data(const fs::path& path) { return fs::exists(path / identity_name); }
@@ -53,47 +57,111 @@ void check_identity(const fs::path& directory, const NodeIdentity& expected) {
   }
 }
 
-void install_snapshot(const fs::path& rows_path, const SnapshotSource& snapshot) {
+std::string format_topology(SiteId site_count, NodeId node_count) {
+  return fmt::format("site_count={} node_count={}", site_count, node_count);
+}
+
+// It is a file of its own so that release 0.2.0, which has none, can still open the directory.
+void check_topology(const fs::path& directory, const NodeIdentity& identity, bool allows_growth) {
+  const fs::path path = directory / topology_name;
+  const std::string expected = format_topology(identity.site_count, identity.node_count);
+  if (fs::exists(path)) {
+    const std::string actual(absl::StripAsciiWhitespace(read_file(path)));
+    if (actual == expected) return;
+    if (!actual.starts_with("site_count=") || !absl::c_all_of(actual, absl::ascii_isprint)) {
+      throw make_corruption_error(fmt::format("\"{}\" is malformed", path.native()));
+    }
+    const bool is_growth = actual == format_topology(identity.site_count, 1);
+    if (!is_growth || !allows_growth) {
+      throw_error(error_code::object_not_in_prerequisite_state,
+                  "data directory \"{}\" was created with {}, but the cluster file has {} for site "
+                  "{}. Use the original cluster file. {}",
+                  directory.native(), actual, expected, identity.address.site,
+                  is_growth ? "To add nodes to this site of one node, start them with empty data "
+                              "directories, and this node once with --force-recovery"
+                            : "To change a site's nodes, restore a backup into a new cluster; the "
+                              "number of sites is fixed");
+    }
+  }
+  replace_file(path, expected + "\n");
+}
+
+void install_snapshot(const fs::path& rows_path, const InitialSnapshot& snapshot) {
   CallbackQueue callbacks;
   const auto store = open_row_store(rows_path, {}, callbacks.get_post_function());
   const auto writer = store->receive_snapshot();
-  snapshot([&](std::string chunk) {
+  snapshot.read_chunks([&](std::string chunk) {
     callbacks.wait_for_callback(
         [&](auto on_written) { writer->write_chunk(std::move(chunk), std::move(on_written)); });
   });
   callbacks.wait_for_callback([&](auto on_installed) { writer->install(std::move(on_installed)); });
+  kv::Checkpoint checkpoint = store->get_checkpoint();
+  checkpoint.state = snapshot.convert_state(checkpoint.state);
+  callbacks.wait_for_callback(
+      [&](auto on_durable) { store->save_checkpoint(checkpoint, std::move(on_durable)); });
+}
+
+File lock_directory(const fs::path& path) {
+  create_durable_directory(path);
+  File lock_file(path / "lock", O_RDWR | O_CREAT);
+  if (!lock_file.try_lock()) {
+    throw_error(error_code::object_not_in_prerequisite_state,
+                "data directory \"{}\" is in use by another process", path.native());
+  }
+  return lock_file;
+}
+
+void check_no_stores(const fs::path& path) {
+  if (!fs::exists(path / log_name) && !fs::exists(path / rows_name)) return;
+  throw make_corruption_error(fmt::format("\"{}\" is missing", (path / identity_name).native()));
+}
+
+void write_identity(const fs::path& path, const NodeIdentity& identity) {
+  fs::permissions(path, fs::perms::owner_all);
+  replace_file(path / topology_name,
+               format_topology(identity.site_count, identity.node_count) + "\n");
+  replace_file(path / identity_name,
+               fmt::format("{}{}\n{}", version_prefix, format_version, format_identity(identity)));
 }
 
 }  // namespace
 
 void initialize_data_directory(const fs::path& path, const NodeIdentity& identity,
-                               const SnapshotSource& snapshot) {
-  if (has_node_data(path)) {
+                               const std::optional<InitialSnapshot>& snapshot) {
+  const File lock_file = lock_directory(path);
+  const fs::path marker_path = path / incomplete_marker_name;
+  if (fs::exists(marker_path)) {
+    for (const std::string_view name : {log_name, rows_name}) fs::remove_all(path / name);
+  } else if (has_node_data(path)) {
     throw_error(error_code::object_not_in_prerequisite_state,
                 "data directory \"{}\" already holds a node's data", path.native());
   }
-  const DataDirectory directory(path, identity);
-  if (snapshot) install_snapshot(directory.get_rows_path(), snapshot);
-  create_initialized_log(directory.get_log_path());
+  check_no_stores(path);
+  replace_file(marker_path, "");
+  if (snapshot) install_snapshot(path / rows_name, *snapshot);
+  create_initialized_log(path / log_name);
+  write_identity(path, identity);
+  fs::remove(marker_path);
+  sync_directory(path);
 }
 
-DataDirectory::DataDirectory(fs::path path, const NodeIdentity& identity) : path_(std::move(path)) {
-  create_durable_directory(path_);
-  lock_file_ = File(path_ / "lock", O_RDWR | O_CREAT);
-  if (!lock_file_.try_lock()) {
+DataDirectory::DataDirectory(fs::path path, const NodeIdentity& identity, bool allows_growth)
+    : path_(std::move(path)), lock_file_(lock_directory(path_)) {
+  if (fs::exists(path_ / incomplete_marker_name)) {
     throw_error(error_code::object_not_in_prerequisite_state,
-                "data directory \"{}\" is in use by another process", path_.native());
+                "the restore or bootstrap of data directory \"{}\" did not finish. Run it again",
+                path_.native());
   }
   if (has_node_data(path_)) {
     check_identity(path_, identity);
-    return;
+    check_topology(path_, identity, allows_growth);
+  } else {
+    check_no_stores(path_);
+    write_identity(path_, identity);
   }
-  if (fs::exists(get_log_path()) || fs::exists(get_rows_path())) {
-    throw make_corruption_error(fmt::format("\"{}\" is missing", (path_ / identity_name).native()));
-  }
-  fs::permissions(path_, fs::perms::owner_all);
-  replace_file(path_ / identity_name,
-               fmt::format("{}{}\n{}", version_prefix, format_version, format_identity(identity)));
 }
+
+fs::path DataDirectory::get_log_path() const { return path_ / log_name; }
+fs::path DataDirectory::get_rows_path() const { return path_ / rows_name; }
 
 }  // namespace interlock::storage

@@ -2,7 +2,9 @@
 
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <string>
+#include <string_view>
 
 #include "base/ids.h"
 #include "storage/io/file.h"
@@ -12,17 +14,25 @@ namespace interlock::storage {
 struct NodeIdentity {
   std::string cluster_id;  // One line of text.
   NodeAddress address;
+  // A quorum depends on `node_count`, and which rows exist on `site_count`. Neither can change.
+  SiteId site_count = 1;
+  NodeId node_count = 1;  // Of the node's site.
 };
 
 using ChunkConsumer = std::function<void(std::string chunk)>;
-// Passes the chunks of a kv::SnapshotReader to its argument, in order.
-using SnapshotSource = std::function<void(const ChunkConsumer&)>;
+
+struct InitialSnapshot {
+  // Passes the chunks of a kv::SnapshotReader to its argument, in order.
+  std::function<void(const ChunkConsumer&)> read_chunks;
+  // Returns the checkpoint's state as the new node must start with it.
+  std::function<std::string(std::string_view state)> convert_state;
+};
 
 // Creates the data directory of a founding member of a new site. Only such a directory can
 // bootstrap a site. It starts with `snapshot`, if given. Throws Error if `path` already holds a
-// node's data.
+// node's data. If it fails or is interrupted, no node opens `path`, and it can be repeated.
 void initialize_data_directory(const std::filesystem::path& path, const NodeIdentity& identity,
-                               const SnapshotSource& snapshot = {});
+                               const std::optional<InitialSnapshot>& snapshot = {});
 
 // Exclusive use of one node's data directory, for the lifetime of the object. Files and
 // directories other than the store's own (docs/formats.md) are left alone.
@@ -30,10 +40,12 @@ class DataDirectory {
  public:
   // A missing or empty `path` becomes the directory of a node that must catch up from its site.
   // Throws Error if another process uses `path`, or if it has another identity or format version.
-  DataDirectory(std::filesystem::path path, const NodeIdentity& identity);
+  // With `allows_growth`, a site that had one node may now have more.
+  DataDirectory(std::filesystem::path path, const NodeIdentity& identity,
+                bool allows_growth = false);
 
-  std::filesystem::path get_log_path() const { return path_ / "log"; }
-  std::filesystem::path get_rows_path() const { return path_ / "rows"; }
+  std::filesystem::path get_log_path() const;
+  std::filesystem::path get_rows_path() const;
 
  private:
   std::filesystem::path path_;

@@ -78,6 +78,40 @@ def test_backup_under_load_restores_whole_transactions(create_cluster, tmp_path)
         (3 * ACCOUNTS_PER_SITE, len(restored_ids), len(restored_ids))]
 
 
+def test_backup_takes_a_new_cut_after_a_failed_backup(create_cluster, tmp_path):
+    cluster = create_cluster(site_count=2, nodes_per_site=1)
+    cluster.execute("CREATE TABLE items (id integer)", site=2)
+    cluster.run_command("partition", site=2)
+    cluster.execute("SELECT interlock_call_site(2, 'read_backup_page', '1', '0')", site=2)
+    cluster.execute("INSERT INTO items VALUES (7)", site=2)
+    cluster.run_command("heal")
+    cluster.start()
+    run_backup(cluster, tmp_path / "backup")
+    restored = create_cluster(site_count=2, start=False)
+    restore_backup(restored, tmp_path / "backup")
+    assert restored.execute("SELECT id FROM items") == [(7,)]
+
+
+def test_backup_survives_the_death_of_a_leader(create_cluster, tmp_path):
+    cluster = create_cluster(site_count=2, rtt_ms="300")
+    cluster.execute("CREATE TABLE items (id integer PRIMARY KEY, body text)", site=2)
+    cluster.execute("INSERT INTO items SELECT n, gen_random_uuid()::text "
+                    "FROM generate_series(1, 200000) n", site=2)
+    leader = cluster.wait_for_leader(2)["node"]
+    # Through site 1, each page of site 2 takes a round trip.
+    url = " ".join(f"{key}={value}" for key, value in cluster.get_connection_parameters().items())
+    with subprocess.Popen([EXECUTABLE, "backup", "--url", url, "--output-dir", tmp_path / "backup"],
+                          stderr=subprocess.PIPE, text=True) as backup:
+        path = tmp_path / "backup" / "site2.pages"
+        wait_until(lambda: path.exists() and path.stat().st_size > 0)
+        cluster.run_command("kill", site=2, node=leader)
+        assert "starts again" in backup.stderr.read()
+    assert backup.returncode == 0
+    restored = create_cluster(site_count=2, start=False)
+    restore_backup(restored, tmp_path / "backup")
+    assert restored.execute("SELECT count(*) FROM items") == [(200000,)]
+
+
 def flip_byte(directory):
     content = bytearray((directory / "site2.pages").read_bytes())
     content[len(content) // 2] ^= 1
@@ -96,6 +130,8 @@ def test_damaged_backup_is_refused(create_cluster, tmp_path):
         "is corrupt": flip_byte,
         "format_version=99": raise_version,
         "not a complete backup": lambda path: (path / "manifest.json").unlink(),
+        "cannot read the backup: open of [^\n]*No such file or directory\n":
+            lambda path: (path / "site1.pages").unlink(),
         "does not match": lambda path: (path / "site1.pages").write_bytes(b""),
     }
     for index, (message, damage_backup) in enumerate(damages.items()):

@@ -51,8 +51,12 @@ std::vector<SiteFileSummary> read_manifest(const std::filesystem::path& director
   }
 }
 
+std::filesystem::path get_site_file_path(const std::filesystem::path& directory, SiteId site) {
+  return directory / fmt::format("site{}.pages", site);
+}
+
 SiteFile::SiteFile(const std::filesystem::path& directory, SiteId site, int flags)
-    : file_(directory / fmt::format("site{}.pages", site), flags) {}
+    : file_(get_site_file_path(directory, site), flags) {}
 
 void SiteFile::append_page(const proto::BackupPage& page) {
   const std::string encoded = storage::encode_checksummed(page);

@@ -24,6 +24,8 @@ void write_manifest(const std::filesystem::path& directory,
                     const std::vector<SiteFileSummary>& sites);
 std::vector<SiteFileSummary> read_manifest(const std::filesystem::path& directory);
 
+std::filesystem::path get_site_file_path(const std::filesystem::path& directory, SiteId site);
+
 // One site's pages, written or read in order.
 class SiteFile {
  public:

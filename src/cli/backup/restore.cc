@@ -1,11 +1,14 @@
 #include "cli/backup/restore.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 
 #include "base/error.h"
 #include "cli/backup/backup_directory.h"
 #include "cli/common/parallel.h"
+#include "site/lineage_guard.h"
 #include "storage/data_directory.h"
+#include "storage/io/failure.h"
 
 namespace interlock::cli {
 namespace {
@@ -30,7 +33,22 @@ void visit_chunks(const std::filesystem::path& backup_directory, SiteId site_cou
 }
 
 void verify_site(const std::filesystem::path& backup_directory, SiteId site_count, SiteId site) {
-  visit_chunks(backup_directory, site_count, site, [](const std::string& /*chunk*/) {});
+  try {
+    visit_chunks(backup_directory, site_count, site, [](const std::string& /*chunk*/) {});
+  } catch (const storage::StorageError& error) {
+    throw_error(error.code, "cannot read the backup: {}", error.cause);
+  }
+}
+
+// Every site's file contains the backup's id, so no two backups have the same manifest.
+std::uint64_t compute_fingerprint(const std::vector<SiteFileSummary>& manifest) {
+  std::string text;
+  for (const SiteFileSummary& site : manifest) {
+    text += fmt::format("{} {} ", site.byte_count, site.checksum);
+  }
+  boost::crc_32_type checksum;
+  checksum.process_bytes(text.data(), text.size());
+  return checksum.checksum();
 }
 
 }  // namespace
@@ -41,14 +59,20 @@ void verify_backup(const std::filesystem::path& backup_directory, SiteId site_co
 }
 
 void restore_node(const std::filesystem::path& backup_directory, const node::NodeOptions& options) {
-  options.config.get_node(options.address);
-  const SiteId site_count = options.config.sites.size();
-  verify_site(backup_directory, site_count, options.address.site);
-  storage::initialize_data_directory(
-      options.data_directory, {options.config.cluster_id, options.address},
+  const storage::NodeIdentity identity = node::make_identity(options);
+  const SiteId site = options.address.site;
+  verify_site(backup_directory, identity.site_count, site);
+  const std::uint64_t fingerprint = compute_fingerprint(read_manifest(backup_directory));
+  const storage::InitialSnapshot snapshot{
       [&](const storage::ChunkConsumer& consume_chunk) {
-        visit_chunks(backup_directory, site_count, options.address.site, consume_chunk);
-      });
+        visit_chunks(backup_directory, identity.site_count, site, consume_chunk);
+      },
+      [&](std::string_view state) { return site::reset_lineage(state, fingerprint); }};
+  try {
+    storage::initialize_data_directory(options.data_directory, identity, snapshot);
+  } catch (const storage::StorageError& error) {
+    throw_error(error.code, "the restore failed, and can be repeated: {}", error.cause);
+  }
 }
 
 }  // namespace interlock::cli

@@ -24,6 +24,7 @@ void fetch_node_health(const node::NodeConfig& node, NodeHealth& health) {
   if (!body.is_object()) return;
   health.role = body.value("role", health.role);
   health.is_serving = body.value("is_serving", false);
+  health.problem = body.value("problem", "");
 }
 
 }  // namespace
@@ -44,7 +45,7 @@ nlohmann::ordered_json convert_to_json(const node::ClusterConfig& config,
   return {{"site", health.address.site}, {"node", health.address.node},
           {"role", health.role},         {"is_serving", health.is_serving},
           {"host", node.host},           {"sql_port", node.sql_port},
-          {"http_port", node.http_port}};
+          {"http_port", node.http_port}, {"problem", health.problem}};
 }
 
 void print_health_table(const node::ClusterConfig& config, const std::vector<NodeHealth>& nodes) {
@@ -54,6 +55,10 @@ void print_health_table(const node::ClusterConfig& config, const std::vector<Nod
     const node::NodeConfig& node = config.get_node(health.address);
     fmt::print(row_format, health.address.site, health.address.node, health.role,
                health.is_serving ? "yes" : "no", node.sql_port, node.http_port, node.host);
+  }
+  for (const NodeHealth& health : nodes) {
+    if (health.problem.empty()) continue;
+    fmt::print("Site {} node {}: {}.\n", health.address.site, health.address.node, health.problem);
   }
 }
 

@@ -12,6 +12,7 @@ struct NodeHealth {
   NodeAddress address;
   std::string role = "unreachable";  // Otherwise the role that the node reports.
   bool is_serving = false;
+  std::string problem;  // The operator's mistake that keeps it from serving, if any.
 
   bool is_reachable() const { return role != "unreachable"; }
   bool is_leader() const { return role == "leader"; }

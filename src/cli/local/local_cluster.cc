@@ -219,11 +219,11 @@ std::vector<NodeHealth> LocalCluster::get_status() const {
 }
 
 std::vector<std::string> LocalCluster::list_connection_strings() const {
+  std::vector<std::vector<NodeAddress>> sites(config_.sites.size());
+  for (const NodeHealth& node : get_status()) sites[node.address.site - 1].push_back(node.address);
   std::vector<std::string> connection_strings;
-  for (const NodeHealth& node : get_status()) {
-    if (node.address.site <= connection_strings.size()) continue;
-    connection_strings.push_back(get_connection_string(node.address));
-  }
+  connection_strings.reserve(sites.size());
+  for (const auto& nodes : sites) connection_strings.push_back(get_connection_string(nodes));
   return connection_strings;
 }
 
@@ -237,10 +237,17 @@ RoundTripRange LocalCluster::read_round_trip_range() const {
 
 Daemon LocalCluster::get_proxy_daemon() const { return Daemon(directory_.get_path() / "proxy"); }
 
-std::string LocalCluster::get_connection_string(NodeAddress address) const {
-  const node::NodeConfig& node = config_.get_node(address);
-  return fmt::format("host={} port={} user={} password={} dbname={}", node.host, node.sql_port,
-                     config_.administrator_name, directory_.read_password(), config_.database);
+std::string LocalCluster::get_connection_string(const std::vector<NodeAddress>& addresses) const {
+  std::vector<std::string> hosts;
+  std::vector<std::uint16_t> ports;
+  for (const NodeAddress address : addresses) {
+    hosts.push_back(config_.get_node(address).host);
+    ports.push_back(config_.get_node(address).sql_port);
+  }
+  // A paused node accepts connections, so only the timeout moves a client on to the next.
+  return fmt::format("host={} port={} user={} password={} dbname={} connect_timeout=10",
+                     fmt::join(hosts, ","), fmt::join(ports, ","), config_.administrator_name,
+                     directory_.read_password(), config_.database);
 }
 
 void LocalCluster::run_proxy() const {
@@ -308,6 +315,7 @@ void LocalCluster::wait_for_nodes(const std::vector<NodeAddress>& addresses,
       are_all_ready = false;
       const Daemon daemon = get_node_daemon(health.address);
       const bool is_running = daemon.find_pid().has_value();
+      if (!health.problem.empty()) throw std::runtime_error(health.problem);
       if (is_running && std::chrono::steady_clock::now() < deadline) continue;
       throw std::runtime_error(fmt::format(
           "site {} node {} {}; {}", health.address.site, health.address.node,
@@ -323,7 +331,7 @@ void LocalCluster::wait_for_links() const {
   run_in_parallel(config_.sites.size(), [&](SiteId index) {
     for (;; std::this_thread::sleep_for(poll_interval)) {
       try {
-        return check_links(get_connection_string({index + 1, 1}));
+        return check_links(get_connection_string(select_nodes(index + 1)));
       } catch (const Error& error) {
         const bool is_transient =
             error.is_retryable() || error.code == error_code::cannot_connect_now;

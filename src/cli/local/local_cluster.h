@@ -58,7 +58,7 @@ class LocalCluster {
   RoundTripRange read_round_trip_range() const;
   Daemon get_proxy_daemon() const;
   Daemon get_node_daemon(NodeAddress address) const;
-  // Returns libpq's connection string for the administrator at each site's leader.
+  // Returns libpq's connection string for the administrator at each site, with its leader first.
   std::vector<std::string> list_connection_strings() const;
 
   // The body of the proxy process.
@@ -68,7 +68,7 @@ class LocalCluster {
   static void create(const ClusterDirectory& directory, const LocalClusterOptions& options);
   void reconfigure(const LocalClusterOptions& options);
 
-  std::string get_connection_string(NodeAddress address) const;
+  std::string get_connection_string(const std::vector<NodeAddress>& addresses) const;
   std::vector<Daemon> get_node_daemons(const std::vector<NodeAddress>& addresses) const;
   const net::Endpoint& get_proxy_address() const;
   void check_node_ports(NodeAddress address) const;

@@ -53,10 +53,12 @@ Json convert_history(const SiteHistory& history, WallTime since) {
 }
 
 Json make_health(const NodeReport& report) {
-  return {{"site", report.address.site},
-          {"node", report.address.node},
-          {"role", report.get_role()},
-          {"is_serving", report.is_serving()}};
+  Json health = {{"site", report.address.site},
+                 {"node", report.address.node},
+                 {"role", report.get_role()},
+                 {"is_serving", report.is_serving()}};
+  if (!report.replica.status.problem.empty()) health["problem"] = report.replica.status.problem;
+  return health;
 }
 
 }  // namespace

@@ -7,28 +7,28 @@
 
 namespace interlock::storage {
 
-Error make_io_error(std::string_view cause) {
-  return {error_code::io_error,
-          fmt::format("{}. Check the disk and the permissions, then restart the node. If the disk "
-                      "is damaged, restart the node with an empty data directory; it then copies "
-                      "the data from the other nodes of its site",
-                      cause)};
+StorageError::StorageError(std::string_view error_code, std::string_view error_cause,
+                           std::string_view repair)
+    : Error(error_code, fmt::format("{}. {}", error_cause, repair)), cause(error_cause) {}
+
+StorageError make_io_error(std::string_view cause) {
+  return {error_code::io_error, cause,
+          "Check the disk and the permissions, then restart the node. If the disk is damaged, "
+          "restart the node with an empty data directory; it then copies the data from the other "
+          "nodes of its site"};
 }
 
-Error make_disk_full_error(std::string_view cause) {
-  return {error_code::disk_full,
-          fmt::format("{}. Free disk space outside the data directory or enlarge the disk, then "
-                      "restart the node. No acknowledged data is lost",
-                      cause)};
+StorageError make_disk_full_error(std::string_view cause) {
+  return {error_code::disk_full, cause,
+          "Free disk space outside the data directory or enlarge the disk, then restart the node. "
+          "No acknowledged data is lost"};
 }
 
-Error make_corruption_error(std::string_view cause) {
-  return {
-      error_code::data_corrupted,
-      fmt::format("{}. The data directory is corrupt. Move it away and restart the node with an "
-                  "empty one; it then copies the data from the other nodes of its site. If the "
-                  "site has no other node, restore a backup",
-                  cause)};
+StorageError make_corruption_error(std::string_view cause) {
+  return {error_code::data_corrupted, cause,
+          "The data directory is corrupt. Move it away and restart the node with an empty one; it "
+          "then copies the data from the other nodes of its site. If the site has no other node, "
+          "restore a backup"};
 }
 
 void stop_process(const std::exception& failure) {

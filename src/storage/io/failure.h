@@ -1,6 +1,7 @@
 #pragma once
 
 #include <exception>
+#include <string>
 #include <string_view>
 
 #include "base/error.h"
@@ -10,10 +11,17 @@ namespace interlock::storage {
 // The exit status of a node that stop_process() ended (EX_IOERR).
 inline constexpr int storage_failure_exit_status = 74;
 
-// Each message states `cause` and how the operator repairs the node.
-Error make_io_error(std::string_view cause);
-Error make_disk_full_error(std::string_view cause);
-Error make_corruption_error(std::string_view cause);
+// Its message states `cause` and how the operator repairs the node. For a file outside a data
+// directory, report only `cause`.
+struct StorageError : Error {
+  StorageError(std::string_view error_code, std::string_view error_cause, std::string_view repair);
+
+  std::string cause;
+};
+
+StorageError make_io_error(std::string_view cause);
+StorageError make_disk_full_error(std::string_view cause);
+StorageError make_corruption_error(std::string_view cause);
 
 // Prints `failure` and ends the process at once. After a failed write or fsync the state of the
 // page cache is unknown, so nothing is retried and nothing more is acknowledged.

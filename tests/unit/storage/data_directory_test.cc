@@ -50,6 +50,23 @@ TEST_F(DataDirectoryTest, RefusesOtherIdentity) {
   EXPECT_THAT(get_open_error({"cluster-a", {2, 1}}), HasSubstr("site=2 node=1"));
 }
 
+TEST_F(DataDirectoryTest, RecordsTopologyOfDirectoryWithoutOne) {
+  initialize_data_directory(directory, identity);
+  std::filesystem::remove(directory / "topology");
+  EXPECT_NO_THROW(DataDirectory(directory, {"cluster-a", {2, 3}, 8, 3}));
+  EXPECT_THAT(get_open_error({"cluster-a", {2, 3}, 8, 5}), HasSubstr("site_count=8 node_count=3"));
+  EXPECT_THROW(DataDirectory(directory, {"cluster-a", {2, 3}, 8, 5}, true), Error);
+}
+
+TEST_F(DataDirectoryTest, FailedRestoreIsRefusedAndRepeatable) {
+  const InitialSnapshot failing{
+      [](const ChunkConsumer&) { throw Error(error_code::io_error, "interrupted"); }};
+  EXPECT_THROW(initialize_data_directory(directory, identity, failing), Error);
+  EXPECT_THAT(get_open_error(identity), HasSubstr("did not finish"));
+  initialize_data_directory(directory, identity);
+  EXPECT_TRUE(is_log_initialized());
+}
+
 TEST_F(DataDirectoryTest, RefusesLaterFormatVersion) {
   replace_file(directory / "identity", "format_version=2\nnew fields\n");
   EXPECT_THAT(get_open_error(identity), HasSubstr("format_version=2"));

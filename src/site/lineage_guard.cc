@@ -1,0 +1,264 @@
+#include "site/lineage_guard.h"
+
+#include <fmt/format.h>
+
+#include <tuple>
+#include <utility>
+
+#include "base/error.h"
+#include "base/serialization.h"
+
+namespace interlock::site {
+namespace {
+
+constexpr std::uint64_t bootstrap_origin = 1;
+constexpr Duration acceptance_timeout = 2500ms;
+// A site that loses less than this is noticed only by nodes that have not restarted since.
+constexpr Duration record_interval = 2s;
+constexpr Duration report_interval = 30s;
+// A deposed leader commits nothing, and has resigned after this. Below acceptance_timeout.
+constexpr Duration old_term_timeout = 1500ms;
+
+bool are_known_and_different(std::uint64_t left, std::uint64_t right) {
+  return left != 0 && right != 0 && left != right;
+}
+
+bool is_further(const proto::SitePosition& left, const proto::SitePosition& right) {
+  return std::tuple(left.term(), left.applied_index()) >
+         std::tuple(right.term(), right.applied_index());
+}
+
+std::string describe_site_conflict(SiteId site, SiteId refusing_site,
+                                   proto::LineageConflict conflict) {
+  switch (conflict) {
+    case proto::CONFLICT_SITE_COUNT:
+      return fmt::format(
+          "the cluster files of site {} and site {} list different numbers of sites. Give every "
+          "node the file with which the cluster was created",
+          site, refusing_site);
+    case proto::CONFLICT_BACKUP:
+      return fmt::format(
+          "site {} and site {} were not restored from the same backup. Restore all sites from one "
+          "backup, into empty data directories",
+          site, refusing_site);
+    case proto::CONFLICT_SITE_ID:
+      return fmt::format(
+          "site {0} was bootstrapped or restored again, but site {1} has transactions with the "
+          "earlier site {0}. Start site {0} with its original disks, or restore all sites from one "
+          "backup",
+          site, refusing_site);
+    default:
+      return fmt::format(
+          "site {0} runs on old disks, which lack transactions that site {1} has seen. Start site "
+          "{0} with its current disks, or restore all sites from one backup. To accept the loss, "
+          "restart the nodes of site {0}, one of them with --force-recovery",
+          site, refusing_site);
+  }
+}
+
+}  // namespace
+
+LineageGuard::LineageGuard(const Options& options, const ReplicatedState& state,
+                           std::function<void(std::string_view)> log_event)
+    : options_(options),
+      state_(state),
+      log_event_(std::move(log_event)),
+      peers_(options.site_count),
+      is_accepted_(options.site_count == 1) {}
+
+void LineageGuard::record_leadership_start(const raft::Status& status, TimePoint now) {
+  leadership_ = {status.term, status.applied_index, status.forced_recovery_term, now};
+  applied_index_ = status.applied_index;
+  next_record_time_ = now;
+}
+
+std::uint64_t LineageGuard::get_origin() const {
+  const std::uint64_t fingerprint = state_.get_lineage().backup_fingerprint();
+  if (fingerprint != 0) return fingerprint;
+  return state_.is_initial() && !leadership_ ? 0 : bootstrap_origin;
+}
+
+void LineageGuard::stamp_message(SiteId destination, proto::PeerMessage& message) const {
+  proto::LineageStamp& stamp = *message.mutable_lineage();
+  stamp.set_site_count(options_.site_count);
+  stamp.set_node_count(options_.node_count);
+  stamp.set_origin(get_origin());
+  proto::SitePosition& position = *stamp.mutable_position();
+  position.set_site_id(state_.get_lineage().site_id());
+  if (destination == options_.address.site || !leadership_) return;
+  position.set_term(leadership_->term);
+  position.set_leader_nonce(options_.seed);
+  position.set_applied_index(applied_index_);
+  stamp.set_first_index(leadership_->first_index);
+  stamp.set_forced_recovery_term(leadership_->forced_recovery_term);
+  stamp.set_heard_term(peers_[destination - 1].heard_term);
+  stamp.set_conflict(peers_[destination - 1].conflict);
+}
+
+bool LineageGuard::admit_message(NodeAddress source, const proto::PeerMessage& message,
+                                 Term own_term, TimePoint now) {
+  const bool is_own_site = source.site == options_.address.site;
+  if (!message.has_lineage()) {
+    if (!is_own_site) is_accepted_ = true;  // Release 0.2.0 gives no verdict.
+    return true;
+  }
+  const proto::LineageStamp& stamp = message.lineage();
+  if (!is_own_site) {
+    return source.site >= 1 && source.site <= options_.site_count &&
+           admit_site_message(source.site, stamp, own_term, now);
+  }
+  const proto::LineageConflict conflict = find_node_conflict(stamp);
+  if (conflict == proto::CONFLICT_NONE) return true;
+  const bool is_count =
+      conflict == proto::CONFLICT_SITE_COUNT || conflict == proto::CONFLICT_NODE_COUNT;
+  const std::string problem =
+      is_count ? fmt::format(
+                     "the cluster file of node {} lists {} sites and {} nodes in this site, but "
+                     "that of node {} lists {} and {}. Give every node the file with which the "
+                     "cluster was created",
+                     source.node, stamp.site_count(), stamp.node_count(), options_.address.node,
+                     options_.site_count, options_.node_count)
+               : fmt::format(
+                     "nodes {} and {} of this site have data from different bootstraps or backups. "
+                     "Start the wrong one with an empty data directory",
+                     source.node, options_.address.node);
+  report_conflict(problem, now);
+  if (!is_site_refused()) problem_ = problem;
+  return false;
+}
+
+proto::LineageConflict LineageGuard::find_node_conflict(const proto::LineageStamp& stamp) const {
+  if (stamp.site_count() != options_.site_count) return proto::CONFLICT_SITE_COUNT;
+  if (stamp.node_count() != options_.node_count) return proto::CONFLICT_NODE_COUNT;
+  if (are_known_and_different(stamp.origin(), get_origin())) return proto::CONFLICT_BACKUP;
+  if (are_known_and_different(stamp.position().site_id(), state_.get_lineage().site_id())) {
+    return proto::CONFLICT_SITE_ID;
+  }
+  return proto::CONFLICT_NONE;
+}
+
+bool LineageGuard::admit_site_message(SiteId source, const proto::LineageStamp& stamp,
+                                      Term own_term, TimePoint now) {
+  merge_logged_position(source);
+  Peer& peer = peers_[source - 1];
+  const proto::SitePosition& position = stamp.position();
+  // It is from before the site logged its id: either late, or from a new site that is refused soon.
+  if (position.site_id() == 0 && peer.position.site_id() != 0 && stamp.origin() == get_origin()) {
+    return false;
+  }
+  const proto::LineageConflict conflict = find_site_conflict(peer, stamp, now);
+  if (conflict == proto::CONFLICT_NONE && position.term() < peer.position.term()) return false;
+  peer.heard_term = position.term();
+  peer.conflict = conflict;
+  receive_verdict(source, stamp, own_term);
+  if (peer.conflict != proto::CONFLICT_NONE) {
+    report_conflict(describe_site_conflict(source, options_.address.site, peer.conflict), now);
+    return false;
+  }
+  if (is_site_refused()) return false;
+  if (!is_further(peer.position, position)) {
+    if (position.term() != peer.position.term() || position.site_id() != peer.position.site_id()) {
+      next_record_time_ = now;
+    }
+    peer.position = position;
+  }
+  return true;
+}
+
+void LineageGuard::merge_logged_position(SiteId site) {
+  const auto& logged = state_.get_lineage().sites();
+  if (std::cmp_greater(std::size_t{site}, logged.size())) return;
+  const proto::SitePosition& logged_position = logged[static_cast<int>(site - 1)];
+  proto::SitePosition& position = peers_[site - 1].position;
+  // While this node was catching up, it may have taken another site for the logged one.
+  if (is_further(logged_position, position) ||
+      are_known_and_different(logged_position.site_id(), position.site_id())) {
+    position = logged_position;
+  }
+}
+
+proto::LineageConflict LineageGuard::find_site_conflict(Peer& peer,
+                                                        const proto::LineageStamp& stamp,
+                                                        TimePoint now) const {
+  const proto::SitePosition& known = peer.position;
+  const proto::SitePosition& position = stamp.position();
+  if (stamp.site_count() != options_.site_count) return proto::CONFLICT_SITE_COUNT;
+  if (are_known_and_different(position.site_id(), known.site_id())) return proto::CONFLICT_SITE_ID;
+  if (are_known_and_different(stamp.origin(), get_origin())) return proto::CONFLICT_BACKUP;
+
+  if (position.term() < known.term()) {
+    // Usually a late message. But a site on old disks goes on committing in an old term.
+    if (!peer.old_term_time) {
+      peer.old_term_time = now;
+      peer.old_term_index = position.applied_index();
+    }
+    const bool is_live = now >= *peer.old_term_time + old_term_timeout &&
+                         position.applied_index() > peer.old_term_index;
+    return is_live ? proto::CONFLICT_OLD_DISKS : proto::CONFLICT_NONE;
+  }
+  peer.old_term_time.reset();
+  // A term has one leader, which starts with every committed entry unless an operator forced it.
+  const bool has_lost_entries = position.term() == known.term()
+                                    ? position.leader_nonce() != known.leader_nonce()
+                                    : stamp.first_index() <= known.applied_index() &&
+                                          stamp.forced_recovery_term() <= known.term();
+  return has_lost_entries ? proto::CONFLICT_OLD_DISKS : proto::CONFLICT_NONE;
+}
+
+// A verdict on another term may be about a late message, or about a site that this one replaced.
+void LineageGuard::receive_verdict(SiteId source, const proto::LineageStamp& stamp, Term own_term) {
+  if (stamp.heard_term() != own_term) return;
+  // Both sides of a conflict may refuse each other. The one that is known to be right goes on.
+  const proto::LineageConflict own_verdict = peers_[source - 1].conflict;
+  const bool is_source_wrong =
+      own_verdict == proto::CONFLICT_SITE_ID || own_verdict == proto::CONFLICT_OLD_DISKS ||
+      stamp.site_count() < options_.site_count ||
+      (stamp.conflict() == proto::CONFLICT_BACKUP &&
+       (get_origin() == bootstrap_origin || peers_[source - 1].position.term() != 0));
+  const txn::SiteMask bit = txn::get_site_bit(source);
+  if (stamp.conflict() == proto::CONFLICT_NONE || is_source_wrong) {
+    is_accepted_ = true;
+    refusing_sites_ &= ~bit;
+  } else if ((std::exchange(refusing_sites_, refusing_sites_ | bit) & bit) == 0) {
+    problem_ = describe_site_conflict(options_.address.site, source, stamp.conflict());
+    log_event_(fmt::format("this site does not serve: {}", problem_));
+  }
+}
+
+std::optional<proto::SiteLineage> LineageGuard::take_record(TimePoint now) {
+  if (now < next_record_time_) return std::nullopt;
+  next_record_time_ = options_.site_count > 1 ? now + record_interval : TimePoint::max();
+  proto::SiteLineage lineage;
+  lineage.set_backup_fingerprint(state_.get_lineage().backup_fingerprint());
+  const std::uint64_t site_id = state_.get_lineage().site_id();
+  lineage.set_site_id(site_id != 0 ? site_id : options_.seed | 1);
+  for (SiteId site = 1; site <= options_.site_count; ++site) {
+    merge_logged_position(site);
+    *lineage.add_sites() = peers_[site - 1].position;
+  }
+  return lineage;
+}
+
+bool LineageGuard::is_awaiting_acceptance(TimePoint now) const {
+  return !is_accepted_ && !is_site_refused() && leadership_ &&
+         now < leadership_->start_time + acceptance_timeout;
+}
+
+void LineageGuard::report_conflict(const std::string& message, TimePoint now) {
+  if (now < next_report_time_) return;
+  next_report_time_ = now + report_interval;
+  log_event_(fmt::format("dropping messages: {}", message));
+}
+
+std::string reset_lineage(std::string_view state, std::uint64_t backup_fingerprint) {
+  proto::SiteState message;
+  if (!parse_message(state, message)) {
+    throw Error(error_code::data_corrupted, "the backup's checkpoint is malformed");
+  }
+  message.clear_lineage();
+  // The bit keeps it apart from bootstrap_origin, and from 0.
+  message.mutable_lineage()->set_backup_fingerprint(backup_fingerprint | 2);
+  return serialize_message(message);
+}
+
+}  // namespace interlock::site

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "proto/peer.pb.h"
+#include "raft/status.h"
+#include "site/replicated_state.h"
+
+namespace interlock::site {
+
+// Keeps data that does not belong together apart. Raft and two-phase commit assume that all nodes
+// share one cluster file and one history. An operator can break that: by restoring sites or nodes
+// from different backups, bootstrapping or restoring one site again, putting old disks into all
+// nodes of a site, or changing the number of sites or nodes.
+//
+// Each message says where its sender's data came from, and a receiver drops it if that contradicts
+// what it knows. Between sites it also tells the sender, whose site then stops serving. The other
+// sites go on as if that one were unreachable. Not thread-safe.
+class LineageGuard {
+ public:
+  struct Options {
+    NodeAddress address;
+    SiteId site_count = 0;
+    NodeId node_count = 0;
+    std::uint64_t seed = 0;
+  };
+
+  LineageGuard(const Options& options, const ReplicatedState& state,
+               std::function<void(std::string_view)> log_event);
+
+  void record_leadership_start(const raft::Status& status, TimePoint now);
+  void record_leadership_end() { leadership_.reset(); }
+  void record_applied_index(LogIndex index) { applied_index_ = index; }
+
+  void stamp_message(SiteId destination, proto::PeerMessage& message) const;
+  // Returns false if `message` must be dropped. `own_term` is this node's Raft term.
+  bool admit_message(NodeAddress source, const proto::PeerMessage& message, Term own_term,
+                     TimePoint now);
+
+  // Returns what the leader must log now, if anything. Requires cluster version 2.
+  std::optional<proto::SiteLineage> take_record(TimePoint now);
+
+  // True for a moment after a whole site has started, until another site has accepted its data.
+  // If none answers, it serves anyway.
+  bool is_awaiting_acceptance(TimePoint now) const;
+  // True if another site refuses this site's data, which must then not be served.
+  bool is_site_refused() const { return refusing_sites_ != 0; }
+  // Describes the last conflict that keeps this node from serving. Empty if there was none.
+  const std::string& get_problem() const { return problem_; }
+
+ private:
+  struct Leadership {
+    Term term;
+    LogIndex first_index;
+    Term forced_recovery_term;
+    TimePoint start_time;
+  };
+
+  struct Peer {
+    proto::SitePosition position;  // The furthest that this site knows of.
+    Term heard_term;
+    proto::LineageConflict conflict = proto::CONFLICT_NONE;
+    // The first of an unbroken series of messages from a term before that of `position`.
+    std::optional<TimePoint> old_term_time;
+    LogIndex old_term_index;
+  };
+
+  std::uint64_t get_origin() const;
+  proto::LineageConflict find_node_conflict(const proto::LineageStamp& stamp) const;
+  proto::LineageConflict find_site_conflict(Peer& peer, const proto::LineageStamp& stamp,
+                                            TimePoint now) const;
+  bool admit_site_message(SiteId source, const proto::LineageStamp& stamp, Term own_term,
+                          TimePoint now);
+  void receive_verdict(SiteId source, const proto::LineageStamp& stamp, Term own_term);
+  void merge_logged_position(SiteId site);
+  void report_conflict(const std::string& message, TimePoint now);
+
+  const Options options_;
+  const ReplicatedState& state_;
+  const std::function<void(std::string_view)> log_event_;
+  std::vector<Peer> peers_;  // In site order.
+  std::optional<Leadership> leadership_;
+  LogIndex applied_index_;
+  bool is_accepted_;
+  txn::SiteMask refusing_sites_ = 0;
+  std::string problem_;
+  TimePoint next_record_time_;
+  TimePoint next_report_time_;
+};
+
+// Returns the checkpoint state `state` of a backup, as the first state of a restored site.
+// Throws Error.
+std::string reset_lineage(std::string_view state, std::uint64_t backup_fingerprint);
+
+}  // namespace interlock::site
