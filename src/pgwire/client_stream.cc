@@ -43,7 +43,14 @@ void ClientStream::receive_bytes(std::string_view bytes) {
 
 void ClientStream::notify_output_drained() {
   if (!producers_.empty()) send_output();
+  if (drain_callback_ && !is_output_full()) std::exchange(drain_callback_, nullptr)();
   resume_waiter();
+}
+
+void ClientStream::notify_when_drained(std::function<void()> callback) {
+  send_output();
+  drain_callback_ = std::move(callback);
+  if (!is_output_full()) std::exchange(drain_callback_, nullptr)();
 }
 
 void ClientStream::interrupt(Error fatal_error) {

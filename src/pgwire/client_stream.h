@@ -59,6 +59,8 @@ class ClientStream {
   bool is_output_full() const;
   // Sends the output, and waits while the client is far behind in reading it.
   Task<> drain_output();
+  // As drain_output(), with a callback that may run inside this call. It replaces an earlier one.
+  void notify_when_drained(std::function<void()> callback);
 
   Transport& get_transport() { return transport_; }
 
@@ -84,6 +86,7 @@ class ClientStream {
   std::vector<Message> batch_;
   std::deque<std::function<bool(std::string&)>> producers_;  // They precede output_.
   std::string output_;
+  std::function<void()> drain_callback_;
   std::coroutine_handle<> waiter_;
   std::optional<Error> interruption_;
   bool is_awaiting_input_ = false;

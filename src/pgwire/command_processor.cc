@@ -48,8 +48,9 @@ Task<bool> CommandProcessor::run_steps(Task<> (CommandProcessor::*run_remaining_
     } catch (const Error& error) {
       failure = error;
     }
-    Task<std::optional<Error>> resolution =
-        session_.resolve_failure(std::move(*failure), can_repeat_steps_);
+    Task<std::optional<Error>> resolution = session_.resolve_failure(
+        std::move(*failure),
+        can_repeat_steps_ && (pending_results_.empty() || !pending_results_.front().has_started));
     failure = co_await resolution;
     if (failure) {
       advance_checkpoint(pending_results_.empty() ? take_checkpoint()
@@ -59,11 +60,30 @@ Task<bool> CommandProcessor::run_steps(Task<> (CommandProcessor::*run_remaining_
     restore_checkpoint();
     if (failure) break;
   }
-  if (!session_.get_transaction().is_open() && portals_.size() != 0) portals_.erase_named();
+  if (!session_.get_transaction().is_open() && portals_.size() != 0) {
+    portals_.erase_named_if([this](const Portal& portal) { return !is_open(portal); });
+  }
   deferred_output_.clear();
   statements_.commit();
   portals_.commit();
   co_return !failure;
+}
+
+std::shared_ptr<const sql::Statement> CommandProcessor::describe_statement(
+    sql::CachedStatement& statement) {
+  return statement.get_kind() == sql::StatementKind::client_command
+             ? describe_client_command(statement)
+             : session_.get_plan(statement);
+}
+
+Task<> CommandProcessor::execute_statement(sql::CachedStatement& statement, sql::Row parameters,
+                                           bool ends_batch, ResultHandler write_result) {
+  if (statement.get_kind() == sql::StatementKind::client_command) {
+    return execute_client_command(statement, std::move(parameters), ends_batch,
+                                  std::move(write_result));
+  }
+  expect_result(std::move(write_result));
+  return session_.execute_statement(statement, std::move(parameters), ends_batch);
 }
 
 void CommandProcessor::expect_result(ResultHandler write_result) {
@@ -72,12 +92,23 @@ void CommandProcessor::expect_result(ResultHandler write_result) {
 
 void CommandProcessor::deliver_result(const sql::StatementDescription& description,
                                       sql::StatementResult result) {
-  const PendingResult& pending = pending_results_.front();
-  // The current step may have changed statements or portals since it expected its result.
-  const bool is_current_step = pending.checkpoint.next_step == next_step_;
-  advance_checkpoint(is_current_step ? take_checkpoint() : pending.checkpoint);
-  pending.write_result(description, result);
+  write_page({description, std::move(result), !pending_results_.front().has_started, true});
   pending_results_.pop_front();
+}
+
+void CommandProcessor::deliver_page(const sql::StatementDescription& description,
+                                    std::vector<sql::Row> rows) {
+  write_page(
+      {description, {.rows = std::move(rows)}, !pending_results_.front().has_started, false});
+}
+
+void CommandProcessor::write_page(ResultPage page) {
+  PendingResult& pending = pending_results_.front();
+  pending.has_started = true;
+  // The current step may have changed statements or portals since it expected its result.
+  if (pending.checkpoint.next_step == next_step_) pending.checkpoint = take_checkpoint();
+  advance_checkpoint(pending.checkpoint);
+  pending.write_result(page);
 }
 
 CommandProcessor::Checkpoint CommandProcessor::take_checkpoint() const {

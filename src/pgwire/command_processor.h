@@ -49,12 +49,11 @@ class CommandProcessor final : private sql::SessionClient {
     std::shared_ptr<PreparedStatement> prepared;
     sql::Row parameters;
     Formats result_formats;
-    std::uint64_t transaction_number = 0;  // The portal ends with this transaction.
+    std::uint64_t transaction_number = 0;  // The portal ends with it, unless it is holdable.
     std::size_t row_limit = 0;             // Of the latest Execute. 0 means none.
     bool was_executed = false;
     bool has_result = false;
-    sql::StatementResult result;
-    std::size_t sent_row_count = 0;
+    std::shared_ptr<sql::Cursor> cursor;  // Null unless it was declared, or had a row limit.
   };
 
   struct SimpleQuery {
@@ -73,23 +72,40 @@ class CommandProcessor final : private sql::SessionClient {
     std::size_t portal_mark = 0;
   };
 
-  using ResultHandler =
-      std::function<void(const sql::StatementDescription&, sql::StatementResult&)>;
+  // A result comes in one or more pages. Only the last has the row count.
+  struct ResultPage {
+    const sql::StatementDescription& description;
+    sql::StatementResult result;
+    bool is_first;
+    bool is_last;
+  };
+
+  using ResultHandler = std::function<void(ResultPage&)>;
 
   struct PendingResult {
     Checkpoint checkpoint;
     ResultHandler write_result;
+    bool has_started = false;
   };
 
   void deliver_result(const sql::StatementDescription& description,
                       sql::StatementResult result) override;
+  void deliver_page(const sql::StatementDescription& description,
+                    std::vector<sql::Row> rows) override;
+  void notify_when_drained(std::function<void()> callback) override {
+    stream_.notify_when_drained(std::move(callback));
+  }
   void send_notice(sql::NoticeLevel level, const Error& notice) override;
   void deallocate_statement(std::string_view name) override;
   void close_portal(std::string_view name) override;
 
   // Returns false after reporting an error.
   Task<bool> run_steps(Task<> (CommandProcessor::*run_remaining_steps)());
+  std::shared_ptr<const sql::Statement> describe_statement(sql::CachedStatement& statement);
+  Task<> execute_statement(sql::CachedStatement& statement, sql::Row parameters, bool ends_batch,
+                           ResultHandler write_result);
   void expect_result(ResultHandler write_result);
+  void write_page(ResultPage page);
   Checkpoint take_checkpoint() const;
   void advance_checkpoint(const Checkpoint& checkpoint);
   void restore_checkpoint();
@@ -97,17 +113,36 @@ class CommandProcessor final : private sql::SessionClient {
   // Defined in extended_query.cc.
   Task<> run_messages();
   void parse_statement(MessageReader reader);
+  void check_new_statement(std::string_view name) const;
+  void add_statement(std::string_view name, std::shared_ptr<sql::CachedStatement> statement);
+  void check_new_portal(std::string_view name) const;
   void bind_portal(MessageReader reader);
   void describe_object(MessageReader reader);
   void close_object(MessageReader reader);
   Task<> execute_portal(MessageReader reader);
   Task<> continue_portal(Portal& portal, std::string_view name, std::size_t row_limit);
   Task<> start_portal(Portal& portal, std::size_t row_limit);
-  void write_portal_rows(Portal& portal, const sql::StatementDescription& description);
+  Task<> open_portal_cursor(Portal& portal, std::string_view name);
+  void write_portal_page(Portal& portal, ResultPage& page);
+  void write_portal_rows(const Portal& portal, std::vector<sql::Row> rows);
+  void end_portal_execution(const Portal& portal, const sql::StatementDescription& description,
+                            std::uint64_t row_count);
+  bool is_open(const Portal& portal) const;
   void revalidate_statement(PreparedStatement& prepared);
   const std::shared_ptr<PreparedStatement>& get_statement(std::string_view name) const;
   Portal* find_portal(std::string_view name) const;
   Portal& get_portal(std::string_view name) const;
+
+  // Defined in client_commands.cc.
+  std::shared_ptr<const sql::Statement> describe_client_command(sql::CachedStatement& statement);
+  Task<> execute_client_command(sql::CachedStatement& statement, sql::Row parameters,
+                                bool ends_batch, ResultHandler write_result);
+  void execute_prepare(const sql::ParsedStatement& parsed);
+  Task<> execute_prepared(const PgQuery__ExecuteStmt& execute, bool ends_batch,
+                          ResultHandler write_result);
+  Task<> declare_cursor(sql::CachedStatement& statement, sql::Row parameters, bool ends_batch);
+  Task<> fetch_rows(const PgQuery__FetchStmt& fetch, ResultHandler write_result);
+  Formats get_simple_query_formats(const sql::CachedStatement& statement) const;
 
   // Defined in simple_query.cc.
   Task<> run_query();
@@ -131,7 +166,7 @@ class CommandProcessor final : private sql::SessionClient {
   std::string deferred_output_;   // Sent up to checkpoint_.deferred_size.
   std::string deferred_notices_;  // They precede the next result or error.
   std::deque<PendingResult> pending_results_;
-  bool can_repeat_steps_ = true;  // False once COPY has consumed input.
+  bool can_repeat_steps_ = true;  // False once a step has an effect that cannot be undone.
   bool is_skipping_until_sync_ = false;
 
   sql::Session session_;

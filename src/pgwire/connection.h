@@ -2,12 +2,14 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
 #include <string_view>
 
 #include "base/time.h"
+#include "kv/query_resources.h"
 #include "kv/transaction_service.h"
 
 namespace interlock::pgwire {
@@ -36,6 +38,12 @@ class ServerEnvironment {
   virtual void fill_secure_random(std::span<char> bytes) = 0;
   // Queues Server::cancel_request(key) on every gateway thread of this node, this one included.
   virtual void broadcast_cancel(CancelKey key) = 0;
+  virtual kv::QueryResources& get_query_resources() { return kv::get_unlimited_resources(); }
+  // Runs `work` on another thread, and then `on_done` on this one. A simulation needs no thread.
+  virtual void run_on_worker(std::function<void()> work, std::function<void()> on_done) {
+    work();
+    on_done();
+  }
 };
 
 // One client's byte stream. No method may call into the Connection, or destroy it, before it

@@ -86,7 +86,7 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
     chunk_bytes += unread.front().body.size();
     while (reader.read_row(values, session_.get_environment())) {
       if (chunk_bytes < max_chunk_bytes && values.size() < max_chunk_value_count) continue;
-      expect_result([this](const auto&, auto& result) { copied_row_count_ += result.row_count; });
+      expect_result([this](const ResultPage& page) { copied_row_count_ += page.result.row_count; });
       Task<> execution = session_.execute_plan(plan, std::exchange(values, {}));
       co_await execution;
       co_await session_.flush_results();
@@ -94,8 +94,8 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
     }
   }
   // The last chunk, even if empty, stays pending so that it can share a round with the commit.
-  expect_result([this](const auto&, auto& result) {
-    write_copy_complete(stream_.get_output(), copied_row_count_ + result.row_count);
+  expect_result([this](const ResultPage& page) {
+    write_copy_complete(stream_.get_output(), copied_row_count_ + page.result.row_count);
   });
   Task<> execution = session_.execute_plan(plan, std::move(values));
   co_await execution;
@@ -105,18 +105,23 @@ Task<> CommandProcessor::copy_to_client(const sql::ParsedStatement& parsed) {
   CopyOptions options = parse_copy_options(*parsed.node->copy_stmt);
   std::shared_ptr<const sql::Statement> plan = sql::prepare_copy_to(
       *parsed.node->copy_stmt, parsed, sql::make_prepare_environment(session_.get_catalog()));
-  expect_result([this, options = std::move(options)](const auto& description, auto& result) {
+  expect_result([this, options = std::move(options)](ResultPage& page) {
     std::string& output = stream_.get_output();
-    write_copy_response(output, Backend::copy_out_response, options, description.columns.size());
-    const std::size_t row_count = result.rows.size();
-    stream_rows(stream_, std::move(result.rows),
-                [options, columns = description.columns,
+    const std::vector<sql::ResultColumn>& columns = page.description.columns;
+    if (page.is_first)
+      write_copy_response(output, Backend::copy_out_response, options, columns.size());
+    stream_rows(stream_, std::move(page.result.rows),
+                [options, columns, is_first = page.is_first, is_last = page.is_last,
                  time_zone = session_.get_settings().get_time_zone()](std::string& slice_output,
                                                                       RowSlice slice) {
-                  write_copy_rows(slice_output, options, columns, slice, time_zone);
+                  write_copy_rows(
+                      slice_output, options, columns,
+                      {slice.rows, slice.is_first && is_first, slice.is_last && is_last},
+                      time_zone);
                 });
+    if (!page.is_last) return;
     write_empty_message(output, Backend::copy_done);
-    write_copy_complete(output, row_count);
+    write_copy_complete(output, page.result.row_count);
   });
   return session_.execute_plan(std::move(plan), {});
 }

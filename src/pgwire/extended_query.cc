@@ -142,21 +142,44 @@ void CommandProcessor::parse_statement(MessageReader reader) {
   if (name.empty()) {
     statements_.assign(name, nullptr);  // Even if this Parse fails.
   } else {
-    check_new_name(name, "prepared statement", statements_.size(), max_prepared_statement_count);
-    if (statements_.find(name)) {
-      throw_error(error_code::duplicate_prepared_statement,
-                  "prepared statement \"{}\" already exists", name);
-    }
+    check_new_statement(name);
   }
-  auto prepared = std::make_shared<PreparedStatement>();
-  prepared->statement = session_.get_engine().statement_cache.get_statement(text, types);
-  prepared->plan = session_.get_plan(*prepared->statement);
-  statements_.assign(name, std::move(prepared));
+  add_statement(name, session_.get_engine().statement_cache.get_statement(text, types));
   write_empty_message(deferred_output_, Backend::parse_complete);
+}
+
+void CommandProcessor::check_new_statement(std::string_view name) const {
+  check_new_name(name, "prepared statement", statements_.size(), max_prepared_statement_count);
+  if (statements_.find(name)) {
+    throw_error(error_code::duplicate_prepared_statement,
+                "prepared statement \"{}\" already exists", name);
+  }
+}
+
+void CommandProcessor::add_statement(std::string_view name,
+                                     std::shared_ptr<sql::CachedStatement> statement) {
+  std::shared_ptr<const sql::Statement> plan = describe_statement(*statement);
+  statements_.assign(name,
+                     std::make_shared<PreparedStatement>(std::move(statement), std::move(plan)));
+}
+
+void CommandProcessor::check_new_portal(std::string_view name) const {
+  check_new_name(name, "portal", portals_.size(), max_portal_count);
+  if (find_portal(name) != nullptr) {
+    throw_error(error_code::duplicate_cursor, "cursor \"{}\" already exists", name);
+  }
 }
 
 // Plans the statement again if the catalog has changed, keeping the types that the client knows.
 void CommandProcessor::revalidate_statement(PreparedStatement& prepared) {
+  if (prepared.statement->get_kind() == sql::StatementKind::client_command) {
+    std::shared_ptr<const sql::Statement> plan = describe_client_command(*prepared.statement);
+    if (plan->get_description().parameter_types != prepared.get_description().parameter_types) {
+      throw Error(error_code::feature_not_supported, std::string(changed_result_type_message));
+    }
+    prepared.plan = std::move(plan);
+    return;
+  }
   if (session_.get_plan(*prepared.statement) == prepared.plan) return;
   const sql::StatementDescription& known = prepared.get_description();
   if (session_.get_plan(*prepared.statement)->get_description().parameter_types !=
@@ -177,12 +200,7 @@ void CommandProcessor::bind_portal(MessageReader reader) {
   auto portal = std::make_shared<Portal>();
   portal->prepared = get_statement(statement_name);
   revalidate_statement(*portal->prepared);
-  if (!name.empty()) {
-    check_new_name(name, "portal", portals_.size(), max_portal_count);
-    if (find_portal(name) != nullptr) {
-      throw_error(error_code::duplicate_cursor, "cursor \"{}\" already exists", name);
-    }
-  }
+  if (!name.empty()) check_new_portal(name);
   const sql::StatementDescription& description = portal->prepared->get_description();
   session_.begin_transaction();
   portal->transaction_number = session_.get_transaction().get_number();
@@ -248,8 +266,16 @@ Task<> CommandProcessor::execute_portal(MessageReader reader) {
     write_empty_message(deferred_output_, Backend::empty_query_response);
     return {};
   }
-  return portal.was_executed ? continue_portal(portal, name, row_limit)
-                             : start_portal(portal, row_limit);
+  // A read with a row limit produces rows only as the client asks for them. That ends the round,
+  // so if other statements follow, its whole result is buffered instead.
+  const std::span<const Message> unread = stream_.get_batch().subspan(next_step_);
+  const bool is_lazy = row_limit != 0 &&
+                       portal.prepared->statement->get_kind() == sql::StatementKind::planned &&
+                       portal.prepared->get_description().effect == sql::StatementEffect::read &&
+                       portal.prepared->get_description().returns_rows &&
+                       std::ranges::find(unread, frontend::execute, &Message::type) == unread.end();
+  return portal.was_executed || is_lazy ? continue_portal(portal, name, row_limit)
+                                        : start_portal(portal, row_limit);
 }
 
 Task<> CommandProcessor::start_portal(Portal& portal, std::size_t row_limit) {
@@ -263,54 +289,102 @@ Task<> CommandProcessor::start_portal(Portal& portal, std::size_t row_limit) {
   }
   portal.was_executed = true;
   portal.row_limit = row_limit;
-  expect_result([this, &portal](const auto& description, sql::StatementResult& result) {
-    portal.has_result = true;
-    portal.result = std::move(result);
-    write_portal_rows(portal, description);
-  });
   const bool ends_batch =
       !unread.empty() && unread.back().type == frontend::sync &&
       (unread.size() == 1 || (unread.size() == 2 && unread.front().type == frontend::flush));
-  return session_.execute_statement(statement, portal.parameters, ends_batch);
+  return execute_statement(statement, portal.parameters, ends_batch,
+                           [this, &portal](ResultPage& page) { write_portal_page(portal, page); });
+}
+
+void CommandProcessor::write_portal_page(Portal& portal, ResultPage& page) {
+  portal.has_result = true;
+  const sql::StatementDescription& description = page.description;
+  if (portal.row_limit == 0 || !description.returns_rows) {
+    write_portal_rows(portal, std::move(page.result.rows));
+    if (page.is_last)
+      write_command_complete(stream_.get_output(), description, page.result.row_count);
+    return;
+  }
+  if (page.is_first) portal.cursor = std::make_shared<sql::Cursor>(session_, sql::CursorOptions());
+  // A write may have committed already, and the last page was in memory anyway.
+  portal.cursor->add_rows(std::move(page.result.rows),
+                          page.is_last || description.effect != sql::StatementEffect::read);
+  if (!page.is_last) return;
+  portal.cursor->mark_complete();
+  std::uint64_t row_count = 0;
+  while (row_count < portal.row_limit) {
+    std::vector<sql::Row> rows = portal.cursor->read_buffered_rows(portal.row_limit - row_count);
+    if (rows.empty()) break;
+    row_count += rows.size();
+    write_portal_rows(portal, std::move(rows));
+  }
+  end_portal_execution(portal, description, row_count);
+}
+
+// Does nothing if the portal has been executed.
+Task<> CommandProcessor::open_portal_cursor(Portal& portal, std::string_view name) {
+  if (portal.prepared->statement->get_kind() == sql::StatementKind::planned && !portal.has_result) {
+    revalidate_statement(*portal.prepared);
+    portal.cursor = co_await session_.open_cursor(portal.prepared->plan, portal.parameters, {});
+    portal.was_executed = portal.has_result = true;
+  }
+  if (!portal.has_result || !portal.prepared->get_description().returns_rows) {
+    throw_error(error_code::object_not_in_prerequisite_state, "portal \"{}\" cannot be run", name);
+  }
+  if (portal.cursor) co_return;
+  // All its rows were sent at once.
+  portal.cursor = std::make_shared<sql::Cursor>(session_, sql::CursorOptions());
+  portal.cursor->mark_complete();
 }
 
 Task<> CommandProcessor::continue_portal(Portal& portal, std::string_view name,
                                          std::size_t row_limit) {
-  co_await session_.flush_results();
-  if (!portal.has_result) {  // Its first execution was undone.
-    co_await start_portal(portal, row_limit);
-    co_return;
+  if (portal.was_executed) {
+    co_await session_.flush_results();
+    if (!portal.has_result) {  // Its first execution was undone.
+      co_await start_portal(portal, row_limit);
+      co_return;
+    }
   }
   session_.check_not_failed(*portal.prepared->statement);
-  if (!portal.prepared->get_description().returns_rows) {
-    throw_error(error_code::object_not_in_prerequisite_state, "portal \"{}\" cannot be run", name);
-  }
+  session_.begin_transaction();
+  co_await open_portal_cursor(portal, name);
   advance_checkpoint(take_checkpoint());
+  const bool could_repeat_steps = std::exchange(can_repeat_steps_, false);
   portal.row_limit = row_limit;
-  write_portal_rows(portal, portal.prepared->get_description());
+  const std::uint64_t max_row_count = row_limit != 0 ? row_limit : UINT64_MAX;
+  std::uint64_t row_count = 0;
+  while (row_count < max_row_count) {
+    std::vector<sql::Row> rows = co_await portal.cursor->read_forward(max_row_count - row_count);
+    if (rows.empty()) break;
+    row_count += rows.size();
+    write_portal_rows(portal, std::move(rows));
+    if (stream_.is_output_full()) co_await stream_.drain_output();
+  }
+  end_portal_execution(portal, portal.prepared->get_description(), row_count);
+  can_repeat_steps_ = could_repeat_steps;
 }
 
-void CommandProcessor::write_portal_rows(Portal& portal,
-                                         const sql::StatementDescription& description) {
-  std::string& output = stream_.get_output();
-  if (!description.returns_rows) {
-    write_command_complete(output, description, portal.result.row_count);
-    return;
+void CommandProcessor::write_portal_rows(const Portal& portal, std::vector<sql::Row> rows) {
+  if (rows.empty()) return;
+  write_data_rows(stream_, std::move(rows), portal.prepared->get_description().columns,
+                  portal.result_formats, session_.get_settings().get_time_zone());
+}
+
+void CommandProcessor::end_portal_execution(const Portal& portal,
+                                            const sql::StatementDescription& description,
+                                            std::uint64_t row_count) {
+  if (portal.row_limit != 0 && row_count == portal.row_limit) {
+    write_empty_message(stream_.get_output(), Backend::portal_suspended);
+  } else {
+    write_command_complete(stream_.get_output(), description, row_count);
   }
-  std::span<sql::Row> rows = std::span(portal.result.rows).subspan(portal.sent_row_count);
-  const bool is_suspended = portal.row_limit != 0 && rows.size() >= portal.row_limit;
-  if (is_suspended) rows = rows.first(portal.row_limit);
-  write_data_rows(stream_, {std::move_iterator(rows.begin()), std::move_iterator(rows.end())},
-                  description.columns, portal.result_formats,
-                  session_.get_settings().get_time_zone());
-  if (is_suspended) {
-    portal.sent_row_count += rows.size();
-    write_empty_message(output, Backend::portal_suspended);
-    return;
-  }
-  write_command_complete(output, description, rows.size());
-  portal.result = {};
-  portal.sent_row_count = 0;
+}
+
+bool CommandProcessor::is_open(const Portal& portal) const {
+  if (portal.cursor && (portal.cursor->is_closed() || portal.cursor->is_holdable()))
+    return !portal.cursor->is_closed();
+  return portal.transaction_number == session_.get_transaction().get_number();
 }
 
 const std::shared_ptr<CommandProcessor::PreparedStatement>& CommandProcessor::get_statement(
@@ -323,9 +397,7 @@ const std::shared_ptr<CommandProcessor::PreparedStatement>& CommandProcessor::ge
 
 CommandProcessor::Portal* CommandProcessor::find_portal(std::string_view name) const {
   Portal* portal = portals_.find(name).get();
-  const bool is_open =
-      portal != nullptr && portal->transaction_number == session_.get_transaction().get_number();
-  return is_open ? portal : nullptr;
+  return portal != nullptr && is_open(*portal) ? portal : nullptr;
 }
 
 CommandProcessor::Portal& CommandProcessor::get_portal(std::string_view name) const {

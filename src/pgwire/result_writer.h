@@ -20,6 +20,7 @@ namespace interlock::pgwire {
 class Formats {
  public:
   Formats() = default;
+  explicit Formats(bool is_binary) : is_binary_{is_binary} {}
   // Throws Error.
   explicit Formats(MessageReader& reader);
 

@@ -63,6 +63,10 @@ class GatewayServer final : public Server, private sql::EngineEnvironment {
   void fill_secure_random(std::span<char> bytes) override {
     environment_.fill_secure_random(bytes);
   }
+  kv::QueryResources& get_query_resources() override { return environment_.get_query_resources(); }
+  void run_on_worker(std::function<void()> work, std::function<void()> on_done) override {
+    environment_.run_on_worker(std::move(work), std::move(on_done));
+  }
   std::string create_password_verifier(std::string_view password) override {
     // psql's \password and similar tools send a verifier in place of the password.
     if (is_scram_verifier(password)) return std::string(password);

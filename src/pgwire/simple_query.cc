@@ -41,17 +41,18 @@ Task<> CommandProcessor::run_query() {
       co_await execute_copy(statement.get_parsed(), no_messages);
       continue;
     }
-    expect_result([this](const auto& description, sql::StatementResult& result) {
+    ResultHandler write_result = [this, &statement](ResultPage& page) {
       std::string& output = stream_.get_output();
-      if (description.returns_rows) {
-        write_row_description(output, description, {});
-        write_data_rows(stream_, std::move(result.rows), description.columns, {},
+      if (page.description.returns_rows) {
+        const Formats formats = get_simple_query_formats(statement);
+        if (page.is_first) write_row_description(output, page.description, formats);
+        write_data_rows(stream_, std::move(page.result.rows), page.description.columns, formats,
                         session_.get_settings().get_time_zone());
       }
-      write_command_complete(output, description, result.row_count);
-    });
-    Task<> execution =
-        session_.execute_statement(statement, std::move(parameters), next_step_ == statement_count);
+      if (page.is_last) write_command_complete(output, page.description, page.result.row_count);
+    };
+    Task<> execution = execute_statement(statement, std::move(parameters),
+                                         next_step_ == statement_count, std::move(write_result));
     co_await execution;
     if (stream_.is_output_full()) co_await stream_.drain_output();
   }
@@ -113,7 +114,7 @@ sql::CachedStatement& CommandProcessor::bind_query_statement(std::size_t index,
     if (query_.original.empty()) parse_original_query();
   }
   sql::CachedStatement& statement = query_.original.at(index);
-  if (!session_.get_plan(statement)->get_description().parameter_types.empty()) {
+  if (!describe_statement(statement)->get_description().parameter_types.empty()) {
     throw Error(error_code::undefined_parameter, "there is no parameter $1");
   }
   return statement;

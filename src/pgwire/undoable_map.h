@@ -33,9 +33,17 @@ class UndoableMap {
     undo_log_.emplace_back(name, exchange_object(name, std::move(object)));
   }
 
+  template <typename Predicate>
+  void erase_named_if(const Predicate& should_erase) {
+    for (auto entry = named_.begin(); entry != named_.end();) {
+      const auto current = entry++;
+      if (!should_erase(*current->second)) continue;
+      undo_log_.emplace_back(current->first, std::move(current->second));
+      named_.erase(current);
+    }
+  }
   void erase_named() {
-    for (auto& [name, object] : named_) undo_log_.emplace_back(name, std::move(object));
-    named_.clear();
+    erase_named_if([](const T&) { return true; });
   }
 
   std::size_t get_mark() const { return undo_log_.size(); }

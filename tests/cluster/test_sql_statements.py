@@ -101,6 +101,13 @@ def test_script_has_the_results_of_postgresql(comparison, name, is_simple, is_ca
     comparison.assert_no_differences()
 
 
+@pytest.mark.parametrize("is_simple", [True, False], ids=["simple", "extended"])
+@pytest.mark.parametrize("name", ["savepoint", "cursor"])
+def test_session_script_has_the_results_of_postgresql(comparison, name, is_simple):
+    comparison.run_script(f"{name}.sql", is_simple)
+    comparison.assert_no_differences()
+
+
 @pytest.mark.parametrize("statement", [
     "SELECT * FROM slots WHERE site = $1 AND id IN ($2, $3) AND route LIKE $4 LIMIT $5 OFFSET $6",
     "SELECT * FROM slots WHERE id = ANY($1) AND route <> ALL($2) AND $3 = ANY($4::bigint[])",

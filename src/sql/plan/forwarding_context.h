@@ -19,6 +19,11 @@ class ForwardingContext : public StatementContext {
   Task<> sleep_for(Duration duration) override { return parent_.sleep_for(duration); }
   Environment& get_environment() override { return parent_.get_environment(); }
   void add_notice(std::string message) override { parent_.add_notice(std::move(message)); }
+  Task<> send_rows(std::vector<Row> page) override { return parent_.send_rows(std::move(page)); }
+  Task<> run_on_worker(std::function<void()> slice) override {
+    return parent_.run_on_worker(std::move(slice));
+  }
+  kv::QueryResources& get_query_resources() override { return parent_.get_query_resources(); }
   Task<Value> call_session_function(const SessionFunction& function, Row arguments) override {
     return parent_.call_session_function(function, std::move(arguments));
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -9,6 +10,7 @@
 #include "base/ids.h"
 #include "base/task.h"
 #include "base/time.h"
+#include "kv/query_resources.h"
 #include "proto/operation.pb.h"
 #include "sql/bind/system_objects.h"
 #include "sql/catalog/catalog.h"
@@ -28,7 +30,9 @@ using SiteOperations = std::vector<SiteOperation>;
 using OperationResults = std::vector<proto::OperationResult>;
 using AutonomousResults = std::vector<Result<OperationResults>>;  // One for each transaction.
 
-// What a statement does once the results of a round arrive.
+// What a statement does once the results of a round arrive. With any value it may also send rows,
+// use workers, and continue its reads that have Operation.page_bytes. Before a write or its commit
+// joins the round, the session clears that field, unless the value is more_rounds.
 enum class Continuation {
   // It may use the context again. Later statements must not start yet.
   more_rounds,
@@ -51,7 +55,8 @@ class RoundRunner {
 };
 
 // What a running statement needs from its session. A statement awaits one task at a time, and
-// awaiting any task other than run_operations() implies Continuation::more_rounds.
+// awaiting any task other than run_operations(), send_rows() and run_on_worker() implies
+// Continuation::more_rounds.
 class StatementContext : public RoundRunner {
  public:
   virtual SiteId get_home_site() const = 0;
@@ -60,6 +65,14 @@ class StatementContext : public RoundRunner {
   virtual Environment& get_environment() = 0;
   // Sends a NOTICE to the client.
   virtual void add_notice(std::string message) = 0;
+
+  // Sends leading rows of the result, of about 256 KiB; StatementResult has the rest. Returns once
+  // the client can take more. For a cursor, other statements may run meanwhile, but no write.
+  virtual Task<> send_rows(std::vector<Row> page) = 0;
+  // Runs `slice`, of about 20 ms, on another thread. It must own its state, and must not throw.
+  // After a cancel, statement_timeout or the deadline this throws Error, without waiting for it.
+  virtual Task<> run_on_worker(std::function<void()> slice) = 0;
+  virtual kv::QueryResources& get_query_resources() = 0;
 
   virtual Task<Value> call_session_function(const SessionFunction& function, Row arguments) = 0;
   virtual Task<std::vector<Row>> read_virtual_table(const VirtualTable& table) = 0;

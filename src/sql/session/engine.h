@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/time.h"
+#include "kv/query_resources.h"
 #include "kv/transaction_service.h"
 #include "sql/session/catalog_cache.h"
 #include "sql/session/identity_cache.h"
@@ -24,6 +25,9 @@ class EngineEnvironment {
   virtual void fill_secure_random(std::span<char> bytes) = 0;
   // Returns the verifier to store for the PASSWORD option of CREATE USER or ALTER USER.
   virtual std::string create_password_verifier(std::string_view password) = 0;
+  virtual kv::QueryResources& get_query_resources() = 0;
+  // Runs `work` on another thread, and then `on_done` on this one, possibly inside this call.
+  virtual void run_on_worker(std::function<void()> work, std::function<void()> on_done) = 0;
 };
 
 // The state that the sessions of one gateway thread share. Not thread-safe.

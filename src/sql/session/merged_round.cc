@@ -19,9 +19,17 @@ MergedRound::Range MergedRound::add_operations(SiteOperations operations) {
     if (part_index == round_.parts_size()) round_.add_parts()->set_site(site);
     proto::Part& part = *round_.mutable_parts(part_index);
     positions_.push_back({part_index, part.operations_size()});
+    is_paged_ = is_paged_ || operation.page_bytes() != 0;
     *part.add_operations() = std::move(operation);
   }
   return {begin, positions_.size()};
+}
+
+void MergedRound::disable_paging() {
+  if (!std::exchange(is_paged_, false)) return;
+  for (proto::Part& part : *round_.mutable_parts()) {
+    for (proto::Operation& operation : *part.mutable_operations()) operation.clear_page_bytes();
+  }
 }
 
 Result<OperationResults> MergedRound::take_results(Range range, proto::RoundResult& result) const {

@@ -21,6 +21,9 @@ class MergedRound {
 
   bool is_empty() const { return positions_.empty(); }
   Range add_operations(SiteOperations operations);
+  // True if a read may stop early, and so need another round.
+  bool is_paged() const { return is_paged_; }
+  void disable_paging();
   proto::Round take_round() { return std::move(round_); }
 
   // Moves the results of `range` out of `result`, or returns the first error among them. Every
@@ -35,6 +38,7 @@ class MergedRound {
 
   proto::Round round_;
   std::vector<Position> positions_;
+  bool is_paged_ = false;
 };
 
 }  // namespace interlock::sql

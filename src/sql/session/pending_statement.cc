@@ -1,5 +1,6 @@
 #include "sql/session/pending_statement.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
@@ -11,11 +12,12 @@ namespace interlock::sql {
 
 PendingStatement::PendingStatement(Session& session, MergedRound& next_round,
                                    std::shared_ptr<const Statement> statement, Row parameters,
-                                   bool is_whole_transaction)
+                                   bool is_whole_transaction, Cursor* cursor)
     : session_(session),
       next_round_(next_round),
       statement_(std::move(statement)),
-      is_whole_transaction_(is_whole_transaction) {
+      is_whole_transaction_(is_whole_transaction),
+      cursor_(cursor) {
   try {
     // Coroutine frames would leave the processor's cache during the round, and cost more to resume
     // and free than the statement costs to plan (journal/pipelined-sessions.md).
@@ -40,6 +42,13 @@ void PendingStatement::fail_with(Error error) {
 
 void PendingStatement::request_round(SiteOperations operations, Continuation continuation) {
   CHECK(!operations.empty());
+  CHECK(can_request_round_);  // Otherwise later statements may have run already.
+  const bool is_paged = std::ranges::any_of(operations, [](const SiteOperation& operation) {
+    return operation.operation.page_bytes() != 0;
+  });
+  // Nothing may join this round, because that could disable its paging.
+  if (is_paged && has_large_read_) continuation = Continuation::more_rounds;
+  can_request_round_ = is_paged || continuation == Continuation::more_rounds;
   operation_range_ = next_round_.add_operations(std::move(operations));
   continuation_ = continuation;
   state_ = State::awaiting_round;
@@ -55,7 +64,7 @@ void PendingStatement::collect_result() {
   }
 }
 
-void PendingStatement::resume_after_round(Result<OperationResults> results) {
+void PendingStatement::receive_results(Result<OperationResults> results) {
   has_run_round_ = true;
   if (!results.has_value()) {
     fail_with(std::move(results.error()));
@@ -66,12 +75,25 @@ void PendingStatement::resume_after_round(Result<OperationResults> results) {
     state_ = State::succeeded;
     return;
   }
-  const Continuation declared_continuation = continuation_;
   operation_results_ = std::move(*results);
+  for (const proto::OperationResult& result : operation_results_) {
+    has_large_read_ = has_large_read_ || !result.resume_key().empty();
+  }
+  state_ = State::has_results;
+}
+
+void PendingStatement::resume() {
   suspended_.resume();
   collect_result();
-  // Later statements may have run already.
-  CHECK(declared_continuation == Continuation::more_rounds || task_.is_done());
+}
+
+Task<> PendingStatement::request_void_task(Task<> task, TaskOrder order) {
+  requested_task_ = std::move(task);
+  task_order_ = order;
+  state_ = State::awaiting_task;
+  Suspension suspension{{}, &suspended_};
+  co_await suspension;
+  if (task_exception_) std::rethrow_exception(std::exchange(task_exception_, nullptr));
 }
 
 Task<> PendingStatement::run_requested_task() {
@@ -81,8 +103,7 @@ Task<> PendingStatement::run_requested_task() {
   } catch (const Error&) {
     task_exception_ = std::current_exception();
   }
-  suspended_.resume();
-  collect_result();
+  resume();
 }
 
 Task<OperationResults> PendingStatement::run_operations(SiteOperations operations,
@@ -106,11 +127,30 @@ ClusterVersion PendingStatement::get_cluster_version() const {
 }
 
 Task<> PendingStatement::sleep_for(Duration duration) {
-  const auto sleep = [&]() -> Task<bool> {
-    co_await session_.get_scheduler().sleep_for(duration);
-    co_return true;
-  };
-  co_await request_task(sleep());
+  return request_void_task(session_.get_scheduler().sleep_for(duration),
+                           TaskOrder::after_earlier_statements);
+}
+
+Task<> PendingStatement::send_rows(std::vector<Row> page) {
+  if (cursor_ == nullptr) {
+    Task<> request = request_void_task(session_.get_scheduler().deliver_page(std::move(page)),
+                                       TaskOrder::after_earlier_statements);
+    co_await request;
+    co_return;
+  }
+  result_.rows = std::move(page);
+  state_ = State::succeeded;
+  Suspension suspension{{}, &suspended_};
+  co_await suspension;
+}
+
+Task<> PendingStatement::run_on_worker(std::function<void()> slice) {
+  return request_void_task(session_.get_scheduler().run_on_worker(std::move(slice)),
+                           TaskOrder::before_next_round);
+}
+
+kv::QueryResources& PendingStatement::get_query_resources() {
+  return session_.get_engine().environment.get_query_resources();
 }
 
 Environment& PendingStatement::get_environment() { return session_.get_environment(); }

@@ -12,6 +12,7 @@
 
 namespace interlock::sql {
 
+class Cursor;
 class Session;
 
 // One execution of a statement. It never waits by itself: it suspends with a request, and the
@@ -21,7 +22,8 @@ class PendingStatement final : public StatementContext {
   enum class State {
     awaiting_round,  // Its operations are in the scheduler's next round.
     awaiting_task,   // It has a task for the scheduler to run.
-    succeeded,
+    has_results,     // Of its round. It continues once every earlier statement has ended.
+    succeeded,       // For a cursor, it may only have produced a page; see is_suspended().
     failed,
   };
 
@@ -31,10 +33,11 @@ class PendingStatement final : public StatementContext {
     before_next_round,         // At once, so that earlier statements still share this one's round.
   };
 
-  // Runs the statement until its first request. Operations are added to `next_round`.
+  // Runs the statement until its first request. Operations are added to `next_round`. If `cursor`
+  // is not null, it receives the result.
   PendingStatement(Session& session, MergedRound& next_round,
                    std::shared_ptr<const Statement> statement, Row parameters,
-                   bool is_whole_transaction);
+                   bool is_whole_transaction, Cursor* cursor);
 
   State get_state() const { return state_; }
   // Requires State::awaiting_round.
@@ -42,12 +45,16 @@ class PendingStatement final : public StatementContext {
   MergedRound::Range get_operation_range() const { return operation_range_; }
   TaskOrder get_task_order() const { return task_order_; }  // Requires State::awaiting_task.
   bool has_run_round() const { return has_run_round_; }
+  bool is_suspended() const { return task_ && !task_.is_done(); }  // Requires State::succeeded.
+  Cursor* get_cursor() const { return cursor_; }
   const StatementDescription& get_description() const { return statement_->get_description(); }
   StatementResult& get_result() { return result_; }   // Requires State::succeeded.
   const Error& get_error() const { return *error_; }  // Requires State::failed.
 
-  // Each runs the statement until its next request.
-  void resume_after_round(Result<OperationResults> results);
+  void receive_results(Result<OperationResults> results);
+  // Each runs the statement until its next request. resume() requires State::has_results, or
+  // is_suspended().
+  void resume();
   Task<> run_requested_task();
 
   Task<OperationResults> run_operations(SiteOperations operations,
@@ -58,6 +65,9 @@ class PendingStatement final : public StatementContext {
   Task<> sleep_for(Duration duration) override;
   Environment& get_environment() override;
   void add_notice(std::string message) override;
+  Task<> send_rows(std::vector<Row> page) override;
+  Task<> run_on_worker(std::function<void()> slice) override;
+  kv::QueryResources& get_query_resources() override;
   Task<Value> call_session_function(const SessionFunction& function, Row arguments) override;
   Task<std::vector<Row>> read_virtual_table(const VirtualTable& table) override;
   void set_transaction_catalog(std::shared_ptr<const Catalog> catalog) override;
@@ -71,12 +81,8 @@ class PendingStatement final : public StatementContext {
   template <typename T>
   Task<T> request_task(Task<T> task, TaskOrder order = TaskOrder::after_earlier_statements) {
     std::optional<T> value;
-    requested_task_ = store_result(std::move(task), value);
-    task_order_ = order;
-    state_ = State::awaiting_task;
-    Suspension suspension{{}, &suspended_};
-    co_await suspension;
-    if (task_exception_) std::rethrow_exception(std::exchange(task_exception_, nullptr));
+    Task<> request = request_void_task(store_result(std::move(task), value), order);
+    co_await request;
     co_return std::move(*value);
   }
 
@@ -91,6 +97,7 @@ class PendingStatement final : public StatementContext {
     value.emplace(co_await task);
   }
 
+  Task<> request_void_task(Task<> task, TaskOrder order);
   void request_round(SiteOperations operations, Continuation continuation);
   void collect_result();
   void fail_with(Error error);
@@ -99,7 +106,10 @@ class PendingStatement final : public StatementContext {
   MergedRound& next_round_;
   std::shared_ptr<const Statement> statement_;
   bool is_whole_transaction_;
+  Cursor* cursor_;
   bool has_run_round_ = false;
+  bool can_request_round_ = true;
+  bool has_large_read_ = false;  // One of its reads has stopped after a page.
   State state_ = State::failed;
   Continuation continuation_ = Continuation::more_rounds;
   TaskOrder task_order_ = TaskOrder::after_earlier_statements;

@@ -34,51 +34,76 @@ bool is_canceled(const Result<proto::RoundResult>& result) {
   return !result.has_value() && result.error().code == error_code::query_canceled;
 }
 
+// True if a later statement may start.
+bool is_joinable(const PendingStatement& statement) {
+  return statement.get_state() == State::succeeded ||
+         (statement.get_state() == State::awaiting_round &&
+          statement.get_continuation() != Continuation::more_rounds);
+}
+
+bool may_write(const PendingStatement& statement) {
+  return statement.get_description().effect != StatementEffect::read;
+}
+
 }  // namespace
 
+Error make_deadline_error() {
+  return {error_code::serialization_failure,
+          fmt::format("the transaction exceeded its deadline of {} ms",
+                      to_milliseconds(kv::transaction_timeout))};
+}
+
 void Scheduler::start_statement(std::shared_ptr<const Statement> statement, Row parameters,
-                                bool is_whole_transaction) {
+                                bool is_whole_transaction, Cursor* cursor) {
+  if (statements_.empty()) start_statement_timer();
+  const bool is_write = statement->get_description().effect != StatementEffect::read;
+  has_written_ = has_written_ || is_write;
+  if (next_round_.is_paged() && (is_write || may_write(*statements_.back())))
+    next_round_.disable_paging();
+  statements_.push_back(
+      std::make_unique<PendingStatement>(session_, next_round_, std::move(statement),
+                                         std::move(parameters), is_whole_transaction, cursor));
+}
+
+void Scheduler::resume_statement(std::unique_ptr<PendingStatement> statement) {
+  start_statement_timer();
+  statements_.emplace_back(std::move(statement))->resume();
+}
+
+void Scheduler::start_statement_timer() {
   const Duration timeout = session_.get_settings().get_statement_timeout();
-  if (statements_.empty() && timeout != 0s) {
-    statement_timer_ = session_.get_engine().start_timer(timeout, [this] {
-      cancel(Error(error_code::query_canceled, "canceling statement due to statement timeout"));
-    });
-  }
-  if (statement->get_description().effect != StatementEffect::read) {
-    has_written_ = true;
-  }
-  statements_.push_back(std::make_unique<PendingStatement>(
-      session_, next_round_, std::move(statement), std::move(parameters), is_whole_transaction));
+  if (timeout == 0s) return;
+  statement_timer_ = session_.get_engine().start_timer(timeout, [this] {
+    cancel(Error(error_code::query_canceled, "canceling statement due to statement timeout"));
+  });
 }
 
 bool Scheduler::can_start_statement() const {
   if (statements_.empty()) return true;
-  if (statements_.size() >= max_pending_statement_count) return false;
+  if (statements_.size() >= max_pending_statement_count || unresumed_count_ != 0) return false;
   PendingStatement& last = *statements_.back();
-  if (last.get_state() == State::succeeded) {
-    return statements_.size() == 1 || last.get_result().rows.size() < max_pending_row_count;
-  }
-  return last.get_state() == State::awaiting_round &&
-         last.get_continuation() != Continuation::more_rounds;
+  return is_joinable(*statements_.front()) && is_joinable(last) &&
+         (statements_.size() == 1 || last.get_result().rows.size() < max_pending_row_count);
 }
 
 bool Scheduler::can_commit_with_round() const {
   // After an error the client may roll back to a savepoint, so no site may have prepared.
   if (rollback_tracker_.has_savepoints()) return !has_unfinished_statement();
   // The commit of a read-only transaction only releases locks, so an error may still follow it.
-  const bool is_commit_observable = has_written_ || is_id_revealed_;
+  if (next_round_.is_paged() && !is_commit_observable()) return false;
   return std::ranges::all_of(statements_, [&](const auto& statement) {
     if (statement->get_state() != State::awaiting_round) {
       return statement->get_state() == State::succeeded;
     }
     return statement->get_continuation() == Continuation::cannot_fail ||
-           (statement->get_continuation() == Continuation::may_fail && !is_commit_observable);
+           (statement->get_continuation() == Continuation::may_fail && !is_commit_observable());
   });
 }
 
 bool Scheduler::has_unfinished_statement() const {
-  return !next_round_.is_empty() ||
-         (!statements_.empty() && statements_.back()->get_state() != State::succeeded);
+  if (statements_.empty()) return false;
+  return !next_round_.is_empty() || statements_.front()->get_state() != State::succeeded ||
+         statements_.back()->get_state() != State::succeeded;
 }
 
 Task<> Scheduler::run_dependencies() {
@@ -93,26 +118,44 @@ Task<> Scheduler::finish_statements() {
 Task<> Scheduler::commit(bool withholds_last_result) {
   while (!can_commit_with_round()) co_await serve_request(withholds_last_result);
   if (next_round_.is_empty()) deliver_results(withholds_last_result);
-  if (has_sent_round_ || !next_round_.is_empty()) co_await run_merged_round(true);
+  if (has_sent_round_ && next_round_.is_empty() && withholds_last_result &&
+      !is_commit_observable()) {
+    // Every result has been validated, so this round only releases locks, and cannot change them.
+    proto::Round round;
+    round.set_commit(true);
+    transaction_->run_round(std::move(round), [](const Result<proto::RoundResult>&) {});
+  } else if (has_sent_round_ || !next_round_.is_empty()) {
+    next_round_.disable_paging();
+    co_await run_merged_round(true);
+  }
   deliver_results(false);
+  if (!statements_.empty()) co_await finish_statements();
   abort();
 }
 
 Task<> Scheduler::serve_request(bool withholds_last_result) {
   PendingStatement& last = *statements_.back();
-  const bool has_task = last.get_state() == State::awaiting_task;
-  if (has_task && last.get_task_order() == PendingStatement::TaskOrder::before_next_round) {
+  if (last.get_state() == State::awaiting_task &&
+      last.get_task_order() == PendingStatement::TaskOrder::before_next_round) {
     co_await last.run_requested_task();
   } else if (!next_round_.is_empty()) {
     co_await run_merged_round(false);
-  } else if (has_task) {
+  } else {
     deliver_results(withholds_last_result);
-    co_await last.run_requested_task();
+    if (!statements_.empty() && statements_.front()->get_state() == State::awaiting_task) {
+      co_await statements_.front()->run_requested_task();
+    }
   }
   deliver_results(withholds_last_result);
 }
 
 Task<> Scheduler::run_merged_round(bool should_commit) {
+  if (has_attempt_ended_) {
+    // A later statement's error has ended the attempt before an earlier one read its next page.
+    for (const std::unique_ptr<PendingStatement>& statement : statements_) {
+      if (statement->get_state() == State::failed) report_failure(statement->get_error());
+    }
+  }
   MergedRound merged = std::exchange(next_round_, {});
   const bool has_operations = !merged.is_empty();
   proto::Round round = merged.take_round();
@@ -121,19 +164,20 @@ Task<> Scheduler::run_merged_round(bool should_commit) {
   Result<proto::RoundResult> result = co_await run_attempt_round(std::move(round));
   if (!result.has_value() && !has_operations) report_failure(result.error());
 
+  const Error* first_error = result.has_value() ? nullptr : &result.error();
   for (const std::unique_ptr<PendingStatement>& statement : statements_) {
     if (statement->get_state() != State::awaiting_round) continue;
-    if (result.has_value()) {
-      statement->resume_after_round(merged.take_results(statement->get_operation_range(), *result));
-    } else {
-      statement->resume_after_round(result.error());
-    }
-    if (statement->get_state() != State::failed) continue;
-    // The earlier results are withheld too, so that the whole attempt can run again.
-    if (can_restart_ && statement->get_error().code == error_code::stale_catalog) {
-      report_failure(statement->get_error());
-    }
-    break;
+    statement->receive_results(
+        first_error != nullptr ? *first_error
+                               : merged.take_results(statement->get_operation_range(), *result));
+    if (statement->get_state() == State::has_results) ++unresumed_count_;
+    if (statement->get_state() == State::failed) first_error = &statement->get_error();
+  }
+  has_committed_ = should_commit && first_error == nullptr && is_commit_observable();
+  if (has_committed_) cancel_reason_.reset();
+  // The earlier results are withheld too, so that the whole attempt can run again.
+  if (can_restart_ && first_error != nullptr && first_error->code == error_code::stale_catalog) {
+    report_failure(*first_error);
   }
 }
 
@@ -148,10 +192,7 @@ Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round
   if (cancel_reason_) co_return *cancel_reason_;
   rollback_tracker_.annotate_round(
       round,
-      std::ranges::any_of(statements_,
-                          [](const auto& statement) {
-                            return statement->get_description().effect != StatementEffect::read;
-                          }),
+      std::ranges::any_of(statements_, [](const auto& statement) { return may_write(*statement); }),
       session_.get_engine().transactions.get_cluster_version());
   const bool survives_errors = round.has_savepoint();
   has_sent_round_ = true;
@@ -170,17 +211,35 @@ Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round
 kv::Transaction& Scheduler::get_attempt() {
   if (!transaction_) {
     transaction_ = session_.get_engine().transactions.begin_transaction(retry_count_);
+    deadline_ = session_.get_engine().environment.get_time() + kv::transaction_timeout;
   }
   return *transaction_;
+}
+
+TimePoint Scheduler::get_deadline() {
+  get_attempt();
+  return deadline_;
 }
 
 void Scheduler::deliver_results(bool withholds_last_result) {
   while (!statements_.empty()) {
     PendingStatement& first = *statements_.front();
+    if (first.get_state() == State::has_results) {
+      --unresumed_count_;
+      first.resume();
+    }
     if (first.get_state() == State::failed) report_failure(first.get_error());
     if (first.get_state() != State::succeeded) return;
     if (withholds_last_result && statements_.size() == 1) return;
     if (first.has_run_round()) can_restart_ = false;
+    if (Cursor* cursor = first.get_cursor()) {
+      std::vector<Row> rows = std::move(first.get_result().rows);
+      const bool is_suspended = first.is_suspended();
+      std::unique_ptr<PendingStatement> statement = std::move(statements_.front());
+      statements_.pop_front();
+      cursor->add_page(std::move(rows), is_suspended ? std::move(statement) : nullptr);
+      continue;
+    }
     session_.get_client().deliver_result(first.get_description(), std::move(first.get_result()));
     statements_.pop_front();
   }
@@ -199,6 +258,7 @@ bool Scheduler::is_failure_local() const {
 
 void Scheduler::discard_statements() {
   statements_.clear();
+  unresumed_count_ = 0;
   has_thrown_ = false;
   if (!next_round_.is_empty()) next_round_ = {};
   statement_timer_ = {};
@@ -213,6 +273,7 @@ void Scheduler::abort() {
   can_restart_ = true;
   is_id_revealed_ = false;
   has_attempt_ended_ = false;
+  has_committed_ = false;
   rollback_tracker_.reset_sites();
 }
 
@@ -224,7 +285,10 @@ void Scheduler::restart() {
   discard_statements();
   const std::unique_ptr<kv::Transaction> earlier = std::move(transaction_);
   abort();
-  if (earlier) get_attempt().inherit_deadline(*earlier);
+  if (!earlier) return;
+  const TimePoint deadline = deadline_;
+  get_attempt().inherit_deadline(*earlier);
+  deadline_ = deadline;
 }
 
 void Scheduler::record_ending(bool is_retryable_abort) {
@@ -259,7 +323,7 @@ void Scheduler::roll_back_to_savepoint(std::uint64_t savepoint) {
 }
 
 void Scheduler::cancel(Error reason) {
-  if (statements_.empty() || cancel_reason_) return;
+  if (statements_.empty() || cancel_reason_ || has_committed_) return;
   cancel_reason_ = std::move(reason);
   if (const auto interrupt = std::exchange(interrupt_wait_, nullptr)) interrupt();
 }
@@ -317,11 +381,43 @@ Task<AutonomousResults> Scheduler::run_autonomous_transactions(std::vector<SiteO
 }
 
 Task<> Scheduler::sleep_for(Duration duration) {
+  const Future<bool> woken;
+  const auto timer = session_.get_engine().start_timer(
+      duration, [resolve = woken.get_resolver()] { resolve(true); });
+  co_await wait_for_event(woken);
+}
+
+// Its caller is the first pending statement.
+Task<> Scheduler::deliver_page(std::vector<Row> page) {
+  if (statements_.front()->has_run_round()) can_restart_ = false;
+  SessionClient& client = session_.get_client();
+  client.deliver_page(statements_.front()->get_description(), std::move(page));
+  const Future<bool> drained;
+  client.notify_when_drained([resolve = drained.get_resolver()] { resolve(true); });
+  co_await wait_until_deadline(drained);
+}
+
+Task<> Scheduler::run_on_worker(std::function<void()> slice) {
+  const Future<bool> finished;
   if (!cancel_reason_) {
-    Future<bool> woken;
-    interrupt_wait_ = [resolve = woken.get_resolver()] { resolve(true); };
-    const auto timer = session_.get_engine().start_timer(duration, interrupt_wait_);
-    co_await woken;
+    session_.get_engine().environment.run_on_worker(
+        std::move(slice), [resolve = finished.get_resolver()] { resolve(true); });
+  }
+  co_await wait_until_deadline(finished);
+}
+
+Task<> Scheduler::wait_until_deadline(const Future<bool>& event) {
+  Engine& engine = session_.get_engine();
+  const auto expire = [this] { cancel(make_deadline_error()); };
+  if (engine.environment.get_time() >= get_deadline()) expire();
+  const auto timer = engine.timers.start_timer(get_deadline(), expire);
+  co_await wait_for_event(event);
+}
+
+Task<> Scheduler::wait_for_event(const Future<bool>& event) {
+  if (!cancel_reason_) {
+    interrupt_wait_ = [resolve = event.get_resolver()] { resolve(true); };
+    co_await event;
     interrupt_wait_ = nullptr;
   }
   if (cancel_reason_) throw *cancel_reason_;

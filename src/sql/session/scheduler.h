@@ -19,10 +19,14 @@ namespace interlock::sql {
 
 class Session;
 
+Error make_deadline_error();
+
 // Runs a session's statements in as few rounds as possible.
 //
 // A statement that has issued its last operations stays pending while later ones start, so that
-// all their operations, and the commit, form one round. Results are delivered in statement order.
+// all their operations, and the commit, form one round. Afterwards the statements continue one at a
+// time, so results are delivered in statement order. A read that stopped after a page takes further
+// rounds then, which is why no write may share a round with a paged read.
 // The tasks throw the first error in that order, after delivering the results before it; the caller
 // must then call discard_statements(), suspend_attempt() or abort(). Only one task may run at a
 // time.
@@ -33,9 +37,14 @@ class Scheduler {
   // Begins an attempt and its deadline. Otherwise the first round does.
   void start_deadline() { get_attempt(); }
 
-  // Requires can_start_statement().
+  // Begins an attempt too.
+  TimePoint get_deadline();
+
+  // Requires can_start_statement(). If `cursor` is not null, it receives the result.
   void start_statement(std::shared_ptr<const Statement> statement, Row parameters,
-                       bool is_whole_transaction);
+                       bool is_whole_transaction, Cursor* cursor = nullptr);
+  // Continues a cursor's suspended statement. Requires that none is pending.
+  void resume_statement(std::unique_ptr<PendingStatement> statement);
   bool can_start_statement() const;
   bool has_pending_statements() const { return !statements_.empty(); }
 
@@ -80,9 +89,15 @@ class Scheduler {
   Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations> rounds,
                                                       std::uint32_t retry_count);
   Task<> sleep_for(Duration duration);
+  Task<> deliver_page(std::vector<Row> page);
+  Task<> run_on_worker(std::function<void()> slice);
 
  private:
+  void start_statement_timer();
+  bool is_commit_observable() const { return has_written_ || is_id_revealed_; }
   bool can_commit_with_round() const;
+  Task<> wait_until_deadline(const Future<bool>& event);
+  Task<> wait_for_event(const Future<bool>& event);
   bool has_unfinished_statement() const;
   Task<> serve_request(bool withholds_last_result);
   Task<> run_merged_round(bool should_commit);
@@ -95,12 +110,14 @@ class Scheduler {
 
   Session& session_;
   std::unique_ptr<kv::Transaction> transaction_;
+  TimePoint deadline_;  // Of transaction_.
   std::uint32_t retry_count_ = 0;
   bool has_written_ = false;  // In this attempt.
   bool has_sent_round_ = false;
   bool can_restart_ = true;
   bool is_id_revealed_ = false;
   bool has_thrown_ = false;
+  bool has_committed_ = false;      // Observably, so its statements must not be interrupted.
   bool has_attempt_ended_ = false;  // A round has reported that the sites released its locks.
   // Why the transaction cannot continue: it lost an attempt whose results the client has received.
   std::optional<Error> lost_attempt_error_;
@@ -108,7 +125,7 @@ class Scheduler {
   RollbackTracker rollback_tracker_;
 
   MergedRound next_round_;
-  // Only the last can have Continuation::more_rounds or State::awaiting_task.
+  std::size_t unresumed_count_ = 0;  // The statements in State::has_results.
   std::deque<std::unique_ptr<PendingStatement>> statements_;
 
   std::optional<Error> cancel_reason_;

@@ -91,16 +91,41 @@ Task<> Session::execute_statement(CachedStatement& statement, Row parameters, bo
   }
 }
 
-Task<> Session::execute_plan(std::shared_ptr<const Statement> plan, Row parameters) {
+Task<> Session::execute_plan(std::shared_ptr<const Statement> plan, Row parameters,
+                             Cursor* cursor) {
   begin_statement();
   settings_.forbid_read_write_mode();
   check_writable(plan->get_description());
-  scheduler_.start_statement(std::move(plan), std::move(parameters), false);
+  if (transaction_.has_cursors() && plan->get_description().effect != StatementEffect::read) {
+    co_await complete_cursors(false);
+  }
+  scheduler_.start_statement(std::move(plan), std::move(parameters), false, cursor);
   if (!scheduler_.can_start_statement()) co_await scheduler_.run_dependencies();
+}
+
+Task<std::shared_ptr<Cursor>> Session::open_cursor(std::shared_ptr<const Statement> plan,
+                                                   Row parameters, CursorOptions options) {
+  const bool is_write = plan->get_description().effect != StatementEffect::read;
+  const auto cursor = std::make_shared<Cursor>(*this, options);
+  opening_cursor_ = cursor;
+  Task<> execution = execute_plan(std::move(plan), std::move(parameters), cursor.get());
+  co_await execution;
+  co_await flush_results();
+  if (is_write) co_await cursor->run_to_end();
+  transaction_.add_cursor(cursor);
+  co_return std::exchange(opening_cursor_, nullptr);
+}
+
+Task<> Session::complete_cursors(bool only_holdable) {
+  while (const std::shared_ptr<Cursor> cursor = transaction_.find_suspended_cursor(only_holdable)) {
+    co_await flush_results();
+    co_await cursor->run_to_end();
+  }
 }
 
 Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_batch) {
   co_await scheduler_.finish_statements();
+  co_await complete_cursors(false);
   co_await refresh_catalog(InDoubtChange::fail);
   std::shared_ptr<const Statement> plan;
   if (is_user_statement(*parsed.node)) {

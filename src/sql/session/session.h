@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -25,6 +26,10 @@ class SessionClient {
 
   // Called once for each statement that succeeds, in the order of execution.
   virtual void deliver_result(const StatementDescription& description, StatementResult result) = 0;
+  // Takes leading rows of the next result.
+  virtual void deliver_page(const StatementDescription& description, std::vector<Row> rows) = 0;
+  // Runs `callback` once the client can take more rows, possibly inside this call.
+  virtual void notify_when_drained(std::function<void()> callback) = 0;
   virtual void send_notice(NoticeLevel level, const Error& notice) = 0;
   // An empty `name` means all. These throw Error for an unknown name.
   virtual void deallocate_statement(std::string_view name) = 0;
@@ -47,16 +52,22 @@ class Session {
 
   // Begins an implicit transaction, unless one is open. Executing a statement does so too.
   void begin_transaction();
+  // For a statement that the client executes itself.
+  void begin_statement();
   // Throws Error (25P02) if the transaction has failed and `statement` does not end it.
   void check_not_failed(const CachedStatement& statement) const;
   // Throws Error, including 25P02 in a failed transaction.
   const std::shared_ptr<const Statement>& get_plan(CachedStatement& statement);
 
-  // Executes any statement but an empty one or COPY. `ends_batch` is true if finish_batch() is the
-  // next call. `statement` outlives the task.
+  // Executes any statement but an empty one, COPY or a client command. `ends_batch` is true if
+  // finish_batch() is the next call. `statement` outlives the task.
   Task<> execute_statement(CachedStatement& statement, Row parameters, bool ends_batch);
   // Executes a plan that the client prepared against get_catalog().
-  Task<> execute_plan(std::shared_ptr<const Statement> plan, Row parameters);
+  Task<> execute_plan(std::shared_ptr<const Statement> plan, Row parameters,
+                      Cursor* cursor = nullptr);
+  // As execute_plan() and flush_results(), but the result goes to the returned cursor.
+  Task<std::shared_ptr<Cursor>> open_cursor(std::shared_ptr<const Statement> plan, Row parameters,
+                                            CursorOptions options);
   // Delivers every pending result.
   Task<> flush_results() { return scheduler_.finish_statements(); }
   // As flush_results(), and commits unless a transaction block is open.
@@ -103,7 +114,7 @@ class Session {
   std::uint32_t get_process_id() const { return process_id_; }
 
  private:
-  void begin_statement();
+  Task<> complete_cursors(bool only_holdable);
   Task<> execute_schema_change(const ParsedStatement& parsed, bool ends_batch);
   Task<bool> reload_after_failure(Error& error);
   void end_batch();
@@ -126,6 +137,8 @@ class Session {
   // The oldest catalog with which this batch has planned a statement.
   std::shared_ptr<const Catalog> batch_catalog_;
   int repeat_count_ = 0;  // Of this batch.
+  // After an error its statement may be pending, although open_cursor() has ended.
+  std::shared_ptr<Cursor> opening_cursor_;
   TransactionState transaction_;
   Scheduler scheduler_;  // Last, because its statements refer to the other members.
 };

@@ -39,6 +39,11 @@ StatementKind classify_statement(const PgQuery__Node* node) {
       return StatementKind::transaction_control;
     case PG_QUERY__NODE__NODE_COPY_STMT:
       return StatementKind::copy;
+    case PG_QUERY__NODE__NODE_PREPARE_STMT:
+    case PG_QUERY__NODE__NODE_EXECUTE_STMT:
+    case PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT:
+    case PG_QUERY__NODE__NODE_FETCH_STMT:
+      return StatementKind::client_command;
     default:
       return is_session_command(*node) ? StatementKind::session_command
                                        : StatementKind::schema_change;
@@ -46,6 +51,10 @@ StatementKind classify_statement(const PgQuery__Node* node) {
 }
 
 }  // namespace
+
+std::shared_ptr<const Statement> make_description_only(StatementDescription description) {
+  return std::make_shared<DescriptionOnly>(std::move(description));
+}
 
 CachedStatement::CachedStatement(ParsedStatement parsed, std::span<const Type> declared_types)
     : parsed_(std::move(parsed)),
@@ -63,7 +72,7 @@ bool CachedStatement::is_transaction_exit() const {
 const std::shared_ptr<const Statement>& CachedStatement::get_plan(
     const std::shared_ptr<const Catalog>& catalog) {
   if (kind_ == StatementKind::planned) {
-    if (plan_catalog_ != catalog) {
+    if (plan_catalog_.owner_before(catalog) || catalog.owner_before(plan_catalog_)) {
       plan_ = prepare_query(parsed_, catalog, declared_types_);
       plan_catalog_ = catalog;
     }
@@ -71,9 +80,18 @@ const std::shared_ptr<const Statement>& CachedStatement::get_plan(
     StatementDescription description;
     if (kind_ == StatementKind::session_command) description = describe_command(*parsed_.node);
     description.parameter_types = declared_types_;
-    plan_ = std::make_shared<DescriptionOnly>(std::move(description));
+    plan_ = make_description_only(std::move(description));
   }
   return plan_;
+}
+
+const std::shared_ptr<CachedStatement>& CachedStatement::get_cursor_query() {
+  if (!cursor_query_) {
+    ParsedStatement query = parsed_;
+    query.node = parsed_.node->declare_cursor_stmt->query;
+    cursor_query_ = std::make_shared<CachedStatement>(std::move(query), declared_types_);
+  }
+  return cursor_query_;
 }
 
 std::shared_ptr<CachedStatement> StatementCache::get_statement(

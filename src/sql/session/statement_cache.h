@@ -21,7 +21,11 @@ enum class StatementKind {
   transaction_control,
   session_command,  // SET, SHOW, DISCARD and the like.
   copy,
+  client_command,  // PREPARE, EXECUTE, DECLARE, FETCH and MOVE, which use the client's objects.
 };
+
+// Returns a plan that cannot be executed.
+std::shared_ptr<const Statement> make_description_only(StatementDescription description);
 
 // A parsed statement with its latest plan, shared by the sessions of one gateway thread.
 class CachedStatement {
@@ -37,13 +41,16 @@ class CachedStatement {
   // Only the plan of StatementKind::planned can be executed; the others are only descriptions.
   // Throws Error.
   const std::shared_ptr<const Statement>& get_plan(const std::shared_ptr<const Catalog>& catalog);
+  // Requires DECLARE.
+  const std::shared_ptr<CachedStatement>& get_cursor_query();
 
  private:
   ParsedStatement parsed_;
   std::vector<Type> declared_types_;
   StatementKind kind_ = StatementKind::empty;
   std::shared_ptr<const Statement> plan_;
-  std::shared_ptr<const Catalog> plan_catalog_;
+  std::weak_ptr<const Catalog> plan_catalog_;  // Weak, or every old catalog would stay in memory.
+  std::shared_ptr<CachedStatement> cursor_query_;
 };
 
 // Statements by text and declared parameter types. Not thread-safe.

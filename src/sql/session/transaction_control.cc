@@ -83,6 +83,7 @@ Task<> Session::execute_transaction_control(const PgQuery__TransactionStmt& stat
 Task<> Session::commit_transaction(bool is_implicit) {
   const bool has_rounds = scheduler_.has_sent_round() || scheduler_.has_pending_statements();
   try {
+    if (transaction_.has_cursors()) co_await complete_cursors(true);
     co_await scheduler_.commit(is_implicit);
   } catch (const Error&) {
     // The error of an earlier statement leaves the block open, because COMMIT is then skipped.

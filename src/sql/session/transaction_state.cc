@@ -57,6 +57,7 @@ void TransactionState::restart_attempt() {
 void TransactionState::end_transaction(bool is_committed) {
   settings_.end_transaction(is_committed);
   scheduler_.release_savepoints();
+  close_cursors(0, is_committed);
   status_ = TransactionStatus::idle;
   is_open_ = false;
   statement_count_ = 0;
@@ -81,7 +82,7 @@ void TransactionState::add_savepoint(std::string_view name) {
                 "a transaction can have at most {} savepoints with different settings",
                 max_settings_snapshot_count);
   }
-  savepoints_.push_back({std::string(name), scheduler_.add_savepoint(),
+  savepoints_.push_back({std::string(name), scheduler_.add_savepoint(), statement_count_,
                          settings_.get_transaction_modes(), std::move(settings), snapshot_count,
                          catalog_});
   settings_.forbid_read_write_mode();
@@ -109,11 +110,34 @@ void TransactionState::release_savepoint(std::string_view name) {
 void TransactionState::roll_back_to_savepoint(std::string_view name) {
   const auto savepoint = find_savepoint(name);
   scheduler_.roll_back_to_savepoint(savepoint->number);
+  close_cursors(savepoint->statement_count, false);
   savepoints_.erase(std::next(savepoint), savepoints_.end());
   if (!scheduler_.has_sent_round()) savepoint->catalog.reset();
   catalog_ = savepoint->catalog;
   settings_.restore_snapshot(savepoint->settings);
   open_block();
+}
+
+void TransactionState::add_cursor(const std::shared_ptr<Cursor>& cursor) {
+  std::erase_if(cursors_, [](const OpenCursor& open) { return open.cursor.expired(); });
+  cursors_.push_back({cursor, statement_count_});
+}
+
+std::shared_ptr<Cursor> TransactionState::find_suspended_cursor(bool must_be_holdable) {
+  for (const OpenCursor& open : cursors_) {
+    std::shared_ptr<Cursor> cursor = open.cursor.lock();
+    if (cursor && cursor->is_suspended() && (cursor->is_holdable() || !must_be_holdable))
+      return cursor;
+  }
+  return nullptr;
+}
+
+void TransactionState::close_cursors(std::uint64_t kept_statement_count, bool is_committed) {
+  for (; !cursors_.empty() && cursors_.back().statement_number > kept_statement_count;
+       cursors_.pop_back()) {
+    const std::shared_ptr<Cursor> cursor = cursors_.back().cursor.lock();
+    if (cursor && !(is_committed && cursor->is_holdable())) cursor->close();
+  }
 }
 
 // ROLLBACK TO leaves the catalog locked, and a reload would then wait for this transaction.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "sql/catalog/catalog.h"
+#include "sql/session/cursor.h"
 #include "sql/session/scheduler.h"
 #include "sql/session/settings.h"
 
@@ -63,6 +64,13 @@ class TransactionState {
   void release_savepoint(std::string_view name);
   void roll_back_to_savepoint(std::string_view name);
 
+  // `cursor` is closed by a rollback of the running statement, and by a commit unless it is
+  // holdable.
+  void add_cursor(const std::shared_ptr<Cursor>& cursor);
+  bool has_cursors() const { return !cursors_.empty(); }
+  // Returns null if there is none.
+  std::shared_ptr<Cursor> find_suspended_cursor(bool must_be_holdable);
+
   // Returns null unless the transaction has begun to change the schema. It then holds the lock on
   // the catalog, so its own copy is current.
   const std::shared_ptr<const Catalog>& get_catalog() const { return catalog_; }
@@ -74,12 +82,19 @@ class TransactionState {
   struct Savepoint {
     std::string name;
     std::uint64_t number = 0;  // See RollbackTracker.
+    std::uint64_t statement_count = 0;
     TransactionModes modes;
     std::shared_ptr<const Settings::Snapshot> settings;
     std::size_t settings_snapshot_count = 0;  // Distinct ones, through this savepoint.
     std::shared_ptr<const Catalog> catalog;
   };
 
+  struct OpenCursor {
+    std::weak_ptr<Cursor> cursor;
+    std::uint64_t statement_number = 0;
+  };
+
+  void close_cursors(std::uint64_t kept_statement_count, bool is_committed);
   std::vector<Savepoint>::iterator find_savepoint(std::string_view name);
   void end_transaction(bool is_committed);
 
@@ -90,6 +105,7 @@ class TransactionState {
   std::uint64_t number_ = 0;
   std::uint64_t statement_count_ = 0;
   std::vector<Savepoint> savepoints_;
+  std::vector<OpenCursor> cursors_;
   std::shared_ptr<const Catalog> catalog_;
 };
 

@@ -1,0 +1,117 @@
+#include "sql/session/cursor.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "sql/plan/gateway_budget.h"
+#include "sql/session/session.h"
+
+namespace interlock::sql {
+namespace {
+
+// Bounds what one read copies, and what the client's stream then buffers.
+constexpr std::size_t max_read_bytes = std::size_t{256} << 10;
+
+}  // namespace
+
+Cursor::Cursor(Session& session, CursorOptions options)
+    : session_(session),
+      options_(options),
+      memory_(session.get_engine().environment.get_query_resources().get_memory()) {}
+
+void Cursor::add_page(std::vector<Row> rows, std::unique_ptr<PendingStatement> rest) {
+  add_rows(std::move(rows), rows_.empty());
+  statement_ = std::move(rest);
+  is_complete_ = statement_ == nullptr;
+  deadline_timer_ = {};
+  if (is_complete_) return;
+  // An idle client must not keep a sort's memory after its transaction has been aborted.
+  deadline_timer_ =
+      session_.get_engine().timers.start_timer(session_.get_scheduler().get_deadline(), [this] {
+        is_expired_ = true;
+        statement_.reset();
+      });
+}
+
+void Cursor::add_rows(std::vector<Row> rows, bool must_succeed) {
+  std::size_t byte_count = memory_.get_size();
+  for (const Row& row : rows) byte_count += estimate_row_bytes(row);
+  if (must_succeed) {
+    memory_.resize(byte_count);
+  } else if (!memory_.try_resize(byte_count)) {
+    Error error(
+        error_code::out_of_memory,
+        fmt::format("the node has no memory for the {} MiB of a cursor's rows", byte_count >> 20));
+    error.hint =
+        "A cursor holds its rows if it is SCROLL or WITH HOLD, or once its transaction writes.";
+    throw error;
+  }
+  rows_.insert(rows_.end(), std::move_iterator(rows.begin()), std::move_iterator(rows.end()));
+}
+
+Task<> Cursor::fetch_page() {
+  if (is_expired_) throw make_deadline_error();
+  if (!statement_) {
+    throw Error(error_code::object_not_in_prerequisite_state,
+                "a cursor that has failed cannot be run");
+  }
+  deadline_timer_ = {};
+  session_.get_scheduler().resume_statement(std::move(statement_));
+  return session_.flush_results();
+}
+
+Task<> Cursor::run_to_end() {
+  while (!is_complete_) co_await fetch_page();
+}
+
+Task<std::vector<Row>> Cursor::read_forward(std::uint64_t max_count) {
+  while (position_ >= get_known_row_count() && !is_complete_) co_await fetch_page();
+  co_return read_buffered_rows(max_count);
+}
+
+std::vector<Row> Cursor::read_buffered_rows(std::uint64_t max_count) {
+  std::vector<Row> rows;
+  std::size_t byte_count = 0;
+  while (position_ < get_known_row_count() && rows.size() < max_count &&
+         byte_count < max_read_bytes) {
+    if (options_.is_scrollable) {
+      rows.push_back(rows_[position_]);
+    } else {
+      rows.push_back(std::move(rows_.front()));
+      rows_.pop_front();
+      ++dropped_row_count_;
+    }
+    ++position_;
+    byte_count += estimate_row_bytes(rows.back());
+  }
+  if (!options_.is_scrollable) memory_.resize(memory_.get_size() - byte_count);
+  if (rows.empty() && is_complete_) position_ = get_known_row_count() + 1;
+  return rows;
+}
+
+std::vector<Row> Cursor::read_backward(std::uint64_t max_count) {
+  if (!options_.is_scrollable) {
+    Error error(error_code::object_not_in_prerequisite_state, "cursor can only scan forward");
+    error.hint = "Declare it with SCROLL option to enable backward scan.";
+    throw error;
+  }
+  std::vector<Row> rows;
+  for (std::size_t byte_count = 0;
+       position_ > 1 && rows.size() < max_count && byte_count < max_read_bytes;) {
+    --position_;
+    byte_count += estimate_row_bytes(rows.emplace_back(rows_[position_ - 1]));
+  }
+  if (rows.empty()) position_ = 0;
+  return rows;
+}
+
+void Cursor::close() {
+  is_closed_ = true;
+  deadline_timer_ = {};
+  statement_.reset();
+  rows_.clear();
+  memory_.resize(0);
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/memory_budget.h"
+#include "base/task.h"
+#include "sql/session/pending_statement.h"
+#include "sql/session/timer_queue.h"
+
+namespace interlock::sql {
+
+class Session;
+
+struct CursorOptions {
+  bool is_scrollable = false;  // It keeps the rows that it has passed, and so can move backward.
+  bool is_holdable = false;    // It outlives its transaction's commit.
+};
+
+// A result that the client reads at its own pace, between other statements. Its statement stays
+// suspended after each page, so a cursor usually holds one page. It reads the rest at once before
+// its transaction writes, which it must not see, and before a commit that it outlives.
+//
+// The tasks require that no statement is pending. They throw Error, after which the cursor cannot
+// be read.
+class Cursor {
+ public:
+  Cursor(Session& session, CursorOptions options);
+
+  // Takes rows of the result. `rest` is the suspended statement, or null after the last rows.
+  void add_page(std::vector<Row> rows, std::unique_ptr<PendingStatement> rest);
+  // Takes rows of a statement that runs to its end by itself. Throws Error (53200) if the node
+  // lacks the memory, unless `must_succeed`.
+  void add_rows(std::vector<Row> rows, bool must_succeed);
+  void mark_complete() { is_complete_ = true; }
+
+  bool is_suspended() const { return statement_ != nullptr; }
+  Task<> run_to_end();
+
+  // Return up to `max_count` rows, which is not 0, after or before the position, and move to the
+  // last of them. If there is none, they move past that end of the result.
+  Task<std::vector<Row>> read_forward(std::uint64_t max_count);
+  std::vector<Row> read_backward(std::uint64_t max_count);
+  // As read_forward(), but only among the rows that it holds.
+  std::vector<Row> read_buffered_rows(std::uint64_t max_count);
+  // The number of the current row, from 1. It is 0 before the first, and 1 more after the last.
+  std::uint64_t get_position() const { return position_; }
+  bool is_on_row() const { return position_ > 0 && position_ <= get_known_row_count(); }
+
+  bool is_holdable() const { return options_.is_holdable; }
+  bool is_closed() const { return is_closed_; }
+  void close();
+
+ private:
+  std::uint64_t get_known_row_count() const { return dropped_row_count_ + rows_.size(); }
+  Task<> fetch_page();
+
+  Session& session_;
+  CursorOptions options_;
+  std::deque<Row> rows_;
+  std::uint64_t dropped_row_count_ = 0;  // Those before rows_.
+  std::uint64_t position_ = 0;
+  MemoryReservation memory_;
+  std::unique_ptr<PendingStatement> statement_;
+  TimerQueue::Timer deadline_timer_;
+  bool is_complete_ = false;
+  bool is_expired_ = false;
+  bool is_closed_ = false;
+};
+
+}  // namespace interlock::sql
