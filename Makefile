@@ -8,7 +8,7 @@ CXX_FILES = $(shell find src tests -name '*.cc' -o -name '*.h')
 PYTHON_COMMANDS := $(shell grep -rlx '.!/usr/bin/python3' tools --exclude='*.py')
 PYTHON_TOOLS = $(shell find tools -name '*.py') $(PYTHON_COMMANDS)
 
-.PHONY: build demo test lint package configure
+.PHONY: build demo test planted-defects sanitize lint package configure
 .NOTPARALLEL:
 
 build: configure
@@ -21,6 +21,13 @@ test: packages-test configure
 	cmake --build build --parallel $(JOBS)
 	ctest --test-dir build --parallel $(JOBS) --output-on-failure
 	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS)
+
+planted-defects: packages-test configure
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) tests/simulation/check_planted_defects --jobs $(JOBS)
+
+sanitize: packages-lint packages-test
+	tests/sanitizers/run address $(JOBS)
+	tests/sanitizers/run thread $(JOBS)
 
 lint: packages-lint configure
 	clang-format-19 --dry-run --Werror $(CXX_FILES)

@@ -7,6 +7,9 @@ import uuid
 
 import psycopg
 
+# Without keepalives, a client of a server that has lost power waits for hours.
+CONNECTION_OPTIONS = ("connect_timeout=3 keepalives_idle=2 keepalives_interval=1 "
+                      "keepalives_count=3 tcp_user_timeout=5000")
 RECONNECT_DELAY_SECONDS = 0.2
 RETRY_TIMEOUT_SECONDS = 60
 REFUSALS = {"slot_available": "the slot is sold out", "credit_available": "not enough credit"}
@@ -73,12 +76,12 @@ def cancel_booking(connection, options):
 def run_with_retries(command, options):
     """Every command is idempotent, so an unknown outcome is retried like an abort."""
     deadline = time.monotonic() + RETRY_TIMEOUT_SECONDS
-    connection = psycopg.connect(autocommit=True)
+    connection = psycopg.connect(CONNECTION_OPTIONS, autocommit=True)
     while True:
         try:
             if connection.closed:
                 time.sleep(RECONNECT_DELAY_SECONDS)
-                connection = psycopg.connect(autocommit=True)
+                connection = psycopg.connect(CONNECTION_OPTIONS, autocommit=True)
             connection.rollback()
             return command(connection, options)
         except psycopg.OperationalError as error:

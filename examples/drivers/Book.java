@@ -16,8 +16,10 @@ public class Book {
 
   public static void main(String[] arguments) throws SQLException {
     Map<String, String> variables = System.getenv();
-    String url = String.format("jdbc:postgresql://%s:%s/%s", variables.get("PGHOST"),
-        variables.get("PGPORT"), variables.get("PGDATABASE"));
+    // Without these options, a client of a server that has lost power waits for hours.
+    String url = String.format(
+        "jdbc:postgresql://%s:%s/%s?connectTimeout=3&tcpKeepAlive=true&socketTimeout=35",
+        variables.get("PGHOST"), variables.get("PGPORT"), variables.get("PGDATABASE"));
     try (Connection connection =
         DriverManager.getConnection(url, variables.get("PGUSER"), variables.get("PGPASSWORD"))) {
       connection.setAutoCommit(false);

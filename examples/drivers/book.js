@@ -3,7 +3,13 @@ const { randomUUID } = require('crypto');
 const { Client } = require('pg');
 
 async function bookSlot() {
-  const client = new Client();
+  // Without keepalives, a client of a server that has lost power waits for hours.
+  const client = new Client({
+    connectionTimeoutMillis: 3000,
+    keepAlive: true,
+    keepAliveInitialDelayMillis: 2000,
+    query_timeout: 35000,
+  });
   await client.connect();
   const requestId = randomUUID();
   for (;;) {

@@ -6,7 +6,8 @@ import asyncpg
 
 
 async def book_slot():
-    connection = await asyncpg.connect()
+    # asyncpg has no keepalive settings, so a timeout detects a server that has lost power.
+    connection = await asyncpg.connect(timeout=3, command_timeout=35)
     request_id = uuid.uuid4()
     while True:
         try:

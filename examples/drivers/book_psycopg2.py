@@ -3,6 +3,9 @@ import uuid
 
 import psycopg2
 
+# Without keepalives, a client of a server that has lost power waits for hours.
+CONNECTION_OPTIONS = ("connect_timeout=3 keepalives_idle=2 keepalives_interval=1 "
+                      "keepalives_count=3 tcp_user_timeout=5000")
 BOOKING = """
     INSERT INTO bookings
       VALUES (%(site)s, %(request)s, %(customer)s, %(slot_site)s, %(slot)s, %(price)s);
@@ -10,7 +13,7 @@ BOOKING = """
     UPDATE slot_capacity SET available = available - 1 WHERE site = %(slot_site)s AND id = %(slot)s
 """
 
-connection = psycopg2.connect("")
+connection = psycopg2.connect(CONNECTION_OPTIONS)
 connection.autocommit = True
 values = {"request": str(uuid.uuid4()), "site": 1, "customer": 1, "slot_site": 2, "slot": 1,
           "price": 450}

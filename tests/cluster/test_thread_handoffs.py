@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from servers import PLACEMENT, RETRYABLE_ERRORS
 
-SETTINGS = ["raft.checkpoint_entries=50", "raft.retained_log_mib=1"]
+SETTINGS = ["raft.checkpoint_entries=100", "raft.retained_log_mib=1"]
 ACCOUNT_COUNT = 20
 BULK_ROW_COUNT = 6000
 
