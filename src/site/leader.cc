@@ -16,6 +16,7 @@ namespace {
 // that the clock jumps in a failover.
 constexpr Duration min_clock_bound_lead = 2500ms;
 constexpr Duration max_clock_bound_lead = 3s;
+constexpr std::size_t max_bulk_backlog_bytes = std::size_t{128} << 20;
 
 }  // namespace
 
@@ -38,6 +39,8 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
                     }));
               },
           .max_worker_operation_count = 2 * resources.options.worker_thread_count,
+          .is_congested = std::bind_front(&Leader::is_congested, this),
+          .contention = resources.options.contention,
           .random = Random(seed),
           .outbox = txn::Outbox(resources.failure_detector.get_site_count()),
           .round_trip_times =
@@ -48,7 +51,8 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
              resources.state.get_tuner_state(), context_.random.draw_bits(), context_.now),
       participant_(context_, resources.row_store, resources.executor),
       delivery_(context_),
-      coordinator_(context_, participant_, delivery_, tuner_, resources.send_to_gateway),
+      coordinator_(context_, participant_, delivery_, tuner_, resources.executor,
+                   resources.send_to_gateway),
       backup_(context_, log_, resources.state, resources.row_store),
       call_handler_{
           resources.options.address.node, context_, coordinator_, participant_, tuner_, backup_} {
@@ -58,8 +62,7 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
     log_.activate_cluster_version(resources.options.supported_version);
   context_.clock.start_at(resources.state.get_clock_bound() + 1, context_.now);
   renew_clock_bound();
-  for (const TransactionId id : resources.state.list_prepared_ids())
-    participant_.restore_prepared(id);
+  participant_.restore_prepared(resources.state.list_prepared_ids());
   for (const auto& [id, prepared_sites] : resources.state.get_unacknowledged_commits()) {
     delivery_.deliver_commit(id, prepared_sites);
   }
@@ -124,6 +127,9 @@ void Leader::dispatch_message(SiteId source, proto::SiteMessage& message) {
   for (const proto::Inquiry& inquiry : message.inquiries()) receive_inquiry(source, inquiry);
   for (const std::uint64_t id : message.blocking_ids()) {
     coordinator_.abort_if_stalled(TransactionId{id});
+  }
+  for (const proto::TimeoutNotice& notice : message.timeout_notices()) {
+    participant_.receive_timeout_notice(notice);
   }
   for (const proto::RemoteCall& call : message.calls()) receive_call(source, call);
   for (const proto::TunerMessage& tuner_message : message.tuner_messages()) {
@@ -254,7 +260,28 @@ void Leader::sweep_timeouts() {
   delivery_.sweep_timeouts();
   participant_.sweep_timeouts();
   backup_.sweep_timeouts();
-  if (coordinator_.needs_new_term()) resources_.raft_log.transfer_leadership();
+  if (log_.get_cluster_version() >= ClusterVersion::v0_3) {
+    if (auto lineage = resources_.lineage_guard.take_record(context_.now)) {
+      proto::Record record;
+      *record.mutable_lineage() = std::move(*lineage);
+      log_.append_record(std::move(record), nullptr);
+    }
+  }
+  if (coordinator_.needs_new_term()) resources_.raft_log.end_term();
+}
+
+void Leader::abort_node_transactions(NodeId node) {
+  coordinator_.forget_gateways(node);
+  next_sweep_time_ = context_.now;
+}
+
+// Results travel to the leader of another site, and to any node of this one.
+bool Leader::is_congested(SiteId home_site) const {
+  for (NodeId node = 1; node <= resources_.options.node_counts[home_site - 1]; ++node) {
+    if (resources_.environment.get_bulk_backlog_bytes({home_site, node}) > max_bulk_backlog_bytes)
+      return true;
+  }
+  return false;
 }
 
 // Any change starts a sweep, which acts on it and tells the other site.
@@ -277,6 +304,7 @@ void Leader::update_site_health() {
 }
 
 void Leader::advance_tuner() {
+  tuner_.set_cluster_version(log_.get_cluster_version());
   tuner::TunerOutput output = tuner_.advance_time(context_.now);
   for (SiteId site = 1; output.broadcast && context_.is_valid_site(site); ++site) {
     if (site != context_.site) {
@@ -295,6 +323,7 @@ void Leader::send_heartbeat(SiteId site) {
   proto::SiteMessage message;
   message.mutable_heartbeat()->set_heard_sites(
       context_.failure_detector.get_heard_sites(context_.now));
+  message.mutable_heartbeat()->set_heard_nodes(resources_.node_monitor.get_heard_nodes(site));
   message.mutable_heartbeat()->set_site_supported_version(
       to_integer(resources_.supported_versions.get_site_version()));
   context_.round_trip_times.stamp_heartbeat(site, context_.now, *message.mutable_heartbeat());
@@ -322,8 +351,9 @@ void Leader::send_to_node(NodeAddress destination, StreamKind stream_kind,
   stamp_message(destination.site, message);
   proto::PeerMessage envelope;
   *envelope.mutable_site() = std::move(message);
+  resources_.lineage_guard.stamp_message(destination.site, envelope);
   envelope.set_supported_version(to_integer(resources_.options.supported_version));
-  resources_.environment.send_message(destination, stream_kind, envelope);
+  resources_.environment.send_message(destination, stream_kind, std::move(envelope));
 }
 
 void Leader::stamp_message(SiteId destination, proto::SiteMessage& message) const {

@@ -9,6 +9,7 @@
 
 #include "base/cluster_version.h"
 #include "base/ids.h"
+#include "base/link_counters.h"
 #include "base/time.h"
 #include "kv/operation_executor.h"
 #include "kv/row_store.h"
@@ -16,6 +17,7 @@
 #include "raft/log_store.h"
 #include "raft/replicated_log.h"
 #include "tuner/tuner_options.h"
+#include "txn/contention_options.h"
 #include "txn/work_kind.h"
 
 namespace interlock::site {
@@ -28,6 +30,7 @@ struct ReplicaOptions {
   std::vector<NodeId> node_counts;  // For each site, in site order.
   raft::Options raft;
   tuner::TunerOptions tuner;
+  txn::ContentionOptions contention;
   std::size_t worker_thread_count = 8;
   // The simulation lowers it to model the nodes of an earlier release.
   ClusterVersion supported_version = latest_cluster_version;
@@ -41,7 +44,11 @@ class ReplicaEnvironment {
   virtual TimePoint get_time() const = 0;
   // Best effort: the message may be lost, delayed, reordered or repeated.
   virtual void send_message(NodeAddress destination, StreamKind stream_kind,
-                            const proto::PeerMessage& message) = 0;
+                            proto::PeerMessage message) = 0;
+  // Returns the size of the bulk messages that wait to be sent to `destination`.
+  virtual std::size_t get_bulk_backlog_bytes(NodeAddress destination) const = 0;
+  // For the control stream to `destination`.
+  virtual LinkCounters read_link_counters(NodeAddress destination) = 0;
   // Queues `reply` for the gateway of this node that reply.gateway_index() names.
   virtual void send_gateway_reply(proto::GatewayReply reply) = 0;
   // Runs `work` on a worker thread, then `on_done` on the replica thread.
@@ -55,6 +62,9 @@ struct ReplicaStatus {
   raft::Status raft;
   bool is_serving = false;  // The site has a known leader and this node has caught up.
   ClusterVersion cluster_version = ClusterVersion::v0_2;
+  // It cannot reach its site's leader, and other nodes presumably can. Its clients should go there.
+  bool is_isolated = false;
+  std::string problem;  // The operator's mistake that keeps it from serving, if any.
 };
 
 // One node's share of a site: Raft, the state machine and, while it leads, the coordinator, the

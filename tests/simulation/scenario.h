@@ -10,6 +10,7 @@
 #include "base/time.h"
 #include "raft/options.h"
 #include "tuner/tuner_options.h"
+#include "txn/contention_options.h"
 
 namespace interlock::simulation {
 
@@ -33,8 +34,12 @@ enum class FaultKind {
   skew_clock,
   isolate_new_leaders,
   hide_lock_loss,
+  cut_node_from_other_sites,
+  cut_leader_link,
+  lose_node_packets,
+  throttle_disk,
 };
-inline constexpr std::size_t fault_kind_count = 19;
+inline constexpr std::size_t fault_kind_count = 23;
 
 // The shape of one run. Each seed enables only some faults and statements, which finds more defects
 // than mixing all of them in every run.
@@ -45,6 +50,7 @@ struct Scenario {
   Duration max_disk_latency{};
   double slow_worker_probability = 0.05;  // The chance that background work takes up to 300 ms.
   raft::Options raft;
+  txn::ContentionOptions contention;
   tuner::TunerOptions tuner;
   std::map<SiteId, tuner::TunerOptions> site_tuners;  // They replace `tuner` at some sites.
   bool checks_invariants = true;  // After each turn. Experiments under load save that time.

@@ -32,6 +32,7 @@ Expression ExpressionBinder::bind_operator(const PgQuery__AExpr& expression) {
     case PG_QUERY__A__EXPR__KIND__AEXPR_OP:
     case PG_QUERY__A__EXPR__KIND__AEXPR_LIKE:
     case PG_QUERY__A__EXPR__KIND__AEXPR_ILIKE:
+    case PG_QUERY__A__EXPR__KIND__AEXPR_SIMILAR:
       return bind_comparison(name, left, right);
     case PG_QUERY__A__EXPR__KIND__AEXPR_NULLIF:
       return bind_comparison("nullif", left, right);
@@ -47,8 +48,6 @@ Expression ExpressionBinder::bind_operator(const PgQuery__AExpr& expression) {
       refuse_if(name != (is_all ? "<>" : "="), "ANY or ALL, other than = ANY and <> ALL,");
       return negate_if(is_all, bind_array_test(left, right));
     }
-    case PG_QUERY__A__EXPR__KIND__AEXPR_SIMILAR:
-      throw_unsupported("SIMILAR TO");
     default:
       return negate_if(name.starts_with("NOT"),
                        bind_between(expression, name.ends_with("SYMMETRIC")));

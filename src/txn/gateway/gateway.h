@@ -15,8 +15,7 @@ struct GatewayOptions {
   NodeAddress address;
   SiteId site_count = 1;
   std::uint32_t gateway_index = 0;  // Among the gateways of this node.
-  bool is_retry_backoff_enabled = true;
-  std::uint64_t seed = 0;  // Must differ after every restart.
+  std::uint64_t seed = 0;           // Must differ after every restart.
 };
 
 class GatewayEnvironment {
@@ -27,11 +26,14 @@ class GatewayEnvironment {
   virtual void send_request(proto::GatewayRequest request) = 0;
 };
 
-// The client side of the commit protocol: ids, deadlines, retry backoff, and the outcome of a
+// The client side of the commit protocol: ids, deadlines, and the outcome of a
 // commit after a failover. Not thread-safe. Performs no I/O. Must outlive its transactions.
 class Gateway : public kv::TransactionService {
  public:
   virtual void receive_reply(proto::GatewayReply reply) = 0;
+  // While the node is isolated from its site's leader, every round fails at once: with 40003 if it
+  // may have committed, and otherwise with 40001.
+  virtual void set_isolated(bool is_isolated) = 0;
   // Runs the timers that are due. Call it at get_next_deadline(), which any other call may move.
   virtual void run_timers() = 0;
   virtual TimePoint get_next_deadline() const = 0;

@@ -26,13 +26,16 @@ class Participant final : private RoundExecutor::Listener {
  public:
   Participant(LeaderContext& context, const kv::RowReader& store, kv::OperationExecutor& executor);
 
-  // Reinstates the locks of a transaction that an earlier leader prepared.
-  void restore_prepared(TransactionId id);
+  // Reinstates the locks of the transactions that earlier leaders prepared.
+  void restore_prepared(const std::vector<TransactionId>& ids);
 
   // Call for each message, before its bodies.
   void receive_watermark(SiteId source, Term term, std::uint64_t watermark);
   void receive_execute(proto::Execute request);
   void receive_lease_request(const proto::LeaseRequest& request);
+  void receive_timeout_notice(const proto::TimeoutNotice& notice) {
+    rounds_.get_waits().receive_timeout_notice(notice);
+  }
   void receive_decision(const proto::Decision& decision);
   // Returns the decision on a transaction that was prepared here, if it is recent.
   std::optional<bool> find_decision(TransactionId id) const;
@@ -62,10 +65,12 @@ class Participant final : private RoundExecutor::Listener {
   void on_round_finished(Branch& branch) override;
   void on_round_aborted(Branch& branch, const Error& error) override;
 
+  void restore_branch(TransactionId id, std::size_t max_lock_count);
   SealedWrites seal_writes(Branch& branch);
   void prepare_branch(Branch& branch);
   void send_round_reply(TransactionId id);
-  void send_abort_reply(TransactionId id, std::uint32_t round_number, const Error& error);
+  proto::ExecuteReply& send_abort_reply(TransactionId id, std::uint32_t round_number,
+                                        const Error& error);
   void send_abort_to_participants(const Branch& branch);
   void send_lease_reply(const proto::LeaseRequest& request);
   LogicalTime extend_lease(Branch& branch);

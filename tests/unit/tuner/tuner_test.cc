@@ -31,7 +31,8 @@ class TunerTest : public ::testing::Test {
 
   void start_site(int site, const TunerOptions& options) {
     tuners[site] = std::make_unique<Tuner>(options, site + 1, site_count, states[site], site, now);
-    for (int client = 0; client < 100; ++client) tuners[site]->record_attempt_start(now, 0);
+    tuners[site]->set_cluster_version(cluster_version);
+    for (int client = 0; client < 100; ++client) tuners[site]->record_attempt_start(now, {now});
   }
 
   void run_for(Duration duration) {
@@ -40,10 +41,11 @@ class TunerTest : public ::testing::Test {
       for (int site = 0; site < site_count; ++site) {
         const int commit_count = static_cast<int>(get_commits_per_step(site));
         for (int index = 0; index < 2 * commit_count; ++index) {
-          const bool is_timeout = index % 2 == 0 && has_timeouts;
-          tuners[site]->record_attempt_start(now, 0);
+          const bool is_timeout = index % 2 == 0 && site < contended_site_count;
+          tuners[site]->record_attempt_start(now, {now});
           tuners[site]->record_attempt_end(
-              now, is_timeout ? AttemptOutcome::lock_timeout : AttemptOutcome::committed, 1);
+              now, {now}, is_timeout ? AttemptOutcome::lock_timeout : AttemptOutcome::committed, 1,
+              10);
         }
       }
       for (int site = 0; site < site_count; ++site) advance_site(site);
@@ -63,7 +65,7 @@ class TunerTest : public ::testing::Test {
 
   // Returns the logarithm of the site's active timeout for five locks, relative to 100 ms.
   double get_level(int site) const {
-    return std::log((to_milliseconds(tuners[site]->get_timeouts(0)[5]) + 50) / 150);
+    return std::log((to_milliseconds(tuners[site]->get_timeouts()[5]) + 50) / 150);
   }
 
   double get_learned_timeout_ms(int site) const {
@@ -92,8 +94,9 @@ class TunerTest : public ::testing::Test {
   std::function<double(int)> get_commits_per_step = [this](int site) {
     return 100 / (1 + std::pow(get_level(site), 2));
   };
-  bool has_timeouts = true;
+  int contended_site_count = site_count;  // The others have no timeouts.
   int isolated_site = -1;
+  ClusterVersion cluster_version = latest_cluster_version;
 };
 
 TEST_F(TunerTest, FindsTheOptimumFromEitherSide) {
@@ -103,7 +106,7 @@ TEST_F(TunerTest, FindsTheOptimumFromEitherSide) {
     run_for(120s);
     for (int site = 0; site < site_count; ++site) {
       EXPECT_NEAR(get_learned_timeout_ms(site), 100, 30) << "from " << initial_timeout_ms;
-      const TimeoutTable table = tuners[site]->get_timeouts(0);
+      const TimeoutTable table = tuners[site]->get_timeouts();
       EXPECT_TRUE(std::is_sorted(table.begin() + 1, table.end()));
     }
   }
@@ -122,18 +125,71 @@ TEST_F(TunerTest, SelfishSitesLengthenTheirTimeouts) {
   use_competing_load();
   start_sites({.mode = TunerMode::selfish, .initial_timeout_ms = 100});
   run_for(120s);
-  EXPECT_GT(get_learned_timeout_ms(0), 300);
-  EXPECT_THAT(get_verdicts(0), ElementsAre("accepted", "rejected"));
+  // Each site's gain is mostly its neighbours' changes, so one table alone is a random walk.
+  double product = 1;
+  for (int site = 0; site < site_count; ++site) product *= get_learned_timeout_ms(site);
+  EXPECT_GT(std::pow(product, 1.0 / site_count), 300);
+  EXPECT_THAT(get_verdicts(0), ElementsAre("accepted", "no effect", "rejected"));
 }
 
 TEST_F(TunerTest, TableStaysWithoutTimeoutsOrLoad) {
-  has_timeouts = false;
+  contended_site_count = 0;
   start_sites({.initial_timeout_ms = 20});
   run_for(60s);
   get_commits_per_step = [](int) { return 0; };
   run_for(1h);
   EXPECT_EQ(get_learned_timeout_ms(0), 20);
   EXPECT_THAT(get_verdicts(0), ElementsAre("no effect"));
+}
+
+TEST_F(TunerTest, LearnsTheFirstEntry) {
+  get_commits_per_step = [this](int site) {
+    const double first_timeout_ms = to_milliseconds(tuners[site]->get_timeouts()[0]);
+    return 100 / (1 + std::pow(std::log(first_timeout_ms / 150) / 3, 2));
+  };
+  start_sites({});
+  run_for(200s);
+  EXPECT_NEAR(std::stod(tuners[0]->get_timeout_rows().rows(0).values(2)), 150, 100);
+}
+
+TEST_F(TunerTest, ContentionAtOneSiteLeavesTheOtherTables) {
+  contended_site_count = 1;
+  get_commits_per_step = [this](int site) {
+    return site == 0 ? 200 * std::exp(-0.3 * get_level(site)) : 50;
+  };
+  start_sites({});
+  run_for(120s);
+  EXPECT_LT(get_learned_timeout_ms(0), 20);
+  for (int site = 1; site < site_count; ++site) {
+    EXPECT_EQ(tuners[site]->get_timeouts()[5], from_milliseconds(default_timeouts_ms[5]));
+    EXPECT_EQ(get_learned_timeout_ms(site), default_timeouts_ms[5]);
+  }
+}
+
+// Every small change towards shorter timeouts gains, but the default table is far better.
+TEST_F(TunerTest, ReturnsFromALocalOptimumToTheDefaultTable) {
+  get_commits_per_step = [this](int site) {
+    const double timeout_ms = to_milliseconds(tuners[site]->get_timeouts()[5]);
+    return timeout_ms > 0.6 * default_timeouts_ms[5] ? 200 : 100 - timeout_ms / 4;
+  };
+  for (proto::TunerState& state : states) state.add_timeouts_ms(1);
+  start_sites({});
+  run_for(40s);
+  EXPECT_GT(get_learned_timeout_ms(0), 0.6 * default_timeouts_ms[5]);
+}
+
+TEST_F(TunerTest, KeepsItsStoredTableUntilEveryNodeIsUpgraded) {
+  cluster_version = ClusterVersion::v0_2;
+  for (proto::TunerState& state : states) state.add_timeouts_ms(7);
+  start_sites({});
+  cluster_version = latest_cluster_version;
+  for (int site = 1; site < site_count; ++site) start_site(site, {});
+  run_for(60s);
+  EXPECT_THAT(tuners[0]->get_timeouts(), Each(7ms));
+  EXPECT_THAT(get_verdicts(1), Not(Contains("discarded")));  // It still reports its counts.
+  tuners[0]->set_cluster_version(latest_cluster_version);
+  run_for(30s);
+  EXPECT_NEAR(get_learned_timeout_ms(0), 100, 50);
 }
 
 TEST_F(TunerTest, NewLeaderContinuesFromTheLoggedTable) {
@@ -145,7 +201,7 @@ TEST_F(TunerTest, NewLeaderContinuesFromTheLoggedTable) {
   run_for(20s);
   EXPECT_GT(tuners[2]->get_trial_rows().rows_size(), 3);
   start_site(2, {.mode = TunerMode::off, .initial_timeout_ms = 7});
-  EXPECT_THAT(tuners[2]->get_timeouts(50), Each(7ms));
+  EXPECT_THAT(tuners[2]->get_timeouts(), Each(7ms));
 }
 
 TEST_F(TunerTest, IsolatedSiteKeepsItsTableAndRejoins) {
@@ -175,15 +231,15 @@ TEST_F(TunerTest, PinSurvivesRestartUntilResumed) {
   run_for(30s);
   start_site(0, {});
   run_for(30s);
-  EXPECT_EQ(tuners[0]->get_timeouts(9)[0], 900ms);
-  EXPECT_EQ(tuners[0]->get_timeouts(9)[9], 7ms);
+  EXPECT_EQ(tuners[0]->get_timeouts()[0], 900ms);
+  EXPECT_EQ(tuners[0]->get_timeouts()[9], 7ms);
   EXPECT_EQ(tuners[0]->get_timeout_rows().rows(0).values(3), "pinned");
   EXPECT_NEAR(get_learned_timeout_ms(1), 100, 30);
   tuners[0]->resume_tuning();
   run_for(60s);
   EXPECT_GT(get_learned_timeout_ms(0), 20);
   tuners[0]->reset_timeouts();
-  EXPECT_EQ(get_learned_timeout_ms(0), 230);
+  EXPECT_EQ(get_learned_timeout_ms(0), default_timeouts_ms[5]);
 }
 
 TEST_F(TunerTest, InvalidPinChangesNothing) {
@@ -194,14 +250,11 @@ TEST_F(TunerTest, InvalidPinChangesNothing) {
   EXPECT_EQ(tuners[0]->get_timeout_rows().rows(0).values(3), "cooperative");
 }
 
-TEST_F(TunerTest, BackoffAndAgeingFollowTheTimeoutRate) {
+TEST_F(TunerTest, BackoffFollowsTheTimeoutRate) {
   start_sites({});
   const Duration initial_backoff = tuners[0]->get_retry_backoff();
   run_for(30s);
   EXPECT_GT(tuners[0]->get_retry_backoff(), initial_backoff * 3 / 2);
-  EXPECT_EQ(tuners[0]->get_timeouts(1), tuners[0]->get_timeouts(0));
-  EXPECT_GT(tuners[0]->get_timeouts(8)[5], 2 * tuners[0]->get_timeouts(0)[5]);
-  EXPECT_EQ(tuners[0]->get_timeouts(UINT32_MAX)[5], 5s);
   start_site(0, {.retry_backoff_enabled = false});
   EXPECT_EQ(tuners[0]->get_retry_backoff(), 0ms);
 }
