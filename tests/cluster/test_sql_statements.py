@@ -1,4 +1,5 @@
 """Runs the same statements on Interlock and PostgreSQL, and compares what the client receives."""
+import os
 import random
 import re
 from pathlib import Path
@@ -6,6 +7,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
+import query_generator
 from servers import PLACEMENT, run_cluster
 
 SCRIPT_DIRECTORY = Path(__file__).with_name("statements")
@@ -16,6 +18,13 @@ def read_statements(path):
     that is not indented."""
     text = re.sub(r"^--.*\n", "", path.read_text(), flags=re.MULTILINE)
     return [statement.strip() for statement in re.split(r";\n(?! )", text) if statement.strip()]
+
+
+def has_defined_order(statement):
+    """True if the outermost query sorts, or if the statement inserts rows in their given order."""
+    while (outer_text := re.sub(r"\([^()]*\)", "[]", statement)) != statement:
+        statement = outer_text
+    return "ORDER BY" in statement or statement.startswith("INSERT") and "GROUP BY" not in statement
 
 
 def describe_result(result, is_ordered):
@@ -43,7 +52,7 @@ class Comparison:
             text = statement.replace("/*PLACEMENT*/", placement).encode()
             results.append(connection.exec_(text) if is_simple
                            else connection.exec_params(text, []))
-        is_ordered = re.search(r"ORDER BY (?!.*\) (AS \w+|SELECT))|^INSERT", statement) is not None
+        is_ordered = has_defined_order(statement)
         actual, expected = (describe_result(result, is_ordered) for result in results)
         if actual != expected:
             self.differences.append(f"{statement}\n  actual:   {actual} {results[0].error_message}"
@@ -88,14 +97,14 @@ def comparison(private_cluster, postgresql, table_name):
         actual.execute("ROLLBACK")
         for name, in expected.execute(
                 "SELECT tablename FROM pg_tables WHERE schemaname = %s", [table_name]).fetchall():
-            actual.execute(f"DROP TABLE IF EXISTS {name}")
+            actual.execute(f"DROP TABLE IF EXISTS {name} CASCADE")
     postgresql.execute(f"DROP SCHEMA {table_name} CASCADE")
 
 
 @pytest.mark.parametrize("is_cache_warm", [False, True], ids=["cold", "warm"])
 @pytest.mark.parametrize("is_simple", [True, False], ids=["simple", "extended"])
 @pytest.mark.parametrize("name", ["select", "join", "write", "ddl", "routine", "routine_binding",
-                                  "array", "literal"])
+                                  "array", "literal", "query", "evaluation"])
 def test_script_has_the_results_of_postgresql(comparison, name, is_simple, is_cache_warm):
     comparison.run_script(f"{name}.sql", is_simple, is_cache_warm)
     comparison.assert_no_differences()
@@ -198,6 +207,22 @@ def test_random_statements_have_the_results_of_postgresql(comparison, placement)
         comparison.run(statement, is_simple=False)
     comparison.assert_no_differences()
     assert sum(len(result) == 3 and bool(result[2]) for result in results) > 600
+
+
+def test_generated_statements_have_the_results_of_postgresql(comparison):
+    """For a long run, set INTERLOCK_GENERATOR_COUNT and INTERLOCK_GENERATOR_SEED."""
+    count = int(os.environ.get("INTERLOCK_GENERATOR_COUNT", 1000))
+    generator = query_generator.QueryGenerator(int(os.environ.get("INTERLOCK_GENERATOR_SEED", 1)))
+    # PostgreSQL would compile the plans that it overestimates, which takes seconds.
+    comparison.expected.exec_(b"SET jit = off")
+    for statement in query_generator.SCHEMA:
+        comparison.run(statement)
+    results = [comparison.run(statement, is_simple=index % 2 == 0)
+               for index in range(count) for statement in generator.draw_statements()]
+    for statement in query_generator.CLEANUP:
+        comparison.run(statement)
+    comparison.assert_no_differences()
+    assert sum(len(result) == 3 and bool(result[2]) for result in results) > count / 2
 
 
 def test_unsupported_constructs_are_refused_by_name(comparison):
