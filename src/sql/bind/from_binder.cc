@@ -280,10 +280,9 @@ void apply_locking_clause(BindContext& context, const PgQuery__LockingClause& cl
   if (ranges.empty()) {
     for (const ScopeRange& range : scope.ranges) ranges.push_back(&range);
   }
-  // Every read holds a shared lock until the transaction ends, which is all that FOR SHARE asks.
-  if (ranges.empty() || clause.strength < PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORNOKEYUPDATE)
-    return;
-  context.shared->is_write = true;
+  // A transaction that has written keeps its shared locks, which is all that FOR SHARE asks.
+  context.shared->is_write |= !ranges.empty();
+  if (clause.strength < PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORNOKEYUPDATE) return;
   for (const ScopeRange* range : ranges) lock_scans(node, *range);
 }
 
