@@ -115,6 +115,9 @@ class ExpressionBinder {
   Expression bind_sublink(const PgQuery__SubLink& link);
   Expression bind_quantified_subquery(const PgQuery__SubLink& link, BoundQuery query);
   Expression compare_with_subquery(std::string_view name, const Node& row, const Node& link);
+  // Returns whether the comparison `name`, or its negation, holds for `operands` and any row.
+  Expression add_any_subquery(std::string_view name, bool is_negated,
+                              std::vector<Expression> operands, BoundQuery query);
   // Computes the outputs of `query`, which must be `column_count` in number.
   void finish_subquery(BoundQuery& query, std::size_t column_count);
   // Registers `subquery`, whose `inputs` are those for `operands`, and adds an input for each

@@ -60,14 +60,46 @@ void ExpressionBinder::finish_subquery(BoundQuery& query, std::size_t column_cou
 // x op ALL (query) is NOT (NOT (x op value) for ANY row).
 Expression ExpressionBinder::bind_quantified_subquery(const PgQuery__SubLink& link,
                                                       BoundQuery query) {
-  const bool is_all = link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ALL_SUBLINK;
-  std::string_view name =
+  const std::string_view name =
       link.n_oper_name == 0 ? "=" : get_object_name({link.oper_name, link.n_oper_name});
-  const bool is_not_in = is_all && name == "<>";
-  if (is_not_in) name = "=";
   std::vector<Expression> operands = bind_fields(*link.testexpr);
   finish_subquery(query, operands.size());
+  if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ANY_SUBLINK) {
+    return add_any_subquery(name, false, std::move(operands), std::move(query));
+  }
+  return make_not(add_any_subquery(name == "<>" ? "=" : name, name != "<>", std::move(operands),
+                                   std::move(query)));
+}
 
+// A comparison with the only row of a query is one with ANY row of a query that always has one: the
+// original row, or NULLs. In that form it can become a join, and select keys.
+Expression ExpressionBinder::compare_with_subquery(std::string_view name, const Node& row,
+                                                   const Node& link) {
+  std::vector<Expression> fields = bind_fields(row);
+  BoundQuery query = bind_nested_query(*link.sub_link->subselect);
+  finish_subquery(query, fields.size());
+  const Expression row_count = context_.allocate_column(TypeId::bigint);
+  logical::Group group{.aggregates = {make_aggregate("count", {})}, .results = {row_count.index}};
+  for (Expression& output : query.outputs) {
+    group.aggregates.push_back(
+        {.kind = AggregateKind::min, .argument = output, .type = output.type});
+    output = context_.allocate_column(output.type);
+    group.results.push_back(output.index);
+  }
+  // This scalar subquery has as many rows as the query, and so fails if there are several.
+  const Expression one = make_constant(Value(1), TypeId::bigint);
+  const Expression cardinality_check =
+      make_scalar_subquery(make_logical_node(logical::Series{context_.get_plan().allocate_columns(),
+                                                             one, row_count, one}),
+                           one);
+  query.node =
+      make_filter(make_logical_node(std::move(group), std::move(query.node)),
+                  {make_is_distinct(cardinality_check, make_constant(Value(0), TypeId::bigint))});
+  return add_any_subquery(name, false, std::move(fields), std::move(query));
+}
+
+Expression ExpressionBinder::add_any_subquery(std::string_view name, bool is_negated,
+                                              std::vector<Expression> operands, BoundQuery query) {
   Subquery subquery{.use = SubqueryUse::any, .query = std::move(query.node)};
   std::vector<Expression> parameters;
   for (std::size_t index = 0; index < operands.size(); ++index) {
@@ -81,19 +113,9 @@ Expression ExpressionBinder::bind_quantified_subquery(const PgQuery__SubLink& li
   }
   subquery.operand_count = operands.size();
   subquery.result = make_condition(
-      compare_rows(name, std::move(parameters), std::move(query.outputs)), is_all ? "ALL" : "ANY");
-  if (is_all && !is_not_in) subquery.result = make_not(std::move(subquery.result));
-  Expression test = add_subquery(std::move(subquery), TypeId::boolean, std::move(operands));
-  return is_all ? make_not(std::move(test)) : std::move(test);
-}
-
-Expression ExpressionBinder::compare_with_subquery(std::string_view name, const Node& row,
-                                                   const Node& link) {
-  std::vector<Expression> fields = bind_fields(row);
-  BoundQuery query = bind_nested_query(*link.sub_link->subselect);
-  finish_subquery(query, fields.size());
-  return make_scalar_subquery(std::move(query.node),
-                              compare_rows(name, std::move(fields), std::move(query.outputs)));
+      compare_rows(name, std::move(parameters), std::move(query.outputs)), "ANY or ALL");
+  if (is_negated) subquery.result = make_not(std::move(subquery.result));
+  return add_subquery(std::move(subquery), TypeId::boolean, std::move(operands));
 }
 
 Expression ExpressionBinder::make_scalar_subquery(LogicalNode query, Expression result) {

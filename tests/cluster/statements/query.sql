@@ -52,6 +52,9 @@ SELECT (SELECT s.id) FROM slots s GROUP BY route;
 SELECT (SELECT s.site) FROM slots s GROUP BY (SELECT s.site);
 SELECT sum((SELECT (SELECT s.id + distance) FROM routes WHERE route = s.route)) FROM slots s;
 SELECT (1, 'R0') = (SELECT 1, min(route) FROM routes), 1 > ALL (SELECT 1 WHERE false);
+SELECT (1, 2) = (SELECT 1, 2 WHERE false), (1, 2) < (SELECT 1, 3);
+SELECT 1 FROM slots WHERE (site, id) = (SELECT site, id FROM bookings);
+UPDATE slots SET price = 1 WHERE (site, id) = (SELECT site, id FROM slots ORDER BY id, site LIMIT 1 FOR UPDATE);
 SELECT 'R1' LIKE ANY (SELECT route FROM routes), (1, NULL) IS NULL, 2 BETWEEN SYMMETRIC 3 AND 1;
 SELECT (SELECT id FROM slots) FROM customers WHERE id = 99;
 -- Grouping sets and DISTINCT ON.
