@@ -9,6 +9,7 @@
 #include "sql/catalog/descriptors.h"
 #include "sql/expression/aggregate.h"
 #include "sql/expression/expression.h"
+#include "sql/logical/logical_plan.h"
 
 namespace interlock::proto {
 class Program;
@@ -27,13 +28,6 @@ enum class ProgramKind : std::uint8_t {
   // Adds the first Arguments::limit rows of one span of the primary key to the index at
   // `index_position`. See get_backfill_remainders().
   backfill = 5,
-};
-
-enum class ConflictAction : std::uint8_t { fail = 0, do_nothing = 1, do_update = 2 };
-
-struct Assignment {
-  std::uint32_t column = 0;
-  Expression value;  // Cast to the column's type.
 };
 
 // What one statement does to one table at a site. A column expression is a position in

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "sql/expression/builtin_function.h"
+#include "sql/types/array_format.h"
 #include "sql/types/cast.h"
 
 namespace interlock::sql {
@@ -133,6 +134,33 @@ Value evaluate_in_list(const Expression& expression, const EvaluationContext& co
   return has_null ? Value() : Value(false);
 }
 
+Value evaluate_in_array(const Expression& expression, const EvaluationContext& context) {
+  const Operand operand(expression.arguments[0], context);
+  const Operand array(expression.arguments[1], context);
+  if (array->is_null()) return {};
+  bool is_found = false;
+  bool has_null = false;
+  visit_elements(*array, [&](const Value& element) {
+    has_null = has_null || element.is_null() || operand->is_null();
+    is_found = is_found || (!operand->is_null() && compare_values(*operand, element) == 0);
+  });
+  return has_null && !is_found ? Value() : Value(is_found);
+}
+
+// Replaces a constant array that is not empty with a list, which can be sorted.
+void expand_array(Expression& in_array) {
+  std::vector<Expression> items;
+  const Expression& array = in_array.arguments[1];
+  if (array.kind != ExpressionKind::constant || array.value.is_null()) return;
+  visit_elements(array.value, [&](Value element) {
+    items.push_back({.type = in_array.arguments[0].type, .value = std::move(element)});
+  });
+  if (items.empty()) return;
+  items.insert(items.begin(), std::move(in_array.arguments[0]));
+  in_array.kind = ExpressionKind::in_list;
+  in_array.arguments = std::move(items);
+}
+
 Value evaluate_unary(const Expression& expression, const EvaluationContext& context) {
   const Expression& argument = expression.arguments[0];
   const Operand operand(argument, context);
@@ -175,6 +203,10 @@ Value evaluate_expression(const Expression& expression, const EvaluationContext&
       return evaluate_coalesce(expression, context);
     case ExpressionKind::in_list:
       return evaluate_in_list(expression, context);
+    case ExpressionKind::in_array:
+      return evaluate_in_array(expression, context);
+    case ExpressionKind::subquery:
+      return context.subqueries->evaluate_subquery(expression, context);
     default:
       return evaluate_comparison(expression, context);
   }
@@ -189,6 +221,7 @@ void fold_constants(Expression& expression, const EvaluationContext& context) {
     const auto is_constant = [](const Expression& argument) {
       return argument.kind == ExpressionKind::constant;
     };
+    if (node.kind == ExpressionKind::in_array) expand_array(node);
     if (node.kind == ExpressionKind::in_list && node.arguments.size() > 1 &&
         node.index != sorted_list_marker) {
       const auto items = std::span(node.arguments).subspan(1);
@@ -198,6 +231,7 @@ void fold_constants(Expression& expression, const EvaluationContext& context) {
       }
     }
     if (is_constant(node) || node.kind == ExpressionKind::column ||
+        node.kind == ExpressionKind::subquery ||
         !std::ranges::all_of(node.arguments, is_constant) || is_volatile(node)) {
       return;
     }

@@ -7,10 +7,21 @@
 
 namespace interlock::sql {
 
+struct EvaluationContext;
+
+class SubqueryEvaluator {
+ public:
+  virtual ~SubqueryEvaluator() = default;
+
+  // Evaluates an ExpressionKind::subquery. Throws Error.
+  virtual Value evaluate_subquery(const Expression& subquery, const EvaluationContext& context) = 0;
+};
+
 struct EvaluationContext {
   std::span<const Value> columns;
   std::span<const Value> parameters;
   Environment& environment;
+  SubqueryEvaluator* subqueries = nullptr;
 };
 
 // Throws Error.

@@ -51,7 +51,10 @@ bool has_valid_arity(const Expression& node) {
     case ExpressionKind::logical_and:
     case ExpressionKind::logical_or:
     case ExpressionKind::coalesce:
+    case ExpressionKind::subquery:
       return true;
+    case ExpressionKind::in_array:
+      return count == 2;
     case ExpressionKind::case_when:
       return count % 2 == 1;
     case ExpressionKind::in_list:
@@ -85,6 +88,7 @@ bool contains_kind(const Expression& expression, ExpressionKind kind) {
 
 bool is_volatile(const Expression& expression) {
   return contains_node(expression, [](const Expression& node) {
+    if (node.kind == ExpressionKind::subquery) return node.value.is_true();
     return node.function != nullptr && node.function->volatility == Volatility::per_call;
   });
 }

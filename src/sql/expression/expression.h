@@ -39,6 +39,9 @@ enum class ExpressionKind : std::uint8_t {
   greater = 16,
   greater_or_equal = 17,
   is_distinct = 18,
+  // The operand, then an array whose elements have its ValueKind: operand = ANY (array).
+  in_array = 40,
+  subquery = 41,  // See Subquery in sql/logical/logical_plan.h. Never stored.
 };
 
 // A typed scalar expression. Build one with expression_builder.h.

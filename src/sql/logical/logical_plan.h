@@ -1,0 +1,302 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "sql/catalog/descriptors.h"
+#include "sql/expression/aggregate.h"
+#include "sql/expression/expression.h"
+
+// What a statement computes, before any choice of index, site or join method.
+//
+// One execution has one array of values, its frame. The client's parameters are the first elements,
+// and every other value has a ColumnId, which is its index there and unique in the statement. A
+// node produces a row by setting its columns in the frame, so no expression is ever renumbered.
+//
+// ExpressionKind::column and ExpressionKind::parameter both index the frame. A parameter is
+// constant while the query that mentions it runs: it is the client's, an argument of a routine, or
+// one of Subquery::inputs. Conditions are lists of conjuncts, and are evaluated in order.
+namespace interlock::sql {
+
+struct SessionFunction;
+struct VirtualTable;
+
+using ColumnId = std::uint32_t;
+using ColumnIds = std::vector<ColumnId>;
+
+struct ComputedColumn {
+  ColumnId id = 0;
+  Expression value;
+};
+
+enum class ConflictAction : std::uint8_t { fail = 0, do_nothing = 1, do_update = 2 };
+
+struct Assignment {
+  std::uint32_t column = 0;  // A position in Table::columns.
+  Expression value;          // Cast to the column's type.
+};
+
+// A table and the consecutive ids of all its columns, hidden ones included.
+struct TableColumns {
+  bool contains(ColumnId id) const { return id - first_column < table->columns.size(); }
+
+  std::shared_ptr<const Table> table;
+  ColumnId first_column = 0;
+};
+
+namespace logical {
+
+// No input. The rows of a table, in any order. A Filter directly above it selects the index, the
+// keys and the sites, and a Sort below a Limit may select the index too.
+struct Scan : TableColumns {
+  bool is_for_update = false;
+};
+
+// No input. SELECT without FROM has one row and no columns.
+struct Values {
+  ColumnIds columns;
+  std::vector<std::vector<Expression>> rows;
+};
+
+// No input. generate_series() over integers, or over timestamps with an interval as the step.
+struct Series {
+  ColumnId column = 0;
+  Expression first;
+  Expression last;
+  Expression step;
+};
+
+// No input. One row for each element of `array`; none if it is NULL.
+struct Unnest {
+  ColumnId column = 0;
+  Expression array;
+};
+
+// No input. The rows of a system view or, if `table` is null, those that COPY FROM received.
+struct ExternalScan {
+  const VirtualTable* table = nullptr;
+  ColumnIds columns;
+};
+
+// One input, whose order it keeps.
+struct Filter {
+  std::vector<Expression> conditions;
+};
+
+// One input, whose order and columns it keeps. Adds `columns` in order, so that one may use those
+// before it. One that nothing uses is computed only if it is volatile.
+struct Project {
+  std::vector<ComputedColumn> columns;
+};
+
+enum class JoinKind : std::uint8_t { inner, left, full, semi, anti };
+
+// Two inputs. The left one streams. The right one is searched by key if it is a Scan, below any
+// Filter and Project nodes, with an index that suits `conditions`; otherwise it is hashed. A right
+// input that uses columns of the left one (LATERAL) runs for each left row, and cannot be `full`.
+// A semi or anti join has only the left columns. The rows are in no particular order.
+struct Join {
+  JoinKind kind = JoinKind::inner;
+  std::vector<Expression> conditions;
+};
+
+// One input. A row for each distinct value of `keys`, or exactly one if there are none. It has
+// only the columns of `keys` and `results`.
+struct Group {
+  std::vector<ComputedColumn> keys;
+  std::vector<Aggregate> aggregates;
+  ColumnIds results;  // One for each of `aggregates`.
+};
+
+// One input. Stable. SortKey::column is a ColumnId.
+struct Sort {
+  std::vector<SortKey> keys;
+};
+
+// One input, whose order it keeps. Nothing below it is evaluated for rows after the last that it
+// returns, apart from the inputs of nodes that need all of theirs.
+struct Limit {
+  std::optional<Expression> count;  // Both are bigint, and NULL means none.
+  std::optional<Expression> offset;
+  ColumnIds tie_columns;  // WITH TIES: also the following rows that equal the last one in these.
+};
+
+// One sorted input. Keeps the first of each run of rows that are equal in `columns`: DISTINCT ON.
+struct Unique {
+  ColumnIds columns;
+};
+
+// UNION ALL of any number of inputs, in order. It has only `columns`.
+struct Append {
+  ColumnIds columns;
+  std::vector<ColumnIds> input_columns;  // For each input, the source of each of `columns`.
+};
+
+enum class WindowFunctionKind : std::uint8_t {
+  aggregate,
+  row_number,
+  rank,
+  dense_rank,
+  percent_rank,
+  cume_dist,
+  ntile,
+  lag,
+  lead,
+  first_value,
+  last_value,
+  nth_value,
+};
+
+struct WindowFunction {
+  ColumnId result = 0;
+  WindowFunctionKind kind = WindowFunctionKind::aggregate;
+  std::vector<Expression> arguments;
+  std::optional<Aggregate> aggregate;
+  std::uint32_t frame_options = 0;  // PostgreSQL's FRAMEOPTION_ bits.
+  std::optional<Expression> start_offset;
+  std::optional<Expression> end_offset;
+};
+
+// One input, sorted by `partition_columns` and then `order`. Keeps its order and columns.
+struct Window {
+  ColumnIds partition_columns;
+  std::vector<SortKey> order;
+  std::vector<WindowFunction> functions;
+};
+
+// Two inputs: a common table expression, and the query whose rows and columns this node returns.
+// The first runs at most once, when a TableReference first needs it or, if `is_eager`, before the
+// second. One that writes must be eager. Later reads see its writes.
+struct With {
+  std::uint32_t table_index = 0;  // Unique in the statement.
+  ColumnIds columns;              // Of the first input.
+  bool is_eager = false;
+};
+
+// Two inputs. Returns the rows of the first, and then runs the second until it returns no new row.
+// Inside the second, a TableReference to `table_index` reads the rows of the previous iteration.
+struct Recursion : Append {
+  std::uint32_t table_index = 0;
+  bool is_distinct = false;
+};
+
+// No input. The rows of an enclosing With or Recursion.
+struct TableReference {
+  std::uint32_t table_index = 0;
+  ColumnIds columns;  // One for each of that node's columns.
+};
+
+// How INSERT computes one row of its table.
+struct RowTemplate {
+  std::vector<Expression> columns;
+  std::vector<std::uint32_t> identity_columns;  // These positions take their next value instead.
+};
+
+// The three writes read all of their input first. They produce each written row in their own
+// TableColumns, and RETURNING is a Project above them.
+
+// With an input, the only template applies to each of its rows.
+struct Insert : TableColumns {
+  std::vector<RowTemplate> templates;
+  ConflictAction conflict_action = ConflictAction::fail;
+  std::optional<std::uint32_t> conflict_index_position;  // nullopt means any unique index.
+  // For do_update. They see the existing row in this node's columns, and the proposed one from
+  // `first_excluded_column`. Their subqueries must not depend on either.
+  std::vector<Assignment> assignments;
+  std::vector<Expression> conditions;
+  ColumnId first_excluded_column = 0;
+};
+
+// UPDATE, or DELETE if there are no `assignments`. The one input contains the Scan, with
+// is_for_update, that has the same TableColumns. A row that occurs twice is written once. The
+// assignments see the input's row; the nodes above see it too, with the table's new values.
+struct Modify : TableColumns {
+  std::vector<Assignment> assignments;
+};
+
+// A call of a SQL routine. The inputs are the statements of its body, which run in order, and see
+// `arguments` as parameters. It returns the rows and columns of the last one, or only its first row
+// unless `returns_set`. Without `returns_rows` it returns one row with no columns instead.
+struct Call {
+  std::shared_ptr<const Routine> routine;
+  std::vector<ComputedColumn> arguments;
+  bool returns_rows = false;
+  bool returns_set = false;
+  // Unless `returns_set`: the columns of the row of NULLs that stands for an empty result.
+  ColumnIds result_columns;
+};
+
+}  // namespace logical
+
+struct LogicalNode {
+  template <typename Kind>
+  const Kind* get_if() const {
+    return std::get_if<Kind>(&operation);
+  }
+  template <typename Kind>
+  Kind* get_if() {
+    return std::get_if<Kind>(&operation);
+  }
+
+  std::variant<logical::Values, logical::Scan, logical::Series, logical::Unnest,
+               logical::ExternalScan, logical::Filter, logical::Project, logical::Join,
+               logical::Group, logical::Sort, logical::Limit, logical::Unique, logical::Append,
+               logical::Window, logical::With, logical::Recursion, logical::TableReference,
+               logical::Insert, logical::Modify, logical::Call>
+      operation;
+  std::vector<LogicalNode> inputs;
+};
+
+enum class SubqueryUse : std::uint8_t {
+  scalar,  // The value of `result` in the only row, or NULL. A second row is an error.
+  exists,
+  any,               // True if `result` is true for a row; otherwise NULL if it is NULL for one.
+  session_function,  // Calls `function` with the arguments. There is no query.
+};
+
+// What an ExpressionKind::subquery evaluates, when and only if evaluation reaches it. The
+// expression's `index` is a position in LogicalPlan::subqueries, and its `value` is true if the
+// subquery is volatile. Its arguments are evaluated and stored in `inputs`, and the query uses no
+// other column of the enclosing one. So a rewrite of the enclosing query need not look inside.
+//
+// A function call is a scalar subquery whose query is a logical::Call.
+struct Subquery {
+  SubqueryUse use = SubqueryUse::scalar;
+  ColumnIds inputs;
+  // For `any`: the last inputs are the left operands, which only `result` uses. If `result` is one
+  // equality between them and the query's columns, the rows are hashed.
+  std::uint32_t operand_count = 0;
+  LogicalNode query;
+  Expression result;
+  const SessionFunction* function = nullptr;
+  // A call runs each time if it is volatile. Any other subquery with no inputs but operands runs
+  // once for each run of the enclosing query, even if it is volatile; give its expression no flag.
+  bool is_call = false;
+};
+
+struct LogicalPlan {
+  ColumnId allocate_columns(std::uint32_t count = 1) { return (frame_size += count) - count; }
+
+  LogicalNode root;
+  ColumnIds result_columns;  // Empty for a write without RETURNING.
+  // An entry that no expression refers to is ignored. Several expressions may refer to one.
+  std::vector<Subquery> subqueries;
+  std::uint32_t frame_size = 0;  // Starts at the number of the client's parameters.
+};
+
+// Visits the roots of the node's own expressions.
+void visit_expressions(LogicalNode& node, absl::FunctionRef<void(Expression&)> visitor);
+void visit_expressions(const LogicalNode& node, absl::FunctionRef<void(const Expression&)> visitor);
+// Visits the columns that the node itself reads, other than through an expression.
+void visit_read_columns(const LogicalNode& node, absl::FunctionRef<void(ColumnId)> visitor);
+// Visits the columns that the node itself sets.
+void visit_defined_columns(const LogicalNode& node, absl::FunctionRef<void(ColumnId)> visitor);
+// Returns the columns that the nodes above `node` may use.
+ColumnIds get_output_columns(const LogicalNode& node);
+
+}  // namespace interlock::sql
