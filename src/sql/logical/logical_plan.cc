@@ -28,39 +28,38 @@ void visit_expressions(LogicalNode& node, absl::FunctionRef<void(Expression&)> v
     if (expression) visitor(*expression);
   };
   std::visit(
-      Overloaded{
-          [&](logical::Values& values) { std::ranges::for_each(values.rows, visit_list); },
-          [&](logical::Series& series) {
-            for (Expression* bound : {&series.first, &series.last, &series.step}) visitor(*bound);
-          },
-          [&](logical::Unnest& unnest) { visitor(unnest.array); },
-          [&](logical::Filter& filter) { visit_list(filter.conditions); },
-          [&](logical::Project& project) { visit_values(project.columns); },
-          [&](logical::Join& join) { visit_list(join.conditions); },
-          [&](logical::Group& group) {
-            visit_values(group.keys);
-            for (Aggregate& aggregate : group.aggregates) visitor(aggregate.argument);
-          },
-          [&](logical::Limit& limit) {
-            visit_optional(limit.count);
-            visit_optional(limit.offset);
-          },
-          [&](logical::Window& window) {
-            for (logical::WindowFunction& function : window.functions) {
-              visit_list(function.arguments);
-              if (function.aggregate) visitor(function.aggregate->argument);
-              visit_optional(function.start_offset);
-              visit_optional(function.end_offset);
-            }
-          },
-          [&](logical::Insert& insert) {
-            for (logical::RowTemplate& row : insert.templates) visit_list(row.columns);
-            visit_values(insert.assignments);
-            visit_list(insert.conditions);
-          },
-          [&](logical::Modify& modify) { visit_values(modify.assignments); },
-          [&](logical::Call& call) { visit_values(call.arguments); },
-          [](auto&) {}},
+      Overloaded{[&](logical::Values& values) { std::ranges::for_each(values.rows, visit_list); },
+                 [&](logical::Series& series) {
+                   for (Expression* bound : {&series.first, &series.last, &series.step})
+                     visitor(*bound);
+                 },
+                 [&](logical::Unnest& unnest) { visitor(unnest.array); },
+                 [&](logical::Filter& filter) { visit_list(filter.conditions); },
+                 [&](logical::Project& project) { visit_values(project.columns); },
+                 [&](logical::Join& join) { visit_list(join.conditions); },
+                 [&](logical::Group& group) {
+                   visit_values(group.keys);
+                   for (Aggregate& aggregate : group.aggregates) visitor(aggregate.argument);
+                 },
+                 [&](logical::Limit& limit) {
+                   visit_optional(limit.count);
+                   visit_optional(limit.offset);
+                 },
+                 [&](logical::Window& window) {
+                   for (logical::WindowFunction& function : window.functions) {
+                     visit_list(function.arguments);
+                     if (function.aggregate) visitor(function.aggregate->argument);
+                     visit_optional(function.start_offset);
+                     visit_optional(function.end_offset);
+                   }
+                 },
+                 [&](logical::Insert& insert) {
+                   for (logical::RowTemplate& row : insert.templates) visit_list(row.columns);
+                   visit_values(insert.assignments);
+                   visit_list(insert.conditions);
+                 },
+                 [&](logical::Modify& modify) { visit_values(modify.assignments); },
+                 [&](logical::Call& call) { visit_values(call.arguments); }, [](auto&) {}},
       node.operation);
 }
 
@@ -101,34 +100,33 @@ void visit_defined_columns(const LogicalNode& node, ColumnVisitor visitor) {
   const auto visit_computed = [&](const std::vector<ComputedColumn>& columns) {
     std::ranges::for_each(columns, visitor, &ComputedColumn::id);
   };
-  std::visit(Overloaded{
-                 [&](const logical::Scan& scan) {
-                   visit_table_columns(*scan.table, scan.first_column, visitor);
-                 },
-                 [&](const logical::Insert& insert) {
-                   visit_table_columns(*insert.table, insert.first_column, visitor);
-                   if (insert.conflict_action != ConflictAction::do_update) return;
-                   visit_table_columns(*insert.table, insert.first_excluded_column, visitor);
-                 },
-                 [&](const logical::Values& values) { visit_list(values.columns); },
-                 [&](const logical::Series& series) { visitor(series.column); },
-                 [&](const logical::Unnest& unnest) { visitor(unnest.column); },
-                 [&](const logical::ExternalScan& scan) { visit_list(scan.columns); },
-                 [&](const logical::Project& project) { visit_computed(project.columns); },
-                 [&](const logical::Group& group) {
-                   visit_computed(group.keys);
-                   visit_list(group.results);
-                 },
-                 [&](const logical::Append& append) { visit_list(append.columns); },
-                 [&](const logical::Recursion& recursion) { visit_list(recursion.columns); },
-                 [&](const logical::Window& window) {
-                   std::ranges::for_each(window.functions, visitor,
-                                         &logical::WindowFunction::result);
-                 },
-                 [&](const logical::TableReference& reference) { visit_list(reference.columns); },
-                 [&](const logical::Call& call) { visit_computed(call.arguments); },
-                 [](const auto&) {}},
-             node.operation);
+  std::visit(
+      Overloaded{
+          [&](const logical::Scan& scan) {
+            visit_table_columns(*scan.table, scan.first_column, visitor);
+          },
+          [&](const logical::Insert& insert) {
+            visit_table_columns(*insert.table, insert.first_column, visitor);
+            if (insert.conflict_action != ConflictAction::do_update) return;
+            visit_table_columns(*insert.table, insert.first_excluded_column, visitor);
+          },
+          [&](const logical::Values& values) { visit_list(values.columns); },
+          [&](const logical::Series& series) { visitor(series.column); },
+          [&](const logical::Unnest& unnest) { visitor(unnest.column); },
+          [&](const logical::ExternalScan& scan) { visit_list(scan.columns); },
+          [&](const logical::Project& project) { visit_computed(project.columns); },
+          [&](const logical::Group& group) {
+            visit_computed(group.keys);
+            visit_list(group.results);
+          },
+          [&](const logical::Append& append) { visit_list(append.columns); },
+          [&](const logical::Recursion& recursion) { visit_list(recursion.columns); },
+          [&](const logical::Window& window) {
+            std::ranges::for_each(window.functions, visitor, &logical::WindowFunction::result);
+          },
+          [&](const logical::TableReference& reference) { visit_list(reference.columns); },
+          [&](const logical::Call& call) { visit_computed(call.arguments); }, [](const auto&) {}},
+      node.operation);
 }
 
 ColumnIds get_output_columns(const LogicalNode& node) {
