@@ -4,6 +4,7 @@
 find_package(OpenSSL 3 REQUIRED)
 find_package(PostgreSQL REQUIRED)
 set(CMAKE_FIND_LIBRARY_SUFFIXES .a .so)
+set(Boost_USE_STATIC_LIBS ON)
 add_link_options(-static-libstdc++ -static-libgcc)
 
 find_package(Threads REQUIRED)

@@ -85,6 +85,7 @@ inline constexpr std::string_view invalid_recursion = "42P19";
 inline constexpr std::string_view windowing_error = "42P20";
 inline constexpr std::string_view disk_full = "53100";
 inline constexpr std::string_view out_of_memory = "53200";
+inline constexpr std::string_view out_of_memory = "53200";
 inline constexpr std::string_view too_many_connections = "53300";
 inline constexpr std::string_view program_limit_exceeded = "54000";
 inline constexpr std::string_view statement_too_complex = "54001";

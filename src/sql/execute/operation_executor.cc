@@ -3,13 +3,16 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <mutex>
+#include <variant>
 #include <utility>
 
 #include "base/big_endian.h"
 #include "base/error.h"
+#include "base/serialization.h"
 #include "proto/program.pb.h"
 #include "sql/catalog/additive_change.h"
 #include "sql/catalog/keys.h"
+#include "sql/execute/fragment_run.h"
 #include "sql/execute/key_description.h"
 #include "sql/execute/program_run.h"
 #include "sql/execute/raw_operations.h"
@@ -26,7 +29,7 @@ constexpr kv::Work decoding_work_per_byte{10};
 void run_program(ProgramRun& run) {
   switch (run.definition.kind) {
     case ProgramKind::select:
-      return run_select(run);
+      break;
     case ProgramKind::update:
       return run_update(run);
     case ProgramKind::erase:
@@ -40,16 +43,24 @@ void run_program(ProgramRun& run) {
   throw_malformed_encoding();
 }
 
+// What Operation.program decodes to: a read or a write.
+using CachedProgram = std::variant<CompiledFragment, DecodedProgram>;
+
 class Executor final : public kv::OperationExecutor {
  public:
+  explicit Executor(kv::QueryResources& resources) : resources_(resources) {}
+
   proto::OperationResult execute_operation(const proto::Operation& operation,
                                            kv::TransactionView& view) override {
-    if (!operation.program().starts_with(static_cast<char>(Opcode::run_program))) {
+    if (!operation.program().starts_with(static_cast<char>(Opcode::run_program)) &&
+        !operation.program().starts_with(static_cast<char>(Opcode::run_fragment))) {
       return run_raw_operation(operation, view);
     }
     view.charge_work(base_work + decoding_work_per_byte *
                                      (operation.program().size() + operation.arguments().size()));
-    const std::shared_ptr<const DecodedProgram> program = get_program(operation.program(), view);
+    const std::shared_ptr<const CachedProgram> cached = get_program(operation.program(), view);
+    const auto* program = std::get_if<DecodedProgram>(cached.get());
+    if (program == nullptr) return std::get<CompiledFragment>(*cached).run(operation, view, resources_);
     DecodedArguments arguments = decode_arguments(operation.arguments(), program->used_parameters);
     arguments.environment.work_meter = &view;
 
@@ -101,19 +112,36 @@ class Executor final : public kv::OperationExecutor {
     return entry == cache.end() ? nullptr : entry->second;
   }
 
-  std::shared_ptr<const DecodedProgram> get_program(const std::string& encoded,
+  std::shared_ptr<const CachedProgram> get_program(const std::string& encoded,
                                                     kv::TransactionView& view) {
     if (auto program = find_cached(programs_, encoded)) return program;
-    proto::Program message;
-    if (!message.ParseFromArray(encoded.data() + 1, static_cast<int>(encoded.size() - 1))) {
-      throw_malformed_encoding();
-    }
-    auto program = std::make_shared<const DecodedProgram>(
-        get_table(message.table_id(), message.table_version(), view), decode_definition(message));
+    auto program = decode_program(encoded, view);
     const std::lock_guard lock(mutex_);
     reserve_cache_space(encoded.size());
     programs_.emplace(encoded, program);
     return program;
+  }
+
+  std::shared_ptr<const CachedProgram> decode_program(std::string_view encoded,
+                                                      kv::TransactionView& view) {
+    const auto find_table = [&](std::uint64_t id, std::uint64_t version) {
+      return get_table(id, version, view);
+    };
+    const auto compile = [](const Fragment& fragment) {
+      return std::make_shared<const CachedProgram>(std::in_place_type<CompiledFragment>, fragment);
+    };
+    if (static_cast<Opcode>(consume_byte(encoded)) == Opcode::run_fragment) {
+      return compile(decode_fragment(encoded, find_table));
+    }
+    proto::Program message;
+    if (!parse_message(encoded, message)) throw_malformed_encoding();
+    std::shared_ptr<const Table> table = find_table(message.table_id(), message.table_version());
+    ProgramDefinition definition = decode_definition(message);
+    if (definition.kind == ProgramKind::select) {
+      return compile(convert_to_fragment(std::move(table), std::move(definition)));
+    }
+    return std::make_shared<const CachedProgram>(std::in_place_type<DecodedProgram>,
+                                                 std::move(table), std::move(definition));
   }
 
   // A version names one descriptor for ever, even if its transaction aborts, so entries stay valid.
@@ -145,8 +173,9 @@ class Executor final : public kv::OperationExecutor {
     cached_byte_count_ = byte_count;
   }
 
+  kv::QueryResources& resources_;
   std::mutex mutex_;  // Protects the members below.
-  absl::flat_hash_map<std::string, std::shared_ptr<const DecodedProgram>> programs_;
+  absl::flat_hash_map<std::string, std::shared_ptr<const CachedProgram>> programs_;
   // By id and version.
   absl::flat_hash_map<std::pair<std::uint64_t, std::uint64_t>, std::shared_ptr<const Table>>
       tables_;
@@ -156,8 +185,8 @@ class Executor final : public kv::OperationExecutor {
 
 }  // namespace
 
-std::unique_ptr<kv::OperationExecutor> create_operation_executor() {
-  return std::make_unique<Executor>();
+std::unique_ptr<kv::OperationExecutor> create_operation_executor(kv::QueryResources& resources) {
+  return std::make_unique<Executor>(resources);
 }
 
 }  // namespace interlock::sql

@@ -20,6 +20,7 @@ enum class Opcode : char {
   change_catalog = 4,
   increment = 5,
   read_catalog_unlocked = 6,
+  run_fragment = 7,  // Since cluster version 2. See encode_fragment().
   put = 16,            // Since cluster version 2.
   scan_unlocked = 17,  // Since cluster version 2.
 };
@@ -41,9 +42,9 @@ struct DecodedArguments {
 // `environment` is null if the program does not use it. The site gets its own random state.
 void encode_arguments(const Arguments& arguments, std::span<const std::uint32_t> used_parameters,
                       Environment* environment, std::string& output);
-// Throws Error.
+// The result has at least `frame_size` parameters. Throws Error.
 DecodedArguments decode_arguments(std::string_view input,
-                                  std::span<const std::uint32_t> used_parameters);
+                                  std::span<const std::uint32_t> used_parameters, std::size_t frame_size = 0);
 
 // Throws Error if `byte_count` exceeds kv::max_transaction_bytes. `subject` names what has that
 // size.

@@ -1,5 +1,6 @@
 #include "sql/execute/program.h"
 
+#include <absl/container/btree_map.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -9,10 +10,12 @@
 #include "kv/transaction_service.h"
 #include "proto/program.pb.h"
 #include "sql/catalog/keys.h"
+#include "sql/execute/fragment.h"
 #include "sql/execute/operation_format.h"
 #include "sql/execute/reservation_rule.h"
 #include "sql/execute/row_codec.h"
 #include "sql/expression/row_id.h"
+#include "sql/logical/tree_summary.h"
 #include "sql/types/row_encoding.h"
 
 namespace interlock::sql {
@@ -22,6 +25,8 @@ namespace {
 constexpr std::size_t max_inline_key_count = 32;
 // An insert of more rows locks the range from its least to its greatest key.
 constexpr std::size_t max_point_insert_count = 1000;
+// A site would escalate more locks to one range, after parsing them on its replica thread.
+constexpr std::size_t max_declared_lock_count = 10'000;
 constexpr std::uint64_t max_series_size = kv::max_transaction_bytes / kv::key_space_size;
 
 void add_lock(proto::Operation& operation, KeySpan span, bool is_exclusive) {
@@ -29,6 +34,19 @@ void add_lock(proto::Operation& operation, KeySpan span, bool is_exclusive) {
   lock.set_key(std::move(span.begin));
   if (!span.is_point()) lock.set_end_key(std::move(span.end));
   lock.set_is_exclusive(is_exclusive);
+}
+
+void declare_span_locks(std::span<const KeySpan> spans, bool is_limited, bool is_exclusive,
+                        proto::Operation& operation) {
+  if (spans.size() <= max_declared_lock_count) {
+    for (const KeySpan& span : spans) {
+      if (span.is_point() || !is_limited) add_lock(operation, span, is_exclusive);
+    }
+    return;
+  }
+  const KeySpan& last = spans.back();
+  add_lock(operation, {spans.front().begin, last.is_point() ? last.begin + '\0' : last.end},
+           is_exclusive);
 }
 
 // Returns the smallest span that has the primary keys of `rows`.
@@ -117,9 +135,7 @@ void Program::build_operation(const Arguments& arguments, Environment& environme
       is_backfill ? arguments.limit != no_row_limit : ends_at_limit(definition_, arguments.limit);
   const bool is_exclusive =
       (definition_.kind != ProgramKind::select && !is_backfill) || definition_.is_for_update;
-  for (const KeySpan& span : spans) {
-    if (span.is_point() || !is_limited) add_lock(operation, span, is_exclusive);
-  }
+  declare_span_locks(spans, is_limited, is_exclusive, operation);
   if (!insert_span) declare_row_locks(arguments.rows, operation);
 }
 
@@ -163,6 +179,36 @@ void Program::declare_row_locks(std::span<const Row> rows, proto::Operation& ope
     }
     add_lock(operation, {std::move(primary_key), {}}, true);
   }
+}
+
+FragmentProgram::FragmentProgram(const Fragment& fragment) : parameters_(fragment.parameters) {
+  prototype_.mutable_program()->push_back(static_cast<char>(Opcode::run_fragment));
+  encode_fragment(fragment, *prototype_.mutable_program());
+  const TreeSummary summary = summarize_tree(fragment.plan, fragment.plan.root);
+  uses_environment_ = summary.uses_environment;
+  is_for_update_ = fragment.get_first_scan().is_for_update;
+  absl::btree_map<std::uint64_t, std::uint64_t> versions;
+  for (const logical::Scan* scan : summary.scans) versions[scan->table->id] = scan->table->version;
+  for (const auto& [id, version] : versions) {
+    proto::VersionCheck& check = *prototype_.add_version_checks();
+    check.set_key(make_table_version_key(id));
+    check.set_expected_value(encode_version(version));
+  }
+}
+
+void FragmentProgram::build_operation(const Arguments& arguments, SiteId site,
+                                      std::string_view start_key, Environment& environment,
+                                      proto::Operation& operation) const {
+  operation = prototype_;
+  std::string& encoded = *operation.mutable_arguments();
+  append_varint(encoded, site);
+  append_bytes(encoded, start_key);
+  encode_arguments({.parameters = arguments.parameters, .limit = arguments.limit}, parameters_,
+                   uses_environment_ ? &environment : nullptr, encoded);
+  const std::span<const KeySpan> spans = arguments.spans;
+  operation.set_is_bulk(spans.empty() || spans.size() > max_inline_key_count ||
+                        !std::ranges::all_of(spans, &KeySpan::is_point));
+  declare_span_locks(spans, arguments.limit != no_row_limit, is_for_update_, operation);
 }
 
 void decode_result_rows(const proto::OperationResult& result, std::vector<Row>& rows) {

@@ -56,6 +56,7 @@ class Program {
 
   const Table& get_table() const { return *table_; }
   const ProgramDefinition& get_definition() const { return definition_; }
+  const std::vector<std::uint32_t>& get_used_parameters() const { return used_parameters_; }
   // True if an update of one primary key can use a reservation lock.
   bool is_reservable() const { return reservation_rule_ != nullptr; }
 
@@ -72,6 +73,25 @@ class Program {
   std::vector<std::uint32_t> used_parameters_;
   bool uses_environment_ = false;
   std::shared_ptr<const ReservationRule> reservation_rule_;
+};
+
+struct Fragment;
+
+// The encoding of a fragment, as Program is that of a definition. Immutable and thread-safe.
+class FragmentProgram {
+ public:
+  explicit FragmentProgram(const Fragment& fragment);
+
+  // Fills in an empty `operation` for `site`. The first scan continues after `start_key`, unless
+  // that is empty. The site finds the spans itself: `arguments.spans` only declare locks.
+  void build_operation(const Arguments& arguments, SiteId site, std::string_view start_key,
+                       Environment& environment, proto::Operation& operation) const;
+
+ private:
+  proto::Operation prototype_;  // With the program and the version checks.
+  std::vector<std::uint32_t> parameters_;
+  bool uses_environment_ = false;
+  bool is_for_update_ = false;  // The first scan.
 };
 
 // Appends the output rows of `result` to `rows`. For a write, OperationResult.row_count is the

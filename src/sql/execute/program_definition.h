@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <limits>
 #include <optional>
 #include <string>
 #include <vector>
@@ -44,7 +43,7 @@ struct ProgramDefinition {
   // The select list or the RETURNING list. If `is_aggregate`, the group keys.
   std::vector<Expression> outputs;
 
-  // The result is Aggregator::get_partial_rows(); the limit does not apply.
+  // The result is partial rows (operators/grouping.h); the limit does not apply.
   bool is_aggregate = false;
   std::vector<Aggregate> aggregates;
   // Sorts the outputs before the limit applies. If empty, rows are in key order and the scan ends
@@ -62,7 +61,6 @@ struct ProgramDefinition {
   std::vector<Expression> series_columns;
 };
 
-inline constexpr std::uint64_t no_row_limit = std::numeric_limits<std::uint64_t>::max();
 
 // True if the program's scan ends once the result has `limit` rows.
 inline bool ends_at_limit(const ProgramDefinition& definition, std::uint64_t limit) {

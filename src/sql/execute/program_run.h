@@ -13,14 +13,14 @@
 
 namespace interlock::sql {
 
-// A program as a site caches it.
+// A program that writes, as a site caches it.
 struct DecodedProgram {
   DecodedProgram(std::shared_ptr<const Table> program_table, ProgramDefinition program_definition);
 
   std::shared_ptr<const Table> table;
   ProgramDefinition definition;
   std::vector<std::uint32_t> used_parameters;
-  RowCodec codec;  // Decodes the columns that a select uses; otherwise all.
+  RowCodec codec;
 };
 
 // The state of one run of a program. Its methods and the functions below throw Error.
@@ -37,7 +37,6 @@ struct ProgramRun {
 
   // Counts a row of the result, and appends its outputs, if there are any.
   void add_result_row(std::span<const Value> table_row);
-  void add_output_row(std::span<const Value> outputs);
 
   const Table& table;
   const ProgramDefinition& definition;
@@ -47,7 +46,6 @@ struct ProgramRun {
   proto::OperationResult result;
 };
 
-void run_select(ProgramRun& run);
 void run_update(ProgramRun& run);
 void run_erase(ProgramRun& run);
 // For ProgramKind::insert and insert_series.

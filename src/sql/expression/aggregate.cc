@@ -109,121 +109,39 @@ Aggregate make_aggregate(std::string_view name, std::vector<Expression> argument
   return {*kind, std::move(argument), *type, is_distinct};
 }
 
-void Aggregator::State::add_value(AggregateKind kind, const Value& input) {
-  if (kind == AggregateKind::count) return;
+void AggregateState::add_value(AggregateKind kind, const Value& input) {
   if (kind == AggregateKind::min || kind == AggregateKind::max) {
-    const int order = compare_values(input, value);
-    if (value.is_null() || (kind == AggregateKind::min ? order <= 0 : order >= 0)) value = input;
+    const int order = compare_values(input, value_);
+    if (value_.is_null() || (kind == AggregateKind::min ? order <= 0 : order >= 0)) value_ = input;
   } else if (input.get_kind() != ValueKind::integer) {
-    value = add_to_sum(value, input);
+    value_ = add_to_sum(value_, input);
   } else if (std::int64_t sum = 0;
-             !value.is_null() && !__builtin_add_overflow(integer_sum, input.get_integer(), &sum)) {
-    integer_sum = sum;
+             !value_.is_null() && !__builtin_add_overflow(integer_sum_, input.get_integer(), &sum)) {
+    integer_sum_ = sum;
   } else {
-    value = add_to_sum(value, Value(Numeric(std::exchange(integer_sum, input.get_integer()))));
+    value_ = add_to_sum(value_, Value(Numeric(std::exchange(integer_sum_, input.get_integer()))));
   }
 }
 
-Value Aggregator::State::get_partial_value() const {
-  return integer_sum == 0 ? value : add_to_sum(value, Value(Numeric(integer_sum)));
+Value AggregateState::get_partial_value() const {
+  return integer_sum_ == 0 ? value_ : add_to_sum(value_, Value(Numeric(integer_sum_)));
 }
 
-Value Aggregator::State::get_result(const Aggregate& aggregate) const {
-  if (aggregate.kind == AggregateKind::count) return Value(count);
-  if (count == 0) return {};
+Value AggregateState::get_result(const Aggregate& aggregate) const {
+  if (aggregate.kind == AggregateKind::count) return Value(count_);
+  if (count_ == 0) return {};
   Value result = get_partial_value();
-  if (aggregate.kind == AggregateKind::avg) return divide_sum(result, count);
+  if (aggregate.kind == AggregateKind::avg) return divide_sum(result, count_);
   if (aggregate.kind == AggregateKind::sum && aggregate.type.is_integer()) {
     return cast_value(result, TypeId::numeric, aggregate.type, CastContext::assignment, {});
   }
   return aggregate.type.id == TypeId::real ? Value(round_to_real(result.get_double())) : result;
 }
 
-Aggregator::Aggregator(std::span<const Expression> group_keys,
-                       std::span<const Aggregate> aggregates)
-    : group_keys_(group_keys), aggregates_(aggregates), key_values_(group_keys.size()) {
-  if (group_keys.empty()) find_group({});
-}
-
-Aggregator::Group& Aggregator::find_group(std::span<const Value> keys) {
-  if (keys.empty() && !groups_.empty()) return groups_.begin()->second;
-  encoded_key_.clear();
-  for (const Value& key : keys) append_key_value(encoded_key_, key);
-  const auto [entry, is_new] = groups_.try_emplace(encoded_key_);
-  Group& group = entry->second;
-  if (is_new) {
-    group.keys.assign(keys.begin(), keys.end());
-    group.states.resize(aggregates_.size());
-    byte_count_ += sizeof(*entry) + 2 * encoded_key_.size() + keys.size() * sizeof(Value) +
-                   aggregates_.size() * sizeof(State);
-  }
-  return group;
-}
-
-void Aggregator::add_row(const EvaluationContext& context) {
-  for (std::size_t index = 0; index < group_keys_.size(); ++index) {
-    key_values_[index] = evaluate_expression(group_keys_[index], context);
-  }
-  Group& group = find_group(key_values_);
-  for (std::size_t index = 0; index < aggregates_.size(); ++index) {
-    const Aggregate& aggregate = aggregates_[index];
-    const Operand operand(aggregate.argument, context);
-    const Value& input = *operand;
-    if (input.is_null()) continue;
-    State& state = group.states[index];
-    if (aggregate.is_distinct) {
-      if (!state.distinct_keys) {
-        state.distinct_keys = std::make_unique<absl::flat_hash_set<std::string>>();
-      }
-      encoded_key_.clear();
-      append_key_value(encoded_key_, input);
-      if (!state.distinct_keys->insert(encoded_key_).second) continue;
-      byte_count_ += sizeof(std::string) + encoded_key_.size();
-    }
-    ++state.count;
-    state.add_value(aggregate.kind, input);
-  }
-}
-
-void Aggregator::merge_partial_row(std::span<const Value> partial_row) {
-  Group& group = find_group(partial_row.first(group_keys_.size()));
-  for (std::size_t index = 0; index < aggregates_.size(); ++index) {
-    const auto partial_state = partial_row.subspan(group_keys_.size() + 2 * index, 2);
-    State& state = group.states[index];
-    state.count += partial_state[0].get_integer();
-    if (!partial_state[1].is_null()) state.add_value(aggregates_[index].kind, partial_state[1]);
-  }
-}
-
-std::vector<std::pair<std::string_view, const Aggregator::Group*>> Aggregator::sort_groups() const {
-  std::vector<std::pair<std::string_view, const Group*>> groups;
-  groups.reserve(groups_.size());
-  for (const auto& [key, group] : groups_) groups.emplace_back(key, &group);
-  std::ranges::sort(groups);
-  return groups;
-}
-
-std::vector<Row> Aggregator::get_partial_rows() const {
-  std::vector<Row> rows;
-  for (const auto& [key, group] : sort_groups()) {
-    Row& row = rows.emplace_back(group->keys);
-    for (const State& state : group->states) {
-      row.emplace_back(state.count);
-      row.push_back(state.get_partial_value());
-    }
-  }
-  return rows;
-}
-
-std::vector<Row> Aggregator::get_final_rows() const {
-  std::vector<Row> rows;
-  for (const auto& [key, group] : sort_groups()) {
-    Row& row = rows.emplace_back(group->keys);
-    for (std::size_t index = 0; index < aggregates_.size(); ++index) {
-      row.push_back(group->states[index].get_result(aggregates_[index]));
-    }
-  }
-  return rows;
+void AggregateState::merge_partial(const Aggregate& aggregate, const Value& count,
+                                   const Value& partial_value) {
+  count_ += count.get_integer();
+  if (!partial_value.is_null()) add_value(aggregate.kind, partial_value);
 }
 
 }  // namespace interlock::sql

@@ -1,10 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
-
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -33,50 +29,33 @@ bool is_aggregate_function(std::string_view name);
 Aggregate make_aggregate(std::string_view name, std::vector<Expression> arguments,
                          bool is_distinct = false);
 
-// Groups rows and aggregates each group. Sites add rows and return partial rows; the gateway merges
-// those, or adds rows itself. Groups are returned in key order. With no `group_keys` there is
-// always exactly one group. The spans must outlive the aggregator.
-class Aggregator {
+// What one aggregate has accumulated from its inputs. It ignores Aggregate::is_distinct. Sites add
+// inputs and return the count and the partial value, and the gateway merges those.
+class AggregateState {
  public:
-  Aggregator(std::span<const Expression> group_keys, std::span<const Aggregate> aggregates);
+  // Ignores NULL. Throws Error, as do the other methods.
+  void add_input(const Aggregate& aggregate, const Value& input) {
+    if (input.is_null()) return;
+    ++count_;
+    if (aggregate.kind != AggregateKind::count) add_value(aggregate.kind, input);
+  }
+  void merge_partial(const Aggregate& aggregate, const Value& count, const Value& partial_value);
 
-  void add_row(const EvaluationContext& context);
-  void merge_partial_row(std::span<const Value> partial_row);
+  Value get_count() const { return Value(count_); }
+  Value get_partial_value() const;
+  Value get_result(const Aggregate& aggregate) const;
 
-  // The group keys, then two values for each aggregate.
-  std::vector<Row> get_partial_rows() const;
-  // The group keys, then the result of each aggregate.
-  std::vector<Row> get_final_rows() const;
-
-  // Returns an estimate of the memory in use.
-  std::size_t get_byte_count() const { return byte_count_; }
+  // Returns the memory that it holds outside itself.
+  std::size_t get_value_bytes() const {
+    return value_.get_kind() == ValueKind::string ? value_.get_string().size() : 0;
+  }
 
  private:
-  struct State {
-    void add_value(AggregateKind kind, const Value& input);
-    Value get_partial_value() const;
-    Value get_result(const Aggregate& aggregate) const;
+  void add_value(AggregateKind kind, const Value& input);
 
-    std::int64_t count = 0;
-    std::int64_t integer_sum = 0;  // The part of a sum of integers that is not yet in `value`.
-    Value value;
-    std::unique_ptr<absl::flat_hash_set<std::string>> distinct_keys;
-  };
-
-  struct Group {
-    Row keys;
-    std::vector<State> states;
-  };
-
-  Group& find_group(std::span<const Value> keys);
-  std::vector<std::pair<std::string_view, const Group*>> sort_groups() const;
-
-  std::span<const Expression> group_keys_;
-  std::span<const Aggregate> aggregates_;
-  absl::flat_hash_map<std::string, Group> groups_;
-  Row key_values_;
-  std::string encoded_key_;
-  std::size_t byte_count_ = 0;
+  std::int64_t count_ = 0;
+  std::int64_t integer_sum_ = 0;  // The part of a sum of integers that is not yet in `value_`.
+  Value value_;
 };
 
 }  // namespace interlock::sql

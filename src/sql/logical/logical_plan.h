@@ -29,6 +29,8 @@ struct VirtualTable;
 using ColumnId = std::uint32_t;
 using ColumnIds = std::vector<ColumnId>;
 
+inline constexpr std::uint64_t no_row_limit = ~std::uint64_t{0};
+
 struct ComputedColumn {
   ColumnId id = 0;
   Expression value;

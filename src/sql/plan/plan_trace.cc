@@ -6,23 +6,20 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/logical/tree_summary.h"
+
 namespace interlock::sql {
 namespace {
 
-std::string describe_action(const Program& program) {
-  const ProgramDefinition& definition = program.get_definition();
-  const Table& table = program.get_table();
-  if (definition.kind == ProgramKind::insert || definition.kind == ProgramKind::insert_series) {
-    return "Insert into " + table.name;
-  }
-  std::string_view verb = definition.is_aggregate ? "Aggregate" : "Read";
-  if (definition.kind == ProgramKind::update) verb = "Update";
-  if (definition.kind == ProgramKind::erase) verb = "Delete from";
-  const bool has_index_name = definition.index_position != 0 || !table.has_hidden_key();
-  return fmt::format(
-      "{} {}{}{}", verb, table.name,
-      has_index_name ? " using " + table.indexes[definition.index_position].name : "",
-      definition.filter ? " with a filter" : "");
+// Later rounds are only counted, as when a long read takes one for each page.
+constexpr std::size_t max_listed_round_count = 50;
+
+std::string describe_access(std::string_view verb, const Table& table, std::uint32_t index_position,
+                            bool has_filter) {
+  const bool has_index_name = index_position != 0 || !table.has_hidden_key();
+  return fmt::format("{} {}{}{}", verb, table.name,
+                     has_index_name ? " using " + table.indexes[index_position].name : "",
+                     has_filter ? " with a filter" : "");
 }
 
 std::string format_count(std::size_t count, std::string_view noun) {
@@ -31,63 +28,98 @@ std::string format_count(std::size_t count, std::string_view noun) {
 
 }  // namespace
 
-void PlanTrace::add_operation(const Program& program, const Arguments& arguments,
-                              const SiteOperation& operation) {
+PlanTrace::Step describe_program(const Program& program) {
   const ProgramDefinition& definition = program.get_definition();
-  if (steps_.empty() || steps_.back().program != &program) {
-    const bool is_write = definition.kind != ProgramKind::select;
-    steps_.push_back({.program = &program,
-                      .action = describe_action(program),
-                      .lock_mode = is_write || definition.is_for_update ? "exclusive" : "shared",
-                      .is_write = is_write});
-  }
-  Step& step = steps_.back();
-  const std::size_t point_count = std::ranges::count_if(arguments.spans, &KeySpan::is_point);
-  step.key_count += point_count;
-  step.range_count += arguments.spans.size() - point_count;
-  const Table& table = program.get_table();
-  step.key_count += std::ranges::count_if(arguments.rows, [&](const Row& row) {
-    return !row[table.get_primary_key().columns.front()].is_null();
-  });
-  if (step.key_count + step.range_count != 0 || definition.kind == ProgramKind::insert_series) {
-    step.sites.insert(operation.site);
-  }
-  if (operation.operation.has_reservation()) step.lock_mode = "reservation";
+  const bool is_write = definition.kind != ProgramKind::select;
+  std::string_view verb = definition.is_aggregate ? "Aggregate" : "Read";
+  if (definition.kind == ProgramKind::update) verb = "Update";
+  if (definition.kind == ProgramKind::erase) verb = "Delete from";
+  const bool is_insert =
+      definition.kind == ProgramKind::insert || definition.kind == ProgramKind::insert_series;
+  return {.action = is_insert ? "Insert into " + program.get_table().name
+                              : describe_access(verb, program.get_table(), definition.index_position,
+                                                definition.filter.has_value()),
+          .lock_mode = is_write || definition.is_for_update ? "exclusive" : "shared",
+          .is_write = is_write};
 }
 
-void PlanTrace::end_round(Continuation continuation) {
+PlanTrace::Step describe_fragment(const Fragment& fragment, const AccessPath& path) {
+  const LogicalNode& root = fragment.plan.root;
+  const bool is_group = root.get_if<logical::Group>() != nullptr;
+  const logical::Scan* first_scan = &fragment.get_first_scan();
+  std::vector<std::string_view> names;
+  for (const logical::Scan* scan : summarize_tree(fragment.plan, root).scans) {
+    if (scan != first_scan) names.emplace_back(scan->table->name);
+  }
+  return {.action = fmt::format("{}, and at the same site {}",
+                                describe_access(is_group ? "Aggregate" : "Read", *path.table,
+                                                path.index_position, path.filter.has_value()),
+                                fmt::join(names, ", ")),
+          .lock_mode = first_scan->is_for_update ? "exclusive" : "shared"};
+}
+
+void PlanTrace::Step::add_spans(SiteId site, std::span<const KeySpan> spans) {
+  const std::size_t point_count = std::ranges::count_if(spans, &KeySpan::is_point);
+  key_count += point_count;
+  range_count += spans.size() - point_count;
+  if (!spans.empty()) sites.insert(site);
+}
+
+void PlanTrace::add_step(Step step, std::size_t first_operation, std::size_t operation_count) {
+  auto merged = std::ranges::find(steps_, step.owner, &Step::owner);
+  if (merged == steps_.end()) {
+    merged = steps_.insert(merged, std::move(step));
+  } else {
+    merged->sites.merge(step.sites);
+    merged->key_count += step.key_count;
+    merged->range_count += step.range_count;
+  }
+  while (operation_count-- > 0) merged->operations.push_back(first_operation++);
+}
+
+void PlanTrace::end_round(Continuation continuation, const OperationResults& results) {
   bool is_wan_round = false;
   std::vector<std::string> step_lines;
-  for (const Step& step : std::exchange(steps_, {})) {
+  for (Step& step : std::exchange(steps_, {})) {
     // In the dry run, a key that comes from an earlier round's rows is missing.
-    const bool depends_on_data = step.sites.empty() && round_count_ != 0;
-    const bool is_remote = depends_on_data || step.sites.size() > step.sites.count(home_site_);
+    const bool lacks_keys = is_dry_run_ && step.sites.empty() && round_count_ != 0;
+    if (lacks_keys && step.fixed_site != 0) step.sites.insert(step.fixed_site);
+    const bool is_remote =
+        (lacks_keys && step.sites.empty()) || step.sites.size() > step.sites.count(home_site_);
     is_wan_round |= is_remote;
     has_remote_write_ |= is_remote && step.is_write;
-    depends_on_data_ |= depends_on_data;
+    depends_on_data_ |= lacks_keys && is_remote;
 
     std::vector<std::string> parts;
     if (step.sites.empty()) {
-      parts.emplace_back(depends_on_data ? "sites and keys from earlier results" : "no site");
+      parts.emplace_back(lacks_keys ? "sites and keys from earlier results" : "no site");
     } else {
       parts.push_back(
           fmt::format("site{} {}", step.sites.size() == 1 ? "" : "s", fmt::join(step.sites, ",")));
+      if (lacks_keys) parts.emplace_back("keys from earlier results");
     }
     if (step.key_count != 0) parts.push_back(format_count(step.key_count, "key"));
     if (step.range_count != 0) parts.push_back(format_count(step.range_count, "range"));
     parts.push_back(step.lock_mode + " lock");
+    std::uint64_t row_count = 0;
+    for (const std::size_t operation : step.operations) row_count += results[operation].row_count();
+    if (!is_dry_run_) parts.push_back(format_count(row_count, "row"));
     step_lines.push_back(fmt::format("  {}: {}", step.action, fmt::join(parts, "; ")));
   }
-  lines_.push_back(fmt::format("Round {} ({})", ++round_count_, is_wan_round ? "WAN" : "local"));
-  lines_.insert(lines_.end(), step_lines.begin(), step_lines.end());
   wan_round_count_ += is_wan_round ? 1 : 0;
   last_continuation_ = continuation;
+  if (++round_count_ > max_listed_round_count) return;
+  lines_.push_back(fmt::format("Round {} ({})", round_count_, is_wan_round ? "WAN" : "local"));
+  lines_.insert(lines_.end(), step_lines.begin(), step_lines.end());
 }
 
-std::vector<std::string> PlanTrace::get_lines() const {
+std::vector<std::string> PlanTrace::get_lines(std::uint64_t row_count) const {
   const bool needs_commit_round =
       has_remote_write_ && last_continuation_ != Continuation::cannot_fail;
   std::vector<std::string> lines = lines_;
+  if (round_count_ > max_listed_round_count) {
+    lines.push_back(format_count(round_count_ - max_listed_round_count, "more round"));
+  }
   if (is_incomplete_ && last_continuation_ == Continuation::more_rounds) {
     lines.emplace_back("Later rounds depend on these results");
     return lines;
@@ -96,6 +128,7 @@ std::vector<std::string> PlanTrace::get_lines() const {
     lines.push_back(fmt::format("Round {} (WAN)", round_count_ + 1));
     lines.emplace_back("  Prepare the commit");
   }
+  if (!is_dry_run_) lines.push_back(fmt::format("Rows: {}", row_count));
   lines.push_back(fmt::format("WAN rounds from site {}, commit included: {}{}", home_site_,
                               depends_on_data_ ? "at most " : "",
                               wan_round_count_ + (needs_commit_round ? 1 : 0)));

@@ -5,38 +5,45 @@
 #include <string>
 #include <vector>
 
+#include "sql/execute/access_path.h"
+#include "sql/execute/fragment.h"
 #include "sql/execute/program.h"
 #include "sql/plan/statement_context.h"
 
 namespace interlock::sql {
 
-// Describes the rounds of a dry run, in which every operation returns no rows.
+// Describes the rounds of an execution. In a dry run, every operation returns no rows.
 class PlanTrace {
  public:
-  explicit PlanTrace(SiteId home_site) : home_site_(home_site) {}
+  // The operations of one operator in one round.
+  struct Step {
+    void add_spans(SiteId site, std::span<const KeySpan> spans);
 
-  void add_operation(const Program& program, const Arguments& arguments,
-                     const SiteOperation& operation);
-  void end_round(Continuation continuation);
+    std::string action;
+    std::string lock_mode;
+    bool is_write = false;
+    const void* owner = nullptr;  // Identifies the operator.
+    SiteId fixed_site{};          // Of its table.
+    std::set<SiteId> sites;
+    std::size_t key_count = 0;
+    std::size_t range_count = 0;
+    std::vector<std::size_t> operations;  // Their positions in the round.
+  };
+
+  PlanTrace(SiteId home_site, bool is_dry_run) : home_site_(home_site), is_dry_run_(is_dry_run) {}
+
+  void add_step(Step step, std::size_t first_operation, std::size_t operation_count);
+  void end_round(Continuation continuation, const OperationResults& results);
   // Records that the dry run ended with an error.
   void mark_incomplete() { is_incomplete_ = true; }
 
   std::size_t get_round_count() const { return round_count_; }
-  std::vector<std::string> get_lines() const;
+  // `row_count` is that of the statement.
+  std::vector<std::string> get_lines(std::uint64_t row_count) const;
 
  private:
-  // The runs of one program in one round.
-  struct Step {
-    const Program* program = nullptr;  // Identifies it only: it may no longer exist.
-    std::string action;
-    std::string lock_mode;
-    std::set<SiteId> sites;
-    std::size_t key_count = 0;
-    std::size_t range_count = 0;
-    bool is_write = false;
-  };
-
   SiteId home_site_;
+  bool is_dry_run_;
   std::vector<Step> steps_;  // Of the current round.
   std::vector<std::string> lines_;
   std::size_t round_count_ = 0;
@@ -46,5 +53,10 @@ class PlanTrace {
   bool is_incomplete_ = false;
   Continuation last_continuation_ = Continuation::cannot_fail;
 };
+
+// These return a step with no operations.
+PlanTrace::Step describe_program(const Program& program);
+// `path` is that of the first scan.
+PlanTrace::Step describe_fragment(const Fragment& fragment, const AccessPath& path);
 
 }  // namespace interlock::sql

@@ -38,7 +38,7 @@ struct StatementResult {
   std::vector<Row> rows;
 };
 
-// A prepared statement. Immutable, so any number of sessions may execute it at once.
+// A prepared statement. Any number of sessions of one gateway thread may execute it at once.
 class Statement {
  public:
   virtual ~Statement() = default;

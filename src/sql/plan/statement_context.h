@@ -14,12 +14,12 @@
 #include "proto/operation.pb.h"
 #include "sql/bind/system_objects.h"
 #include "sql/catalog/catalog.h"
+#include "sql/operators/continuation.h"
 #include "sql/types/environment.h"
 #include "sql/types/value.h"
 
 namespace interlock::sql {
 
-class PlanTrace;
 
 struct SiteOperation {
   SiteId site = 0;
@@ -29,18 +29,6 @@ struct SiteOperation {
 using SiteOperations = std::vector<SiteOperation>;
 using OperationResults = std::vector<proto::OperationResult>;
 using AutonomousResults = std::vector<Result<OperationResults>>;  // One for each transaction.
-
-// What a statement does once the results of a round arrive. With any value it may also send rows,
-// use workers, and continue its reads that have Operation.page_bytes. Before a write or its commit
-// joins the round, the session clears that field, unless the value is more_rounds.
-enum class Continuation {
-  // It may use the context again. Later statements must not start yet.
-  more_rounds,
-  // It only computes its result, which may fail. Later statements may join this round.
-  may_fail,
-  // It only computes its result, which cannot fail. COMMIT may join this round too.
-  cannot_fail,
-};
 
 // Runs operations in one transaction.
 class RoundRunner {
@@ -98,9 +86,6 @@ class StatementContext : public RoundRunner {
   virtual Task<std::vector<std::int64_t>> allocate_identity_values(const Table& table,
                                                                    std::uint32_t column,
                                                                    std::size_t count) = 0;
-
-  // Returns nullptr except under EXPLAIN.
-  virtual PlanTrace* get_plan_trace() { return nullptr; }
 };
 
 }  // namespace interlock::sql

@@ -4,7 +4,6 @@
 #include <iterator>
 #include <utility>
 
-#include "sql/plan/gateway_budget.h"
 #include "sql/session/session.h"
 
 namespace interlock::sql {

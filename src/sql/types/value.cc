@@ -25,6 +25,14 @@ int compare_doubles(double left, double right) {
 
 }  // namespace
 
+std::size_t estimate_row_bytes(std::span<const Value> row) {
+  std::size_t byte_count = sizeof(Row) + row.size_bytes();
+  for (const Value& value : row) {
+    if (value.get_kind() == ValueKind::string) byte_count += value.get_string().size();
+  }
+  return byte_count;
+}
+
 int compare_values(const Value& left, const Value& right) {
   if (right.is_null()) return left.is_null() ? 0 : -1;
   switch (left.get_kind()) {

@@ -62,6 +62,9 @@ class Value {
 
 using Row = std::vector<Value>;
 
+// Returns an estimate of the memory that a Row with these values uses.
+std::size_t estimate_row_bytes(std::span<const Value> row);
+
 // Returns a negative number, zero or a positive number. The values must be of one kind or NULL.
 // NULL equals NULL and follows every other value. Strings compare as bytes (the C collation).
 int compare_values(const Value& left, const Value& right);

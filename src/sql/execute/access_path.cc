@@ -1,0 +1,270 @@
+// The choice of an access path. span_computation.cc evaluates one.
+
+#include "sql/execute/access_path.h"
+
+#include <algorithm>
+#include <functional>
+#include <limits>
+
+#include "sql/expression/expression_builder.h"
+
+namespace interlock::sql {
+namespace {
+
+// Limits the product of IN lists, and the sum over the alternatives of an OR.
+constexpr std::size_t max_key_combination_count = 100'000;
+constexpr std::size_t max_disjunction_count = 4;
+
+constexpr int unique_key_score = 10'000;
+constexpr int equality_score = 16;
+constexpr int range_score = 8;
+constexpr int order_score = 2;
+constexpr int primary_key_score = 1;
+
+using Conditions = std::vector<KeyConditionPointer>;
+
+struct Candidate {
+  std::uint32_t index_position = 0;
+  std::vector<KeyPattern> patterns;
+  bool is_ordered = false;
+  int score = std::numeric_limits<int>::min();
+  const Expression* implied_disjunction = nullptr;  // Its alternatives are exactly the patterns.
+};
+
+// One operand of an OR.
+struct Alternative {
+  Conditions conditions;  // One for each conjunct, or null.
+  std::vector<Expression> site_conditions;
+};
+
+Expression make_site_condition(Expression conjunct) {
+  rewrite_nodes(conjunct, [](Expression& node) {
+    if (node.kind == ExpressionKind::column) node.index = 0;
+  });
+  return conjunct;
+}
+
+KeyConditionPointer share_condition(std::optional<KeyCondition> condition) {
+  return condition ? std::make_shared<const KeyCondition>(std::move(*condition)) : nullptr;
+}
+
+// Returns the condition on `column` that has `property` and the fewest values, or null.
+KeyConditionPointer find_condition(const Conditions& conditions, std::uint32_t column,
+                                   bool (KeyCondition::*property)() const) {
+  KeyConditionPointer best;
+  for (const KeyConditionPointer& condition : conditions) {
+    if (condition != nullptr && condition->column == column && ((*condition).*property)() &&
+        (best == nullptr || condition->values.size() < best->values.size())) {
+      best = condition;
+    }
+  }
+  return best;
+}
+
+std::size_t count_combinations(const KeyPattern& pattern) {
+  std::size_t count = pattern.site != nullptr ? pattern.site->values.size() : 1;
+  for (const KeyConditionPointer& condition : pattern.prefix) {
+    if (condition != nullptr) count *= condition->values.size();
+  }
+  return count;
+}
+
+bool is_implied(const KeyPattern& pattern, const KeyConditionPointer& condition) {
+  return condition != nullptr &&
+         (condition == pattern.site || condition == pattern.lower_bound ||
+          condition == pattern.upper_bound || std::ranges::count(pattern.prefix, condition) != 0);
+}
+
+class PathChooser {
+ public:
+  explicit PathChooser(AccessRequest request)
+      : request_(std::move(request)), table_(*request_.table) {
+    if (table_.fixed_site == 0) site_column_ = table_.get_primary_key().columns.front();
+    for (const Expression& conjunct : request_.conditions) {
+      conditions_.push_back(share_condition(find_key_condition(conjunct)));
+    }
+    for (const Expression& conjunct : request_.optional_conditions) {
+      conditions_.push_back(share_condition(find_key_condition(conjunct)));
+    }
+  }
+
+  AccessPath choose_path() {
+    consider_alternatives(std::vector<Alternative>(1), nullptr);
+    std::size_t disjunction_count = 0;
+    for (const Expression& conjunct : request_.conditions) {
+      if (conjunct.kind == ExpressionKind::logical_or &&
+          ++disjunction_count <= max_disjunction_count) {
+        consider_disjunction(conjunct);
+      }
+    }
+
+    AccessPath path{.table = request_.table,
+                    .index_position = best_.index_position,
+                    .patterns = std::move(best_.patterns),
+                    .is_ordered = best_.is_ordered,
+                    .is_descending = best_.is_ordered && request_.order.back().is_descending,
+                    .score = best_.score};
+    std::vector<Expression> remainder;
+    for (std::size_t index = 0; index < request_.conditions.size(); ++index) {
+      const auto implies = [&](const auto& pattern) {
+        return is_implied(pattern, conditions_[index]);
+      };
+      if (std::ranges::all_of(path.patterns, implies) ||
+          &request_.conditions[index] == best_.implied_disjunction) {
+        continue;
+      }
+      Expression& conjunct = request_.conditions[index];
+      if (is_site_condition(conjunct)) {
+        path.site_conditions.push_back(make_site_condition(std::move(conjunct)));
+      } else {
+        remainder.push_back(std::move(conjunct));
+      }
+    }
+    if (!remainder.empty()) path.filter = make_and(std::move(remainder));
+    return path;
+  }
+
+ private:
+  bool is_site_condition(const Expression& conjunct) const {
+    bool has_other_column = false;
+    visit_nodes(conjunct, [&](const Expression& node) {
+      has_other_column |= node.kind == ExpressionKind::column && node.index != site_column_;
+    });
+    return !has_other_column && !is_volatile(conjunct);
+  }
+
+  void consider_disjunction(const Expression& disjunction) {
+    if (disjunction.arguments.size() * conditions_.size() > max_key_combination_count) return;
+    std::vector<Alternative> alternatives;
+    for (const Expression& operand : disjunction.arguments) {
+      Alternative& alternative = alternatives.emplace_back();
+      for (const Expression* conjunct : split_conjuncts(operand)) {
+        KeyConditionPointer condition = share_condition(find_key_condition(*conjunct));
+        // Such as `site > 1` in the expansion of `(site, id) > (1, 7)`.
+        if (condition != nullptr && condition->column == site_column_ && !condition->is_equality()) {
+          alternative.site_conditions.push_back(make_site_condition(*conjunct));
+        } else {
+          alternative.conditions.push_back(std::move(condition));
+        }
+      }
+    }
+    consider_alternatives(alternatives, &disjunction);
+  }
+
+  // Tries every index for the union of `alternatives`, each with the request's own conditions.
+  void consider_alternatives(const std::vector<Alternative>& alternatives,
+                             const Expression* disjunction) {
+    for (std::uint32_t position = 0; position < table_.indexes.size(); ++position) {
+      const Index& index = table_.indexes[position];
+      if (index.state != IndexState::ready) continue;
+      Candidate candidate{.index_position = position,
+                          .score = std::numeric_limits<int>::max(),
+                          .implied_disjunction = disjunction};
+      std::size_t combination_count = 0;
+      for (const Alternative& alternative : alternatives) {
+        Conditions conditions = alternative.conditions;
+        conditions.insert(conditions.end(), conditions_.begin(), conditions_.end());
+        KeyPattern& pattern = candidate.patterns.emplace_back(match_index(index, conditions));
+        pattern.site_conditions = alternative.site_conditions;
+        // An alternative that selects whole sites reads no more than a scan without it.
+        const int bonus = position == 0 && !pattern.site_conditions.empty() ? range_score : 0;
+        candidate.score = std::min(candidate.score, compute_score(index, pattern) + bonus);
+        combination_count += count_combinations(pattern);
+        if (!std::ranges::all_of(alternative.conditions, std::bind_front(is_implied, std::cref(pattern)))) {
+          candidate.implied_disjunction = nullptr;
+        }
+      }
+      if (alternatives.size() > 1 && combination_count > max_key_combination_count) continue;
+      candidate.is_ordered = has_requested_order(index, candidate.patterns);
+      candidate.score += (candidate.is_ordered && request_.prefers_order ? order_score : 0) +
+                         (position == 0 ? primary_key_score : 0);
+      if (candidate.score > best_.score) best_ = std::move(candidate);
+    }
+  }
+
+  KeyPattern match_index(const Index& index, const Conditions& conditions) const {
+    KeyPattern pattern;
+    if (site_column_) {
+      pattern.site = find_condition(conditions, *site_column_, &KeyCondition::is_equality);
+    }
+    for (const std::uint32_t column : index.columns) {
+      if (column == site_column_) {
+        pattern.prefix.emplace_back();
+        continue;
+      }
+      KeyConditionPointer equality = find_condition(conditions, column, &KeyCondition::is_equality);
+      const std::size_t count = count_combinations(pattern);
+      if (equality == nullptr ||
+          (count > 1 && count * equality->values.size() > max_key_combination_count)) {
+        pattern.lower_bound = find_condition(conditions, column, &KeyCondition::is_lower_bound);
+        pattern.upper_bound = find_condition(conditions, column, &KeyCondition::is_upper_bound);
+        break;
+      }
+      pattern.prefix.push_back(std::move(equality));
+    }
+    return pattern;
+  }
+
+  static int compute_score(const Index& index, const KeyPattern& pattern) {
+    const int score = pattern.site != nullptr ? site_score : 0;
+    if (index.is_unique && pattern.prefix.size() == index.columns.size()) {
+      return score + unique_key_score;
+    }
+    const auto equality_count =
+        std::ssize(pattern.prefix) - std::ranges::count(pattern.prefix, nullptr);
+    const bool has_range = pattern.lower_bound != nullptr || pattern.upper_bound != nullptr;
+    return score + static_cast<int>(equality_count) * equality_score +
+           (has_range ? range_score : 0);
+  }
+
+  // True if, within one site, the keys of `patterns` are in the requested order or its reverse.
+  bool has_requested_order(const Index& index, std::span<const KeyPattern> patterns) const {
+    if (request_.order.empty()) return false;
+    const auto is_constant = [&](std::uint32_t column) {
+      const auto& prefix = patterns.front().prefix;
+      return column == site_column_ ||
+             (patterns.size() == 1 && std::ranges::any_of(prefix, [&](const auto& condition) {
+                return condition != nullptr && condition->column == column &&
+                       condition->values.size() == 1 && !condition->is_array;
+              }));
+    };
+    auto next = index.columns.begin();
+    for (const SortKey& key : request_.order) {
+      if (is_constant(key.column)) continue;
+      next = std::find_if_not(next, index.columns.end(), is_constant);
+      if (next == index.columns.end() || *next != key.column ||
+          key.is_descending != request_.order.back().is_descending ||
+          key.is_nulls_first != key.is_descending) {
+        return false;
+      }
+      ++next;
+    }
+    return true;
+  }
+
+  AccessRequest request_;
+  const Table& table_;
+  std::optional<std::uint32_t> site_column_;
+  // One for each of request_.conditions, or null; then the optional conditions.
+  Conditions conditions_;
+  Candidate best_;
+};
+
+}  // namespace
+
+void localize_columns(Expression& expression, const TableColumns& table) {
+  rewrite_nodes(expression, [&](Expression& node) {
+    if (node.kind != ExpressionKind::column) return;
+    if (table.contains(node.index)) {
+      node.index -= table.first_column;
+    } else {
+      node.kind = ExpressionKind::parameter;
+    }
+  });
+}
+
+AccessPath choose_access_path(AccessRequest request) {
+  return PathChooser(std::move(request)).choose_path();
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,83 @@
+#include "sql/logical/tree_summary.h"
+
+namespace interlock::sql {
+namespace {
+
+class Summarizer {
+ public:
+  explicit Summarizer(const LogicalPlan& plan) : plan_(plan) {}
+
+  void add_node(const LogicalNode& node) {
+    visit_defined_columns(node, [&](ColumnId column) { defined_columns_.push_back(column); });
+    visit_read_columns(node, [&](ColumnId column) { summary_.free_columns.insert(column); });
+    visit_expressions(node, [&](const Expression& expression) { add_expression(expression); });
+    if (const auto* scan = node.get_if<logical::Scan>()) summary_.scans.push_back(scan);
+    if (const auto* reference = node.get_if<logical::TableReference>()) {
+      summary_.free_tables.insert(reference->table_index);
+    }
+    if (const auto* with = node.get_if<logical::With>()) defined_tables_.push_back(with->table_index);
+    if (const auto* recursion = node.get_if<logical::Recursion>()) {
+      defined_tables_.push_back(recursion->table_index);
+    }
+    const bool is_write =
+        node.get_if<logical::Insert>() != nullptr || node.get_if<logical::Modify>() != nullptr;
+    summary_.has_write |= is_write;
+    summary_.has_side_effects |= is_write;
+    summary_.needs_gateway |= is_write || node.get_if<logical::Call>() != nullptr ||
+                              node.get_if<logical::ExternalScan>() != nullptr;
+    for (const LogicalNode& input : node.inputs) add_node(input);
+  }
+
+  TreeSummary take_summary() {
+    for (const ColumnId column : defined_columns_) summary_.free_columns.erase(column);
+    for (const std::uint32_t table : defined_tables_) summary_.free_tables.erase(table);
+    summary_.needs_gateway |= !summary_.free_tables.empty();
+    return std::move(summary_);
+  }
+
+ private:
+  void add_expression(const Expression& expression) {
+    summary_.uses_environment |= uses_environment(expression);
+    visit_nodes(expression, [&](const Expression& node) {
+      if (node.kind == ExpressionKind::column || node.kind == ExpressionKind::parameter) {
+        summary_.free_columns.insert(node.index);
+      }
+      if (node.kind != ExpressionKind::subquery || !summary_.subqueries.insert(node.index).second) {
+        return;
+      }
+      const Subquery& subquery = plan_.subqueries[node.index];
+      defined_columns_.insert(defined_columns_.end(), subquery.inputs.begin(),
+                              subquery.inputs.end());
+      if (subquery.use == SubqueryUse::session_function) {
+        summary_.needs_gateway = true;
+        summary_.has_side_effects |= node.value.is_true();
+        return;
+      }
+      add_node(subquery.query);
+      add_expression(subquery.result);
+    });
+  }
+
+  const LogicalPlan& plan_;
+  TreeSummary summary_;
+  ColumnIds defined_columns_;
+  std::vector<std::uint32_t> defined_tables_;
+};
+
+}  // namespace
+
+TreeSummary summarize_tree(const LogicalPlan& plan, const LogicalNode& node) {
+  Summarizer summarizer(plan);
+  summarizer.add_node(node);
+  return summarizer.take_summary();
+}
+
+const LogicalNode& find_pipeline_source(const LogicalNode& node, bool enters_joins) {
+  const auto* join = node.get_if<logical::Join>();
+  const bool is_streaming = node.get_if<logical::Filter>() != nullptr ||
+                            node.get_if<logical::Project>() != nullptr ||
+                            (enters_joins && join != nullptr && join->kind != logical::JoinKind::full);
+  return is_streaming ? find_pipeline_source(node.inputs[0], enters_joins) : node;
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <vector>
+
+#include "sql/logical/node_builder.h"
+
+namespace interlock::sql {
+
+// What a tree does, with all the subqueries that it evaluates.
+struct TreeSummary {
+  ColumnSet free_columns;  // The columns and parameters that it uses and does not set.
+  absl::btree_set<std::uint32_t> subqueries;
+  absl::btree_set<std::uint32_t> free_tables;  // Those of an enclosing With or Recursion.
+  std::vector<const logical::Scan*> scans;
+  bool has_write = false;
+  bool has_side_effects = false;  // A write, or a volatile call of a routine or session function.
+  bool needs_gateway = false;     // A site cannot run it.
+  bool uses_environment = false;
+};
+
+TreeSummary summarize_tree(const LogicalPlan& plan, const LogicalNode& node);
+
+// Returns the first node below `node` that is not a Filter, a Project or, if `enters_joins`, a Join
+// that streams its left input.
+const LogicalNode& find_pipeline_source(const LogicalNode& node, bool enters_joins);
+
+}  // namespace interlock::sql

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "sql/operators/operator.h"
+
+// The operators of WITH. The logical nodes of the same names define their results.
+namespace interlock::sql {
+
+struct CommonTable {
+  OperatorPointer query;  // Null for the working table of a recursion.
+  ColumnIds columns;
+  bool is_referenced = false;
+  // The subqueries that read it, whose cached results end with its rows.
+  std::vector<std::uint32_t> subqueries;
+};
+
+using CommonTablePointer = std::shared_ptr<const CommonTable>;
+
+OperatorPointer make_with(OperatorPointer body, CommonTablePointer table, bool is_eager);
+OperatorPointer make_recursion(OperatorPointer first_input, OperatorPointer second_input,
+                               logical::Recursion recursion, CommonTablePointer working_table);
+// `table` must outlive the operator.
+OperatorPointer make_table_reference(const CommonTable& table, ColumnIds columns);
+
+}  // namespace interlock::sql

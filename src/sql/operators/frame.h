@@ -1,0 +1,124 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "kv/query_resources.h"
+#include "sql/expression/evaluator.h"
+#include "sql/logical/logical_plan.h"
+#include "sql/operators/continuation.h"
+#include "sql/types/row_encoding.h"
+
+namespace interlock::sql {
+
+class SubqueryPlan;
+// By position in LogicalPlan::subqueries. Null for one that nothing evaluates here.
+using SubqueryPlans = std::vector<std::shared_ptr<const SubqueryPlan>>;
+
+// All that changes during one execution of a plan, at a gateway or at a site. Methods throw Error.
+class Frame : public SubqueryEvaluator {
+ public:
+  Frame(Row initial_values, Environment& environment, kv::QueryResources& resources,
+        const SubqueryPlans* subqueries = nullptr);
+  Frame(const Frame&) = delete;
+  Frame& operator=(const Frame&) = delete;
+
+  const EvaluationContext& get_context() const { return context_; }
+  Value evaluate(const Expression& expression) { return evaluate_expression(expression, context_); }
+  // Returns true if every one of `conditions` is true.
+  bool evaluate_all(std::span<const Expression> conditions) {
+    return std::ranges::all_of(conditions, [&](const Expression& condition) {
+      return evaluate_condition(condition, context_);
+    });
+  }
+  Value evaluate_subquery(const Expression& subquery, const EvaluationContext& context) final;
+  const SubqueryPlan& get_subquery(std::uint32_t index) const { return *subqueries_->at(index); }
+
+  // Every loop over rows calls it, so that the thread can interrupt the execution.
+  void charge_row(std::size_t byte_count = 0) {
+    context_.environment.charge_work(kv::Work(100 + byte_count));
+  }
+
+  // Appends the values of `columns` to `record`.
+  void save_columns(const ColumnIds& columns, std::string& record) const {
+    for (const ColumnId column : columns) append_value(record, values[column]);
+  }
+  // Sets `columns` from the start of `record`, and returns the rest of it.
+  std::string_view load_columns(const ColumnIds& columns, std::string_view record) {
+    charge_row(record.size());
+    for (const ColumnId column : columns) consume_value(record, values[column]);
+    return record;
+  }
+  // Appends an encoding that is equal for rows whose `columns` are not distinct.
+  void append_key(const ColumnIds& columns, std::string& key) const;
+
+  // Returns what `owner`, a part of the plan, keeps between calls. The first call constructs it.
+  template <typename State, typename... Arguments>
+  State& get_state(const void* owner, Arguments&&... arguments) {
+    std::shared_ptr<void>& state = states_[owner];
+    if (!state) state = std::make_shared<State>(std::forward<Arguments>(arguments)...);
+    return *static_cast<State*>(state.get());
+  }
+  // Makes the next evaluation of each of `subqueries` run its query again.
+  void clear_subquery_results(std::span<const std::uint32_t> subqueries) {
+    for (const std::uint32_t index : subqueries) states_.erase((*subqueries_)[index].get());
+  }
+
+  kv::QueryResources& get_resources() { return resources_; }
+  // Appends `bytes` to the execution's temporary file, and returns their offset.
+  std::uint64_t write_temporary(std::string_view bytes);
+  void read_temporary(std::uint64_t offset, std::span<char> bytes);
+  bool can_spill();
+
+  // Throws Error if deeper calls could overflow the stack.
+  virtual void check_stack_depth() const {}
+
+  Row values;  // By ColumnId. It is never resized.
+
+  // What the execution does after the round for which an operator waits now.
+  Continuation continuation = Continuation::cannot_fail;
+  // The transaction may have committed, so running out of memory must not fail the statement.
+  bool must_not_fail = false;
+  // A read that lacks its result ends the evaluation instead of waiting (plan/read_ahead.h).
+  bool is_probing = false;
+  bool is_dry_run = false;  // For EXPLAIN: every loop ends early.
+
+  // At a site. An operator that holds more than a page sets is_page_full, which ends the scan.
+  std::size_t page_bytes = 0;  // 0 means no limit.
+  bool is_page_full = false;
+
+ private:
+  EvaluationContext context_;
+  kv::QueryResources& resources_;
+  const SubqueryPlans* subqueries_;
+  absl::flat_hash_map<const void*, std::shared_ptr<void>> states_;
+  std::unique_ptr<kv::TemporaryFile> temporary_file_;
+  std::uint64_t temporary_bytes_ = 0;
+};
+
+// Gives a variable another value until the end of the scope.
+template <typename T>
+class [[nodiscard]] ScopedValue {
+ public:
+  ScopedValue(T& variable, T value) : variable_(variable), saved_(std::exchange(variable, value)) {}
+  ScopedValue(const ScopedValue&) = delete;
+  ScopedValue& operator=(const ScopedValue&) = delete;
+  ~ScopedValue() { variable_ = saved_; }
+
+ private:
+  T& variable_;
+  T saved_;
+};
+
+// Records that work of the kind `later_work` follows every wait in the scope.
+inline ScopedValue<Continuation> add_later_work(Frame& frame, Continuation later_work) {
+  return {frame.continuation, std::min(frame.continuation, later_work)};
+}
+
+}  // namespace interlock::sql

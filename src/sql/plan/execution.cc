@@ -1,0 +1,162 @@
+#include "sql/plan/execution.h"
+
+namespace interlock::sql {
+namespace {
+
+// Estimates, which can be several times too low.
+constexpr kv::Work max_gateway_work = std::chrono::milliseconds(1);
+constexpr kv::Work worker_slice = std::chrono::milliseconds(10);
+
+// Operations that nothing waits for are sent once there are this many.
+constexpr std::size_t max_queued_operation_count = 4096;
+constexpr std::size_t max_queued_bytes = std::size_t{32} << 20;
+
+Row extend_row(Row row, std::size_t size) {
+  row.resize(size);
+  return row;
+}
+
+}  // namespace
+
+Execution::Execution(std::shared_ptr<const CompiledPlan> plan, Row parameters,
+                     StatementContext& context, std::function<void(Execution&)> body)
+    : Frame(extend_row(std::move(parameters), plan->frame_size), own_environment,
+            context.get_query_resources(), &plan->subqueries),
+      home_site(context.get_home_site()),
+      site_count(context.get_site_count()),
+      plan_(std::move(plan)),
+      body_(std::move(body)),
+      fiber_([this] {
+        body_(*this);
+        if (!queued_operations_.empty()) run_round(Continuation::cannot_fail);
+      }) {}
+
+Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& context) {
+  Execution& self = *execution;
+  Environment& environment = self.own_environment;
+  environment = context.get_environment();
+  environment.work_meter = &self;
+  // Statements that share a round overlap, so each has its own random numbers.
+  for (std::uint64_t& word : environment.random_state) {
+    word = context.get_environment().draw_random_bits();
+  }
+  kv::Work gateway_work = max_gateway_work;
+  while (true) {
+    if (gateway_work > kv::Work::zero()) {
+      self.resume_fiber(gateway_work);
+      gateway_work = self.allowed_work_;
+    } else {
+      std::function<void()> slice = [execution] { execution->resume_fiber(worker_slice); };
+      co_await context.run_on_worker(std::move(slice));
+      // A task is often followed by another, which the gateway's thread then serves at once.
+      if (self.make_task_ != nullptr) gateway_work = max_gateway_work / 8;
+    }
+    std::uint32_t& row_id_count = context.get_environment().row_id_count;
+    row_id_count = std::max(row_id_count, environment.row_id_count);
+    if (self.exception_) std::rethrow_exception(self.exception_);
+    if (self.fiber_.is_done()) co_return;
+    if (self.make_task_ == nullptr) continue;
+
+    Task<> task = (*std::exchange(self.make_task_, nullptr))(context);
+    co_await task;
+    environment.time_zone = context.get_environment().time_zone;
+    if (std::exchange(self.has_waited_, false)) gateway_work = max_gateway_work;
+  }
+}
+
+void Execution::resume_fiber(kv::Work allowed_work) noexcept {
+  allowed_work_ = allowed_work;
+  try {
+    fiber_.resume();
+  } catch (const Error&) {
+    exception_ = std::current_exception();
+  } catch (const std::exception& exception) {
+    exception_ = std::make_exception_ptr(Error(error_code::internal_error, exception.what()));
+  }
+}
+
+void Execution::charge_work(kv::Work work) {
+  allowed_work_ -= work;
+  if (allowed_work_ <= kv::Work::zero()) fiber_.suspend();
+}
+
+void Execution::use_context(absl::FunctionRef<Task<>(StatementContext&)> make_task) {
+  own_environment.charge_work(std::chrono::microseconds(1));
+  make_task_ = &make_task;
+  fiber_.suspend();
+}
+
+void Execution::check_stack_depth() const {
+  if (fiber_.is_stack_low()) {
+    throw Error(error_code::statement_too_complex, "stack depth limit exceeded");
+  }
+}
+
+RequestPointer Execution::submit(SiteOperations operations, std::optional<PlanTrace::Step> step) {
+  if (!is_probing && (queued_operations_.size() >= max_queued_operation_count ||
+                      queued_bytes_ >= max_queued_bytes)) {
+    run_round(Continuation::more_rounds);
+  }
+  auto request = std::make_shared<Request>(Request{operations.size(), operations.empty()});
+  for (const SiteOperation& added : operations) {
+    queued_bytes_ += added.operation.program().size() + added.operation.arguments().size();
+  }
+  if (step) trace->add_step(std::move(*step), queued_operations_.size(), operations.size());
+  if (queued_operations_.empty()) {
+    queued_operations_ = std::move(operations);
+  } else {
+    std::ranges::move(operations, std::back_inserter(queued_operations_));
+  }
+  if (!request->is_done) queued_requests_.push_back(request);
+  return request;
+}
+
+const OperationResults& Execution::wait_for(const Request& request) {
+  if (!request.is_done) wait_for_queue();
+  return request.results;
+}
+
+void Execution::wait_for_queue() {
+  if (is_probing) throw ProbeInterruption();
+  if (queued_operations_.empty()) return;
+  // Another read may still have to ask for its next page.
+  run_round(has_paused_read_ ? Continuation::more_rounds : continuation);
+}
+
+RequestPointer Execution::find_read(const std::string& key) const {
+  for (const ReadMemo* memo : read_memos) {
+    if (const auto entry = memo->find(key); entry != memo->end()) return entry->second;
+  }
+  return nullptr;
+}
+
+void Execution::forget_reads() {
+  for (ReadMemo* memo : read_memos) memo->clear();
+}
+
+void Execution::run_round(Continuation later_work) {
+  must_not_fail = is_write && later_work == Continuation::cannot_fail;
+  OperationResults results(is_dry_run ? queued_operations_.size() : 0);
+  if (!is_dry_run) {
+    results = get_from_context<OperationResults>([&](StatementContext& context) {
+      has_waited_ = true;
+      return context.run_operations(std::move(queued_operations_), later_work);
+    });
+  }
+  if (trace) trace->end_round(later_work, results);
+  for (const proto::OperationResult& result : results) {
+    has_paused_read_ |= !result.resume_key().empty();
+  }
+  auto next_result = std::make_move_iterator(results.begin());
+  for (const RequestPointer& request : queued_requests_) {
+    const auto count = static_cast<std::ptrdiff_t>(request->operation_count);
+    if (request.use_count() > 1) request->results.assign(next_result, next_result + count);
+    request->is_done = true;
+    next_result += count;
+  }
+  queued_operations_.clear();
+  queued_requests_.clear();
+  queued_bytes_ = 0;
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <exception>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/fiber.h"
+#include "base/task.h"
+#include "sql/execute/plan_compiler.h"
+#include "sql/plan/plan_trace.h"
+#include "sql/plan/statement.h"
+
+namespace interlock::sql {
+
+// Operations that one operator has queued, and then their results.
+struct Request {
+  std::size_t operation_count = 0;
+  bool is_done = false;
+  OperationResults results;
+};
+
+using RequestPointer = std::shared_ptr<Request>;
+// The reads that probes have requested (read_ahead.h), by their operator and arguments.
+using ReadMemo = absl::flat_hash_map<std::string, RequestPointer>;
+// Ends a probe that needs a result which has not arrived.
+struct ProbeInterruption {};
+
+// A base class, because Frame refers to it. The session's own copy may change while a worker runs.
+struct ExecutionEnvironment {
+  Environment own_environment;
+};
+
+// One execution of a plan at a gateway.
+//
+// The operators run on a fiber and never use the session. Whenever they need it, they leave a task
+// and suspend, and run() awaits that task on the gateway's thread. So the fiber can run on any
+// thread: after a millisecond of work it continues on workers, in slices. Between any two slices
+// the session may end the statement, which unwinds the fiber.
+class Execution final : private ExecutionEnvironment, public Frame, private kv::WorkMeter {
+ public:
+  Execution(std::shared_ptr<const CompiledPlan> plan, Row parameters, StatementContext& context,
+            std::function<void(Execution&)> body);
+
+  // Runs the body, and then the operations that it has left in the queue. Throws Error.
+  static Task<> run(std::shared_ptr<Execution> execution, StatementContext& context);
+
+  static Execution& from(Frame& frame) { return static_cast<Execution&>(frame); }
+
+  // The rest is for the fiber.
+
+  // Queues `operations` for the next round. They run even if nothing waits for them.
+  // `step` describes them if there is a trace.
+  RequestPointer submit(SiteOperations operations, std::optional<PlanTrace::Step> step = {});
+  // Runs a round, unless the results have arrived already.
+  const OperationResults& wait_for(const Request& request);
+
+  void wait_for_queue();
+
+  // Returns null unless a probe has made the read with `key`.
+  RequestPointer find_read(const std::string& key) const;
+  // Precedes every write, which could change the results of such reads.
+  void forget_reads();
+
+  // Awaits a task on the gateway's thread. Its error ends the statement.
+  void use_context(absl::FunctionRef<Task<>(StatementContext&)> make_task);
+  template <typename T>
+  T get_from_context(absl::FunctionRef<Task<T>(StatementContext&)> make_task) {
+    std::optional<T> value;
+    use_context([&](StatementContext& context) { return store_value(make_task(context), value); });
+    return std::move(*value);
+  }
+
+  void check_stack_depth() const override;
+
+  StatementResult result;  // Without the rows that were sent already.
+  const SiteId home_site;
+  const SiteId site_count;
+  Row copied_values;                 // The rows of COPY FROM, concatenated.
+  bool is_write = false;             // The statement writes.
+  std::unique_ptr<PlanTrace> trace;  // Only for EXPLAIN.
+  std::vector<ReadMemo*> read_memos;
+  ReadMemo* probe_memo = nullptr;  // Takes new reads while is_probing.
+
+ private:
+  template <typename T>
+  static Task<> store_value(Task<T> task, std::optional<T>& value) {
+    value.emplace(co_await task);
+  }
+
+  void charge_work(kv::Work work) override;
+  void run_round(Continuation later_work);
+  void resume_fiber(kv::Work allowed_work) noexcept;
+
+  std::shared_ptr<const CompiledPlan> plan_;
+  std::function<void(Execution&)> body_;
+  SiteOperations queued_operations_;
+  std::vector<RequestPointer> queued_requests_;
+  std::size_t queued_bytes_ = 0;
+  bool has_paused_read_ = false;
+
+  kv::Work allowed_work_{};  // Until the fiber must leave its thread.
+  const absl::FunctionRef<Task<>(StatementContext&)>* make_task_ = nullptr;
+  bool has_waited_ = false;  // The last task was a round.
+  std::exception_ptr exception_;
+  Fiber fiber_;  // Last, because its stack refers to the other members.
+};
+
+}  // namespace interlock::sql

@@ -1,0 +1,85 @@
+#include "sql/plan/gateway_operators.h"
+
+#include "sql/plan/execution.h"
+
+namespace interlock::sql {
+namespace {
+
+class ExternalScan final : public Operator {
+ public:
+  explicit ExternalScan(logical::ExternalScan scan) : scan_(std::move(scan)) {}
+
+ private:
+  Continuation start_inputs(Frame&) const override { return Continuation::more_rounds; }
+
+  bool produce_rows(Frame& frame, RowConsumer consumer) const override {
+    Execution& execution = Execution::from(frame);
+    const std::size_t column_count = scan_.columns.size();
+    const auto produce_row = [&](std::span<Value> row) {
+      frame.charge_row();
+      for (std::size_t index = 0; index < column_count; ++index) {
+        frame.values[scan_.columns[index]] = std::move(row[index]);
+      }
+      return consumer();
+    };
+    if (scan_.table == nullptr) {
+      std::span<Value> values = execution.copied_values;
+      while (!values.empty() && produce_row(values)) values = values.subspan(column_count);
+      return values.empty();
+    }
+    if (frame.is_dry_run) return true;
+    auto rows = execution.get_from_context<std::vector<Row>>(
+        [&](StatementContext& context) { return context.read_virtual_table(*scan_.table); });
+    return std::ranges::all_of(rows, produce_row);
+  }
+
+  logical::ExternalScan scan_;
+};
+
+class RoutineCall final : public Operator {
+ public:
+  explicit RoutineCall(CallPlan plan) : plan_(std::move(plan)) {}
+
+ private:
+  Continuation start_inputs(Frame& frame) const override {
+    frame.check_stack_depth();
+    for (const auto& [id, value] : plan_.call.arguments) frame.values[id] = frame.evaluate(value);
+    frame.clear_subquery_results(plan_.subqueries);
+    for (const OperatorPointer& statement : plan_.statements) {
+      statement->start(frame);
+      statement->discard_rows(frame);
+    }
+    return plan_.last_statement ? plan_.last_statement->start(frame) : Continuation::cannot_fail;
+  }
+
+  bool produce_rows(Frame& frame, RowConsumer consumer) const override {
+    if (!plan_.last_statement) return consumer();
+    if (plan_.call.returns_set) return plan_.last_statement->run(frame, consumer);
+    const bool is_empty = plan_.last_statement->run(frame, [] { return false; });
+    if (is_empty) {
+      for (const ColumnId column : plan_.call.result_columns) frame.values[column] = Value();
+    }
+    return consumer();
+  }
+
+  CallPlan plan_;
+};
+
+}  // namespace
+
+OperatorPointer make_external_scan(logical::ExternalScan scan) {
+  return std::make_unique<ExternalScan>(std::move(scan));
+}
+
+Value call_session_function(const SessionFunction& function, Frame& frame, Row arguments) {
+  if (frame.is_dry_run) return {};
+  return Execution::from(frame).get_from_context<Value>([&](StatementContext& context) {
+    return context.call_session_function(function, std::move(arguments));
+  });
+}
+
+OperatorPointer make_routine_call(CallPlan plan) {
+  return std::make_unique<RoutineCall>(std::move(plan));
+}
+
+}  // namespace interlock::sql

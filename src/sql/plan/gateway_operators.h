@@ -1,0 +1,25 @@
+#pragma once
+
+#include <vector>
+
+#include "sql/operators/operator.h"
+
+// The operators that need the session, or that run whole statements.
+namespace interlock::sql {
+
+OperatorPointer make_external_scan(logical::ExternalScan scan);
+
+Value call_session_function(const SessionFunction& function, Frame& frame, Row arguments);
+
+struct CallPlan {
+  logical::Call call;
+  std::vector<OperatorPointer> statements;  // Those whose rows nothing needs.
+  OperatorPointer last_statement;           // If the routine returns rows.
+  std::vector<std::uint32_t> subqueries;    // Of the body.
+};
+
+// A write whose rows nothing needs only queues its operations, so the statements of the body share
+// a round, as those of a batch do.
+OperatorPointer make_routine_call(CallPlan plan);
+
+}  // namespace interlock::sql

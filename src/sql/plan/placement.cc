@@ -1,0 +1,335 @@
+#include "sql/plan/placement.h"
+
+#include "sql/expression/expression_builder.h"
+#include "sql/operators/grouping.h"
+#include "sql/operators/row_operators.h"
+#include "sql/operators/row_sources.h"
+#include "sql/plan/colocation.h"
+#include "sql/plan/gateway_operators.h"
+#include "sql/plan/read_ahead.h"
+
+namespace interlock::sql {
+namespace {
+
+// True if a write may run between two pages of a read, which the later page would see.
+bool has_interleaved_write(const LogicalPlan& plan) {
+  const auto has_write = [&](const LogicalNode& node) { return summarize_tree(plan, node).has_write; };
+  bool is_found = std::ranges::any_of(plan.subqueries, has_write, &Subquery::query);
+  visit_tree(plan.root, [&](const LogicalNode& node) {
+    is_found = is_found || (node.get_if<logical::Join>() != nullptr && has_write(node));
+  });
+  return is_found;
+}
+
+bool has_subquery(const Expression& expression) {
+  return contains_kind(expression, ExpressionKind::subquery);
+}
+
+// Returns a reference to `column`, whose type matters only if it is one of `table`.
+Expression refer_to_column(ColumnId column, const TableColumns& table) {
+  return make_column(
+      column, table.contains(column) ? table.table->columns[column - table.first_column].type : Type());
+}
+
+ColumnIds list_partial_row(const logical::Group& group, const ColumnIds& partial_columns) {
+  ColumnIds columns;
+  for (const ComputedColumn& key : group.keys) columns.push_back(key.id);
+  columns.insert(columns.end(), partial_columns.begin(), partial_columns.end());
+  return columns;
+}
+
+}  // namespace
+
+GatewayCompiler::GatewayCompiler(const LogicalPlan& plan, ClusterVersion version, SiteId site_count)
+    : PlanCompiler(plan),
+      version_(version),
+      site_count_(site_count),
+      allows_paging_(!has_interleaved_write(plan)) {}
+
+OperatorPointer GatewayCompiler::compile(const LogicalNode& node, const Demand& demand) {
+  OperatorPointer fragment = place_fragment(node, demand);
+  return fragment ? std::move(fragment) : compile_in_parts(node, demand);
+}
+
+OperatorPointer GatewayCompiler::compile_in_parts(const LogicalNode& node, const Demand& demand) {
+  if (OperatorPointer placed = place_select(node, demand)) return placed;
+  if (OperatorPointer placed = place_partial_filter(node, demand)) return placed;
+  if (OperatorPointer placed = place_group(node)) return placed;
+  if (OperatorPointer placed = place_write(node, demand)) return placed;
+  if (OperatorPointer placed = place_single_row(node, demand)) return placed;
+  if (node.get_if<logical::Call>() != nullptr) return compile_call(node, demand);
+  if (const auto* scan = node.get_if<logical::ExternalScan>()) return make_external_scan(*scan);
+  return compile_node(node, demand);
+}
+
+OperatorPointer GatewayCompiler::place_fragment(const LogicalNode& node, const Demand& demand) {
+  const auto* sort = node.get_if<logical::Sort>();
+  const auto* group = node.get_if<logical::Group>();
+  const LogicalNode& pipeline = sort != nullptr || group != nullptr ? node.inputs[0] : node;
+  const auto* scan = find_pipeline_source(pipeline, true).get_if<logical::Scan>();
+  if (version_ < ClusterVersion::v0_3 || scan == nullptr || !demand.order.empty() || demand.lookup ||
+      (group != nullptr && !has_partial_form(*group))) {
+    return nullptr;
+  }
+  // Without a limit, sorting at the sites would save nothing.
+  const LogicalNode& root = sort != nullptr && !demand.row_bound ? pipeline : node;
+  const TreeSummary summary = summarize(root);
+  if (summary.scans.size() < 2 || summary.scans.size() == demand.placed_scan_count ||
+      summary.needs_gateway) {
+    return nullptr;
+  }
+  std::optional<std::vector<Expression>> required_sites =
+      site_count_ == 1 ? std::vector<Expression>()
+                       : find_required_sites(get_plan(), root, *scan, summary.free_columns);
+  if (!required_sites) return nullptr;
+
+  Fragment fragment{.plan = {.root = root, .frame_size = get_plan().frame_size},
+                    .parameters = {summary.free_columns.begin(), summary.free_columns.end()}};
+  for (const std::uint32_t index : summary.subqueries) {
+    fragment.plan.subqueries.resize(index + 1);
+    fragment.plan.subqueries[index] = get_plan().subqueries[index];
+  }
+  Conditions conditions = get_scan_conditions(pipeline);
+  const bool knows_spans =
+      std::erase_if(conditions, has_subquery) == 0 && (sort == nullptr || !demand.row_bound);
+  SiteReadPlan plan{.path = choose_access_path(make_access_request(*scan, conditions, {})),
+                    .allows_paging = allows_paging_};
+  ColumnIds partial_columns;
+  if (group != nullptr) {
+    partial_columns = allocate_partial_columns(*group);
+    while (fragment.partial_columns.size() < partial_columns.size()) {
+      fragment.partial_columns.push_back(fragment.plan.allocate_columns());
+    }
+    fragment.plan.result_columns = list_partial_row(*group, fragment.partial_columns);
+    plan.columns = list_partial_row(*group, partial_columns);
+    plan.allows_paging &= !group->keys.empty();
+  } else {
+    const ColumnSet columns = sort != nullptr ? make_input_demand(node, demand).columns : demand.columns;
+    fragment.plan.result_columns = plan.columns = select_output_columns(node, columns);
+    plan.row_bound = demand.row_bound;
+    plan.may_stop_early = demand.may_stop_early && sort == nullptr;
+  }
+  const auto add_last_step = [&](OperatorPointer read) {
+    if (group != nullptr) return make_grouping(std::move(read), {*group, partial_columns});
+    if (sort == nullptr) return read;
+    return make_sort(std::move(read),
+                     {sort->keys, select_output_columns(node, demand.columns), demand.row_bound});
+  };
+  Demand alternative_demand = demand;
+  alternative_demand.placed_scan_count = summary.scans.size();
+  return make_fragment_read(std::move(plan), fragment, knows_spans, std::move(*required_sites),
+                            add_last_step, compile_in_parts(node, alternative_demand));
+}
+
+bool GatewayCompiler::convert_expression(Expression& expression, const TableColumns& table,
+                                         SubqueryExtractor& subqueries) const {
+  if (!is_portable(expression, version_) ||
+      !subqueries.extract(expression, [&](ColumnId column) { return table.contains(column); })) {
+    return false;
+  }
+  localize_columns(expression, table);
+  return true;
+}
+
+bool GatewayCompiler::convert_list(std::vector<Expression>& expressions, const TableColumns& table,
+                                   SubqueryExtractor& subqueries) const {
+  return std::ranges::all_of(expressions, [&](Expression& expression) {
+    return convert_expression(expression, table, subqueries);
+  });
+}
+
+SiteReadPlan GatewayCompiler::plan_read(const logical::Scan& scan, Conditions conditions,
+                                        const Demand& demand, Conditions optional_conditions) const {
+  AccessRequest request = make_access_request(scan, {}, demand);
+  request.conditions = std::move(conditions);
+  std::ranges::move(optional_conditions, std::back_inserter(request.optional_conditions));
+  return {.path = choose_access_path(std::move(request)),
+          .row_bound = demand.row_bound,
+          .may_stop_early = demand.may_stop_early,
+          .allows_paging = allows_paging_,
+          .lookup = demand.lookup};
+}
+
+// Each site filters and computes the outputs. For a sort it reads an index in that order, or sorts
+// if there is a limit.
+OperatorPointer GatewayCompiler::place_select(const LogicalNode& node, const Demand& demand) {
+  const auto* sort = node.get_if<logical::Sort>();
+  const LogicalNode& input = sort != nullptr ? node.inputs[0] : node;
+  const auto* scan = find_pipeline_source(input, false).get_if<logical::Scan>();
+  if (scan == nullptr) return nullptr;
+  FlatPipeline pipeline(input);
+  const std::vector<SortKey>& keys = sort != nullptr ? sort->keys : demand.order;
+  ColumnSet needed = demand.columns;
+  for (const SortKey& key : keys) needed.insert(key.column);
+  const ColumnIds columns = select_output_columns(input, needed);
+
+  ProgramDefinition definition{.is_for_update = scan->is_for_update};
+  for (const ColumnId column : columns) {
+    definition.outputs.push_back(pipeline.expand(refer_to_column(column, *scan)));
+  }
+  std::vector<SortKey> output_keys = keys;
+  Demand scan_demand = demand;
+  scan_demand.order = keys;
+  bool has_computed_key = false;
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    output_keys[index].column = std::ranges::find(columns, keys[index].column) - columns.begin();
+    const Expression& value = definition.outputs.at(output_keys[index].column);
+    has_computed_key |= value.kind != ExpressionKind::column || !scan->contains(value.index);
+    scan_demand.order[index].column = value.index;
+  }
+  if (has_computed_key) scan_demand.order.clear();
+
+  SubqueryExtractor subqueries(*this);
+  Conditions conditions = pipeline.get_conditions();
+  if (!pipeline.is_valid() || !convert_list(conditions, *scan, subqueries) ||
+      !convert_list(definition.outputs, *scan, subqueries)) {
+    return nullptr;
+  }
+  SiteReadPlan plan = plan_read(*scan, std::move(conditions), scan_demand);
+  plan.columns = columns;
+  SortPlan sort_plan{{}, columns, demand.row_bound};
+  if (plan.path.is_ordered) {
+    plan.merge_keys = keys;
+  } else if (!keys.empty()) {
+    sort_plan.keys = keys;
+    plan.may_stop_early = false;
+    if (demand.row_bound) definition.sort_keys = std::move(output_keys);
+  }
+  return subqueries.add_subqueries(
+      make_sort(make_program_read(std::move(plan), std::move(definition)), std::move(sort_plan)));
+}
+
+// For a Filter above a Scan, with conditions that only the gateway can test.
+OperatorPointer GatewayCompiler::place_partial_filter(const LogicalNode& node, const Demand& demand) {
+  const auto* filter = node.get_if<logical::Filter>();
+  const auto* scan = filter != nullptr ? node.inputs[0].get_if<logical::Scan>() : nullptr;
+  if (scan == nullptr) return nullptr;
+  SubqueryExtractor subqueries(*this);
+  Conditions site_conditions;
+  Conditions optional_conditions;
+  Conditions gateway_conditions;
+  Demand input_demand = demand;
+  input_demand.row_bound.reset();
+  for (Expression condition : filter->conditions) {
+    if (convert_expression(condition, *scan, subqueries)) {
+      site_conditions.push_back(std::move(condition));
+      continue;
+    }
+    add_used_columns(gateway_conditions.emplace_back(condition), input_demand.columns);
+    if (!has_subquery(condition)) localize_columns(optional_conditions.emplace_back(condition), *scan);
+  }
+  for (const SortKey& key : demand.order) input_demand.columns.insert(key.column);
+
+  SiteReadPlan plan =
+      plan_read(*scan, std::move(site_conditions), input_demand, std::move(optional_conditions));
+  plan.columns = select_output_columns(node, input_demand.columns);
+  ProgramDefinition definition{.is_for_update = scan->is_for_update};
+  for (const ColumnId column : plan.columns) {
+    localize_columns(definition.outputs.emplace_back(refer_to_column(column, *scan)), *scan);
+  }
+  SortPlan sort_plan{.columns = plan.columns};
+  (plan.path.is_ordered ? plan.merge_keys : sort_plan.keys) = demand.order;
+  OperatorPointer read = subqueries.add_subqueries(
+      make_sort(make_program_read(std::move(plan), std::move(definition)), std::move(sort_plan)));
+  return add_filter(std::move(read), std::move(gateway_conditions), node, input_demand);
+}
+
+ColumnIds GatewayCompiler::allocate_partial_columns(const logical::Group& group) {
+  ColumnIds columns(2 * group.aggregates.size());
+  for (ColumnId& column : columns) column = allocate_column();
+  return columns;
+}
+
+OperatorPointer GatewayCompiler::place_group(const LogicalNode& node) {
+  const auto* group = node.get_if<logical::Group>();
+  if (group == nullptr || !has_partial_form(*group)) return nullptr;
+  const auto* scan = find_pipeline_source(node.inputs[0], false).get_if<logical::Scan>();
+  if (scan == nullptr) return nullptr;
+  FlatPipeline pipeline(node.inputs[0]);
+  SubqueryExtractor subqueries(*this);
+  ProgramDefinition definition{
+      .is_for_update = scan->is_for_update, .is_aggregate = true, .aggregates = group->aggregates};
+  for (const ComputedColumn& key : group->keys) definition.outputs.push_back(key.value);
+  Conditions conditions = pipeline.get_conditions();
+  bool is_convertible = convert_list(conditions, *scan, subqueries);
+  visit_expressions(definition, [&](Expression& expression) {
+    expression = pipeline.expand(std::move(expression));
+    is_convertible = is_convertible && convert_expression(expression, *scan, subqueries);
+  });
+  if (!is_convertible || !pipeline.is_valid()) return nullptr;
+
+  const ColumnIds partial_columns = allocate_partial_columns(*group);
+  SiteReadPlan plan = plan_read(*scan, std::move(conditions), {});
+  plan.columns = list_partial_row(*group, partial_columns);
+  plan.allows_paging &= !group->keys.empty();
+  return subqueries.add_subqueries(make_grouping(
+      make_program_read(std::move(plan), std::move(definition)), {*group, partial_columns}));
+}
+
+// The subqueries of a select list without FROM share their rounds, and the last can be the
+// statement's last.
+OperatorPointer GatewayCompiler::place_single_row(const LogicalNode& node, const Demand& demand) {
+  std::vector<ComputedColumn> columns;
+  if (const auto* values = node.get_if<logical::Values>(); values && values->rows.size() == 1) {
+    for (const ColumnId id : values->columns) columns.push_back({id, values->rows[0][columns.size()]});
+  } else if (node.get_if<logical::Project>() != nullptr && is_single_row(node.inputs[0])) {
+    columns = node.get_if<logical::Project>()->columns;
+  }
+  ColumnSet own_columns;
+  ColumnSet needed = demand.columns;
+  for (const auto& [id, value] : columns) {
+    own_columns.insert(id);
+    add_used_columns(value, needed);
+  }
+  std::erase_if(columns, [&](const ComputedColumn& column) {
+    return !needed.contains(column.id) && !is_volatile(column.value);
+  });
+  if (std::ranges::none_of(columns, has_subquery, &ComputedColumn::value)) return nullptr;
+  SubqueryExtractor subqueries(*this);
+  for (ComputedColumn& column : columns) {
+    const auto is_own_column = [&](ColumnId id) { return own_columns.contains(id); };
+    if (!subqueries.extract(column.value, is_own_column, SubqueryExtractor::Policy::certain)) {
+      return nullptr;
+    }
+  }
+  const Continuation work = classify_work(columns);
+  return subqueries.add_subqueries(make_projection(make_values({.rows = {{}}}), std::move(columns)),
+                                   work);
+}
+
+OperatorPointer GatewayCompiler::compile_call(const LogicalNode& node, const Demand& demand) {
+  const auto& call = *node.get_if<logical::Call>();
+  CallPlan plan{.call = call};
+  for (const LogicalNode& statement : node.inputs) {
+    const TreeSummary summary = summarize(statement);
+    plan.subqueries.insert(plan.subqueries.end(), summary.subqueries.begin(), summary.subqueries.end());
+    if (&statement != &node.inputs.back() || !call.returns_rows) {
+      plan.statements.push_back(compile(statement, {}));
+    } else if (call.returns_set || summary.has_side_effects) {
+      plan.last_statement = compile(statement, {demand.columns});
+    } else {
+      plan.last_statement = compile_leading_rows(statement, {demand.columns}, 1);
+    }
+  }
+  return make_routine_call(std::move(plan));
+}
+
+void GatewayCompiler::configure_lookup(JoinPlan& join, bool may_stop_early) const {
+  // Each chunk takes a round.
+  join.first_scan_attempt = join.max_chunk_size = 32'768;
+  join.first_chunk_size = may_stop_early ? 128 : join.max_chunk_size;
+}
+
+SubqueryPlan::FunctionCall GatewayCompiler::compile_function(const SessionFunction& function) const {
+  return std::bind_front(call_session_function, std::cref(function));
+}
+
+OperatorPointer GatewayCompiler::add_read_ahead(OperatorPointer input, const LogicalNode& input_node,
+                                                const Demand& input_demand, Probe probe) {
+  if (input_demand.may_stop_early && summarize(input_node).has_side_effects) return input;
+  return make_read_ahead(std::move(input),
+                         {select_output_columns(input_node, input_demand.columns), std::move(probe),
+                          input_demand.row_bound, input_demand.may_stop_early});
+}
+
+}  // namespace interlock::sql

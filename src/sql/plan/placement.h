@@ -1,0 +1,67 @@
+#pragma once
+
+#include "base/cluster_version.h"
+#include "sql/execute/plan_compiler.h"
+#include "sql/plan/program_builder.h"
+#include "sql/plan/site_read.h"
+
+namespace interlock::sql {
+
+// Compiles a plan for a gateway, and decides which parts of it run at sites.
+//
+// From the root down, the largest part that can run at the sites of its first scan goes there: as a
+// fragment if it has several scans, and as a program if it has one. A fragment is right only for
+// some values of the parameters, so it has an alternative that is placed in smaller parts.
+class GatewayCompiler final : public PlanCompiler {
+ public:
+  GatewayCompiler(const LogicalPlan& plan, ClusterVersion version, SiteId site_count);
+
+  OperatorPointer compile(const LogicalNode& node, const Demand& demand) override;
+
+ private:
+  // The result of a write: RETURNING at the site, and columns of its input.
+  struct Returning {
+    ColumnIds columns;
+    std::vector<Expression> outputs;  // One for each of `columns`, localized.
+    ColumnSet input_columns;
+  };
+
+  // Each place_ method returns null if `node` does not have its form.
+  OperatorPointer place_fragment(const LogicalNode& node, const Demand& demand);
+  OperatorPointer compile_in_parts(const LogicalNode& node, const Demand& demand);
+  OperatorPointer place_select(const LogicalNode& node, const Demand& demand);
+  OperatorPointer place_partial_filter(const LogicalNode& node, const Demand& demand);
+  OperatorPointer place_group(const LogicalNode& node);
+  OperatorPointer place_single_row(const LogicalNode& node, const Demand& demand);
+  OperatorPointer compile_call(const LogicalNode& node, const Demand& demand);
+
+  // These are defined in write_placement.cc.
+  OperatorPointer place_write(const LogicalNode& node, const Demand& demand);
+  OperatorPointer compile_insert(const LogicalNode& node, Returning returning,
+                                 SubqueryExtractor& subqueries);
+  OperatorPointer place_series_insert(const LogicalNode& node, ProgramDefinition definition,
+                                      const ColumnIds& columns);
+  OperatorPointer place_modify(const LogicalNode& node, const Returning& returning);
+  OperatorPointer compile_keyed_modify(const LogicalNode& node, Returning returning);
+
+  // Makes `expression`, over the columns of `table`, one that a program can have.
+  bool convert_expression(Expression& expression, const TableColumns& table,
+                          SubqueryExtractor& subqueries) const;
+  bool convert_list(std::vector<Expression>& expressions, const TableColumns& table,
+                    SubqueryExtractor& subqueries) const;
+  // `conditions` and `optional_conditions` are converted.
+  SiteReadPlan plan_read(const logical::Scan& scan, Conditions conditions, const Demand& demand,
+                         Conditions optional_conditions = {}) const;
+  ColumnIds allocate_partial_columns(const logical::Group& group);
+
+  void configure_lookup(JoinPlan& join, bool may_stop_early) const override;
+  SubqueryPlan::FunctionCall compile_function(const SessionFunction& function) const override;
+  OperatorPointer add_read_ahead(OperatorPointer input, const LogicalNode& input_node,
+                                 const Demand& input_demand, Probe probe) override;
+
+  ClusterVersion version_;
+  SiteId site_count_;
+  bool allows_paging_;
+};
+
+}  // namespace interlock::sql

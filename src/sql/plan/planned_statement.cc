@@ -1,0 +1,150 @@
+#include "sql/plan/planned_statement.h"
+
+#include "sql/execute/raw_operations.h"
+#include "sql/plan/execution.h"
+#include "sql/plan/placement.h"
+
+namespace interlock::sql {
+namespace {
+
+// The result goes to the client in pages of about this size in memory.
+constexpr std::size_t result_page_bytes = std::size_t{512} << 10;
+
+// All that an execution needs. A worker may still use it after the statement has ended.
+struct ExecutablePlan : CompiledPlan {
+  ClusterVersion version{};
+  ColumnIds result_columns;
+  // They fail with stale_catalog if a routine or view has changed since planning.
+  std::vector<proto::Operation> definition_checks;
+  bool returns_rows = false;
+  bool is_copy_from = false;
+  bool is_write = false;
+  const CountedWrite* counted_write = nullptr;  // The root, if it is one.
+};
+
+void run_plan(const ExecutablePlan& plan, Execution& execution) {
+  if (!plan.definition_checks.empty()) {
+    SiteOperations checks;
+    for (const proto::Operation& check : plan.definition_checks) {
+      checks.push_back({execution.home_site, check});
+    }
+    execution.submit(std::move(checks));
+  }
+  StatementResult& result = execution.result;
+  const bool returns_rows = plan.returns_rows && !execution.trace;
+  std::size_t page_bytes = 0;
+  plan.root->start_and_run(execution, [&] {
+    ++result.row_count;
+    if (!returns_rows) return true;
+    if (page_bytes >= result_page_bytes) {
+      execution.use_context(
+          [&](StatementContext& context) { return context.send_rows(std::move(result.rows)); });
+      result.rows.clear();
+      page_bytes = 0;
+    }
+    Row& row = result.rows.emplace_back();
+    row.reserve(plan.result_columns.size());
+    for (const ColumnId column : plan.result_columns) row.push_back(execution.values[column]);
+    page_bytes += estimate_row_bytes(row);
+    return true;
+  });
+}
+
+// Not thread-safe: it compiles the plan on first use, when the cluster's version is known.
+class PlannedStatement final : public Statement {
+ public:
+  PlannedStatement(StatementDescription description, LogicalPlan plan, ExplainMode explain_mode)
+      : logical_plan_(std::move(plan)), explain_mode_(explain_mode) {
+    description_ = std::move(description);
+  }
+
+  Task<StatementResult> execute(StatementContext& context, Row parameters) const override {
+    const std::shared_ptr<const ExecutablePlan> plan = get_plan(context);
+    Row copied_values;
+    if (plan->is_copy_from) copied_values.swap(parameters);
+    const auto execution = std::make_shared<Execution>(
+        plan, std::move(parameters), context,
+        [executable = plan.get()](Execution& running) { run_plan(*executable, running); });
+    execution->copied_values = std::move(copied_values);
+    execution->is_write = plan->is_write;
+    if (explain_mode_ != ExplainMode::none) co_return co_await explain(execution, context);
+    co_await Execution::run(execution, context);
+    co_return std::move(execution->result);
+  }
+
+  SiteOperations build_counted_operations(StatementContext& context,
+                                          std::span<Value> parameters) const override {
+    const CountedWrite* write = get_plan(context)->counted_write;
+    if (write == nullptr) return {};
+    return write->build_operations({parameters, parameters, context.get_environment()},
+                                   context.get_home_site(), context.get_site_count());
+  }
+
+ private:
+  const std::shared_ptr<const ExecutablePlan>& get_plan(const StatementContext& context) const {
+    if (!logical_plan_) return plan_;
+    const ClusterVersion version = context.get_cluster_version();
+    if (!plan_ || plan_->version != version) plan_ = compile_plan(version, context.get_site_count());
+    // The version never decreases, and placement knows no later one.
+    if (version >= ClusterVersion::v0_3) logical_plan_.reset();
+    return plan_;
+  }
+
+  std::shared_ptr<const ExecutablePlan> compile_plan(ClusterVersion version, SiteId site_count) const {
+    const LogicalPlan& logical = *logical_plan_;
+    GatewayCompiler compiler(logical, version, site_count);
+    const Demand demand{{logical.result_columns.begin(), logical.result_columns.end()}};
+    auto plan = std::make_shared<ExecutablePlan>(
+        ExecutablePlan{compiler.finish_plan(compiler.compile(logical.root, demand)), version,
+                       logical.result_columns});
+    for (const auto& [key, row] : logical.definitions) {
+      plan->definition_checks.push_back(make_check_operation(key, row));
+    }
+    plan->returns_rows = description_.returns_rows;
+    plan->is_write = description_.effect != StatementEffect::read;
+    visit_tree(logical.root, [&](const LogicalNode& node) {
+      const auto* scan = node.get_if<logical::ExternalScan>();
+      plan->is_copy_from |= scan != nullptr && scan->table == nullptr;
+    });
+    if (!plan->returns_rows && logical.definitions.empty()) {
+      plan->counted_write = dynamic_cast<const CountedWrite*>(plan->root.get());
+    }
+    return plan;
+  }
+
+  Task<StatementResult> explain(std::shared_ptr<Execution> execution,
+                                StatementContext& context) const {
+    const bool is_dry_run = explain_mode_ == ExplainMode::plan;
+    execution->is_dry_run = is_dry_run;
+    execution->trace = std::make_unique<PlanTrace>(context.get_home_site(), is_dry_run);
+    PlanTrace& trace = *execution->trace;
+    try {
+      co_await Execution::run(execution, context);
+    } catch (const Error& error) {
+      // After a round, the missing rows may be the cause, as in 1 / count(*).
+      if (!is_dry_run || trace.get_round_count() == 0 || error.code == error_code::query_canceled) {
+        throw;
+      }
+      trace.mark_incomplete();
+    }
+    StatementResult result;
+    for (std::string& line : trace.get_lines(execution->result.row_count)) {
+      result.rows.emplace_back().emplace_back(std::move(line));
+    }
+    result.row_count = result.rows.size();
+    co_return result;
+  }
+
+  mutable std::optional<LogicalPlan> logical_plan_;
+  mutable std::shared_ptr<const ExecutablePlan> plan_;
+  ExplainMode explain_mode_;
+};
+
+}  // namespace
+
+std::shared_ptr<const Statement> make_planned_statement(StatementDescription description,
+                                                        LogicalPlan plan, ExplainMode explain_mode) {
+  return std::make_shared<PlannedStatement>(std::move(description), std::move(plan), explain_mode);
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <memory>
+
+#include "sql/logical/logical_plan.h"
+#include "sql/plan/statement.h"
+
+namespace interlock::sql {
+
+enum class ExplainMode {
+  none,
+  // The rows describe the rounds of a dry run, which sends no operation. So the description is that
+  // of the code that executes.
+  plan,
+  analyze,  // The plan runs, and the rows describe its rounds.
+};
+
+std::shared_ptr<const Statement> make_planned_statement(StatementDescription description,
+                                                        LogicalPlan plan, ExplainMode explain_mode);
+
+}  // namespace interlock::sql

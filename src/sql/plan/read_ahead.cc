@@ -1,0 +1,84 @@
+#include "sql/plan/read_ahead.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "sql/operators/row_operators.h"
+#include "sql/operators/spool.h"
+#include "sql/plan/execution.h"
+
+namespace interlock::sql {
+namespace {
+
+constexpr std::uint64_t max_chunk_size = 2048;
+constexpr std::uint64_t first_chunk_size_below_limit = 32;
+
+class ReadAhead final : public UnaryOperator {
+ public:
+  ReadAhead(OperatorPointer input, ReadAheadPlan plan)
+      : UnaryOperator(std::move(input), Continuation::more_rounds), plan_(std::move(plan)) {}
+
+ private:
+  bool produce_rows(Frame& frame, RowConsumer consumer) const override {
+    std::uint64_t chunk_size = plan_.may_stop_early ? first_chunk_size_below_limit : max_chunk_size;
+    if (plan_.row_bound) chunk_size = std::min(get_row_bound(frame, plan_.row_bound), max_chunk_size);
+    Spool chunk(frame);
+    const bool should_continue = input_->run(frame, [&] {
+      chunk.add_row(plan_.columns);
+      if (chunk.get_record_count() < chunk_size) return true;
+      chunk_size = std::min(4 * chunk_size, max_chunk_size);
+      return produce_chunk(Execution::from(frame), chunk, consumer);
+    });
+    return should_continue && produce_chunk(Execution::from(frame), chunk, consumer);
+  }
+
+  // Leaves the chunk's last row in the frame, as the input expects.
+  bool produce_chunk(Execution& execution, Spool& chunk, RowConsumer consumer) const {
+    ReadMemo memo;
+    execution.read_memos.push_back(&memo);
+    const absl::Cleanup remove_memo = [&] { execution.read_memos.pop_back(); };
+    std::vector<bool> is_complete(chunk.get_record_count());
+    // A single row gains nothing.
+    while (is_complete.size() > 1 && !probe_rows(execution, chunk, memo, is_complete)) {
+      // Inside another probe, this interrupts that one too.
+      execution.wait_for_queue();
+    }
+    const bool should_continue = chunk.replay_rows(plan_.columns, consumer);
+    chunk.clear();
+    return should_continue;
+  }
+
+  // Returns true if no probe was interrupted.
+  bool probe_rows(Execution& execution, const Spool& chunk, ReadMemo& memo,
+                  std::vector<bool>& is_complete) const {
+    const ScopedValue memo_scope(execution.probe_memo,
+                                 execution.is_probing ? execution.probe_memo : &memo);
+    const ScopedValue probing(execution.is_probing, true);
+    bool are_all_complete = true;
+    std::size_t next_index = 0;
+    chunk.replay_rows(plan_.columns, [&] {
+      const std::size_t index = next_index++;
+      if (is_complete[index]) return true;
+      execution.charge_row(10'000);  // For the exception.
+      try {
+        plan_.probe(execution);
+        is_complete[index] = true;
+      } catch (const ProbeInterruption&) {
+        are_all_complete = false;
+      } catch (const Error&) {
+        is_complete[index] = true;  // The consumer reports it, if it needs this row.
+      }
+      return true;
+    });
+    return are_all_complete;
+  }
+
+  ReadAheadPlan plan_;
+};
+
+}  // namespace
+
+OperatorPointer make_read_ahead(OperatorPointer input, ReadAheadPlan plan) {
+  return std::make_unique<ReadAhead>(std::move(input), std::move(plan));
+}
+
+}  // namespace interlock::sql

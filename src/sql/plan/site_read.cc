@@ -1,0 +1,378 @@
+#include "sql/plan/site_read.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/big_endian.h"
+#include "sql/execute/operation_format.h"
+#include "sql/operators/external_sorter.h"
+#include "sql/operators/row_operators.h"
+#include "sql/plan/execution.h"
+
+namespace interlock::sql {
+namespace {
+
+// The pages that the sites return in one round, together.
+constexpr std::size_t max_round_bytes = std::size_t{16} << 20;
+constexpr std::size_t max_page_bytes = std::size_t{4} << 20;
+constexpr std::size_t first_page_bytes_below_limit = std::size_t{64} << 10;
+constexpr std::size_t probe_page_bytes = std::size_t{8} << 10;
+// A read with a smaller limit has one page, so that COMMIT can join its round.
+constexpr std::uint64_t min_paged_row_count = 1000;
+
+// Reads the result of each site page by page. A site keeps no state between pages.
+class SiteRead : public Operator {
+ protected:
+  // The remainder of one site's result.
+  struct Stream {
+    SiteSpans remainder;
+    std::string start_key;
+    std::uint64_t limit = no_row_limit;
+    // The current page is request->results[result_index].
+    RequestPointer request;
+    std::size_t result_index = 0;
+    std::string_view unread;
+    std::string sort_key;  // Of the first unread row.
+  };
+  struct State {
+    absl::InlinedVector<Stream, 1> streams;
+    std::size_t page_bytes = 0;
+  };
+
+  SiteRead(SiteReadPlan plan, ColumnIds parameters)
+      : plan_(std::move(plan)), parameters_(std::move(parameters)) {}
+
+  virtual void build_operation(Execution& execution, const Stream& stream,
+                               proto::Operation& operation) const = 0;
+  virtual PlanTrace::Step describe_step() const = 0;
+  // Updates `stream` for the page after `result`.
+  virtual void advance_stream(Stream& stream, const proto::OperationResult& result) const = 0;
+  virtual bool has_row_in_dry_run() const = 0;
+
+  SpansBySite compute_spans(Execution& execution) const {
+    SpanCollector collector(plan_.path, execution.get_context(), 1, execution.site_count);
+    if (plan_.lookup) {
+      plan_.lookup->get_left_rows(execution)([&] { return collector.add_spans(); });
+    } else {
+      collector.add_spans();
+    }
+    return collector.take_spans();
+  }
+
+  Continuation start_inputs(Frame& frame) const override {
+    Execution& execution = Execution::from(frame);
+    start_streams(execution, compute_spans(execution));
+    return Continuation::cannot_fail;
+  }
+
+  void start_streams(Execution& execution, SpansBySite sites) const {
+    // An empty result is right only if the table is unchanged, so its version is still checked.
+    if (sites.empty()) sites.push_back({execution.home_site});
+    State& state = execution.get_state<State>(this);
+    state.streams.clear();
+    const std::uint64_t limit = get_row_bound(execution, plan_.row_bound);
+    for (SiteSpans& site : sites) state.streams.push_back({std::move(site), {}, limit});
+
+    state.page_bytes = plan_.may_stop_early && !plan_.row_bound ? first_page_bytes_below_limit
+                                                                : max_page_bytes;
+    if (execution.is_probing) state.page_bytes = probe_page_bytes;
+    if (!plan_.allows_paging || limit < min_paged_row_count) state.page_bytes = 0;
+    request_pages(execution, state, state.streams);
+  }
+
+  bool produce_rows(Frame& frame, RowConsumer consumer) const override {
+    Execution& execution = Execution::from(frame);
+    // The pages are freed as soon as this run ends.
+    State state = std::move(execution.get_state<State>(this));
+    if (execution.is_dry_run) return produce_dry_run_row(execution, state, consumer);
+    if (!plan_.merge_keys.empty() && state.streams.size() > 1) {
+      return merge_streams(execution, state, consumer);
+    }
+    while (true) {
+      for (Stream& stream : state.streams) {
+        const proto::OperationResult& page = wait_for_page(execution, stream);
+        for (std::uint64_t count = page.row_count(); count > 0; --count) {
+          consume_result_row(frame, plan_.columns, stream.unread);
+          if (!consumer()) return false;
+        }
+      }
+      const auto ended = std::ranges::remove_if(state.streams, [](const Stream& stream) {
+        return stream.request->results[stream.result_index].resume_key().empty();
+      });
+      state.streams.erase(ended.begin(), ended.end());
+      if (state.streams.empty()) return true;
+      request_next_pages(execution, state, state.streams);
+    }
+  }
+
+  const SiteReadPlan plan_;
+
+ private:
+  static const proto::OperationResult& wait_for_page(Execution& execution, Stream& stream) {
+    const proto::OperationResult& page = execution.wait_for(*stream.request)[stream.result_index];
+    stream.unread = page.data();
+    return page;
+  }
+
+  void request_next_pages(Execution& execution, State& state, std::span<Stream> streams) const {
+    // A probe is for small results. The consumer reads the rest itself.
+    if (execution.is_probing) throw Error(error_code::program_limit_exceeded, "large probe");
+    for (Stream& stream : streams) {
+      advance_stream(stream, stream.request->results[stream.result_index]);
+      stream.request = nullptr;
+    }
+    state.page_bytes = std::clamp(8 * state.page_bytes, first_page_bytes_below_limit, max_page_bytes);
+    request_pages(execution, state, streams, false);
+  }
+
+  void request_pages(Execution& execution, const State& state, std::span<Stream> streams,
+                     bool is_first_page = true) const {
+    const bool uses_memo = is_first_page && !execution.read_memos.empty();
+    const std::string memo_key = uses_memo ? make_memo_key(execution, streams) : "";
+    RequestPointer request = uses_memo ? execution.find_read(memo_key) : nullptr;
+    if (!request) {
+      SiteOperations operations(streams.size());
+      for (std::size_t index = 0; index < streams.size(); ++index) {
+        auto& [site, operation] = operations[index];
+        site = streams[index].remainder.site;
+        build_operation(execution, streams[index], operation);
+        if (operation.is_bulk() || is_fragment()) {
+          operation.set_page_bytes(std::min(state.page_bytes, max_round_bytes / state.streams.size()));
+        }
+      }
+      execution.charge_row(2000 * operations.size());
+      std::optional<PlanTrace::Step> step;
+      if (execution.trace) step = describe_operations(streams, operations);
+      request = execution.submit(std::move(operations), std::move(step));
+      if (execution.is_probing) execution.probe_memo->emplace(memo_key, request);
+    }
+    for (std::size_t index = 0; index < streams.size(); ++index) {
+      streams[index].request = request;
+      streams[index].result_index = index;
+    }
+  }
+
+  virtual bool is_fragment() const { return false; }
+
+  std::string make_memo_key(const Execution& execution, std::span<const Stream> streams) const {
+    std::string key;
+    append_varint(key, reinterpret_cast<std::uintptr_t>(this));
+    execution.save_columns(parameters_, key);
+    for (const Stream& stream : streams) {
+      append_value(key, Value(stream.remainder.site));
+      append_varint(key, stream.limit);
+      append_varint(key, stream.remainder.spans.size());
+      for (const KeySpan& span : stream.remainder.spans) {
+        append_bytes(key, span.begin);
+        append_bytes(key, span.end);
+      }
+    }
+    return key;
+  }
+
+  PlanTrace::Step describe_operations(std::span<const Stream> streams,
+                                      const SiteOperations& operations) const {
+    PlanTrace::Step step = describe_step();
+    step.owner = this;
+    step.fixed_site = plan_.path.table->fixed_site;
+    for (const Stream& stream : streams) step.add_spans(stream.remainder.site, stream.remainder.spans);
+    if (operations.front().operation.has_reservation()) step.lock_mode = "reservation";
+    return step;
+  }
+
+  bool merge_streams(Execution& execution, State& state, RowConsumer consumer) const {
+    // Returns false at the end of the stream.
+    const auto load_sort_key = [&](Stream& stream) {
+      while (stream.unread.empty()) {
+        if (stream.request->results[stream.result_index].resume_key().empty()) return false;
+        request_next_pages(execution, state, {&stream, 1});
+        wait_for_page(execution, stream);
+      }
+      std::string_view row = stream.unread;
+      consume_result_row(execution, plan_.columns, row);
+      stream.sort_key.clear();
+      append_sort_key(plan_.merge_keys, execution.values, stream.sort_key);
+      return true;
+    };
+    std::vector<Stream*> open_streams;
+    for (Stream& stream : state.streams) {
+      wait_for_page(execution, stream);
+      if (load_sort_key(stream)) open_streams.push_back(&stream);
+    }
+    while (!open_streams.empty()) {
+      const auto first = std::ranges::min_element(open_streams, {}, &Stream::sort_key);
+      consume_result_row(execution, plan_.columns, (*first)->unread);
+      if (!consumer()) return false;
+      if (!load_sort_key(**first)) open_streams.erase(first);
+    }
+    return true;
+  }
+
+  // One row of NULLs makes the operators above show the rounds that rows would cause.
+  bool produce_dry_run_row(Execution& execution, State& state, RowConsumer consumer) const {
+    wait_for_page(execution, state.streams.front());
+    for (const ColumnId column : plan_.columns) execution.values[column] = Value();
+    return !has_row_in_dry_run() || consumer();
+  }
+
+  const ColumnIds parameters_;
+};
+
+class ProgramRead final : public SiteRead, public CountedWrite {
+ public:
+  ProgramRead(SiteReadPlan plan, Program program)
+      : SiteRead(std::move(plan), program.get_used_parameters()), program_(std::move(program)) {}
+
+  void discard_rows(Frame& frame) const override {
+    if (!is_write()) Operator::discard_rows(frame);
+  }
+
+  SiteOperations build_operations(const EvaluationContext& context, SiteId home_site,
+                                  SiteId site_count) const override {
+    if (!is_write()) return {};
+    SpanCollector collector(plan_.path, context, 1, site_count);
+    collector.add_spans();
+    SpansBySite sites = collector.take_spans();
+    if (sites.empty()) sites.push_back({home_site});
+    SiteOperations operations(sites.size());
+    for (std::size_t index = 0; index < sites.size(); ++index) {
+      operations[index].site = sites[index].site;
+      program_.build_operation(
+          {.parameters = context.parameters, .spans = sites[index].spans, .allows_reservation = true},
+          context.environment, operations[index].operation);
+    }
+    return operations;
+  }
+
+ private:
+  bool is_write() const { return program_.get_definition().kind != ProgramKind::select; }
+
+  Continuation start_inputs(Frame& frame) const override {
+    if (is_write()) Execution::from(frame).forget_reads();
+    return SiteRead::start_inputs(frame);
+  }
+
+  void build_operation(Execution& execution, const Stream& stream,
+                       proto::Operation& operation) const override {
+    program_.build_operation({.parameters = execution.values,
+                              .spans = stream.remainder.spans,
+                              .limit = stream.limit,
+                              .allows_reservation = true},
+                             execution.get_context().environment, operation);
+  }
+
+  void advance_stream(Stream& stream, const proto::OperationResult& result) const override {
+    const ProgramDefinition& definition = program_.get_definition();
+    remove_visited_spans(stream.remainder.spans, result.resume_key(), definition.is_descending);
+    if (ends_at_limit(definition, stream.limit)) stream.limit -= result.row_count();
+  }
+
+  PlanTrace::Step describe_step() const override { return describe_program(program_); }
+  bool has_row_in_dry_run() const override { return !program_.get_definition().is_aggregate; }
+
+  Program program_;
+};
+
+class FragmentRead final : public SiteRead {
+ public:
+  FragmentRead(SiteReadPlan plan, const Fragment& fragment, bool knows_spans,
+               std::vector<Expression> required_sites)
+      : SiteRead(std::move(plan), fragment.parameters),
+        program_(fragment),
+        description_(describe_fragment(fragment, plan_.path)),
+        required_sites_(std::move(required_sites)),
+        knows_spans_(knows_spans),
+        is_grouped_(fragment.plan.root.get_if<logical::Group>() != nullptr) {}
+
+  // Returns false if the fragment needs rows of other sites. Otherwise start() follows.
+  bool choose_sites(Execution& execution) const {
+    SpansBySite& sites = execution.get_state<SpansBySite>(&required_sites_);
+    sites = compute_spans(execution);
+    if (sites.empty()) return false;
+    return std::ranges::all_of(required_sites_, [&](const Expression& expression) {
+      const Value site = execution.evaluate(expression);
+      return sites.size() == 1 && site.get_kind() == ValueKind::integer &&
+             site.get_integer() == sites.front().site;
+    });
+  }
+
+ private:
+  Continuation start_inputs(Frame& frame) const override {
+    start_streams(Execution::from(frame), std::move(frame.get_state<SpansBySite>(&required_sites_)));
+    return Continuation::cannot_fail;
+  }
+
+  void build_operation(Execution& execution, const Stream& stream,
+                       proto::Operation& operation) const override {
+    Arguments arguments{.parameters = execution.values, .limit = stream.limit};
+    if (knows_spans_) arguments.spans = stream.remainder.spans;
+    program_.build_operation(arguments, stream.remainder.site, stream.start_key,
+                             execution.get_context().environment, operation);
+  }
+
+  void advance_stream(Stream& stream, const proto::OperationResult& result) const override {
+    stream.start_key = result.resume_key();
+  }
+
+  PlanTrace::Step describe_step() const override { return description_; }
+  bool has_row_in_dry_run() const override { return !is_grouped_; }
+  bool is_fragment() const override { return true; }
+
+  FragmentProgram program_;
+  PlanTrace::Step description_;
+  std::vector<Expression> required_sites_;
+  bool knows_spans_;
+  bool is_grouped_;
+};
+
+// Where rows are depends on the parameters, so each execution chooses.
+class PlacementChoice final : public Operator {
+ public:
+  PlacementChoice(const FragmentRead& read, OperatorPointer at_site, OperatorPointer alternative)
+      : read_(read), at_site_(std::move(at_site)), alternative_(std::move(alternative)) {}
+
+ private:
+  Continuation start_inputs(Frame& frame) const override {
+    const Operator* chosen = (read_.choose_sites(Execution::from(frame)) ? at_site_ : alternative_).get();
+    frame.get_state<const Operator*>(this) = chosen;
+    return chosen->start(frame);
+  }
+
+  bool produce_rows(Frame& frame, RowConsumer consumer) const override {
+    return frame.get_state<const Operator*>(this)->run(frame, consumer);
+  }
+
+  const FragmentRead& read_;  // In at_site_.
+  OperatorPointer at_site_;
+  OperatorPointer alternative_;
+};
+
+}  // namespace
+
+void consume_result_row(Frame& frame, const ColumnIds& columns, std::string_view& data) {
+  // A write without RETURNING has a row count but no data.
+  if (!data.empty() && consume_varint(data) != columns.size()) throw_malformed_encoding();
+  const std::size_t size = data.size();
+  for (const ColumnId column : columns) consume_value(data, frame.values[column]);
+  frame.charge_row(size - data.size());
+}
+
+OperatorPointer make_program_read(SiteReadPlan plan, ProgramDefinition definition) {
+  definition.index_position = plan.path.index_position;
+  definition.is_descending = plan.path.is_descending;
+  definition.filter = std::move(plan.path.filter);
+  Program program(plan.path.table, std::move(definition));
+  return std::make_unique<ProgramRead>(std::move(plan), std::move(program));
+}
+
+OperatorPointer make_fragment_read(SiteReadPlan plan, const Fragment& fragment, bool knows_spans,
+                                   std::vector<Expression> required_sites,
+                                   absl::FunctionRef<OperatorPointer(OperatorPointer)> add_last_step,
+                                   OperatorPointer alternative) {
+  auto read = std::make_unique<FragmentRead>(std::move(plan), fragment, knows_spans,
+                                             std::move(required_sites));
+  const FragmentRead& reference = *read;
+  return std::make_unique<PlacementChoice>(reference, add_last_step(std::move(read)),
+                                           std::move(alternative));
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "sql/execute/access_path.h"
+#include "sql/execute/fragment.h"
+#include "sql/execute/program.h"
+#include "sql/operators/join.h"
+#include "sql/plan/statement_context.h"
+
+// The operators that send a program or a fragment to sites, and return the rows of its results.
+namespace interlock::sql {
+
+// A write that needs no state while its round runs.
+class CountedWrite {
+ public:
+  virtual ~CountedWrite() = default;
+
+  // Returns the operations of the whole write, or none if it needs an Execution. `context` has only
+  // the client's parameters. Throws Error.
+  virtual SiteOperations build_operations(const EvaluationContext& context, SiteId home_site,
+                                          SiteId site_count) const = 0;
+};
+
+struct SiteReadPlan {
+  AccessPath path;
+  ColumnIds columns;  // The values of a result row go there.
+  std::optional<ColumnId> row_bound;
+  bool may_stop_early = false;
+  bool allows_paging = false;
+  // If not empty, each site returns its rows in this order, and so does the operator.
+  std::vector<SortKey> merge_keys;
+  std::shared_ptr<const KeyLookup> lookup;
+};
+
+// Runs a select, an update or a delete of one table. `definition` lacks what `plan.path` provides.
+// A write without outputs returns an empty row for each row that it wrote.
+OperatorPointer make_program_read(SiteReadPlan plan, ProgramDefinition definition);
+
+// Runs `fragment`, whose first scan `plan.path` describes, if each of `required_sites` is the only
+// site of that scan. Otherwise it runs `alternative`. `add_last_step` completes the fragment's rows.
+// The path has all of the scan's conditions if `knows_spans`.
+OperatorPointer make_fragment_read(SiteReadPlan plan, const Fragment& fragment, bool knows_spans,
+                                   std::vector<Expression> required_sites,
+                                   absl::FunctionRef<OperatorPointer(OperatorPointer)> add_last_step,
+                                   OperatorPointer alternative);
+
+// Sets `columns` from the start of `data`, the rows of a result, and removes that row.
+void consume_result_row(Frame& frame, const ColumnIds& columns, std::string_view& data);
+
+}  // namespace interlock::sql

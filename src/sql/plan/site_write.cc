@@ -1,0 +1,382 @@
+#include "sql/plan/site_write.h"
+
+#include <absl/container/btree_map.h>
+
+#include "sql/execute/operation_format.h"
+#include "sql/execute/row_codec.h"
+#include "sql/operators/key_table.h"
+#include "sql/operators/row_sources.h"
+#include "sql/operators/spool.h"
+#include "sql/plan/execution.h"
+#include "sql/plan/site_read.h"
+#include "sql/types/cast.h"
+
+namespace interlock::sql {
+namespace {
+
+// Rows are encoded, which makes them several times smaller, once they take this much memory.
+constexpr std::size_t max_chunk_bytes = std::size_t{16} << 20;
+
+std::uint32_t get_site_column(const Table& table) {
+  return table.get_primary_key().columns.front();
+}
+
+// Returns the site of a row whose first key column is `value`. Throws Error if there is none.
+SiteId get_row_site(const Table& table, const Value& value, SiteId home_site, SiteId site_count) {
+  if (table.fixed_site != 0) return table.fixed_site;
+  // The site reports the NOT NULL violation.
+  if (value.is_null()) return home_site;
+  if (value.get_integer() >= 1 && value.get_integer() <= site_count) {
+    return static_cast<SiteId>(value.get_integer());
+  }
+  const std::string& column_name = table.columns[get_site_column(table)].name;
+  Error error(error_code::check_violation,
+              fmt::format("site column \"{}\" of relation \"{}\" is {}, but must be from 1 to {}",
+                          column_name, table.name, value.get_integer(), site_count));
+  error.table_name = table.name;
+  error.column_name = column_name;
+  throw std::move(error);
+}
+
+class SiteWrite : public Operator {
+ public:
+  void discard_rows(Frame&) const final {}
+
+ protected:
+  struct Submission {
+    RequestPointer request;
+    // If not empty, the operation of each row, in the order in which the rows should be returned.
+    std::vector<std::uint32_t> row_operations;
+    std::string input_row;
+  };
+  using Submissions = std::vector<Submission>;
+
+  SiteWrite(Program program, ColumnIds columns, ColumnIds input_columns = {})
+      : program_(std::move(program)),
+        table_(program_.get_table()),
+        columns_(std::move(columns)),
+        input_columns_(std::move(input_columns)) {}
+
+  virtual void submit_writes(Execution& execution, Submissions& submissions) const = 0;
+
+  void add_operation(const EvaluationContext& context, SiteId site, Arguments arguments,
+                     SiteOperations& operations) const {
+    arguments.parameters = context.parameters;
+    operations.push_back({site});
+    program_.build_operation(arguments, context.environment, operations.back().operation);
+  }
+
+  std::optional<PlanTrace::Step> begin_step(const Execution& execution) const {
+    if (!execution.trace) return std::nullopt;
+    PlanTrace::Step step = describe_program(program_);
+    step.owner = this;
+    step.fixed_site = table_.fixed_site;
+    return step;
+  }
+
+  const Program program_;
+  const Table& table_;
+  const ColumnIds columns_;
+  const ColumnIds input_columns_;
+
+ private:
+  Continuation start_inputs(Frame& frame) const final {
+    Submissions submissions;
+    submit_writes(Execution::from(frame), submissions);
+    Execution::from(frame).forget_reads();
+    frame.get_state<Submissions>(this) = std::move(submissions);
+    return Continuation::cannot_fail;
+  }
+
+  bool produce_rows(Frame& frame, RowConsumer consumer) const final {
+    const Submissions submissions = std::move(frame.get_state<Submissions>(this));
+    return std::ranges::all_of(submissions, [&](const Submission& submission) {
+      const OperationResults& results = Execution::from(frame).wait_for(*submission.request);
+      frame.load_columns(input_columns_, submission.input_row);
+      return produce_results(frame, results, submission.row_operations, consumer);
+    });
+  }
+
+  bool produce_results(Frame& frame, const OperationResults& results,
+                       std::span<const std::uint32_t> row_operations, RowConsumer consumer) const {
+    absl::InlinedVector<std::string_view, 8> unread;
+    std::uint64_t row_count = 0;
+    for (const proto::OperationResult& result : results) {
+      unread.push_back(result.data());
+      row_count += result.row_count();
+    }
+    const auto produce_row = [&](std::size_t operation) {
+      consume_result_row(frame, columns_, unread[operation]);
+      return consumer();
+    };
+    if (row_count == row_operations.size()) return std::ranges::all_of(row_operations, produce_row);
+    for (std::size_t operation = 0; operation < results.size(); ++operation) {
+      for (std::uint64_t count = results[operation].row_count(); count > 0; --count) {
+        if (!produce_row(operation)) return false;
+      }
+    }
+    return true;
+  }
+};
+
+class RowInsert final : public SiteWrite, public CountedWrite {
+ public:
+  RowInsert(OperatorPointer input, std::vector<logical::RowTemplate> templates, Program program,
+            ColumnIds columns)
+      : SiteWrite(std::move(program), std::move(columns)),
+        input_(std::move(input)),
+        templates_(std::move(templates)) {
+    for (const logical::RowTemplate& row : templates_) {
+      for (const std::uint32_t column : row.identity_columns) identity_columns_.insert(column);
+      has_subquery_ |= classify_work(row.columns) == Continuation::more_rounds;
+    }
+  }
+
+  SiteOperations build_operations(const EvaluationContext& context, SiteId home_site,
+                                  SiteId site_count) const override {
+    if (input_ || has_subquery_ || !identity_columns_.empty()) return {};
+    std::vector<Row> rows;
+    rows.reserve(templates_.size());
+    for (const logical::RowTemplate& row : templates_) rows.push_back(evaluate_row(row, context));
+    std::vector<std::uint32_t> row_operations;
+    return distribute_rows(rows, context, home_site, site_count, row_operations);
+  }
+
+ private:
+  struct Chunk {
+    SiteOperations operations;
+    std::vector<std::uint32_t> row_operations;
+    std::optional<PlanTrace::Step> step;
+  };
+
+  static Row evaluate_row(const logical::RowTemplate& row, const EvaluationContext& context) {
+    Row values;
+    values.reserve(row.columns.size());
+    for (const Expression& column : row.columns) {
+      values.push_back(evaluate_expression(column, context));
+    }
+    return values;
+  }
+
+  void submit_writes(Execution& execution, Submissions& submissions) const override {
+    // One operation must see all rows, to find those that DO UPDATE would affect twice.
+    const bool is_one_chunk =
+        input_ == nullptr || program_.get_definition().conflict_action == ConflictAction::do_update;
+    std::vector<Chunk> chunks;
+    std::vector<Row> rows;
+    MemoryGrant grant(execution);
+    std::size_t row_bytes = 0;
+    std::size_t encoded_bytes = 0;
+    const auto add_row = [&](const logical::RowTemplate& row) {
+      const std::size_t size = estimate_row_bytes(rows.emplace_back(evaluate_row(row, execution.get_context())));
+      execution.charge_row(size);
+      row_bytes += size;
+      grant.grow(row_bytes + encoded_bytes);
+      if (is_one_chunk || row_bytes < max_chunk_bytes) return true;
+      for (const auto& added : chunks.emplace_back(encode_chunk(execution, rows)).operations) {
+        encoded_bytes += added.operation.arguments().size();
+      }
+      check_byte_count(encoded_bytes / execution.site_count, "the statement's input");
+      rows.clear();
+      row_bytes = 0;
+      return true;
+    };
+    if (input_) {
+      input_->start_and_run(execution, [&] { return add_row(templates_.front()); });
+    } else {
+      std::ranges::for_each(templates_, add_row);
+    }
+    if (!rows.empty() || chunks.empty()) chunks.push_back(encode_chunk(execution, rows));
+    // Only now, or later pages of the input could have the new rows.
+    for (Chunk& chunk : chunks) {
+      submissions.push_back({execution.submit(std::move(chunk.operations), std::move(chunk.step)),
+                             std::move(chunk.row_operations)});
+    }
+  }
+
+  Chunk encode_chunk(Execution& execution, std::vector<Row>& rows) const {
+    for (const std::uint32_t column : identity_columns_) assign_identity(execution, column, rows);
+    Chunk chunk{.step = begin_step(execution)};
+    for (std::size_t index = 0; chunk.step && index < rows.size(); ++index) {
+      const Value& key = rows[index][get_site_column(table_)];
+      if (key.is_null()) continue;
+      chunk.step->sites.insert(get_row_site(table_, key, execution.home_site, execution.site_count));
+      ++chunk.step->key_count;
+    }
+    chunk.operations = distribute_rows(rows, execution.get_context(), execution.home_site,
+                                       execution.site_count, chunk.row_operations);
+    return chunk;
+  }
+
+  void assign_identity(Execution& execution, std::uint32_t column, std::vector<Row>& rows) const {
+    std::vector<Value*> targets;
+    for (std::size_t index = 0; index < rows.size(); ++index) {
+      if (std::ranges::count(templates_[input_ ? 0 : index].identity_columns, column) != 0) {
+        targets.push_back(&rows[index][column]);
+      }
+    }
+    std::vector<std::int64_t> values(targets.size(), 1);
+    if (!execution.is_dry_run && !targets.empty()) {
+      values = execution.get_from_context<std::vector<std::int64_t>>([&](StatementContext& context) {
+        return context.allocate_identity_values(table_, column, targets.size());
+      });
+    }
+    for (std::size_t index = 0; index < targets.size(); ++index) {
+      *targets[index] = cast_value(Value(values[index]), TypeId::bigint, table_.columns[column].type,
+                                   CastContext::assignment, execution.get_context().environment);
+    }
+  }
+
+  // Leaves `row_operations` empty if all rows are at one site.
+  SiteOperations distribute_rows(std::vector<Row>& rows, const EvaluationContext& context,
+                                 SiteId home_site, SiteId site_count,
+                                 std::vector<std::uint32_t>& row_operations) const {
+    const auto get_site = [&](const Row& row) {
+      return get_row_site(table_, row[get_site_column(table_)], home_site, site_count);
+    };
+    SiteOperations operations;
+    const SiteId first_site = rows.empty() ? home_site : get_site(rows[0]);
+    if (std::ranges::all_of(rows, [&](const Row& row) { return get_site(row) == first_site; })) {
+      add_operation(context, first_site, {.rows = rows}, operations);
+      return operations;
+    }
+    std::vector<std::vector<Row>> rows_by_site(site_count + 1);
+    for (Row& row : rows) {
+      row_operations.push_back(get_site(row));
+      rows_by_site[row_operations.back()].push_back(std::move(row));
+    }
+    std::vector<std::uint32_t> site_operations(rows_by_site.size());
+    for (SiteId site = 1; site <= site_count; ++site) {
+      site_operations[site] = operations.size();
+      if (rows_by_site[site].empty()) continue;
+      add_operation(context, site, {.rows = rows_by_site[site]}, operations);
+    }
+    for (std::uint32_t& operation : row_operations) operation = site_operations[operation];
+    return operations;
+  }
+
+  OperatorPointer input_;
+  std::vector<logical::RowTemplate> templates_;
+  absl::btree_set<std::uint32_t> identity_columns_;
+  bool has_subquery_ = false;
+};
+
+class SeriesInsert final : public SiteWrite {
+ public:
+  SeriesInsert(logical::Series series, Expression site, Program program, ColumnIds columns)
+      : SiteWrite(std::move(program), std::move(columns)),
+        series_(std::move(series)),
+        site_(std::move(site)) {}
+
+ private:
+  void submit_writes(Execution& execution, Submissions& submissions) const override {
+    const SiteId site =
+        get_row_site(table_, execution.evaluate(site_), execution.home_site, execution.site_count);
+    Arguments arguments;
+    if (const Row bounds = evaluate_series_bounds(series_, execution.get_context()); !bounds.empty()) {
+      arguments.series = {bounds[0].get_integer(), bounds[1].get_integer(), bounds[2].get_integer()};
+    }
+    SiteOperations operations;
+    add_operation(execution.get_context(), site, arguments, operations);
+    std::optional<PlanTrace::Step> step = begin_step(execution);
+    if (step) step->sites.insert(site);
+    submissions.push_back({execution.submit(std::move(operations), std::move(step))});
+  }
+
+  logical::Series series_;
+  Expression site_;
+};
+
+class KeyedWrite final : public SiteWrite {
+ public:
+  KeyedWrite(OperatorPointer input, ColumnId first_column, ColumnIds input_columns, Program program,
+             ColumnIds columns)
+      : SiteWrite(std::move(program), std::move(columns), std::move(input_columns)),
+        input_(std::move(input)),
+        first_column_(first_column) {}
+
+ private:
+  struct Target {
+    SiteId site;
+    KeySpan span;
+    std::string input_row;
+  };
+
+  std::vector<Target> collect_targets(Execution& execution) const {
+    std::vector<Target> targets;
+    KeyTable keys;
+    MemoryGrant grant(execution);
+    std::size_t byte_count = 0;
+    const auto row = std::span<const Value>(execution.values).subspan(first_column_);
+    input_->start_and_run(execution, [&] {
+      Target target;
+      // A key is NULL only in the dry run of EXPLAIN.
+      if (!encode_key(table_.get_primary_key(), row, target.span.begin) ||
+          !keys.insert_key(target.span.begin).is_new) {
+        return true;
+      }
+      target.site = get_row_site(table_, row[get_site_column(table_)], execution.home_site,
+                                 execution.site_count);
+      execution.save_columns(input_columns_, target.input_row);
+      byte_count += 2 * sizeof(Target) + target.span.begin.size() + target.input_row.size();
+      grant.grow(byte_count + keys.get_byte_count());
+      targets.push_back(std::move(target));
+      return true;
+    });
+    return targets;
+  }
+
+  void submit_writes(Execution& execution, Submissions& submissions) const override {
+    const auto submit = [&](SiteId site, std::span<const KeySpan> spans, std::string input_row) {
+      SiteOperations operations;
+      add_operation(execution.get_context(), site, {.spans = spans}, operations);
+      execution.charge_row(2000);
+      std::optional<PlanTrace::Step> step = begin_step(execution);
+      if (step) step->add_spans(site, spans);
+      submissions.push_back(
+          {execution.submit(std::move(operations), std::move(step)), {}, std::move(input_row)});
+    };
+    absl::btree_map<SiteId, std::vector<KeySpan>> spans_by_site;
+    for (Target& target : collect_targets(execution)) {
+      execution.load_columns(input_columns_, target.input_row);
+      if (input_columns_.empty()) {
+        spans_by_site[target.site].push_back(std::move(target.span));
+      } else {
+        submit(target.site, {&target.span, 1}, std::move(target.input_row));
+      }
+    }
+    for (auto& [site, spans] : spans_by_site) {
+      std::ranges::sort(spans);
+      submit(site, spans, "");
+    }
+    if (!execution.is_dry_run) return;
+    std::string null_row;
+    execution.save_columns(input_columns_, null_row);
+    submit(execution.home_site, {}, std::move(null_row));
+  }
+
+  OperatorPointer input_;
+  ColumnId first_column_;
+};
+
+}  // namespace
+
+OperatorPointer make_row_insert(OperatorPointer input, std::vector<logical::RowTemplate> templates,
+                                Program program, ColumnIds columns) {
+  return std::make_unique<RowInsert>(std::move(input), std::move(templates), std::move(program),
+                                     std::move(columns));
+}
+
+OperatorPointer make_series_insert(logical::Series series, Expression site, Program program,
+                                   ColumnIds columns) {
+  return std::make_unique<SeriesInsert>(std::move(series), std::move(site), std::move(program),
+                                        std::move(columns));
+}
+
+OperatorPointer make_keyed_write(OperatorPointer input, ColumnId first_column,
+                                 ColumnIds input_columns, Program program, ColumnIds columns) {
+  return std::make_unique<KeyedWrite>(std::move(input), first_column, std::move(input_columns),
+                                      std::move(program), std::move(columns));
+}
+
+}  // namespace interlock::sql

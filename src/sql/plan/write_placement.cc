@@ -1,0 +1,194 @@
+// The part of GatewayCompiler that places INSERT, UPDATE and DELETE.
+
+#include "sql/expression/expression_builder.h"
+#include "sql/operators/row_operators.h"
+#include "sql/parse/nodes.h"
+#include "sql/plan/placement.h"
+#include "sql/plan/site_write.h"
+
+namespace interlock::sql {
+namespace {
+
+// Localizes an expression of ON CONFLICT DO UPDATE, in which the proposed row follows the table's.
+void convert_conflict_expression(Expression& expression, const logical::Insert& insert,
+                                 SubqueryExtractor& subqueries) {
+  const TableColumns excluded{insert.table, insert.first_excluded_column};
+  const auto is_row_column = [&](ColumnId id) { return insert.contains(id) || excluded.contains(id); };
+  refuse_if(!subqueries.extract(expression, is_row_column, SubqueryExtractor::Policy::forced),
+            "a correlated subquery or a volatile call in ON CONFLICT DO UPDATE");
+  rewrite_nodes(expression, [&](Expression& node) {
+    if (node.kind != ExpressionKind::column) return;
+    if (!excluded.contains(node.index)) return localize_columns(node, insert);
+    node.index = node.index - excluded.first_column + insert.table->columns.size();
+  });
+}
+
+ProgramDefinition define_modification(const logical::Modify& modify, std::vector<Expression> outputs) {
+  return {.kind = modify.assignments.empty() ? ProgramKind::erase : ProgramKind::update,
+          .outputs = std::move(outputs),
+          .assignments = modify.assignments};
+}
+
+}  // namespace
+
+// `node` is a write, or the Project nodes of its RETURNING, which the site computes if it can.
+OperatorPointer GatewayCompiler::place_write(const LogicalNode& node, const Demand& demand) {
+  const LogicalNode& write = find_pipeline_source(node, false);
+  const TableColumns* table = write.get_if<logical::Insert>();
+  if (table == nullptr) table = write.get_if<logical::Modify>();
+  if (table == nullptr) return nullptr;
+
+  FlatPipeline pipeline(node);
+  Returning returning;
+  ColumnSet used_columns;
+  for (const ColumnId column : select_output_columns(node, demand.columns)) {
+    if (table->contains(column)) {
+      returning.outputs.push_back(
+          make_column(column, table->table->columns[column - table->first_column].type));
+    } else if (pipeline.defines_column(column)) {
+      returning.outputs.push_back(pipeline.expand(make_column(column, {})));
+      add_used_columns(returning.outputs.back(), used_columns);
+    } else {
+      used_columns.insert(column);
+      continue;
+    }
+    returning.columns.push_back(column);
+  }
+  for (const ColumnId column : select_output_columns(write, used_columns)) {
+    if (!table->contains(column)) returning.input_columns.insert(column);
+  }
+  SubqueryExtractor subqueries(*this);
+  const auto is_row_column = [&](ColumnId column) {
+    return table->contains(column) || returning.input_columns.contains(column);
+  };
+  const auto convert_output = [&](Expression& output) {
+    return subqueries.extract(output, is_row_column) && convert_expression(output, *table, subqueries);
+  };
+  if (!pipeline.is_valid() || !pipeline.get_conditions().empty() ||
+      !std::ranges::all_of(returning.outputs, convert_output)) {
+    return nullptr;
+  }
+
+  OperatorPointer placed;
+  if (write.get_if<logical::Insert>() != nullptr) {
+    placed = compile_insert(write, std::move(returning), subqueries);
+  } else {
+    placed = place_modify(write, returning);
+    if (!placed) placed = compile_keyed_modify(write, std::move(returning));
+  }
+  return subqueries.add_subqueries(std::move(placed));
+}
+
+OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returning returning,
+                                                SubqueryExtractor& subqueries) {
+  const auto& insert = *node.get_if<logical::Insert>();
+  ProgramDefinition definition{.kind = ProgramKind::insert,
+                               .assignments = insert.assignments,
+                               .conflict_action = insert.conflict_action,
+                               .conflict_index_position = insert.conflict_index_position};
+  if (!insert.conditions.empty()) definition.filter = make_and(insert.conditions);
+  visit_expressions(definition, [&](Expression& expression) {
+    convert_conflict_expression(expression, insert, subqueries);
+  });
+  definition.outputs = std::move(returning.outputs);
+
+  std::vector<logical::RowTemplate> templates = insert.templates;
+  OperatorPointer input;
+  if (node.inputs.empty()) {
+    for (logical::RowTemplate& row : templates) {
+      for (Expression& column : row.columns) {
+        subqueries.extract(column, [](ColumnId) { return false; });
+      }
+    }
+  } else if (OperatorPointer placed = place_series_insert(node, definition, returning.columns)) {
+    return placed;
+  } else {
+    input = compile(node.inputs[0], make_input_demand(node, {}));
+  }
+  return make_row_insert(std::move(input), std::move(templates),
+                         Program(insert.table, std::move(definition)), std::move(returning.columns));
+}
+
+// For rows that depend only on a series of integers, and all go to one site.
+OperatorPointer GatewayCompiler::place_series_insert(const LogicalNode& node,
+                                                     ProgramDefinition definition,
+                                                     const ColumnIds& columns) {
+  const auto& insert = *node.get_if<logical::Insert>();
+  const auto* series = find_pipeline_source(node.inputs[0], false).get_if<logical::Series>();
+  if (series == nullptr || !series->first.type.is_integer() ||
+      !insert.templates.front().identity_columns.empty() ||
+      insert.conflict_action == ConflictAction::do_update) {
+    return nullptr;
+  }
+  FlatPipeline pipeline(node.inputs[0]);
+  std::vector<Expression> conditions = pipeline.get_conditions();
+  for (const Expression& column : insert.templates.front().columns) {
+    definition.series_columns.push_back(pipeline.expand(column));
+  }
+  // To the program, the number is the only column of a table.
+  const TableColumns number{std::make_shared<const Table>(Table{.columns = {Column()}}),
+                            series->column};
+  SubqueryExtractor subqueries(*this);
+  if (!pipeline.is_valid() || !convert_list(conditions, number, subqueries) ||
+      !convert_list(definition.series_columns, number, subqueries)) {
+    return nullptr;
+  }
+  Expression site = insert.table->fixed_site != 0
+                        ? Expression()
+                        : definition.series_columns[insert.table->get_primary_key().columns.front()];
+  if (!is_row_independent(site)) return nullptr;
+  definition.kind = ProgramKind::insert_series;
+  if (!conditions.empty()) definition.filter = make_and(std::move(conditions));
+  return subqueries.add_subqueries(make_series_insert(
+      *series, std::move(site), Program(insert.table, std::move(definition)), columns));
+}
+
+// For rows that their site can select and change by itself, in one round.
+OperatorPointer GatewayCompiler::place_modify(const LogicalNode& node, const Returning& returning) {
+  const auto* scan = find_pipeline_source(node.inputs[0], false).get_if<logical::Scan>();
+  if (scan == nullptr || !returning.input_columns.empty()) return nullptr;
+  FlatPipeline pipeline(node.inputs[0]);
+  SubqueryExtractor subqueries(*this);
+  Conditions conditions = pipeline.get_conditions();
+  if (!convert_list(conditions, *scan, subqueries)) return nullptr;
+  ProgramDefinition definition = define_modification(*node.get_if<logical::Modify>(), returning.outputs);
+  for (Assignment& assignment : definition.assignments) {
+    assignment.value = pipeline.expand(std::move(assignment.value));
+    if (!convert_expression(assignment.value, *scan, subqueries)) return nullptr;
+  }
+  if (!pipeline.is_valid()) return nullptr;
+  SiteReadPlan plan = plan_read(*scan, std::move(conditions), {});
+  plan.columns = returning.columns;
+  plan.allows_paging = false;
+  return subqueries.add_subqueries(make_program_read(std::move(plan), std::move(definition)));
+}
+
+// The gateway reads and locks the rows, and then changes them by their primary keys.
+OperatorPointer GatewayCompiler::compile_keyed_modify(const LogicalNode& node, Returning returning) {
+  const auto& modify = *node.get_if<logical::Modify>();
+  ProgramDefinition definition = define_modification(modify, std::move(returning.outputs));
+  ColumnIds input_columns(returning.input_columns.begin(), returning.input_columns.end());
+  const ColumnIds outputs = get_output_columns(node.inputs[0]);
+  const auto is_other_input = [&](ColumnId column) {
+    return !modify.contains(column) && std::ranges::count(outputs, column) != 0;
+  };
+  logical::Project project;
+  Demand demand{std::move(returning.input_columns)};
+  for (Assignment& assignment : definition.assignments) {
+    Expression& value = assignment.value;
+    if (contains_kind(value, ExpressionKind::subquery) || !is_portable(value, version_) ||
+        std::ranges::any_of(find_columns(value), is_other_input)) {
+      const ColumnId column = input_columns.emplace_back(allocate_column());
+      demand.columns.insert(column);
+      project.columns.push_back({column, std::exchange(value, make_column(column, value.type))});
+    }
+    localize_columns(value, modify);
+  }
+  visit_read_columns(node, [&](ColumnId column) { demand.columns.insert(column); });
+  // The new columns are beyond the frame of a fragment, so the Project stays at the gateway.
+  OperatorPointer input = add_projection(node.inputs[0], project.columns, demand);
+  return make_keyed_write(std::move(input), modify.first_column, std::move(input_columns),
+                          Program(modify.table, std::move(definition)), std::move(returning.columns));
+}
+
+}  // namespace interlock::sql
