@@ -126,6 +126,26 @@ TEST(Election, TransferUnderLoadCommitsEarlierProposals) {
   EXPECT_EQ(leader.get_applied_count(), 1);
 }
 
+TEST(Election, TransferReachesTheRequestedFollower) {
+  for (const NodeId target : {2, 3}) {
+    TestSite site(3);
+    ASSERT_TRUE(site.get_process(site.wait_for_convergence()).log->transfer_leadership_to(target));
+    EXPECT_TRUE(site.run_until([&] { return site.find_leader() == target; }, 50ms));
+  }
+}
+
+TEST(Election, SiteOfOneNodeStartsANewTermOnRequest) {
+  TestSite site(1);
+  site.wait_for_convergence();
+  site.commit_entries(1);
+  const Term term = site.get_status(1).term;
+  site.get_process(1).log->end_term();
+  site.run_for(200ms);
+  EXPECT_EQ(site.get_status(1).term, term + 1);
+  site.commit_entries(1);
+  EXPECT_EQ(site.get_process(1).get_applied_count(), 2);
+}
+
 TEST(Election, FailedTransferIsAbandoned) {
   TestSite site(3);
   site.wait_for_convergence();
