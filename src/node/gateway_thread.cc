@@ -118,7 +118,10 @@ void GatewayThread::cancel_request(pgwire::CancelKey key) {
 }
 
 void GatewayThread::set_isolated(bool is_isolated) {
-  loop_.post([this, is_isolated] { gateway_.set_isolated(is_isolated); });
+  loop_.post([this, is_isolated] {
+    gateway_.set_isolated(is_isolated);
+    server_->set_isolated(is_isolated);
+  });
 }
 
 void GatewayThread::shut_down_clients() {

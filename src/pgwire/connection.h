@@ -71,6 +71,7 @@ struct ConnectionOptions {
   bool is_tls_required = false;  // Set it for peers that are not on loopback.
   // Refuses the start-up with 53300. A CancelRequest is still served.
   bool is_over_connection_limit = false;
+  bool is_node_isolated = false;  // The server sets it; see Server::set_isolated().
 };
 
 // How long Connection::shut_down() waits for a connection outside and inside a transaction.
@@ -110,6 +111,10 @@ class Server {
 
   // Cancels the running statement of the connection with `key`, if this server has one.
   virtual void cancel_request(CancelKey key) = 0;
+
+  // While the node is isolated from its site's leader, it shuts its connections down and refuses
+  // new ones with 57P03, so that clients move to another node.
+  virtual void set_isolated(bool is_isolated) = 0;
 
   // Runs the timers that are due. Call it at get_next_deadline(), which any call on this server,
   // its connections or `transactions` may move. TimePoint::max() means that there is no timer.

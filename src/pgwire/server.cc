@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <exception>
+#include <map>
 #include <utility>
 
 #include "pgwire/client_stream.h"
@@ -37,6 +38,7 @@ class GatewayServer final : public Server, private sql::EngineEnvironment {
   std::unique_ptr<Connection> accept_connection(Transport& transport,
                                                 const ConnectionOptions& options) override;
   void cancel_request(CancelKey key) override;
+  void set_isolated(bool is_isolated) override;
   void run_timers() override { engine_.timers.run_timers(environment_.get_time()); }
   TimePoint get_next_deadline() const override { return engine_.timers.get_next_deadline(); }
 
@@ -84,6 +86,7 @@ class GatewayServer final : public Server, private sql::EngineEnvironment {
   sql::UserWatcher user_watcher_;
   absl::flat_hash_map<std::uint32_t, ClientConnection*> connections_;
   std::uint32_t last_sequence_ = 0;
+  bool is_isolated_ = false;
 };
 
 class ClientConnection final : public Connection {
@@ -112,12 +115,20 @@ class ClientConnection final : public Connection {
     start_shutdown_timer(is_idle ? idle_shutdown_timeout : transaction_shutdown_timeout);
   }
 
+  // Its transaction has already failed, so it needs only the time to report that.
+  void shut_down_isolated() {
+    is_isolated_ = true;
+    is_shutting_down_ = true;
+    start_shutdown_timer(idle_shutdown_timeout);
+  }
+
   void cancel_statement(std::uint32_t secret) {
     if (secret == key_.secret && processor_) processor_->get_session().cancel_statement();
   }
 
  private:
-  static Error make_shutdown_error() {
+  Error make_shutdown_error() const {
+    if (is_isolated_) return make_isolation_error(error_code::admin_shutdown);
     return {error_code::admin_shutdown, "terminating connection due to administrator command"};
   }
 
@@ -199,6 +210,7 @@ class ClientConnection final : public Connection {
   ClientStream stream_;
   std::unique_ptr<CommandProcessor> processor_;
   bool is_shutting_down_ = false;
+  bool is_isolated_ = false;
   sql::TimerQueue::Timer shutdown_timer_;
   std::uint64_t watch_id_ = 0;
   std::optional<Error> dropped_user_error_;
@@ -207,7 +219,17 @@ class ClientConnection final : public Connection {
 
 std::unique_ptr<Connection> GatewayServer::accept_connection(Transport& transport,
                                                              const ConnectionOptions& options) {
-  return std::make_unique<ClientConnection>(*this, transport, options);
+  ConnectionOptions current_options = options;
+  current_options.is_node_isolated = is_isolated_;
+  return std::make_unique<ClientConnection>(*this, transport, current_options);
+}
+
+void GatewayServer::set_isolated(bool is_isolated) {
+  if (std::exchange(is_isolated_, is_isolated) || !is_isolated) return;
+  // In a fixed order, for the simulation.
+  for (const auto& [process_id, connection] : std::map(connections_.begin(), connections_.end())) {
+    connection->shut_down_isolated();
+  }
 }
 
 void GatewayServer::cancel_request(CancelKey key) {

@@ -213,12 +213,20 @@ Task<sql::User> authenticate_user(ClientStream& stream, const std::string& name,
 
 }  // namespace
 
+Error make_isolation_error(std::string_view code) {
+  Error error(code, "this node cannot reach the leader of its site");
+  error.hint = "Connect to another node of the site.";
+  return error;
+}
+
 Task<Login> run_startup(ClientStream& stream, StartupContext context) {
   const std::string_view packet = co_await negotiate_encryption(stream, context);
   StartupMessage message = parse_startup_message(packet, stream.get_output());
   if (context.connection_options.is_over_connection_limit) {
     throw Error(error_code::too_many_connections, "sorry, too many clients already");
   }
+  if (context.connection_options.is_node_isolated)
+    throw make_isolation_error(error_code::cannot_connect_now);
   const ServerOptions& options = context.server_options;
   sql::User user{.is_administrator = true};
   if (options.is_authentication_enabled) {

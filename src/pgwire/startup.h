@@ -28,4 +28,6 @@ struct StartupContext {
 // Error or ConnectionEnd if the connection must close, which includes a CancelRequest.
 Task<Login> run_startup(ClientStream& stream, StartupContext context);
 
+Error make_isolation_error(std::string_view code);
+
 }  // namespace interlock::pgwire
