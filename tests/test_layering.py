@@ -45,3 +45,10 @@ def test_directories_have_no_dependency_cycle():
 def test_only_the_outer_components_perform_io():
     assert {path.parts[0] for path, text in SOURCES.items()
             if IO_PATTERN.search(text)} == IO_COMPONENTS
+
+
+def test_messages_are_encoded_only_with_a_size_check():
+    pattern = re.compile(r"\b(Serialize(Partial)?(AsString|To\w+|WithCachedSizes\w*)|"
+                         r"Append(Partial)?ToString|Parse(Partial)?From\w+|MergeFromString)\(")
+    assert [path for path, text in SOURCES.items()
+            if pattern.search(text)] == [Path("base/serialization.h")]

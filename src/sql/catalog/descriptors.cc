@@ -1,6 +1,7 @@
 #include "sql/catalog/descriptors.h"
 
 #include "base/error.h"
+#include "base/serialization.h"
 #include "proto/catalog.pb.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/expression/row_id.h"
@@ -14,13 +15,13 @@ constexpr std::uint32_t format_version = 1;
 template <typename Message>
 std::string serialize_descriptor(Message& message) {
   message.set_format_version(format_version);
-  return message.SerializeAsString();
+  return serialize_message(message);
 }
 
 template <typename Message>
 Message parse_descriptor(std::string_view row) {
   Message message;
-  if (!message.ParseFromArray(row.data(), static_cast<int>(row.size()))) throw_malformed_encoding();
+  if (!parse_message(row, message)) throw_malformed_encoding();
   if (message.format_version() != format_version) {
     throw_error(error_code::data_corrupted, "catalog row has format_version={}, expected {}",
                 message.format_version(), format_version);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/serialization.h"
 #include "sql/catalog/keys.h"
 #include "sql/execute/raw_operations.h"
 
@@ -43,7 +44,7 @@ proto::Operation IndexBuild::record_job(proto::IndexJob job) {
   is_recorded_ = true;
   job_.set_checkpoint_count(job_.checkpoint_count() + 1);
   return make_put_operation({{make_job_owner_key(key_space_), owner_id_},
-                             {make_job_progress_key(key_space_), job_.SerializeAsString()}});
+                             {make_job_progress_key(key_space_), serialize_message(job_)}});
 }
 
 void IndexBuild::request_rollback() {
@@ -125,7 +126,7 @@ Task<> IndexBuild::record_rollback() {
     operations.push_back(
         {context_.get_home_site(),
          make_put_operation({{make_job_owner_key(key_space_), owner_id_},
-                             {make_job_progress_key(key_space_), job.SerializeAsString()}})});
+                             {make_job_progress_key(key_space_), serialize_message(job)}})});
     co_await context_.run_transaction(std::move(operations), failure_count_);
   }
   job_ = std::move(job);
@@ -238,7 +239,7 @@ Task<> IndexBuild::finish_build() {
 proto::Operation IndexBuild::make_checkpoint_operation() {
   job_.set_checkpoint_count(job_.checkpoint_count() + 1);
   proto::Operation operation =
-      make_put_operation({{make_job_progress_key(key_space_), job_.SerializeAsString()}});
+      make_put_operation({{make_job_progress_key(key_space_), serialize_message(job_)}});
   *operation.mutable_version_checks() =
       make_check_operation(make_job_owner_key(key_space_), owner_id_).version_checks();
   return operation;

@@ -7,6 +7,7 @@
 
 #include "base/big_endian.h"
 #include "base/error.h"
+#include "base/serialization.h"
 #include "proto/program.pb.h"
 #include "sql/catalog/additive_change.h"
 #include "sql/catalog/keys.h"
@@ -105,7 +106,7 @@ class Executor final : public kv::OperationExecutor {
                                                     kv::TransactionView& view) {
     if (auto program = find_cached(programs_, encoded)) return program;
     proto::Program message;
-    if (!message.ParseFromArray(encoded.data() + 1, static_cast<int>(encoded.size() - 1))) {
+    if (!parse_message(std::string_view(encoded).substr(1), message)) {
       throw_malformed_encoding();
     }
     auto program = std::make_shared<const DecodedProgram>(

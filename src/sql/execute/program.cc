@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/serialization.h"
 #include "kv/transaction_service.h"
 #include "proto/program.pb.h"
 #include "sql/catalog/keys.h"
@@ -74,7 +75,7 @@ Program::Program(std::shared_ptr<const Table> table, ProgramDefinition definitio
   program.set_table_id(table_->id);
   program.set_table_version(table_->version);
   encode_definition(definition_, program);
-  program.AppendToString(&encoded_);
+  append_message(program, encoded_);
 
   const auto note_environment = [&](const Expression& expression) {
     uses_environment_ = uses_environment_ || uses_environment(expression);

@@ -7,6 +7,7 @@
 #include <limits>
 #include <utility>
 
+#include "base/serialization.h"
 #include "sql/catalog/keys.h"
 #include "sql/ddl/catalog_repair.h"
 #include "sql/ddl/index_build.h"
@@ -98,7 +99,7 @@ Task<> SchemaMaintenance::take_over_job(KeySpace key_space, std::string progress
     Catalog catalog = co_await read_home_catalog();
     const std::shared_ptr<const Table> table = find_indexed_table(catalog, key_space);
     proto::IndexJob job;
-    if (table == nullptr || !job.ParseFromString(progress_row)) co_return;
+    if (table == nullptr || !parse_message(progress_row, job)) co_return;
     const std::string name = table->indexes[find_index_position(*table, key_space)].name;
     IndexBuild build(*this, std::move(catalog), key_space,
                      std::numeric_limits<std::uint32_t>::max());
