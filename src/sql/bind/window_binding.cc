@@ -196,6 +196,7 @@ Expression ExpressionBinder::bind_frame_offset(const Node& node, const WindowCal
   const TypeCategory category = get_type_info(key_type.id).category;
   Type type = category == TypeCategory::number ? key_type.id : TypeId::interval;
   if (key_type.is_integer()) type = TypeId::bigint;
+  if (key_type.id == TypeId::real) type = TypeId::double_precision;
   if (!can_cast(offset.type.id, type.id, CastContext::implicit) ||
       (category != TypeCategory::number && category != TypeCategory::datetime &&
        category != TypeCategory::timespan)) {

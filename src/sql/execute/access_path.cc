@@ -141,7 +141,8 @@ class PathChooser {
       for (const Expression* conjunct : split_conjuncts(operand)) {
         KeyConditionPointer condition = share_condition(find_key_condition(*conjunct));
         // Such as `site > 1` in the expansion of `(site, id) > (1, 7)`.
-        if (condition != nullptr && condition->column == site_column_ && !condition->is_equality()) {
+        if (condition != nullptr && condition->column == site_column_ &&
+            !condition->is_equality()) {
           alternative.site_conditions.push_back(make_site_condition(*conjunct));
         } else {
           alternative.conditions.push_back(std::move(condition));
@@ -170,7 +171,8 @@ class PathChooser {
         const int bonus = position == 0 && !pattern.site_conditions.empty() ? range_score : 0;
         candidate.score = std::min(candidate.score, compute_score(index, pattern) + bonus);
         combination_count += count_combinations(pattern);
-        if (!std::ranges::all_of(alternative.conditions, std::bind_front(is_implied, std::cref(pattern)))) {
+        if (!std::ranges::all_of(alternative.conditions,
+                                 std::bind_front(is_implied, std::cref(pattern)))) {
           candidate.implied_disjunction = nullptr;
         }
       }

@@ -101,7 +101,8 @@ class Encoder {
 
 class Decoder {
  public:
-  Decoder(std::string_view input, TableFinder find_table) : input_(input), find_table_(find_table) {}
+  Decoder(std::string_view input, TableFinder find_table)
+      : input_(input), find_table_(find_table) {}
 
   template <Number T>
   void read(T& number) {
@@ -109,7 +110,8 @@ class Decoder {
   }
   template <typename T>
   void read(std::vector<T>& list) {
-    for (std::uint64_t count = consume_varint(input_); count > 0; --count) read(list.emplace_back());
+    for (std::uint64_t count = consume_varint(input_); count > 0; --count)
+      read(list.emplace_back());
   }
   template <typename T>
   void read(std::optional<T>& value) {
@@ -145,7 +147,8 @@ class Decoder {
 const Scan& Fragment::get_first_scan() const {
   const LogicalNode& root = plan.root;
   const bool is_pipeline = root.get_if<Group>() == nullptr && root.get_if<Sort>() == nullptr;
-  const auto* scan = find_pipeline_source(is_pipeline ? root : root.inputs.at(0), true).get_if<Scan>();
+  const auto* scan =
+      find_pipeline_source(is_pipeline ? root : root.inputs.at(0), true).get_if<Scan>();
   if (scan == nullptr) throw_malformed_encoding();
   return *scan;
 }
@@ -182,8 +185,9 @@ Fragment decode_fragment(std::string_view input, TableFinder find_table) {
 }
 
 Fragment convert_to_fragment(std::shared_ptr<const Table> table, ProgramDefinition definition) {
-  Fragment fragment{.parameters = find_used_parameters(definition),
-                    .given_method = ScanMethod{definition.index_position, definition.is_descending}};
+  Fragment fragment{
+      .parameters = find_used_parameters(definition),
+      .given_method = ScanMethod{definition.index_position, definition.is_descending}};
   LogicalPlan& plan = fragment.plan;
   plan.frame_size = fragment.parameters.empty() ? 0 : fragment.parameters.back() + 1;
   const ColumnId first_column = plan.allocate_columns(table->columns.size());

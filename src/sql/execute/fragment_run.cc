@@ -10,7 +10,10 @@ namespace {
 class SiteCompiler final : public PlanCompiler {
  public:
   explicit SiteCompiler(const Fragment& fragment)
-      : PlanCompiler(fragment.plan), fragment_(fragment), root_(fragment.plan.root), first_scan_(&fragment.get_first_scan()) {}
+      : PlanCompiler(fragment.plan),
+        fragment_(fragment),
+        root_(fragment.plan.root),
+        first_scan_(&fragment.get_first_scan()) {}
 
   OperatorPointer compile_root(ColumnId bound_column) {
     const ColumnIds& columns = fragment_.plan.result_columns;

@@ -3,8 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <mutex>
-#include <variant>
 #include <utility>
+#include <variant>
 
 #include "base/big_endian.h"
 #include "base/error.h"
@@ -60,7 +60,8 @@ class Executor final : public kv::OperationExecutor {
                                      (operation.program().size() + operation.arguments().size()));
     const std::shared_ptr<const CachedProgram> cached = get_program(operation.program(), view);
     const auto* program = std::get_if<DecodedProgram>(cached.get());
-    if (program == nullptr) return std::get<CompiledFragment>(*cached).run(operation, view, resources_);
+    if (program == nullptr)
+      return std::get<CompiledFragment>(*cached).run(operation, view, resources_);
     DecodedArguments arguments = decode_arguments(operation.arguments(), program->used_parameters);
     arguments.environment.work_meter = &view;
 
@@ -113,7 +114,7 @@ class Executor final : public kv::OperationExecutor {
   }
 
   std::shared_ptr<const CachedProgram> get_program(const std::string& encoded,
-                                                    kv::TransactionView& view) {
+                                                   kv::TransactionView& view) {
     if (auto program = find_cached(programs_, encoded)) return program;
     auto program = decode_program(encoded, view);
     const std::lock_guard lock(mutex_);

@@ -60,10 +60,12 @@ void encode_arguments(const Arguments& arguments, std::span<const std::uint32_t>
 }
 
 DecodedArguments decode_arguments(std::string_view input,
-                                  std::span<const std::uint32_t> used_parameters, std::size_t frame_size) {
+                                  std::span<const std::uint32_t> used_parameters,
+                                  std::size_t frame_size) {
   DecodedArguments arguments;
   if (consume_varint(input) != 0) consume_environment(input, arguments.environment);
-  arguments.parameters.resize(std::max<std::size_t>(frame_size, used_parameters.empty() ? 0 : used_parameters.back() + 1));
+  arguments.parameters.resize(
+      std::max<std::size_t>(frame_size, used_parameters.empty() ? 0 : used_parameters.back() + 1));
   for (const std::uint32_t index : used_parameters) {
     consume_value(input, arguments.parameters[index]);
   }

@@ -20,7 +20,7 @@ enum class Opcode : char {
   change_catalog = 4,
   increment = 5,
   read_catalog_unlocked = 6,
-  run_fragment = 7,  // Since cluster version 2. See encode_fragment().
+  run_fragment = 7,    // Since cluster version 2. See encode_fragment().
   put = 16,            // Since cluster version 2.
   scan_unlocked = 17,  // Since cluster version 2.
 };
@@ -44,7 +44,8 @@ void encode_arguments(const Arguments& arguments, std::span<const std::uint32_t>
                       Environment* environment, std::string& output);
 // The result has at least `frame_size` parameters. Throws Error.
 DecodedArguments decode_arguments(std::string_view input,
-                                  std::span<const std::uint32_t> used_parameters, std::size_t frame_size = 0);
+                                  std::span<const std::uint32_t> used_parameters,
+                                  std::size_t frame_size = 0);
 
 // Throws Error if `byte_count` exceeds kv::max_transaction_bytes. `subject` names what has that
 // size.

@@ -128,39 +128,40 @@ OperatorPointer PlanCompiler::compile_node(const LogicalNode& node, const Demand
                                                             .may_stop_early = may_stop_early}));
   };
   return std::visit(
-      Overloaded{
-          [&](const logical::Values& values) { return make_values(values); },
-          [&](const logical::Series& series) { return make_series(series); },
-          [&](const logical::Unnest& unnest) { return make_unnest(unnest); },
-          [&](const logical::Filter& filter) {
-            const Demand input_demand = make_input_demand(node, demand);
-            return add_filter(compile(node.inputs[0], input_demand), filter.conditions,
-                              node.inputs[0], input_demand);
-          },
-          [&](const logical::Project& project) { return add_projection(node.inputs[0], project.columns, demand); },
-          [&](const logical::Join&) { return compile_join(node, demand); },
-          [&](const logical::Group&) { return compile_group(node, demand); },
-          [&](const logical::Sort&) { return compile_sort(node, demand); },
-          [&](const logical::Limit& limit) {
-            return compile_limit(node.inputs[0], limit, make_input_demand(node, demand));
-          },
-          [&](const logical::Unique& unique) {
-            return make_unique_filter(compile_input(demand.may_stop_early), unique.columns);
-          },
-          [&](const logical::Window& window) {
-            const ColumnSet columns = make_input_demand(node, demand).columns;
-            return make_window(compile_input(false), window,
-                               select_output_columns(node.inputs[0], columns));
-          },
-          [&](const logical::Append&) { return compile_append(node, demand); },
-          [&](const logical::With&) { return compile_with(node, demand); },
-          [&](const logical::Recursion&) { return compile_recursion(node, demand); },
-          [&](const logical::TableReference& reference) {
-            CommonTable& table = *get_table(reference.table_index);
-            table.is_referenced = true;
-            return make_table_reference(table, reference.columns);
-          },
-          [](const auto&) -> OperatorPointer { throw_malformed_encoding(); }},
+      Overloaded{[&](const logical::Values& values) { return make_values(values); },
+                 [&](const logical::Series& series) { return make_series(series); },
+                 [&](const logical::Unnest& unnest) { return make_unnest(unnest); },
+                 [&](const logical::Filter& filter) {
+                   const Demand input_demand = make_input_demand(node, demand);
+                   return add_filter(compile(node.inputs[0], input_demand), filter.conditions,
+                                     node.inputs[0], input_demand);
+                 },
+                 [&](const logical::Project& project) {
+                   return add_projection(node.inputs[0], project.columns, demand);
+                 },
+                 [&](const logical::Join&) { return compile_join(node, demand); },
+                 [&](const logical::Group&) { return compile_group(node, demand); },
+                 [&](const logical::Sort&) { return compile_sort(node, demand); },
+                 [&](const logical::Limit& limit) {
+                   return compile_limit(node.inputs[0], limit, make_input_demand(node, demand));
+                 },
+                 [&](const logical::Unique& unique) {
+                   return make_unique_filter(compile_input(demand.may_stop_early), unique.columns);
+                 },
+                 [&](const logical::Window& window) {
+                   const ColumnSet columns = make_input_demand(node, demand).columns;
+                   return make_window(compile_input(false), window,
+                                      select_output_columns(node.inputs[0], columns));
+                 },
+                 [&](const logical::Append&) { return compile_append(node, demand); },
+                 [&](const logical::With&) { return compile_with(node, demand); },
+                 [&](const logical::Recursion&) { return compile_recursion(node, demand); },
+                 [&](const logical::TableReference& reference) {
+                   CommonTable& table = *get_table(reference.table_index);
+                   table.is_referenced = true;
+                   return make_table_reference(table, reference.columns);
+                 },
+                 [](const auto&) -> OperatorPointer { throw_malformed_encoding(); }},
       node.operation);
 }
 
@@ -249,7 +250,8 @@ OperatorPointer PlanCompiler::compile_leading_rows(const LogicalNode& node, Dema
 }
 
 OperatorPointer PlanCompiler::compile_group(const LogicalNode& node, const Demand& group_demand) {
-  const Demand demand = make_input_demand(node, {.placed_scan_count = group_demand.placed_scan_count});
+  const Demand demand =
+      make_input_demand(node, {.placed_scan_count = group_demand.placed_scan_count});
   OperatorPointer input = compile(node.inputs[0], demand);
   std::vector<Expression> expressions;
   visit_expressions(node, [&](const Expression& expression) { expressions.push_back(expression); });
@@ -321,8 +323,9 @@ OperatorPointer PlanCompiler::compile_append(const LogicalNode& node, const Dema
   }
   std::vector<OperatorPointer> inputs;
   for (const ColumnIds& columns : append.input_columns) {
-    inputs.push_back(compile(node.inputs[inputs.size()],
-                             {{columns.begin(), columns.end()}, demand.row_bound, demand.may_stop_early}));
+    inputs.push_back(
+        compile(node.inputs[inputs.size()],
+                {{columns.begin(), columns.end()}, demand.row_bound, demand.may_stop_early}));
   }
   return make_append(std::move(inputs), std::move(append), summarize(node).has_side_effects);
 }

@@ -61,7 +61,6 @@ struct ProgramDefinition {
   std::vector<Expression> series_columns;
 };
 
-
 // True if the program's scan ends once the result has `limit` rows.
 inline bool ends_at_limit(const ProgramDefinition& definition, std::uint64_t limit) {
   return limit != no_row_limit && definition.kind == ProgramKind::select &&

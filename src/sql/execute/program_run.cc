@@ -19,7 +19,8 @@ DecodedProgram::DecodedProgram(std::shared_ptr<const Table> program_table,
 
 void ProgramRun::visit_rows(kv::RowVisitor visitor) {
   const auto get_chunk_size = [] { return no_row_limit; };
-  SpanReader(view, table, {.index_position = definition.index_position, .access = kv::Access::exclusive},
+  SpanReader(view, table,
+             {.index_position = definition.index_position, .access = kv::Access::exclusive},
              visitor, get_chunk_size)
       .visit_rows(arguments.spans);
 }

@@ -102,9 +102,9 @@ void SpanCollector::add_site(const KeyPattern& pattern, std::int64_t site) {
 void SpanCollector::add_combinations(const KeyPattern& pattern, std::int64_t site,
                                      std::size_t position) {
   if (position == pattern.prefix.size()) {
-    add_span(static_cast<SiteId>(site),
-             make_key_span(path_.table->indexes[path_.index_position], prefix_,
-                           evaluate_bound(pattern.lower_bound), evaluate_bound(pattern.upper_bound)));
+    add_span(static_cast<SiteId>(site), make_key_span(path_.table->indexes[path_.index_position],
+                                                      prefix_, evaluate_bound(pattern.lower_bound),
+                                                      evaluate_bound(pattern.upper_bound)));
   } else if (const KeyConditionPointer& condition = pattern.prefix[position]) {
     visit_values(*condition, [&](Value value) {
       prefix_[position] = std::move(value);

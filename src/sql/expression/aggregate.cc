@@ -116,7 +116,8 @@ void AggregateState::add_value(AggregateKind kind, const Value& input) {
   } else if (input.get_kind() != ValueKind::integer) {
     value_ = add_to_sum(value_, input);
   } else if (std::int64_t sum = 0;
-             !value_.is_null() && !__builtin_add_overflow(integer_sum_, input.get_integer(), &sum)) {
+             !value_.is_null() &&
+             !__builtin_add_overflow(integer_sum_, input.get_integer(), &sum)) {
     integer_sum_ = sum;
   } else {
     value_ = add_to_sum(value_, Value(Numeric(std::exchange(integer_sum_, input.get_integer()))));

@@ -15,7 +15,8 @@ class Summarizer {
     if (const auto* reference = node.get_if<logical::TableReference>()) {
       summary_.free_tables.insert(reference->table_index);
     }
-    if (const auto* with = node.get_if<logical::With>()) defined_tables_.push_back(with->table_index);
+    if (const auto* with = node.get_if<logical::With>())
+      defined_tables_.push_back(with->table_index);
     if (const auto* recursion = node.get_if<logical::Recursion>()) {
       defined_tables_.push_back(recursion->table_index);
     }
@@ -74,9 +75,9 @@ TreeSummary summarize_tree(const LogicalPlan& plan, const LogicalNode& node) {
 
 const LogicalNode& find_pipeline_source(const LogicalNode& node, bool enters_joins) {
   const auto* join = node.get_if<logical::Join>();
-  const bool is_streaming = node.get_if<logical::Filter>() != nullptr ||
-                            node.get_if<logical::Project>() != nullptr ||
-                            (enters_joins && join != nullptr && join->kind != logical::JoinKind::full);
+  const bool is_streaming =
+      node.get_if<logical::Filter>() != nullptr || node.get_if<logical::Project>() != nullptr ||
+      (enters_joins && join != nullptr && join->kind != logical::JoinKind::full);
   return is_streaming ? find_pipeline_source(node.inputs[0], enters_joins) : node;
 }
 

@@ -54,7 +54,11 @@ OperatorPointer make_grouping(OperatorPointer input, GroupPlan plan) {
 }
 
 GroupTable::GroupTable(Frame& frame, const GroupPlan& plan)
-    : frame_(frame), plan_(plan), aggregates_(plan.group.aggregates), grant_(frame), sorter_(frame) {
+    : frame_(frame),
+      plan_(plan),
+      aggregates_(plan.group.aggregates),
+      grant_(frame),
+      sorter_(frame) {
   for (const ComputedColumn& key : plan.group.keys) key_columns_.push_back(key.id);
   if (key_columns_.empty()) find_group("", [] { return std::string_view(); });
 }

@@ -265,9 +265,11 @@ class LookupJoin final : public Operator {
       left_row_count += chunk.get_record_count();
       if (left_row_count >= next_scan_attempt) {
         next_scan_attempt = 8 * left_row_count;
-        const bool is_built = whole_table.emplace(frame, plan_).build(
-            [&](RowConsumer add_row) { return plan_.right->start_and_run(frame, add_row); },
-            rows_per_lookup * left_row_count);
+        const bool is_built =
+            whole_table.emplace(frame, plan_)
+                .build(
+                    [&](RowConsumer add_row) { return plan_.right->start_and_run(frame, add_row); },
+                    rows_per_lookup * left_row_count);
         if (!is_built) whole_table.reset();
       }
       const auto probe_row = [&] { return whole_table->probe(consumer); };

@@ -60,9 +60,8 @@ class Series final : public Source {
   explicit Series(logical::Series series)
       : Source(classify_bounds(series)),
         series_(std::move(series)),
-        successor_(
-            make_call("+", make_column(0, series_.first.type), make_column(2, series_.step.type))) {
-  }
+        successor_(make_call("+", make_column(0, series_.first.type),
+                             make_column(2, series_.step.type))) {}
 
  private:
   bool produce_rows(Frame& frame, RowConsumer consumer) const override {

@@ -14,7 +14,7 @@ void Spool::add_record(std::string_view record) {
     if (!blocks_.empty()) blocks_.back().bytes.shrink_to_fit();
     if (location_ == Location::memory && !grant_.try_grow(byte_count_)) location_ = Location::disk;
     finish_writing();
-    blocks_.emplace_back();
+    blocks_.push_back({.first_record = record_count_});
   }
   append_bytes(blocks_.back().bytes, record);
   byte_count_ += record.size() + 1;
@@ -69,7 +69,18 @@ bool Spool::Reader::read_record(std::string_view& record) {
     }
   }
   record = consume_bytes(unread_);
+  ++next_record_;
   return true;
+}
+
+void Spool::Reader::seek_record(std::size_t index) {
+  const auto block = std::ranges::upper_bound(spool_->blocks_, index, {}, &Block::first_record) - 1;
+  if (index < next_record_ || block->first_record > next_record_) {
+    next_block_ = block - spool_->blocks_.begin();
+    next_record_ = block->first_record;
+    unread_ = {};
+  }
+  for (std::string_view record; next_record_ < index;) read_record(record);
 }
 
 }  // namespace interlock::sql

@@ -40,10 +40,13 @@ class Spool {
 
     // Returns false at the end. `record` is valid until the next call.
     bool read_record(std::string_view& record);
+    // Makes the record at `index` the next one.
+    void seek_record(std::size_t index);
 
    private:
     const Spool* spool_;
     std::size_t next_block_ = 0;
+    std::size_t next_record_ = 0;
     std::vector<char> buffer_;
     std::string_view unread_;
   };
@@ -54,6 +57,7 @@ class Spool {
     std::string bytes;  // Empty if the block is on disk.
     std::uint64_t file_offset = 0;
     std::size_t file_size = 0;
+    std::size_t first_record = 0;
   };
 
   void write_blocks();

@@ -140,9 +140,8 @@ Continuation SubqueryPlan::start(Frame& frame, const Expression& expression,
     state.has_result = true;
     return Continuation::cannot_fail;
   }
-  const Continuation own_work =
-      std::min(is_call_ ? Continuation::cannot_fail : Continuation::may_fail,
-               classify_work({&result_, 1}));
+  const Continuation own_work = std::min(
+      is_call_ ? Continuation::cannot_fail : Continuation::may_fail, classify_work({&result_, 1}));
   std::string free_values;
   frame.save_columns(free_columns_, free_values);
   if (state.has_result && !expression.value.is_true() && free_values == state.free_values) {
@@ -160,9 +159,9 @@ Value SubqueryPlan::finish(Frame& frame) const {
   const bool stores_rows = use_ == SubqueryUse::any && !is_correlated_;
   if (!state.has_result) {
     const ScopedValue probing(frame.is_probing, frame.is_probing && is_correlated_);
-    const auto scope =
-        add_later_work(frame, std::min(is_call_ ? Continuation::cannot_fail : Continuation::may_fail,
-                                       classify_work({&result_, 1})));
+    const auto scope = add_later_work(
+        frame, std::min(is_call_ ? Continuation::cannot_fail : Continuation::may_fail,
+                        classify_work({&result_, 1})));
     if (stores_rows) {
       store_rows(frame, state);
     } else {
@@ -209,8 +208,8 @@ void SubqueryPlan::store_rows(Frame& frame, State& state) const {
 
 Value SubqueryPlan::search_stored_rows(Frame& frame, const State& state) const {
   if (!hashed_argument_) {
-    return test_rows(frame,
-                     [&](RowConsumer test) { return state.rows.replay_rows(result_columns_, test); });
+    return test_rows(
+        frame, [&](RowConsumer test) { return state.rows.replay_rows(result_columns_, test); });
   }
   if (state.keys.size() == 0) return Value(false);
   const Operand operand(result_.arguments[1 - *hashed_argument_], frame.get_context());
@@ -232,7 +231,8 @@ Value SubqueryPlan::test_rows(Frame& frame,
   return outcome;
 }
 
-OperatorPointer add_leading_subqueries(OperatorPointer input, std::vector<ComputedColumn> subqueries,
+OperatorPointer add_leading_subqueries(OperatorPointer input,
+                                       std::vector<ComputedColumn> subqueries,
                                        std::optional<Continuation> input_work) {
   if (subqueries.empty()) return input;
   return std::make_unique<LeadingSubqueries>(std::move(input), std::move(subqueries), input_work);

@@ -52,7 +52,8 @@ class SubqueryPlan {
 // Computes `subqueries`, each an ExpressionKind::subquery, before `input` starts. They run in
 // order, but share their rounds. `input_work` is set if `input` reads no table, and is then all
 // that it does, so the last round of the subqueries can be the statement's last.
-OperatorPointer add_leading_subqueries(OperatorPointer input, std::vector<ComputedColumn> subqueries,
+OperatorPointer add_leading_subqueries(OperatorPointer input,
+                                       std::vector<ComputedColumn> subqueries,
                                        std::optional<Continuation> input_work = std::nullopt);
 
 }  // namespace interlock::sql

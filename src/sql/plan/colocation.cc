@@ -73,7 +73,8 @@ class ColocationCheck {
   bool check_scan(const logical::Scan& scan, const SiteValues& required) {
     const bool is_first = &scan == &first_scan_;
     if (scan.table->fixed_site != 0) {
-      if (!is_first) add_site(make_constant(Value(std::int64_t{scan.table->fixed_site}), TypeId::integer));
+      if (!is_first)
+        add_site(make_constant(Value(std::int64_t{scan.table->fixed_site}), TypeId::integer));
       return true;
     }
     const ColumnId site_column = scan.first_column + scan.table->get_primary_key().columns.front();
@@ -100,8 +101,9 @@ class ColocationCheck {
 
   void add_requirements(const Conditions& conditions, SiteValues& required) const {
     for (const Expression& condition : conditions) {
-      const bool is_equality = condition.kind == ExpressionKind::equal ||
-                               (condition.kind == ExpressionKind::in_list && condition.arguments.size() == 2);
+      const bool is_equality =
+          condition.kind == ExpressionKind::equal ||
+          (condition.kind == ExpressionKind::in_list && condition.arguments.size() == 2);
       for (std::size_t side = 0; is_equality && side < 2; ++side) {
         const std::optional<ColumnId> column = find_source_column(condition.arguments[side]);
         const std::optional<SiteValue> value = find_value(condition.arguments[1 - side]);
@@ -119,8 +121,8 @@ class ColocationCheck {
     }
     // The gateway evaluates it even if the query would not, so it must not fail.
     const std::optional<ColumnId> column = find_source_column(expression);
-    const bool is_free = column ? free_columns_.contains(*column)
-                                : expression.kind == ExpressionKind::constant;
+    const bool is_free =
+        column ? free_columns_.contains(*column) : expression.kind == ExpressionKind::constant;
     if (!is_free) return std::nullopt;
     return SiteValue{column ? make_parameter(*column, expression.type) : expression};
   }

@@ -13,7 +13,9 @@ namespace {
 
 // True if a write may run between two pages of a read, which the later page would see.
 bool has_interleaved_write(const LogicalPlan& plan) {
-  const auto has_write = [&](const LogicalNode& node) { return summarize_tree(plan, node).has_write; };
+  const auto has_write = [&](const LogicalNode& node) {
+    return summarize_tree(plan, node).has_write;
+  };
   bool is_found = std::ranges::any_of(plan.subqueries, has_write, &Subquery::query);
   visit_tree(plan.root, [&](const LogicalNode& node) {
     is_found = is_found || (node.get_if<logical::Join>() != nullptr && has_write(node));
@@ -27,8 +29,9 @@ bool has_subquery(const Expression& expression) {
 
 // Returns a reference to `column`, whose type matters only if it is one of `table`.
 Expression refer_to_column(ColumnId column, const TableColumns& table) {
-  return make_column(
-      column, table.contains(column) ? table.table->columns[column - table.first_column].type : Type());
+  return make_column(column, table.contains(column)
+                                 ? table.table->columns[column - table.first_column].type
+                                 : Type());
 }
 
 ColumnIds list_partial_row(const logical::Group& group, const ColumnIds& partial_columns) {
@@ -67,8 +70,8 @@ OperatorPointer GatewayCompiler::place_fragment(const LogicalNode& node, const D
   const auto* group = node.get_if<logical::Group>();
   const LogicalNode& pipeline = sort != nullptr || group != nullptr ? node.inputs[0] : node;
   const auto* scan = find_pipeline_source(pipeline, true).get_if<logical::Scan>();
-  if (version_ < ClusterVersion::v0_3 || scan == nullptr || !demand.order.empty() || demand.lookup ||
-      (group != nullptr && !has_partial_form(*group))) {
+  if (version_ < ClusterVersion::v0_3 || scan == nullptr || !demand.order.empty() ||
+      demand.lookup || (group != nullptr && !has_partial_form(*group))) {
     return nullptr;
   }
   // Without a limit, sorting at the sites would save nothing.
@@ -104,7 +107,8 @@ OperatorPointer GatewayCompiler::place_fragment(const LogicalNode& node, const D
     plan.columns = list_partial_row(*group, partial_columns);
     plan.allows_paging &= !group->keys.empty();
   } else {
-    const ColumnSet columns = sort != nullptr ? make_input_demand(node, demand).columns : demand.columns;
+    const ColumnSet columns =
+        sort != nullptr ? make_input_demand(node, demand).columns : demand.columns;
     fragment.plan.result_columns = plan.columns = select_output_columns(node, columns);
     plan.row_bound = demand.row_bound;
     plan.may_stop_early = demand.may_stop_early && sort == nullptr;
@@ -139,7 +143,8 @@ bool GatewayCompiler::convert_list(std::vector<Expression>& expressions, const T
 }
 
 SiteReadPlan GatewayCompiler::plan_read(const logical::Scan& scan, Conditions conditions,
-                                        const Demand& demand, Conditions optional_conditions) const {
+                                        const Demand& demand,
+                                        Conditions optional_conditions) const {
   AccessRequest request = make_access_request(scan, {}, demand);
   request.conditions = std::move(conditions);
   std::ranges::move(optional_conditions, std::back_inserter(request.optional_conditions));
@@ -200,7 +205,8 @@ OperatorPointer GatewayCompiler::place_select(const LogicalNode& node, const Dem
 }
 
 // For a Filter above a Scan, with conditions that only the gateway can test.
-OperatorPointer GatewayCompiler::place_partial_filter(const LogicalNode& node, const Demand& demand) {
+OperatorPointer GatewayCompiler::place_partial_filter(const LogicalNode& node,
+                                                      const Demand& demand) {
   const auto* filter = node.get_if<logical::Filter>();
   const auto* scan = filter != nullptr ? node.inputs[0].get_if<logical::Scan>() : nullptr;
   if (scan == nullptr) return nullptr;
@@ -216,7 +222,8 @@ OperatorPointer GatewayCompiler::place_partial_filter(const LogicalNode& node, c
       continue;
     }
     add_used_columns(gateway_conditions.emplace_back(condition), input_demand.columns);
-    if (!has_subquery(condition)) localize_columns(optional_conditions.emplace_back(condition), *scan);
+    if (!has_subquery(condition))
+      localize_columns(optional_conditions.emplace_back(condition), *scan);
   }
   for (const SortKey& key : demand.order) input_demand.columns.insert(key.column);
 
@@ -271,7 +278,8 @@ OperatorPointer GatewayCompiler::place_group(const LogicalNode& node) {
 OperatorPointer GatewayCompiler::place_single_row(const LogicalNode& node, const Demand& demand) {
   std::vector<ComputedColumn> columns;
   if (const auto* values = node.get_if<logical::Values>(); values && values->rows.size() == 1) {
-    for (const ColumnId id : values->columns) columns.push_back({id, values->rows[0][columns.size()]});
+    for (const ColumnId id : values->columns)
+      columns.push_back({id, values->rows[0][columns.size()]});
   } else if (node.get_if<logical::Project>() != nullptr && is_single_row(node.inputs[0])) {
     columns = node.get_if<logical::Project>()->columns;
   }
@@ -302,7 +310,8 @@ OperatorPointer GatewayCompiler::compile_call(const LogicalNode& node, const Dem
   CallPlan plan{.call = call};
   for (const LogicalNode& statement : node.inputs) {
     const TreeSummary summary = summarize(statement);
-    plan.subqueries.insert(plan.subqueries.end(), summary.subqueries.begin(), summary.subqueries.end());
+    plan.subqueries.insert(plan.subqueries.end(), summary.subqueries.begin(),
+                           summary.subqueries.end());
     if (&statement != &node.inputs.back() || !call.returns_rows) {
       plan.statements.push_back(compile(statement, {}));
     } else if (call.returns_set || summary.has_side_effects) {
@@ -320,11 +329,13 @@ void GatewayCompiler::configure_lookup(JoinPlan& join, bool may_stop_early) cons
   join.first_chunk_size = may_stop_early ? 128 : join.max_chunk_size;
 }
 
-SubqueryPlan::FunctionCall GatewayCompiler::compile_function(const SessionFunction& function) const {
+SubqueryPlan::FunctionCall GatewayCompiler::compile_function(
+    const SessionFunction& function) const {
   return std::bind_front(call_session_function, std::cref(function));
 }
 
-OperatorPointer GatewayCompiler::add_read_ahead(OperatorPointer input, const LogicalNode& input_node,
+OperatorPointer GatewayCompiler::add_read_ahead(OperatorPointer input,
+                                                const LogicalNode& input_node,
                                                 const Demand& input_demand, Probe probe) {
   if (input_demand.may_stop_early && summarize(input_node).has_side_effects) return input;
   return make_read_ahead(std::move(input),

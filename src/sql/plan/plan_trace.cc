@@ -36,9 +36,10 @@ PlanTrace::Step describe_program(const Program& program) {
   if (definition.kind == ProgramKind::erase) verb = "Delete from";
   const bool is_insert =
       definition.kind == ProgramKind::insert || definition.kind == ProgramKind::insert_series;
-  return {.action = is_insert ? "Insert into " + program.get_table().name
-                              : describe_access(verb, program.get_table(), definition.index_position,
-                                                definition.filter.has_value()),
+  return {.action = is_insert
+                        ? "Insert into " + program.get_table().name
+                        : describe_access(verb, program.get_table(), definition.index_position,
+                                          definition.filter.has_value()),
           .lock_mode = is_write || definition.is_for_update ? "exclusive" : "shared",
           .is_write = is_write};
 }

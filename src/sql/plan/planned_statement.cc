@@ -84,13 +84,15 @@ class PlannedStatement final : public Statement {
   const std::shared_ptr<const ExecutablePlan>& get_plan(const StatementContext& context) const {
     if (!logical_plan_) return plan_;
     const ClusterVersion version = context.get_cluster_version();
-    if (!plan_ || plan_->version != version) plan_ = compile_plan(version, context.get_site_count());
+    if (!plan_ || plan_->version != version)
+      plan_ = compile_plan(version, context.get_site_count());
     // The version never decreases, and placement knows no later one.
     if (version >= ClusterVersion::v0_3) logical_plan_.reset();
     return plan_;
   }
 
-  std::shared_ptr<const ExecutablePlan> compile_plan(ClusterVersion version, SiteId site_count) const {
+  std::shared_ptr<const ExecutablePlan> compile_plan(ClusterVersion version,
+                                                     SiteId site_count) const {
     const LogicalPlan& logical = *logical_plan_;
     GatewayCompiler compiler(logical, version, site_count);
     const Demand demand{{logical.result_columns.begin(), logical.result_columns.end()}};
@@ -143,7 +145,8 @@ class PlannedStatement final : public Statement {
 }  // namespace
 
 std::shared_ptr<const Statement> make_planned_statement(StatementDescription description,
-                                                        LogicalPlan plan, ExplainMode explain_mode) {
+                                                        LogicalPlan plan,
+                                                        ExplainMode explain_mode) {
   return std::make_shared<PlannedStatement>(std::move(description), std::move(plan), explain_mode);
 }
 

@@ -35,7 +35,8 @@ Expression FlatPipeline::expand(Expression expression) {
     const Expression& value = definition->second;
     if (is_volatile(value)) is_valid_ = expanded_volatile_columns_.insert(node.index).second;
     if (!is_only_column) {
-      visit_nodes(value, [&](const Expression& part) { copied_node_count_ += part.arguments.size(); });
+      visit_nodes(value,
+                  [&](const Expression& part) { copied_node_count_ += part.arguments.size(); });
     }
     is_valid_ &= copied_node_count_ <= max_copied_node_count;
     node = value;
@@ -94,8 +95,9 @@ bool is_portable(const Expression& expression, ClusterVersion version) {
   if (version >= ClusterVersion::v0_3) return true;
   bool is_known = true;
   visit_nodes(expression, [&](const Expression& node) {
-    is_known &= (node.kind <= ExpressionKind::is_distinct || node.kind == ExpressionKind::subquery) &&
-                !node.type.is_array();
+    is_known &=
+        (node.kind <= ExpressionKind::is_distinct || node.kind == ExpressionKind::subquery) &&
+        !node.type.is_array();
   });
   return is_known;
 }

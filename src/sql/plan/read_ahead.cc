@@ -20,7 +20,8 @@ class ReadAhead final : public UnaryOperator {
  private:
   bool produce_rows(Frame& frame, RowConsumer consumer) const override {
     std::uint64_t chunk_size = plan_.may_stop_early ? first_chunk_size_below_limit : max_chunk_size;
-    if (plan_.row_bound) chunk_size = std::min(get_row_bound(frame, plan_.row_bound), max_chunk_size);
+    if (plan_.row_bound)
+      chunk_size = std::min(get_row_bound(frame, plan_.row_bound), max_chunk_size);
     Spool chunk(frame);
     const bool should_continue = input_->run(frame, [&] {
       chunk.add_row(plan_.columns);

@@ -72,8 +72,8 @@ class SiteRead : public Operator {
     const std::uint64_t limit = get_row_bound(execution, plan_.row_bound);
     for (SiteSpans& site : sites) state.streams.push_back({std::move(site), {}, limit});
 
-    state.page_bytes = plan_.may_stop_early && !plan_.row_bound ? first_page_bytes_below_limit
-                                                                : max_page_bytes;
+    state.page_bytes =
+        plan_.may_stop_early && !plan_.row_bound ? first_page_bytes_below_limit : max_page_bytes;
     if (execution.is_probing) state.page_bytes = probe_page_bytes;
     if (!plan_.allows_paging || limit < min_paged_row_count) state.page_bytes = 0;
     request_pages(execution, state, state.streams);
@@ -120,7 +120,8 @@ class SiteRead : public Operator {
       advance_stream(stream, stream.request->results[stream.result_index]);
       stream.request = nullptr;
     }
-    state.page_bytes = std::clamp(8 * state.page_bytes, first_page_bytes_below_limit, max_page_bytes);
+    state.page_bytes =
+        std::clamp(8 * state.page_bytes, first_page_bytes_below_limit, max_page_bytes);
     request_pages(execution, state, streams, false);
   }
 
@@ -136,7 +137,8 @@ class SiteRead : public Operator {
         site = streams[index].remainder.site;
         build_operation(execution, streams[index], operation);
         if (operation.is_bulk() || is_fragment()) {
-          operation.set_page_bytes(std::min(state.page_bytes, max_round_bytes / state.streams.size()));
+          operation.set_page_bytes(
+              std::min(state.page_bytes, max_round_bytes / state.streams.size()));
         }
       }
       execution.charge_row(2000 * operations.size());
@@ -174,7 +176,8 @@ class SiteRead : public Operator {
     PlanTrace::Step step = describe_step();
     step.owner = this;
     step.fixed_site = plan_.path.table->fixed_site;
-    for (const Stream& stream : streams) step.add_spans(stream.remainder.site, stream.remainder.spans);
+    for (const Stream& stream : streams)
+      step.add_spans(stream.remainder.site, stream.remainder.spans);
     if (operations.front().operation.has_reservation()) step.lock_mode = "reservation";
     return step;
   }
@@ -236,9 +239,10 @@ class ProgramRead final : public SiteRead, public CountedWrite {
     SiteOperations operations(sites.size());
     for (std::size_t index = 0; index < sites.size(); ++index) {
       operations[index].site = sites[index].site;
-      program_.build_operation(
-          {.parameters = context.parameters, .spans = sites[index].spans, .allows_reservation = true},
-          context.environment, operations[index].operation);
+      program_.build_operation({.parameters = context.parameters,
+                                .spans = sites[index].spans,
+                                .allows_reservation = true},
+                               context.environment, operations[index].operation);
     }
     return operations;
   }
@@ -297,7 +301,8 @@ class FragmentRead final : public SiteRead {
 
  private:
   Continuation start_inputs(Frame& frame) const override {
-    start_streams(Execution::from(frame), std::move(frame.get_state<SpansBySite>(&required_sites_)));
+    start_streams(Execution::from(frame),
+                  std::move(frame.get_state<SpansBySite>(&required_sites_)));
     return Continuation::cannot_fail;
   }
 
@@ -332,7 +337,8 @@ class PlacementChoice final : public Operator {
 
  private:
   Continuation start_inputs(Frame& frame) const override {
-    const Operator* chosen = (read_.choose_sites(Execution::from(frame)) ? at_site_ : alternative_).get();
+    const Operator* chosen =
+        (read_.choose_sites(Execution::from(frame)) ? at_site_ : alternative_).get();
     frame.get_state<const Operator*>(this) = chosen;
     return chosen->start(frame);
   }
@@ -364,10 +370,11 @@ OperatorPointer make_program_read(SiteReadPlan plan, ProgramDefinition definitio
   return std::make_unique<ProgramRead>(std::move(plan), std::move(program));
 }
 
-OperatorPointer make_fragment_read(SiteReadPlan plan, const Fragment& fragment, bool knows_spans,
-                                   std::vector<Expression> required_sites,
-                                   absl::FunctionRef<OperatorPointer(OperatorPointer)> add_last_step,
-                                   OperatorPointer alternative) {
+OperatorPointer make_fragment_read(
+    SiteReadPlan plan, const Fragment& fragment, bool knows_spans,
+    std::vector<Expression> required_sites,
+    absl::FunctionRef<OperatorPointer(OperatorPointer)> add_last_step,
+    OperatorPointer alternative) {
   auto read = std::make_unique<FragmentRead>(std::move(plan), fragment, knows_spans,
                                              std::move(required_sites));
   const FragmentRead& reference = *read;

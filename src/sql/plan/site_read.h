@@ -40,12 +40,12 @@ struct SiteReadPlan {
 OperatorPointer make_program_read(SiteReadPlan plan, ProgramDefinition definition);
 
 // Runs `fragment`, whose first scan `plan.path` describes, if each of `required_sites` is the only
-// site of that scan. Otherwise it runs `alternative`. `add_last_step` completes the fragment's rows.
-// The path has all of the scan's conditions if `knows_spans`.
-OperatorPointer make_fragment_read(SiteReadPlan plan, const Fragment& fragment, bool knows_spans,
-                                   std::vector<Expression> required_sites,
-                                   absl::FunctionRef<OperatorPointer(OperatorPointer)> add_last_step,
-                                   OperatorPointer alternative);
+// site of that scan. Otherwise it runs `alternative`. `add_last_step` completes the fragment's
+// rows. The path has all of the scan's conditions if `knows_spans`.
+OperatorPointer make_fragment_read(
+    SiteReadPlan plan, const Fragment& fragment, bool knows_spans,
+    std::vector<Expression> required_sites,
+    absl::FunctionRef<OperatorPointer(OperatorPointer)> add_last_step, OperatorPointer alternative);
 
 // Sets `columns` from the start of `data`, the rows of a result, and removes that row.
 void consume_result_row(Frame& frame, const ColumnIds& columns, std::string_view& data);

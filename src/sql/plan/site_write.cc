@@ -168,7 +168,8 @@ class RowInsert final : public SiteWrite, public CountedWrite {
     std::size_t row_bytes = 0;
     std::size_t encoded_bytes = 0;
     const auto add_row = [&](const logical::RowTemplate& row) {
-      const std::size_t size = estimate_row_bytes(rows.emplace_back(evaluate_row(row, execution.get_context())));
+      const std::size_t size =
+          estimate_row_bytes(rows.emplace_back(evaluate_row(row, execution.get_context())));
       execution.charge_row(size);
       row_bytes += size;
       grant.grow(row_bytes + encoded_bytes);
@@ -200,7 +201,8 @@ class RowInsert final : public SiteWrite, public CountedWrite {
     for (std::size_t index = 0; chunk.step && index < rows.size(); ++index) {
       const Value& key = rows[index][get_site_column(table_)];
       if (key.is_null()) continue;
-      chunk.step->sites.insert(get_row_site(table_, key, execution.home_site, execution.site_count));
+      chunk.step->sites.insert(
+          get_row_site(table_, key, execution.home_site, execution.site_count));
       ++chunk.step->key_count;
     }
     chunk.operations = distribute_rows(rows, execution.get_context(), execution.home_site,
@@ -217,13 +219,15 @@ class RowInsert final : public SiteWrite, public CountedWrite {
     }
     std::vector<std::int64_t> values(targets.size(), 1);
     if (!execution.is_dry_run && !targets.empty()) {
-      values = execution.get_from_context<std::vector<std::int64_t>>([&](StatementContext& context) {
-        return context.allocate_identity_values(table_, column, targets.size());
-      });
+      values =
+          execution.get_from_context<std::vector<std::int64_t>>([&](StatementContext& context) {
+            return context.allocate_identity_values(table_, column, targets.size());
+          });
     }
     for (std::size_t index = 0; index < targets.size(); ++index) {
-      *targets[index] = cast_value(Value(values[index]), TypeId::bigint, table_.columns[column].type,
-                                   CastContext::assignment, execution.get_context().environment);
+      *targets[index] =
+          cast_value(Value(values[index]), TypeId::bigint, table_.columns[column].type,
+                     CastContext::assignment, execution.get_context().environment);
     }
   }
 
@@ -273,8 +277,10 @@ class SeriesInsert final : public SiteWrite {
     const SiteId site =
         get_row_site(table_, execution.evaluate(site_), execution.home_site, execution.site_count);
     Arguments arguments;
-    if (const Row bounds = evaluate_series_bounds(series_, execution.get_context()); !bounds.empty()) {
-      arguments.series = {bounds[0].get_integer(), bounds[1].get_integer(), bounds[2].get_integer()};
+    if (const Row bounds = evaluate_series_bounds(series_, execution.get_context());
+        !bounds.empty()) {
+      arguments.series = {bounds[0].get_integer(), bounds[1].get_integer(),
+                          bounds[2].get_integer()};
     }
     SiteOperations operations;
     add_operation(execution.get_context(), site, arguments, operations);

@@ -20,7 +20,6 @@
 
 namespace interlock::sql {
 
-
 struct SiteOperation {
   SiteId site = 0;
   proto::Operation operation;

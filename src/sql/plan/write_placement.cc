@@ -13,7 +13,9 @@ namespace {
 void convert_conflict_expression(Expression& expression, const logical::Insert& insert,
                                  SubqueryExtractor& subqueries) {
   const TableColumns excluded{insert.table, insert.first_excluded_column};
-  const auto is_row_column = [&](ColumnId id) { return insert.contains(id) || excluded.contains(id); };
+  const auto is_row_column = [&](ColumnId id) {
+    return insert.contains(id) || excluded.contains(id);
+  };
   refuse_if(!subqueries.extract(expression, is_row_column, SubqueryExtractor::Policy::forced),
             "a correlated subquery or a volatile call in ON CONFLICT DO UPDATE");
   rewrite_nodes(expression, [&](Expression& node) {
@@ -23,7 +25,8 @@ void convert_conflict_expression(Expression& expression, const logical::Insert& 
   });
 }
 
-ProgramDefinition define_modification(const logical::Modify& modify, std::vector<Expression> outputs) {
+ProgramDefinition define_modification(const logical::Modify& modify,
+                                      std::vector<Expression> outputs) {
   return {.kind = modify.assignments.empty() ? ProgramKind::erase : ProgramKind::update,
           .outputs = std::move(outputs),
           .assignments = modify.assignments};
@@ -62,7 +65,8 @@ OperatorPointer GatewayCompiler::place_write(const LogicalNode& node, const Dema
     return table->contains(column) || returning.input_columns.contains(column);
   };
   const auto convert_output = [&](Expression& output) {
-    return subqueries.extract(output, is_row_column) && convert_expression(output, *table, subqueries);
+    return subqueries.extract(output, is_row_column) &&
+           convert_expression(output, *table, subqueries);
   };
   if (!pipeline.is_valid() || !pipeline.get_conditions().empty() ||
       !std::ranges::all_of(returning.outputs, convert_output)) {
@@ -106,7 +110,8 @@ OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returni
     input = compile(node.inputs[0], make_input_demand(node, {}));
   }
   return make_row_insert(std::move(input), std::move(templates),
-                         Program(insert.table, std::move(definition)), std::move(returning.columns));
+                         Program(insert.table, std::move(definition)),
+                         std::move(returning.columns));
 }
 
 // For rows that depend only on a series of integers, and all go to one site.
@@ -133,9 +138,10 @@ OperatorPointer GatewayCompiler::place_series_insert(const LogicalNode& node,
       !convert_list(definition.series_columns, number, subqueries)) {
     return nullptr;
   }
-  Expression site = insert.table->fixed_site != 0
-                        ? Expression()
-                        : definition.series_columns[insert.table->get_primary_key().columns.front()];
+  Expression site =
+      insert.table->fixed_site != 0
+          ? Expression()
+          : definition.series_columns[insert.table->get_primary_key().columns.front()];
   if (!is_row_independent(site)) return nullptr;
   definition.kind = ProgramKind::insert_series;
   if (!conditions.empty()) definition.filter = make_and(std::move(conditions));
@@ -151,7 +157,8 @@ OperatorPointer GatewayCompiler::place_modify(const LogicalNode& node, const Ret
   SubqueryExtractor subqueries(*this);
   Conditions conditions = pipeline.get_conditions();
   if (!convert_list(conditions, *scan, subqueries)) return nullptr;
-  ProgramDefinition definition = define_modification(*node.get_if<logical::Modify>(), returning.outputs);
+  ProgramDefinition definition =
+      define_modification(*node.get_if<logical::Modify>(), returning.outputs);
   for (Assignment& assignment : definition.assignments) {
     assignment.value = pipeline.expand(std::move(assignment.value));
     if (!convert_expression(assignment.value, *scan, subqueries)) return nullptr;
@@ -164,7 +171,8 @@ OperatorPointer GatewayCompiler::place_modify(const LogicalNode& node, const Ret
 }
 
 // The gateway reads and locks the rows, and then changes them by their primary keys.
-OperatorPointer GatewayCompiler::compile_keyed_modify(const LogicalNode& node, Returning returning) {
+OperatorPointer GatewayCompiler::compile_keyed_modify(const LogicalNode& node,
+                                                      Returning returning) {
   const auto& modify = *node.get_if<logical::Modify>();
   ProgramDefinition definition = define_modification(modify, std::move(returning.outputs));
   ColumnIds input_columns(returning.input_columns.begin(), returning.input_columns.end());
@@ -188,7 +196,8 @@ OperatorPointer GatewayCompiler::compile_keyed_modify(const LogicalNode& node, R
   // The new columns are beyond the frame of a fragment, so the Project stays at the gateway.
   OperatorPointer input = add_projection(node.inputs[0], project.columns, demand);
   return make_keyed_write(std::move(input), modify.first_column, std::move(input_columns),
-                          Program(modify.table, std::move(definition)), std::move(returning.columns));
+                          Program(modify.table, std::move(definition)),
+                          std::move(returning.columns));
 }
 
 }  // namespace interlock::sql
