@@ -1,5 +1,6 @@
 #include "sql/execute/fragment_run.h"
 
+#include "kv/transaction_service.h"
 #include "sql/execute/table_scan.h"
 #include "sql/operators/row_operators.h"
 

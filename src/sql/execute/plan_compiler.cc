@@ -21,11 +21,6 @@ bool uses_only(const Expression& expression, const ColumnSet& columns,
          std::ranges::none_of(used, [&](ColumnId id) { return other_columns.contains(id); });
 }
 
-ColumnSet get_output_set(const LogicalNode& node) {
-  const ColumnIds columns = get_output_columns(node);
-  return {columns.begin(), columns.end()};
-}
-
 // Moves the equalities between the two inputs from the join's conditions to its keys.
 void extract_keys(JoinPlan& join, const ColumnSet& left_columns, const ColumnSet& right_columns) {
   std::erase_if(join.conditions, [&](const Expression& condition) {

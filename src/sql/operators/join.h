@@ -15,7 +15,7 @@ struct KeyLookup {
   using RowReplay = absl::FunctionRef<bool(RowConsumer)>;
 
   // For the scan's start().
-  RowReplay get_left_rows(Frame& frame) const { return **frame.get_state<const RowReplay*>(this); }
+  RowReplay get_left_rows(Frame& frame) const { return *frame.get_state<const RowReplay*>(this); }
 
   // Equalities that the scan may use to choose its keys. The join tests them again.
   std::vector<Expression> conditions;

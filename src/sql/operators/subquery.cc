@@ -30,7 +30,9 @@ class LeadingSubqueries final : public UnaryOperator {
   };
 
   Continuation start_inputs(Frame& frame) const override {
-    Progress& progress = frame.get_state<Progress>(this) = {};
+    auto& progress = frame.get_state<Progress>(this);
+    progress.finished_count = 0;
+    progress.work.clear();
     bool has_volatile = false;
     for (const auto& [id, expression] : subqueries_) {
       // Side effects must follow all operations of the earlier subqueries, and precede later ones.

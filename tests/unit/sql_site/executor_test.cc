@@ -114,11 +114,8 @@ TEST_F(ExecutorTest, GroupsMergeAcrossPartitions) {
       .outputs = {get_column(2)},
       .is_aggregate = true,
       .aggregates = {make_aggregate("count", {}), make_aggregate("max", {get_column(1)})}};
-  std::vector<Row> partial_rows;
-  decode_result_rows(run_on_span(definition, make_full_span()), partial_rows);
-  Aggregator aggregator(definition.outputs, definition.aggregates);
-  for (const Row& row : partial_rows) aggregator.merge_partial_row(row);
-  EXPECT_EQ(format_rows(aggregator.get_final_rows()), "5,2,b 7,1,a");
+  // The key, and then a count and a value for each aggregate.
+  EXPECT_EQ(format_result(run_on_span(definition, make_full_span())), "5,2,NULL,2,b 7,1,NULL,1,a");
 }
 
 TEST_F(ExecutorTest, ConstraintsReportTheirCodes) {

@@ -65,21 +65,21 @@ TEST(ExpressionTest, FoldingKeepsFailingAndVolatileSubtrees) {
   EXPECT_EQ(evaluate_expression(expression, {{}, {}, environment}).get_integer(), 42);
 }
 
-TEST(AggregatorTest, PartialSumsExceed64Bits) {
-  std::vector<Aggregate> aggregates;
+TEST(AggregateStateTest, PartialSumsExceed64Bits) {
+  Row result;
   for (const char* name : {"sum", "avg", "count", "min"}) {
-    aggregates.push_back(make_aggregate(name, {make_column(0, TypeId::bigint)}));
+    const Aggregate aggregate = make_aggregate(name, {make_column(0, TypeId::bigint)});
+    AggregateState total;
+    for (const int row_count : {3, 0, 1}) {
+      AggregateState partial;
+      for (int index = 0; index < row_count; ++index) {
+        partial.add_input(aggregate, Value(std::numeric_limits<std::int64_t>::max()));
+      }
+      partial.add_input(aggregate, Value());
+      total.merge_partial(aggregate, partial.get_count(), partial.get_partial_value());
+    }
+    result.push_back(total.get_result(aggregate));
   }
-  Environment environment;
-  Aggregator total({}, aggregates);
-  for (const int row_count : {3, 0, 1}) {
-    Aggregator partial({}, aggregates);
-    const Row row = {Value(std::numeric_limits<std::int64_t>::max())};
-    for (int index = 0; index < row_count; ++index) partial.add_row({row, {}, environment});
-    partial.add_row({Row(1), {}, environment});
-    total.merge_partial_row(partial.get_partial_rows().at(0));
-  }
-  const Row result = total.get_final_rows().at(0);
   EXPECT_EQ(result[0].get_numeric().to_string(), "36893488147419103228");
   EXPECT_EQ(result[1].get_numeric().to_string(), "9223372036854775807");
   EXPECT_EQ(result[2].get_integer(), 4);
