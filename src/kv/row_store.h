@@ -102,6 +102,10 @@ class RowStore : public RowReader {
   // True while unflushed writes exceed the memory budget. The caller then delays bulk writes.
   virtual bool is_overloaded() const = 0;
 
+  // Returns the number of rows in `range`, to within a small factor, or 0 if it is not known.
+  // Unlike the other methods it is thread-safe, and may block on I/O.
+  virtual std::size_t estimate_row_count(const KeyRange& /*range*/) const { return 0; }
+
   // Returns the rows after exactly the writes applied before this call. It copies no row. The
   // result may be destroyed after the store, but not read.
   virtual std::shared_ptr<const PinnedRows> pin_rows() = 0;

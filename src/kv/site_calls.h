@@ -26,6 +26,8 @@ namespace site_call {
 // Argument: a transaction id of the called site, in decimal. Returns one value: "committed",
 // "aborted", "in progress", or NULL past the retention horizon.
 inline constexpr std::string_view get_transaction_status = "get_transaction_status";
+// Arguments: the two bounds of a key range. Returns one value: RowStore::estimate_row_count().
+inline constexpr std::string_view estimate_row_count = "estimate_row_count";
 // Arguments: milliseconds for 0, 1, ... locks held; none pins the current table.
 inline constexpr std::string_view pin_timeouts = "pin_timeouts";
 inline constexpr std::string_view reset_timeouts = "reset_timeouts";

@@ -54,8 +54,13 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
       coordinator_(context_, participant_, delivery_, tuner_, resources.executor,
                    resources.send_to_gateway),
       backup_(context_, log_, resources.state, resources.row_store),
-      call_handler_{
-          resources.options.address.node, context_, coordinator_, participant_, tuner_, backup_} {
+      call_handler_{resources.options.address.node,
+                    context_,
+                    coordinator_,
+                    participant_,
+                    tuner_,
+                    backup_,
+                    resources.row_store} {
   resources.failure_detector.record_leadership_start(context_.now);
   // A new cluster has no nodes of an earlier release to wait for.
   if (resources.state.is_initial())

@@ -94,6 +94,19 @@ void read_backup_page(BackupSource& backup, const proto::SiteCall& call,
   });
 }
 
+void estimate_row_count(const SiteCallHandler& handler, const proto::SiteCall& call,
+                        const SiteCallHandler::Callback& on_result) {
+  if (call.arguments_size() != 2 || call.arguments(0) >= call.arguments(1)) {
+    return on_result(Error(error_code::invalid_parameter_value, "expected a range of keys"));
+  }
+  const auto row_count = std::make_shared<std::size_t>();
+  handler.context.run_in_background(
+      txn::WorkKind::operation,
+      [&rows = handler.row_store, range = kv::KeyRange{call.arguments(0), call.arguments(1)},
+       row_count] { *row_count = rows.estimate_row_count(range); },
+      [on_result, row_count] { on_result(make_value_table(*row_count)); });
+}
+
 std::optional<Error> run_tuner_command(tuner::Tuner& tuner, const proto::SiteCall& call) {
   if (call.name() == kv::site_call::reset_timeouts) {
     tuner.reset_timeouts();
@@ -125,6 +138,9 @@ void SiteCallHandler::run_call(const proto::SiteCall& call, const Callback& on_r
   }
   if (call.name() == kv::site_call::get_transaction_status) {
     return report_transaction_status(*this, call, on_result);
+  }
+  if (call.name() == kv::site_call::estimate_row_count) {
+    return estimate_row_count(*this, call, on_result);
   }
   if (call.name() == kv::site_call::get_next_backup_id) {
     return on_result(make_value_table(backup.get_marked_id() + 1));

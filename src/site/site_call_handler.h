@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "base/error.h"
+#include "kv/row_store.h"
 #include "proto/operation.pb.h"
 #include "site/backup_source.h"
 #include "tuner/tuner.h"
@@ -25,6 +26,7 @@ struct SiteCallHandler {
   const txn::Participant& participant;
   tuner::Tuner& tuner;
   BackupSource& backup;
+  const kv::RowStore& row_store;
 };
 
 }  // namespace interlock::site

@@ -51,10 +51,13 @@ struct TableColumns {
 
 namespace logical {
 
+inline constexpr double default_row_count = 1000;
+
 // No input. The rows of a table, in any order. A Filter directly above it selects the index, the
 // keys and the sites, and a Sort below a Limit may select the index too.
 struct Scan : TableColumns {
   bool is_for_update = false;
+  double row_count = default_row_count;  // Of the table; estimated only where it orders a join.
 };
 
 // No input. SELECT without FROM has one row and no columns.

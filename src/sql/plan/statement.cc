@@ -57,10 +57,11 @@ StatementDescription describe_statement(BindContext& context, const Node& node, 
   return description;
 }
 
-LogicalPlan finish_plan(BindContext& context, BoundQuery query) {
+LogicalPlan finish_plan(BindContext& context, const PrepareEnvironment& environment,
+                        BoundQuery query) {
   LogicalPlan plan = std::move(context.get_plan());
   plan.root = std::move(query.node);
-  rewrite_plan(plan);
+  rewrite_plan(plan, environment.estimate_row_count);
   return plan;
 }
 
@@ -89,8 +90,8 @@ std::shared_ptr<const Statement> prepare_statement(const ParsedStatement& parsed
         .returns_rows = true,
         .columns = {{"QUERY PLAN", TypeId::text}}};
   }
-  return make_planned_statement(std::move(description), finish_plan(context, std::move(query)),
-                                mode);
+  return make_planned_statement(std::move(description),
+                                finish_plan(context, environment, std::move(query)), mode);
 }
 
 std::shared_ptr<const Statement> prepare_copy_from(const PgQuery__CopyStmt& copy,
@@ -106,7 +107,8 @@ std::shared_ptr<const Statement> prepare_copy_from(const PgQuery__CopyStmt& copy
   for (const ResultColumn& column : description.columns) {
     description.parameter_types.push_back(column.type);
   }
-  return make_planned_statement(std::move(description), finish_plan(context, std::move(query)),
+  return make_planned_statement(std::move(description),
+                                finish_plan(context, environment, std::move(query)),
                                 ExplainMode::none);
 }
 
@@ -117,7 +119,8 @@ std::shared_ptr<const Statement> prepare_copy_to(const PgQuery__CopyStmt& copy,
   BindContext context{*environment.catalog, *environment.system_objects, budget, parsed.query};
   BoundQuery query = bind_copy_to(context, copy);
   StatementDescription description = describe_statement(context, *parsed.node, query);
-  return make_planned_statement(std::move(description), finish_plan(context, std::move(query)),
+  return make_planned_statement(std::move(description),
+                                finish_plan(context, environment, std::move(query)),
                                 ExplainMode::none);
 }
 

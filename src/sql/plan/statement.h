@@ -11,6 +11,7 @@
 #include "sql/catalog/catalog.h"
 #include "sql/parse/parser.h"
 #include "sql/plan/statement_context.h"
+#include "sql/rewrite/rewrite.h"
 #include "sql/types/value.h"
 
 namespace interlock::sql {
@@ -64,6 +65,7 @@ class Statement {
 struct PrepareEnvironment {
   std::shared_ptr<const Catalog> catalog;
   const SystemObjects* system_objects = nullptr;
+  RowCountEstimator estimate_row_count;  // Called only while the statement is prepared.
 };
 
 // Binds and plans SELECT, INSERT, UPDATE, DELETE, CALL or EXPLAIN. A declared parameter type

@@ -8,7 +8,6 @@ namespace {
 
 using ConditionPointers = std::vector<const Expression*>;
 
-constexpr double default_row_count = 1000;
 constexpr double default_array_size = 10;
 constexpr double site_selectivity = 0.25;
 constexpr double range_selectivity = 0.25;
@@ -107,7 +106,7 @@ Estimate estimate_scan(const logical::Scan& scan, const ConditionPointers& condi
   const Table& table = *scan.table;
   Restrictions restrictions;
   for (const Expression* condition : conditions) add_restriction(*condition, scan, restrictions);
-  double row_count = default_row_count;
+  double row_count = scan.row_count;
   if (table.fixed_site == SiteId{} &&
       restrictions.value_counts.erase(table.get_primary_key().columns.front()) != 0) {
     row_count *= site_selectivity;

@@ -1,15 +1,35 @@
 #include "sql/rewrite/rewrite.h"
 
+#include "sql/rewrite/effects.h"
 #include "sql/rewrite/inlining.h"
 #include "sql/rewrite/pushdown.h"
 #include "sql/rewrite/statement_visibility.h"
 
 namespace interlock::sql {
+namespace {
 
-void rewrite_plan(LogicalPlan& plan) {
+void add_row_counts(LogicalPlan& plan, const RowCountEstimator& estimate_row_count) {
+  std::vector<logical::Scan*> scans;
+  bool has_choice = false;
+  visit_tree_and_subqueries(plan, plan.root, [&](LogicalNode& node) {
+    if (auto* scan = node.get_if<logical::Scan>()) scans.push_back(scan);
+    has_choice |= node.get_if<logical::Join>() != nullptr;
+    visit_subquery_expressions(node, [&](const Expression& expression) {
+      const SubqueryUse use = plan.subqueries[expression.index].use;
+      has_choice |= use == SubqueryUse::any || use == SubqueryUse::exists;
+    });
+  });
+  if (!has_choice) return;
+  for (logical::Scan* scan : scans) scan->row_count = estimate_row_count(*scan->table);
+}
+
+}  // namespace
+
+void rewrite_plan(LogicalPlan& plan, const RowCountEstimator& estimate_row_count) {
   infer_volatility(plan);
   inline_routines(plan);
   inline_common_tables(plan);
+  if (estimate_row_count) add_row_counts(plan, estimate_row_count);
   push_conditions_and_limits(plan);
   hoist_reads_before_writes(plan);
 }

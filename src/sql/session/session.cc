@@ -59,7 +59,9 @@ void Session::check_not_failed(const CachedStatement& statement) const {
 const std::shared_ptr<const Statement>& Session::get_plan(CachedStatement& statement) {
   check_not_failed(statement);
   if (!batch_catalog_) batch_catalog_ = get_catalog();
-  return statement.get_plan(get_catalog());
+  return statement.get_plan(get_catalog(), [this](const Table& table) {
+    return engine_.row_count_cache.get_row_count(table, engine_.environment.get_time());
+  });
 }
 
 void Session::begin_statement() {

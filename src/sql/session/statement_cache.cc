@@ -1,8 +1,10 @@
 #include "sql/session/statement_cache.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/error.h"
+#include "sql/logical/logical_plan.h"
 #include "sql/session/session_commands.h"
 #include "sql/session/system_catalog.h"
 #include "sql/types/utf8.h"
@@ -13,6 +15,7 @@ namespace {
 // A parse tree and a plan take about 100 times the bytes of their text.
 constexpr std::size_t max_generation_text_bytes = std::size_t{256} << 10;
 constexpr std::size_t max_cached_text_bytes = std::size_t{64} << 10;
+constexpr double max_row_count_ratio = 4;
 
 // Describes a statement that the session executes, or plans only when it runs.
 class DescriptionOnly final : public Statement {
@@ -70,10 +73,25 @@ bool CachedStatement::is_transaction_exit() const {
 }
 
 const std::shared_ptr<const Statement>& CachedStatement::get_plan(
-    const std::shared_ptr<const Catalog>& catalog) {
+    const std::shared_ptr<const Catalog>& catalog,
+    absl::FunctionRef<double(const Table&)> get_row_count) {
   if (kind_ == StatementKind::planned) {
-    if (plan_catalog_.owner_before(catalog) || catalog.owner_before(plan_catalog_)) {
-      plan_ = prepare_query(parsed_, catalog, declared_types_);
+    // Smaller tables count as this size, so that looking up keys, which locks less, stays
+    // preferred.
+    const auto estimate = [&](const Table& table) {
+      return std::max(get_row_count(table), logical::default_row_count);
+    };
+    const auto is_outdated = [&](const std::pair<const Table*, double>& assumed) {
+      const double ratio = estimate(*assumed.first) / assumed.second;
+      return ratio > max_row_count_ratio || ratio < 1 / max_row_count_ratio;
+    };
+    if (plan_catalog_.owner_before(catalog) || catalog.owner_before(plan_catalog_) ||
+        std::ranges::any_of(row_counts_, is_outdated)) {
+      std::vector<std::pair<const Table*, double>> row_counts;
+      plan_ = prepare_query(parsed_, catalog, declared_types_, [&](const Table& table) {
+        return row_counts.emplace_back(&table, estimate(table)).second;
+      });
+      row_counts_ = std::move(row_counts);
       plan_catalog_ = catalog;
     }
   } else if (!plan_) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstddef>
 #include <memory>
@@ -39,8 +40,10 @@ class CachedStatement {
   bool is_transaction_exit() const;
 
   // Only the plan of StatementKind::planned can be executed; the others are only descriptions.
-  // Throws Error.
-  const std::shared_ptr<const Statement>& get_plan(const std::shared_ptr<const Catalog>& catalog);
+  // A join is planned again once the size of one of its tables has changed much. Throws Error.
+  const std::shared_ptr<const Statement>& get_plan(
+      const std::shared_ptr<const Catalog>& catalog,
+      absl::FunctionRef<double(const Table&)> get_row_count);
   // Requires DECLARE.
   const std::shared_ptr<CachedStatement>& get_cursor_query();
 
@@ -50,6 +53,8 @@ class CachedStatement {
   StatementKind kind_ = StatementKind::empty;
   std::shared_ptr<const Statement> plan_;
   std::weak_ptr<const Catalog> plan_catalog_;  // Weak, or every old catalog would stay in memory.
+  // What `plan_` assumes. The tables belong to `plan_catalog_`.
+  std::vector<std::pair<const Table*, double>> row_counts_;
   std::shared_ptr<CachedStatement> cursor_query_;
 };
 

@@ -50,8 +50,10 @@ PrepareEnvironment make_prepare_environment(std::shared_ptr<const Catalog> catal
 
 std::shared_ptr<const Statement> prepare_query(const ParsedStatement& parsed,
                                                std::shared_ptr<const Catalog> catalog,
-                                               std::span<const Type> declared_types) {
-  const PrepareEnvironment environment = make_prepare_environment(std::move(catalog));
+                                               std::span<const Type> declared_types,
+                                               RowCountEstimator estimate_row_count) {
+  PrepareEnvironment environment = make_prepare_environment(std::move(catalog));
+  environment.estimate_row_count = std::move(estimate_row_count);
   const std::optional<std::string> translated = translate_client_query(parsed.text);
   if (!translated) return prepare_statement(parsed, environment, declared_types);
   try {

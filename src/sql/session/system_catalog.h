@@ -24,6 +24,7 @@ PrepareEnvironment make_prepare_environment(std::shared_ptr<const Catalog> catal
 // As prepare_statement(), but also accepts the catalog queries of known clients.
 std::shared_ptr<const Statement> prepare_query(const ParsedStatement& parsed,
                                                std::shared_ptr<const Catalog> catalog,
-                                               std::span<const Type> declared_types);
+                                               std::span<const Type> declared_types,
+                                               RowCountEstimator estimate_row_count);
 
 }  // namespace interlock::sql

@@ -66,6 +66,8 @@ class Database {
                  kv::RowVisitor visitor, const DatabaseSnapshot* snapshot = nullptr) const;
   // Returns the rows after the last write_runs() that has finished.
   std::shared_ptr<const DatabaseSnapshot> get_snapshot() const;
+  // Counts the flushed rows, as they are stored.
+  std::uint64_t estimate_byte_count(std::string_view begin, std::string_view end) const;
   // Returns at most `part_count` adjacent ranges that cover `range` and hold similar numbers of
   // flushed bytes.
   std::vector<kv::KeyRange> split_range(const kv::KeyRange& range, std::size_t part_count) const;
@@ -84,8 +86,6 @@ class Database {
   void mark_obsolete() { is_obsolete_ = true; }
 
  private:
-  // Counts the flushed rows, as they are stored.
-  std::uint64_t estimate_byte_count(std::string_view begin, std::string_view end) const;
   std::string find_split_key(const kv::KeyRange& range, std::uint64_t byte_count) const;
   void erase_range(const kv::KeyRange& range);
   void renew_snapshot();

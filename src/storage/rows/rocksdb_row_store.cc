@@ -98,6 +98,26 @@ class RocksdbRowStore final : public kv::RowStore {
                      {partition_count, options_.scan_thread_count}, visitor);
   }
 
+  std::size_t estimate_row_count(const kv::KeyRange& range) const override {
+    constexpr std::size_t max_sample_count = 1000;
+    std::size_t sample_count = 0;
+    std::size_t sample_bytes = 0;
+    scan_rows(range, kv::ScanOrder::descending, [&](std::string_view key, std::string_view row) {
+      sample_bytes += key.size() + row.size();
+      return ++sample_count < max_sample_count;
+    });
+    if (sample_count < max_sample_count) return sample_count;
+    // Compression makes this too low, and rows that were written more than once make it too high.
+    const std::shared_ptr<const Version> version = layers_.get_version();
+    std::size_t row_count = version->database->estimate_byte_count(range.begin, range.end) *
+                            sample_count / sample_bytes;
+    for (const std::shared_ptr<const SortedRun>& run : version->collect_runs()) {
+      row_count += std::ranges::lower_bound(run->writes, range.end, std::less(), &kv::Write::key) -
+                   std::ranges::lower_bound(run->writes, range.begin, std::less(), &kv::Write::key);
+    }
+    return std::max(row_count, sample_count);
+  }
+
   std::shared_ptr<const kv::PinnedRows> pin_rows() override {
     return pin_layer_stack(layers_, options_.scan_thread_count);
   }
