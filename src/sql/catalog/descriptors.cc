@@ -62,6 +62,8 @@ void encode_index(const Index& index, proto::Index& encoded) {
   encoded.set_is_unique(index.is_unique);
   encoded.set_is_constraint(index.is_constraint);
   encoded.set_is_primary(index.is_primary);
+  encoded.set_descending_mask(index.order.descending_mask);
+  encoded.set_nulls_first_mask(index.order.nulls_first_mask);
   encoded.set_state(static_cast<std::uint32_t>(index.state));
 }
 
@@ -72,7 +74,8 @@ Index decode_index(const proto::Index& encoded) {
           .is_unique = encoded.is_unique(),
           .is_constraint = encoded.is_constraint(),
           .state = static_cast<IndexState>(encoded.state()),
-          .is_primary = encoded.is_primary()};
+          .is_primary = encoded.is_primary(),
+          .order = {encoded.descending_mask(), encoded.nulls_first_mask()}};
 }
 
 }  // namespace

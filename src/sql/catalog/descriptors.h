@@ -41,7 +41,16 @@ enum class IndexState : std::uint8_t {
   ready = 1,
 };
 
-// All columns ascend, with NULL last.
+// The order of an index's keys. Bit i of a mask is for its column i.
+struct IndexOrder {
+  bool operator==(const IndexOrder&) const = default;
+  bool is_descending(std::size_t index) const { return (descending_mask >> index & 1) != 0; }
+  bool is_nulls_first(std::size_t index) const { return (nulls_first_mask >> index & 1) != 0; }
+
+  std::uint32_t descending_mask = 0;
+  std::uint32_t nulls_first_mask = 0;
+};
+
 struct Index {
   std::string name;
   KeySpace key_space{};
@@ -50,6 +59,7 @@ struct Index {
   bool is_constraint = false;  // Declared as PRIMARY KEY or UNIQUE.
   IndexState state = IndexState::ready;
   bool is_primary = false;  // Declared as PRIMARY KEY. If added later, it does not hold the rows.
+  IndexOrder order;         // The index that holds the rows ascends.
 };
 
 // Columns are only ever appended, so their positions are stable.

@@ -1,5 +1,7 @@
 #include <algorithm>
+#include <bit>
 
+#include "sql/bind/expression_binder.h"
 #include "sql/bind/routine_binder.h"
 #include "sql/bind/view_binder.h"
 #include "sql/bind/write_binder.h"
@@ -95,16 +97,24 @@ IndexDefinition bind_index(const Table& table, const PgQuery__IndexStmt& node) {
   refuse_if(node.nulls_not_distinct != 0, "NULLS NOT DISTINCT");
   refuse_if(node.n_options != 0 || is_set(node.table_space), "WITH or TABLESPACE for an index");
   std::vector<std::string_view> names;
+  IndexOrder order;
   for (const Node* item : NodeList(node.index_params, node.n_index_params)) {
     const PgQuery__IndexElem& element = *item->index_elem;
     refuse_if(element.expr != nullptr, "an index on an expression");
     refuse_if(element.n_collation != 0 || element.n_opclass != 0, "COLLATE or an operator class");
-    refuse_if(element.ordering == PG_QUERY__SORT_BY_DIR__SORTBY_DESC ||
-                  element.nulls_ordering == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST,
-              "DESC or NULLS FIRST in an index, which can be read in both directions anyway,");
+    PgQuery__SortBy item_order = PG_QUERY__SORT_BY__INIT;
+    item_order.sortby_dir = element.ordering;
+    item_order.sortby_nulls = element.nulls_ordering;
+    const SortKey direction = bind_sort_direction(item_order, 0);
+    const std::uint32_t bit = std::rotl(1U, static_cast<int>(names.size()));
+    if (direction.is_descending) order.descending_mask |= bit;
+    if (direction.is_nulls_first) order.nulls_first_mask |= bit;
     names.emplace_back(element.name);
   }
-  return {node.idxname, resolve_columns(table, names), node.unique != 0};
+  return {.name = node.idxname,
+          .columns = resolve_columns(table, names),
+          .is_unique = node.unique != 0,
+          .order = order};
 }
 
 void record_environment(SchemaContext& context, NameBindings& bindings) {
@@ -144,6 +154,9 @@ Task<> create_index(SchemaContext& context) {
   co_await wait_for_index_builds(context, is_awaited);
   TableEditor editor(context, context.get_current_table(table_name));
   IndexDefinition definition = bind_index(editor.get_table(), node);
+  refuse_if(definition.order != IndexOrder() &&
+                context.get_session().get_cluster_version() < ClusterVersion::v0_3,
+            "DESC or NULLS FIRST in an index while a node runs version 0.2");
   if (!context.check_new_relation(node.idxname, node.if_not_exists != 0)) co_return;
   editor.add_index(std::move(definition));
   TableEdit edit = editor.take_edit();

@@ -211,7 +211,8 @@ void TableEditor::add_index(IndexDefinition definition) {
   }
   table.indexes.push_back({std::move(definition.name), context_.draw_key_space(),
                            std::move(definition.columns), definition.is_unique,
-                           definition.is_constraint, IndexState::ready, definition.is_primary});
+                           definition.is_constraint, IndexState::ready, definition.is_primary,
+                           definition.order});
   edit_.added_indexes.push_back(table.indexes.back().key_space);
 }
 

@@ -29,6 +29,7 @@ struct IndexDefinition {
   bool is_unique = false;
   bool is_constraint = false;
   bool is_primary = false;
+  IndexOrder order;
 };
 
 // Applies the clauses of CREATE TABLE, ALTER TABLE and CREATE INDEX to a descriptor. Its methods

@@ -27,7 +27,8 @@ kv::KeyDescription describe_table_key(const Table& table, std::string_view key) 
       break;
     }
     try {
-      values.push_back(format_text(consume_key_value(key), table.columns[column].type));
+      const Value value = consume_ordered_key_value(key, index->order.is_descending(values.size()));
+      values.push_back(format_text(value, table.columns[column].type));
     } catch (const std::exception&) {
       key = {};
     }

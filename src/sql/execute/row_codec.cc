@@ -28,9 +28,11 @@ bool encode_key(const Index& index, std::span<const Value> row, std::string& key
   key.clear();
   append_big_endian(key, static_cast<std::uint64_t>(index.key_space), kv::key_space_size);
   bool has_null = false;
-  for (const std::uint32_t column : index.columns) {
-    append_key_value(key, row[column]);
-    has_null = has_null || row[column].is_null();
+  for (std::size_t position = 0; position < index.columns.size(); ++position) {
+    const Value& value = row[index.columns[position]];
+    append_ordered_key_value(key, value, index.order.is_descending(position),
+                             index.order.is_nulls_first(position));
+    has_null = has_null || value.is_null();
   }
   return !has_null;
 }

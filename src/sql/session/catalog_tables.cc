@@ -51,9 +51,15 @@ std::span<const Index> get_visible_indexes(const Table& table) {
 }
 
 std::string format_index_definition(const Table& table, const Index& index) {
-  std::vector<std::string_view> names;
-  names.reserve(index.columns.size());
-  for (const std::uint32_t column : index.columns) names.emplace_back(table.columns[column].name);
+  std::vector<std::string> names;
+  for (std::size_t position = 0; position < index.columns.size(); ++position) {
+    std::string& name = names.emplace_back(table.columns[index.columns[position]].name);
+    const bool is_descending = index.order.is_descending(position);
+    if (is_descending) name += " DESC";
+    if (index.order.is_nulls_first(position) != is_descending) {
+      name += is_descending ? " NULLS LAST" : " NULLS FIRST";
+    }
+  }
   return fmt::format("CREATE {}INDEX {} ON public.{} USING btree ({})",
                      index.is_unique ? "UNIQUE " : "", index.name, table.name,
                      fmt::join(names, ", "));

@@ -26,6 +26,10 @@ constexpr std::uint64_t sign_bit = std::uint64_t{1} << 63;
 // Precedes the bytes 0 and 1 of a string, which are incremented. A plain 0 ends the string.
 constexpr char escape_byte = 1;
 
+void invert_bytes(std::span<char> bytes) {
+  for (char& byte : bytes) byte = static_cast<char>(~byte);
+}
+
 void append_integer(std::string& key, std::int64_t value) {
   if (value >= 0 && value <= max_inline_tag - zero_tag) {
     key.push_back(static_cast<char>(zero_tag + value));
@@ -135,6 +139,28 @@ void append_key_value(std::string& key, const Value& value) {
     case ValueKind::interval:
       return append_interval(key, value.get_interval());
   }
+}
+
+void append_ordered_key_value(std::string& key, const Value& value, bool is_descending,
+                              bool is_nulls_first) {
+  if (value.is_null()) return key.push_back(is_nulls_first ? first_null_key_tag : null_key_tag);
+  const std::size_t begin = key.size();
+  append_key_value(key, value);
+  if (is_descending) invert_bytes(std::span(key).subspan(begin));
+}
+
+Value consume_ordered_key_value(std::string_view& key, bool is_descending) {
+  if (key.starts_with(first_null_key_tag) || key.starts_with(null_key_tag)) {
+    key.remove_prefix(1);
+    return {};
+  }
+  if (!is_descending) return consume_key_value(key);
+  std::string inverted(key);
+  invert_bytes(inverted);
+  std::string_view remainder = inverted;
+  Value value = consume_key_value(remainder);
+  key.remove_prefix(key.size() - remainder.size());
+  return value;
 }
 
 Value consume_key_value(std::string_view& key) {
