@@ -26,7 +26,7 @@ using Conditions = std::vector<KeyConditionPointer>;
 struct Candidate {
   std::uint32_t index_position = 0;
   std::vector<KeyPattern> patterns;
-  bool is_ordered = false;
+  std::optional<bool> is_reversed;  // Set if the index has the requested order, or its reverse.
   int score = std::numeric_limits<int>::min();
   const Expression* implied_disjunction = nullptr;  // Its alternatives are exactly the patterns.
 };
@@ -101,8 +101,8 @@ class PathChooser {
     AccessPath path{.table = request_.table,
                     .index_position = best_.index_position,
                     .patterns = std::move(best_.patterns),
-                    .is_ordered = best_.is_ordered,
-                    .is_descending = best_.is_ordered && request_.order.back().is_descending,
+                    .is_ordered = best_.is_reversed.has_value(),
+                    .is_descending = best_.is_reversed.value_or(false),
                     .score = best_.score};
     std::vector<Expression> remainder;
     for (std::size_t index = 0; index < request_.conditions.size(); ++index) {
@@ -177,7 +177,7 @@ class PathChooser {
         }
       }
       if (alternatives.size() > 1 && combination_count > max_key_combination_count) continue;
-      candidate.is_ordered = has_requested_order(index, candidate.patterns);
+      candidate.is_reversed = match_order(index, candidate.patterns);
       candidate.score += (candidate.is_ordered && request_.prefers_order ? order_score : 0) +
                          (position == 0 ? primary_key_score : 0);
       if (candidate.score > best_.score) best_ = std::move(candidate);
@@ -219,9 +219,10 @@ class PathChooser {
            (has_range ? range_score : 0);
   }
 
-  // True if, within one site, the keys of `patterns` are in the requested order or its reverse.
-  bool has_requested_order(const Index& index, std::span<const KeyPattern> patterns) const {
-    if (request_.order.empty()) return false;
+  // Returns whether, within one site, the keys of `patterns` must be read backward to be in the
+  // requested order, or nullopt if neither direction gives it.
+  std::optional<bool> match_order(const Index& index, std::span<const KeyPattern> patterns) const {
+    if (request_.order.empty()) return std::nullopt;
     const auto is_constant = [&](std::uint32_t column) {
       const auto& prefix = patterns.front().prefix;
       return column == site_column_ ||
@@ -230,18 +231,20 @@ class PathChooser {
                        condition->values.size() == 1 && !condition->is_array;
               }));
     };
+    std::optional<bool> is_reversed;
     auto next = index.columns.begin();
     for (const SortKey& key : request_.order) {
       if (is_constant(key.column)) continue;
       next = std::find_if_not(next, index.columns.end(), is_constant);
-      if (next == index.columns.end() || *next != key.column ||
-          key.is_descending != request_.order.back().is_descending ||
-          key.is_nulls_first != key.is_descending) {
-        return false;
+      if (next == index.columns.end() || *next != key.column) return std::nullopt;
+      const std::size_t position = next++ - index.columns.begin();
+      if (!is_reversed) is_reversed = key.is_descending != index.order.is_descending(position);
+      if (*is_reversed != (key.is_descending != index.order.is_descending(position)) ||
+          *is_reversed != (key.is_nulls_first != index.order.is_nulls_first(position))) {
+        return std::nullopt;
       }
-      ++next;
     }
-    return true;
+    return is_reversed.value_or(false);
   }
 
   AccessRequest request_;
