@@ -178,7 +178,7 @@ class PathChooser {
       }
       if (alternatives.size() > 1 && combination_count > max_key_combination_count) continue;
       candidate.is_reversed = match_order(index, candidate.patterns);
-      candidate.score += (candidate.is_ordered && request_.prefers_order ? order_score : 0) +
+      candidate.score += (candidate.is_reversed && request_.prefers_order ? order_score : 0) +
                          (position == 0 ? primary_key_score : 0);
       if (candidate.score > best_.score) best_ = std::move(candidate);
     }
