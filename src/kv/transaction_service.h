@@ -12,10 +12,20 @@
 
 namespace interlock::kv {
 
-// A transaction is aborted this long after it begins.
+// A transaction is aborted this long after it begins, unless it holds no locks and asks for longer.
 inline constexpr Duration transaction_timeout = 25s;
 // The most bytes that one transaction may write at one site, or receive in one round.
 inline constexpr std::size_t max_transaction_bytes = std::size_t{64} << 20;
+
+inline Error make_deadline_error(Duration timeout = transaction_timeout) {
+  Error error(
+      error_code::serialization_failure,
+      fmt::format("the transaction exceeded its deadline of {} ms", to_milliseconds(timeout)));
+  error.hint =
+      "A transaction that only reads can run longer: use BEGIN READ ONLY DEFERRABLE, or set "
+      "transaction_timeout.";
+  return error;
+}
 
 // One attempt of a transaction. Destroying it aborts it, unless its commit round was sent, and
 // drops its callback. It may be destroyed inside its callback.

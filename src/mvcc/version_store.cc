@@ -32,7 +32,6 @@ void VersionStore::commit_prepared(TransactionId id, LogicalTime timestamp,
 }
 
 void VersionStore::commit_writes(TransactionId id, LogicalTime timestamp, kv::SealedWrites sealed) {
-  if (sealed.writes.empty()) return;
   add_version(std::make_shared<WriteSet>(id, timestamp, std::move(sealed)), timestamp);
 }
 

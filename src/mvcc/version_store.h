@@ -74,6 +74,10 @@ class VersionStore {
   LogicalTime get_oldest_timestamp() const {
     return epochs_.empty() ? max_timestamp_ : epochs_.front().max_timestamp;
   }
+  // True if the versions for a read at `timestamp` are kept.
+  bool can_read(LogicalTime timestamp) const {
+    return (!epochs_.empty() && timestamp >= get_oldest_timestamp()) || holds_.contains(timestamp);
+  }
   const PrepareMap& get_prepares() const { return prepares_; }
 
   // The caller knows that point.timestamp is closed, and that every transaction with a vote up to

@@ -65,6 +65,7 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
                                          make_post_function(loop_))),
       executor_(sql::create_operation_executor()),
       workers_(settings.worker_thread_count),
+      snapshot_workers_(settings.worker_thread_count),
       prefetch_workers_(prefetch_thread_count),
       serialization_workers_(serialization_thread_count) {
   replica_ = site::create_replica(make_replica_options(options, settings), *log_store_, *row_store_,
@@ -136,6 +137,7 @@ void ReplicaThread::send_gateway_reply(proto::GatewayReply reply) {
 
 WorkerPool& ReplicaThread::get_pool(txn::WorkKind kind) {
   if (kind == txn::WorkKind::prefetch) return prefetch_workers_;
+  if (kind == txn::WorkKind::snapshot) return snapshot_workers_;
   return kind == txn::WorkKind::serialization ? serialization_workers_ : workers_;
 }
 
@@ -164,6 +166,7 @@ void ReplicaThread::receive_message(NodeAddress source, std::string_view payload
 TimePoint ReplicaThread::finish_turn() {
   replica_->process_pending_work();
   workers_.start_tasks();
+  snapshot_workers_.start_tasks();
   prefetch_workers_.start_tasks();
   serialization_workers_.start_tasks();
   for (auto& channel : reply_channels_) channel.flush_messages();

@@ -72,6 +72,7 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   std::deque<BatchChannel<proto::GatewayReply>> reply_channels_;
   std::unique_ptr<site::Replica> replica_;
   WorkerPool workers_;  // Destroyed before the replica, whose state its work may use.
+  WorkerPool snapshot_workers_;
   WorkerPool prefetch_workers_;
   WorkerPool serialization_workers_;
   std::jthread thread_;

@@ -53,6 +53,8 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
       delivery_(context_),
       coordinator_(context_, participant_, delivery_, tuner_, resources.executor,
                    resources.send_to_gateway),
+      snapshots_(context_, resources.state.get_versions(), resources.row_store, resources.executor,
+                 resources.send_to_gateway),
       backup_(context_, log_, resources.state, resources.row_store),
       call_handler_{
           resources.options.address.node, context_, coordinator_, participant_, tuner_, backup_} {
@@ -63,8 +65,8 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
   context_.clock.start_at(resources.state.get_clock_bound() + 1, context_.now);
   renew_clock_bound();
   participant_.restore_prepared(resources.state.list_prepared_ids());
-  for (const auto& [id, prepared_sites] : resources.state.get_unacknowledged_commits()) {
-    delivery_.deliver_commit(id, prepared_sites);
+  for (const auto& [id, commit] : resources.state.get_unacknowledged_commits()) {
+    delivery_.deliver_commit(id, commit.prepared_sites, commit.timestamp);
   }
 }
 
@@ -131,6 +133,7 @@ void Leader::dispatch_message(SiteId source, proto::SiteMessage& message) {
   for (const proto::TimeoutNotice& notice : message.timeout_notices()) {
     participant_.receive_timeout_notice(notice);
   }
+  snapshots_.receive_site_message(source, message);
   for (const proto::RemoteCall& call : message.calls()) receive_call(source, call);
   for (const proto::TunerMessage& tuner_message : message.tuner_messages()) {
     tuner_.receive_message(context_.now, source, tuner_message);
@@ -151,23 +154,26 @@ void Leader::receive_inquiry(SiteId source, const proto::Inquiry& inquiry) {
   const TransactionId id{inquiry.transaction_id()};
   const SiteId home_site = get_home_site(id);
   const SiteId forward_to = inquiry.origin_site() == source ? 0 : inquiry.origin_site();
-  const auto send_decision = [this, source, id, forward_to](bool is_committed) {
+  const auto send_decision = [this, source, id, forward_to](bool is_committed,
+                                                            LogicalTime timestamp) {
     proto::Decision& decision = *context_.outbox.get_message(source).add_decisions();
     decision.set_transaction_id(to_integer(id));
     decision.set_outcome(is_committed ? proto::OUTCOME_COMMIT : proto::OUTCOME_ABORT);
+    decision.set_timestamp(timestamp);
     decision.set_forward_to(forward_to);
   };
   if (home_site == context_.site) {
     // Past the horizon, a commit would still be on record until the inquirer acknowledged it.
-    return coordinator_.resolve_status(id, [send_decision](proto::TransactionStatus status) {
-      if (status != proto::TRANSACTION_PENDING) {
-        send_decision(status == proto::TRANSACTION_COMMITTED);
-      }
-    });
+    return coordinator_.resolve_status(
+        id, [this, id, send_decision](proto::TransactionStatus status) {
+          if (status != proto::TRANSACTION_PENDING) {
+            send_decision(status == proto::TRANSACTION_COMMITTED, delivery_.get_timestamp(id));
+          }
+        });
   }
   if (!context_.is_valid_site(home_site)) return;
-  if (const std::optional<bool> is_committed = participant_.find_decision(id)) {
-    send_decision(*is_committed);
+  if (const std::optional<proto::Decision> decision = participant_.find_decision(id)) {
+    send_decision(decision->outcome() == proto::OUTCOME_COMMIT, decision->timestamp());
   } else if (context_.is_reachable(home_site)) {
     *context_.outbox.get_message(home_site).add_inquiries() = inquiry;
   }
@@ -176,6 +182,10 @@ void Leader::receive_inquiry(SiteId source, const proto::Inquiry& inquiry) {
 void Leader::receive_gateway_request(proto::GatewayRequest request) {
   update_time();
   log_.activate_cluster_version(decode_cluster_version(request.cluster_version()));
+  if (request.has_snapshot()) {
+    return snapshots_.receive_gateway_request(request.gateway(),
+                                              std::move(*request.mutable_snapshot()));
+  }
   if (!request.has_call()) return coordinator_.receive_gateway_request(std::move(request));
   const SiteId site = request.call().call().site();
   const bool is_reachable = context_.is_valid_site(site) && context_.is_reachable(site);
@@ -216,6 +226,7 @@ void Leader::on_entry_applied(LogIndex index, std::size_t record_count) {
   update_time();
   participant_.on_records_applied(log_.get_applied_count() + record_count);
   log_.complete_entry(index, record_count);
+  snapshots_.on_entry_applied();
 }
 
 void Leader::on_leadership_confirmed(std::uint64_t sequence) {
@@ -244,7 +255,16 @@ void Leader::run_pending_work() {
     participant_.run_pending_work();
   } while (context_.outbox.take_messages(txn::get_site_bit(context_.site), context_.now, dispatch));
   advance_tuner();
-  log_.propose_records();
+  propose_records();
+}
+
+// Later terms start above the logged bound, and this one takes timestamps only from its clock.
+void Leader::propose_records() {
+  if (!log_.has_unproposed_records()) return;
+  if (!context_.is_version_active(ClusterVersion::v0_3)) return log_.propose_records();
+  const LogicalTime closed_timestamp = std::min(context_.read_clock(), log_.get_clock_bound());
+  context_.clock.move_past(closed_timestamp, context_.now);
+  log_.propose_records(closed_timestamp);
 }
 
 void Leader::sweep_timeouts() {
@@ -259,6 +279,7 @@ void Leader::sweep_timeouts() {
   coordinator_.sweep_timeouts();
   delivery_.sweep_timeouts();
   participant_.sweep_timeouts();
+  snapshots_.sweep_timeouts();
   backup_.sweep_timeouts();
   if (log_.get_cluster_version() >= ClusterVersion::v0_3) {
     if (auto lineage = resources_.lineage_guard.take_record(context_.now)) {

@@ -19,6 +19,7 @@
 #include "txn/coordinator/coordinator.h"
 #include "txn/leader_context.h"
 #include "txn/participant/participant.h"
+#include "txn/snapshot/snapshot_service.h"
 
 namespace interlock::site {
 
@@ -75,6 +76,7 @@ class Leader {
   bool is_congested(SiteId home_site) const;
   void update_site_health();
   void advance_tuner();
+  void propose_records();
   void send_heartbeat(SiteId site);
   void send_to_node(NodeAddress destination, StreamKind stream_kind, proto::SiteMessage message);
   void stamp_message(SiteId destination, proto::SiteMessage& message) const;
@@ -88,6 +90,7 @@ class Leader {
   txn::Participant participant_;
   txn::CommitDelivery delivery_;
   txn::Coordinator coordinator_;
+  txn::SnapshotService snapshots_;
   BackupSource backup_;
   const SiteCallHandler call_handler_;
 

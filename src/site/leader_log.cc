@@ -12,7 +12,7 @@ constexpr std::size_t max_entry_bytes = std::size_t{256} << 10;
 std::size_t estimate_size(const proto::Record& record) {
   return record.prepare().writes().size() + record.prepare().locks().size() +
          record.decision().counter_writes().size() + record.commit().writes().size() +
-         txn::estimate_size(record.commit().results());
+         record.commit().locks().size() + txn::estimate_size(record.commit().results());
 }
 
 }  // namespace
@@ -21,6 +21,9 @@ void LeaderLog::append_record(proto::Record record, std::function<void()> on_app
   const std::size_t byte_count = estimate_size(record);
   if (entry_bytes_ + byte_count > max_entry_bytes) propose_records();
   entry_bytes_ += byte_count;
+  if (!record.commit().writes().empty()) {
+    unapplied_commits_.emplace_back(get_next_record_number(), record.commit().timestamp());
+  }
   *entry_.add_records() = std::move(record);
   apply_callbacks_.push_back(std::move(on_applied));
 }
@@ -37,8 +40,9 @@ void LeaderLog::activate_cluster_version(ClusterVersion version) {
   append_barrier(nullptr);
 }
 
-void LeaderLog::propose_records() {
+void LeaderLog::propose_records(LogicalTime closed_timestamp) {
   if (!has_unproposed_records()) return;
+  entry_.set_closed_timestamp(closed_timestamp);
   entry_.set_format_version(to_integer(cluster_version_));
   raft_log_.propose(serialize_message(entry_));
   entry_.Clear();
@@ -48,6 +52,10 @@ void LeaderLog::propose_records() {
 void LeaderLog::complete_entry(LogIndex index, std::size_t record_count) {
   applied_index_ = index;
   CHECK(record_count <= apply_callbacks_.size());
+  while (!unapplied_commits_.empty() &&
+         unapplied_commits_.front().first <= applied_count_ + record_count) {
+    unapplied_commits_.pop_front();
+  }
   for (; record_count > 0; --record_count) {
     const std::function<void()> on_applied = std::move(apply_callbacks_.front());
     apply_callbacks_.pop_front();

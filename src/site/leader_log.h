@@ -35,6 +35,12 @@ class LeaderLog final : public txn::SiteLog {
   }
   ClusterVersion get_cluster_version() const override { return cluster_version_; }
   txn::LogicalTime get_clock_bound() const override { return state_.get_clock_bound(); }
+  bool has_unapplied_commit(LogicalTime timestamp) const override {
+    return !unapplied_commits_.empty() && unapplied_commits_.front().second <= timestamp;
+  }
+  void append_held_timestamp(LogicalTime timestamp) override {
+    entry_.add_held_timestamps(timestamp);
+  }
   const txn::SealedWrites* find_prepared_writes(TransactionId id) const override {
     return state_.find_prepared_writes(id);
   }
@@ -46,7 +52,9 @@ class LeaderLog final : public txn::SiteLog {
   void activate_cluster_version(ClusterVersion version);
 
   bool has_unproposed_records() const { return !entry_.records().empty(); }
-  void propose_records();
+  // No record that is appended after this call may have a vote or a commit up to
+  // `closed_timestamp`.
+  void propose_records(LogicalTime closed_timestamp = 0);
 
   std::uint64_t get_applied_count() const { return applied_count_; }
   LogIndex get_applied_index() const { return applied_index_; }
@@ -64,6 +72,7 @@ class LeaderLog final : public txn::SiteLog {
   std::uint64_t applied_count_ = 0;
   LogIndex applied_index_ = 0;
   std::deque<std::function<void()>> apply_callbacks_;  // One for each unapplied record.
+  std::deque<std::pair<std::uint64_t, LogicalTime>> unapplied_commits_;  // With record numbers.
   std::deque<std::pair<std::uint64_t, std::function<void()>>> confirmation_callbacks_;
 };
 

@@ -11,6 +11,7 @@
 
 #include "base/random.h"
 #include "kv/error_conversion.h"
+#include "site/follower_reads.h"
 #include "site/leader.h"
 #include "site/lineage_guard.h"
 #include "site/replicated_state.h"
@@ -24,6 +25,7 @@ namespace {
 constexpr Duration drain_timeout = 500ms;     // Running transactions are aborted.
 constexpr Duration delivery_timeout = 700ms;  // The next leader delivers the remaining commits.
 constexpr Duration handover_timeout = 3s;
+constexpr Duration garbage_collection_interval = 500ms;
 constexpr std::size_t arena_block_bytes = std::size_t{64} << 10;
 
 StreamKind choose_stream_kind(std::size_t byte_count) {
@@ -39,7 +41,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
         row_store_(row_store),
         executor_(executor),
         random_(options.seed),
-        state_(row_store),
+        state_(row_store, options.versions),
         failure_detector_(options.address.site, options.node_counts.size()),
         supported_versions_(options.address, options.node_counts[options.address.site - 1],
                             options.node_counts.size(), options.supported_version),
@@ -98,9 +100,14 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
 
   void receive_gateway_request(proto::GatewayRequest request) override {
     gateway_incarnations_[request.gateway().index()] = request.gateway().incarnation();
+    if (request.has_snapshot() &&
+        follower_reads_.take_reads(request, !leader_ && get_status().is_serving)) {
+      return;
+    }
     if (leader_) return receive_request_as_leader(std::move(request));
     if (leader_node_ == 0 || leader_node_ == options_.address.node) return;
-    const StreamKind stream_kind = choose_stream_kind(txn::estimate_size(request.round()));
+    const StreamKind stream_kind = choose_stream_kind(
+        request.has_snapshot() ? request.ByteSizeLong() : txn::estimate_size(request.round()));
     proto::PeerMessage envelope;
     *envelope.mutable_gateway_request() = std::move(request);
     send_within_site(leader_node_, stream_kind, std::move(envelope));
@@ -111,6 +118,9 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     if (leader_ && !early_requests_.empty()) release_early_requests();
     if (leader_) leader_->run_pending_work();
     raft_log_->process_pending_work(environment_.get_time());
+    if (caught_up_index_ == UINT64_MAX && !raft_log_->get_status().is_recovering) {
+      caught_up_index_ = raft_log_->get_status().last_index;
+    }
     if (leader_) {
       leader_->run_pending_work();
       leader_->send_messages();
@@ -150,8 +160,9 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     google::protobuf::Arena arena(arena_block_.data(), arena_block_.size());
     proto::EntryPayload& entry = *ReplicatedState::parse_entry(payload, arena);
     const ClusterVersion previous_version = state_.get_cluster_version();
-    state_.apply_entry(entry);
+    state_.apply_entry(entry, environment_.get_time());
     lineage_guard_.record_applied_index(index);
+    maintain_versions(index);
     if (state_.get_cluster_version() != previous_version) {
       environment_.log_event(
           fmt::format("cluster version {} is active", to_integer(state_.get_cluster_version())));
@@ -163,11 +174,25 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     if (leader_) leader_->on_entry_applied(index, entry.records_size());
   }
 
+  void maintain_versions(LogIndex applied_index) {
+    mvcc::VersionStore& versions = state_.get_versions();
+    const TimePoint now = environment_.get_time();
+    // After a crash the rows may be ahead of the replay, but not of the log once it has caught up.
+    if (!versions.has_started() && applied_index >= caught_up_index_) versions.start_history(now);
+    if (now < next_collection_time_) return;
+    next_collection_time_ = now + garbage_collection_interval;
+    follower_reads_.sweep_timeouts();
+    environment_.run_in_background(
+        txn::WorkKind::serialization,
+        [garbage = versions.take_garbage()]() mutable { garbage.clear(); }, [] {});
+  }
+
   std::string serialize_state() override { return state_.serialize_state(); }
   void restore_state(std::string_view state) override { state_.restore_state(state); }
 
   void on_leadership_acquired(Term term) override {
     lineage_guard_.record_leadership_start(raft_log_->get_status(), environment_.get_time());
+    state_.get_versions().start_history(environment_.get_time());
     const LeaderResources resources{options_,
                                     environment_,
                                     *raft_log_,
@@ -210,14 +235,23 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     if (lineage_guard_.is_awaiting_acceptance(environment_.get_time())) {
       return early_requests_.push_back(std::move(request));
     }
-    if (!lineage_guard_.is_site_refused() || request.round().round_number() != 1) {
+    if (!lineage_guard_.is_site_refused() ||
+        (request.round().round_number() != 1 && request.snapshot().reads().empty())) {
       return leader_->receive_gateway_request(std::move(request));
     }
+    const proto::Error error =
+        kv::encode_error(Error(error_code::serialization_failure, lineage_guard_.get_problem()));
     proto::GatewayReply reply;
+    for (const proto::SnapshotRead& read : request.snapshot().reads()) {
+      reply.mutable_snapshot()->set_read_id(read.read_id());
+      reply.mutable_snapshot()->set_state(proto::SnapshotReply::FAILED);
+      *reply.mutable_snapshot()->mutable_error() = error;
+      send_to_gateway(request.gateway(), reply);
+    }
+    if (request.has_snapshot()) return;
     reply.mutable_round()->set_transaction_id(request.round().transaction_id());
     reply.mutable_round()->set_round_number(1);
-    *reply.mutable_round()->mutable_error() =
-        kv::encode_error(Error(error_code::serialization_failure, lineage_guard_.get_problem()));
+    *reply.mutable_round()->mutable_error() = error;
     send_to_gateway(request.gateway(), std::move(reply));
   }
 
@@ -292,7 +326,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     reply.set_cluster_version(to_integer(state_.get_cluster_version()));
     if (gateway.node() == options_.address.node) return send_to_local_gateway(std::move(reply));
     const StreamKind stream_kind = choose_stream_kind(
-        reply.has_call() ? reply.ByteSizeLong() : txn::estimate_size(reply.round().results()));
+        reply.has_round() ? txn::estimate_size(reply.round().results()) : reply.ByteSizeLong());
     proto::PeerMessage envelope;
     *envelope.mutable_gateway_reply() = std::move(reply);
     send_within_site(gateway.node(), stream_kind, std::move(envelope));
@@ -355,6 +389,11 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   SupportedVersions supported_versions_;
   absl::btree_set<NodeAddress> incompatible_nodes_;  // Each is reported once.
   LineageGuard lineage_guard_;
+  FollowerReads follower_reads_{
+      {options_.address.site, state_.get_versions(), row_store_, executor_, failure_detector_},
+      environment_};
+  LogIndex caught_up_index_ = UINT64_MAX;
+  TimePoint next_collection_time_;
   const std::unique_ptr<raft::ReplicatedLog> raft_log_;
   NodeMonitor node_monitor_;
   std::unique_ptr<Leader> leader_;

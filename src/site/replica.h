@@ -13,6 +13,7 @@
 #include "base/time.h"
 #include "kv/operation_executor.h"
 #include "kv/row_store.h"
+#include "mvcc/version_store.h"
 #include "proto/peer.pb.h"
 #include "raft/log_store.h"
 #include "raft/replicated_log.h"
@@ -31,6 +32,7 @@ struct ReplicaOptions {
   raft::Options raft;
   tuner::TunerOptions tuner;
   txn::ContentionOptions contention;
+  mvcc::VersionStoreOptions versions;
   std::size_t worker_thread_count = 8;
   // The simulation lowers it to model the nodes of an earlier release.
   ClusterVersion supported_version = latest_cluster_version;

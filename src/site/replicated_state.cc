@@ -23,14 +23,6 @@ void parse_versioned(std::string_view bytes, std::string_view description, Messa
   }
 }
 
-void append_writes(std::string& writes, std::string& write_batch) {
-  if (writes.empty()) {
-    writes = std::move(write_batch);
-  } else {
-    writes += write_batch;
-  }
-}
-
 }  // namespace
 
 proto::EntryPayload* ReplicatedState::parse_entry(std::string_view payload,
@@ -51,54 +43,69 @@ proto::EntryPayload* ReplicatedState::parse_entry(std::string_view payload,
 
 std::vector<TransactionId> ReplicatedState::list_prepared_ids() const {
   std::vector<TransactionId> ids;
-  ids.reserve(prepared_.size());
-  for (const auto& [id, writes] : prepared_) ids.push_back(id);
+  ids.reserve(versions_.get_prepares().size());
+  for (const auto& [id, writes] : versions_.get_prepares()) ids.push_back(id);
   std::ranges::sort(ids);
   return ids;
 }
 
 const txn::SealedWrites* ReplicatedState::find_prepared_writes(TransactionId id) const {
-  const auto found = prepared_.find(id);
-  return found == prepared_.end() ? nullptr : &found->second;
+  const auto found = versions_.get_prepares().find(id);
+  return found == versions_.get_prepares().end() ? nullptr : &found->second->sealed;
 }
 
 void ReplicatedState::add_prepared(proto::PrepareRecord& record) {
-  prepared_[TransactionId{record.transaction_id()}] = {std::move(*record.mutable_writes()),
-                                                       std::move(*record.mutable_locks())};
+  versions_.add_prepare(TransactionId{record.transaction_id()}, record.vote_time(),
+                        {std::move(*record.mutable_writes()), std::move(*record.mutable_locks())});
 }
 
-void ReplicatedState::apply_entry(proto::EntryPayload& entry) {
+// A commit of cluster version 1 logged no timestamp. It had one within this site's lease, so only
+// reads above the bound know that it precedes them.
+LogicalTime ReplicatedState::resolve_timestamp(LogicalTime timestamp) {
+  if (timestamp != 0) return timestamp;
+  versions_.discard_history(clock_bound_);
+  return clock_bound_;
+}
+
+void ReplicatedState::apply_entry(proto::EntryPayload& entry, TimePoint now) {
   cluster_version_ = std::max(cluster_version_, ClusterVersion{entry.format_version()});
-  std::string writes;
-  for (proto::Record& record : *entry.mutable_records()) apply_record(record, writes);
-  if (!writes.empty()) row_store_.apply_writes(std::move(writes));
+  for (proto::Record& record : *entry.mutable_records()) apply_record(record);
+  const auto& held = entry.held_timestamps();
+  versions_.finish_entry(entry.closed_timestamp(),
+                         {held.data(), static_cast<std::size_t>(held.size())}, now);
   for (const std::uint64_t id : entry.acknowledged_ids()) {
     unacknowledged_commits_.erase(TransactionId{id});
   }
 }
 
-void ReplicatedState::apply_record(proto::Record& record, std::string& writes) {
+void ReplicatedState::apply_record(proto::Record& record) {
   switch (record.body_case()) {
     case proto::Record::kPrepare:
       add_prepared(*record.mutable_prepare());
       break;
     case proto::Record::kDecision: {
       proto::DecisionRecord& decision = *record.mutable_decision();
-      const auto prepare = prepared_.find(TransactionId{decision.transaction_id()});
-      CHECK(prepare != prepared_.end());
+      const TransactionId id{decision.transaction_id()};
       if (decision.is_committed()) {
-        append_writes(writes, *decision.mutable_counter_writes());
-        append_writes(writes, prepare->second.writes);
+        versions_.commit_prepared(id, resolve_timestamp(decision.timestamp()),
+                                  decision.counter_writes());
+      } else {
+        versions_.abort_prepared(id);
       }
-      prepared_.erase(prepare);
       break;
     }
     case proto::Record::kCommit: {
       proto::CommitRecord& commit = *record.mutable_commit();
       const TransactionId id{commit.transaction_id()};
-      append_writes(writes, *commit.mutable_writes());
+      if (!commit.writes().empty()) {
+        versions_.commit_writes(
+            id, resolve_timestamp(commit.timestamp()),
+            {std::move(*commit.mutable_writes()), std::move(*commit.mutable_locks())});
+      }
       outcomes_.record_commit(id);
-      if (commit.prepared_sites() != 0) unacknowledged_commits_[id] = commit.prepared_sites();
+      if (commit.prepared_sites() != 0) {
+        unacknowledged_commits_[id] = {commit.prepared_sites(), commit.timestamp()};
+      }
       break;
     }
     case proto::Record::kClockBound:
@@ -130,13 +137,16 @@ std::string ReplicatedState::serialize_state() const {
   for (const TransactionId id : list_prepared_ids()) {
     proto::PrepareRecord& record = *state.add_prepared();
     record.set_transaction_id(to_integer(id));
-    record.set_writes(prepared_.at(id).writes);
-    record.set_locks(prepared_.at(id).locks);
+    const mvcc::WriteSet& prepared = *versions_.get_prepares().at(id);
+    record.set_writes(prepared.sealed.writes);
+    record.set_locks(prepared.sealed.locks);
+    record.set_vote_time(prepared.vote);
   }
-  for (const auto& [id, prepared_sites] : unacknowledged_commits_) {
+  for (const auto& [id, unacknowledged] : unacknowledged_commits_) {
     proto::UnacknowledgedCommit& commit = *state.add_unacknowledged_commits();
     commit.set_transaction_id(to_integer(id));
-    commit.set_prepared_sites(prepared_sites);
+    commit.set_prepared_sites(unacknowledged.prepared_sites);
+    commit.set_timestamp(unacknowledged.timestamp);
   }
   state.set_clock_bound(clock_bound_);
   *state.mutable_tuner_state() = tuner_state_;
@@ -150,11 +160,12 @@ void ReplicatedState::restore_state(std::string_view serialized) {
   proto::SiteState state;
   parse_versioned(serialized, "checkpoint", state);
   cluster_version_ = ClusterVersion{state.format_version()};
-  prepared_.clear();
+  versions_.reset(state.clock_bound());  // Every commit was within a lease.
   for (proto::PrepareRecord& record : *state.mutable_prepared()) add_prepared(record);
   unacknowledged_commits_.clear();
   for (const proto::UnacknowledgedCommit& commit : state.unacknowledged_commits()) {
-    unacknowledged_commits_[TransactionId{commit.transaction_id()}] = commit.prepared_sites();
+    unacknowledged_commits_[TransactionId{commit.transaction_id()}] = {commit.prepared_sites(),
+                                                                       commit.timestamp()};
   }
   clock_bound_ = state.clock_bound();
   tuner_state_ = state.tuner_state();

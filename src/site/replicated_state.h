@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
 #include <string>
@@ -11,6 +10,7 @@
 #include "base/cluster_version.h"
 #include "base/ids.h"
 #include "kv/row_store.h"
+#include "mvcc/version_store.h"
 #include "proto/records.pb.h"
 #include "site/outcome_history.h"
 #include "txn/protocol.h"
@@ -18,16 +18,22 @@
 
 namespace interlock::site {
 
+struct UnacknowledgedCommit {
+  txn::SiteMask prepared_sites = 0;
+  LogicalTime timestamp = 0;
+};
+
 // The state that a site's log builds, the same on every replica: the rows, and in memory whatever
 // a new leader needs to finish earlier transactions.
 class ReplicatedState {
  public:
-  explicit ReplicatedState(kv::RowStore& row_store) : row_store_(row_store) {}
+  ReplicatedState(kv::RowStore& row_store, const mvcc::VersionStoreOptions& options)
+      : versions_(row_store, options) {}
 
   // Throws Error if `payload` is malformed, or has an unknown format version or record.
   static proto::EntryPayload* parse_entry(std::string_view payload, google::protobuf::Arena& arena);
   // Moves from the prepare records and the writes of `entry`.
-  void apply_entry(proto::EntryPayload& entry);
+  void apply_entry(proto::EntryPayload& entry, TimePoint now);
 
   std::string serialize_state() const;
   void restore_state(std::string_view serialized);
@@ -35,9 +41,11 @@ class ReplicatedState {
   // Returns the ids of the prepared transactions, in ascending order.
   std::vector<TransactionId> list_prepared_ids() const;
   const txn::SealedWrites* find_prepared_writes(TransactionId id) const;
-  const absl::btree_map<TransactionId, txn::SiteMask>& get_unacknowledged_commits() const {
+  const absl::btree_map<TransactionId, UnacknowledgedCommit>& get_unacknowledged_commits() const {
     return unacknowledged_commits_;
   }
+  mvcc::VersionStore& get_versions() { return versions_; }
+  const mvcc::VersionStore& get_versions() const { return versions_; }
   proto::TransactionStatus get_logged_status(TransactionId id) const;
   ClusterVersion get_cluster_version() const { return cluster_version_; }
   // True until the first record of a new site is applied.
@@ -49,11 +57,11 @@ class ReplicatedState {
 
  private:
   void add_prepared(proto::PrepareRecord& record);
-  void apply_record(proto::Record& record, std::string& writes);
+  void apply_record(proto::Record& record);
+  LogicalTime resolve_timestamp(LogicalTime timestamp);
 
-  kv::RowStore& row_store_;
-  absl::flat_hash_map<TransactionId, txn::SealedWrites> prepared_;
-  absl::btree_map<TransactionId, txn::SiteMask> unacknowledged_commits_;
+  mvcc::VersionStore versions_;
+  absl::btree_map<TransactionId, UnacknowledgedCommit> unacknowledged_commits_;
   OutcomeHistory outcomes_;
   ClusterVersion cluster_version_ = ClusterVersion::v0_2;
   txn::LogicalTime clock_bound_ = 0;

@@ -11,11 +11,10 @@
 // The aborts that more than one role of the protocol reports.
 namespace interlock::txn {
 
-inline Error make_deadline_error() {
-  return Error(error_code::serialization_failure,
-               fmt::format("the transaction exceeded its deadline of {} ms",
-                           to_milliseconds(kv::transaction_timeout)));
-}
+// A part with may_decline fails with this. No client receives it.
+inline constexpr std::string_view declined_read_code = "XX0RD";
+
+using kv::make_deadline_error;
 
 inline Error make_result_size_error() {
   Error error(
@@ -28,6 +27,17 @@ inline Error make_result_size_error() {
 // `condition` completes the sentence "site N ...".
 inline Error make_site_error(SiteId site, std::string_view condition) {
   return Error(error_code::serialization_failure, fmt::format("site {} {}", site, condition));
+}
+
+inline Error make_in_doubt_error(TransactionId id, std::string_view table_name,
+                                 std::string_view key_text, SiteId site) {
+  Error error = make_site_error(
+      get_home_site(id),
+      fmt::format("is unreachable, and its in-doubt transaction {} locks table \"{}\", key {}, at "
+                  "site {}",
+                  to_integer(id), table_name, key_text, site));
+  error.hint = "To read the rows as they were before, set interlock.max_staleness.";
+  return error;
 }
 
 inline Error make_unreachable_error(SiteId site) { return make_site_error(site, "is unreachable"); }

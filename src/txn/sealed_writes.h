@@ -1,14 +1,9 @@
 #pragma once
 
-#include <string>
+#include "kv/sealed_writes.h"
 
 namespace interlock::txn {
 
-// A transaction's final writes at one site. They wait a WAN round trip for the decision, and leave
-// the CPU caches meanwhile, so they are kept in two allocations; see journal/cpu_per_booking.md.
-struct SealedWrites {
-  std::string writes;  // A write batch.
-  std::string locks;   // A proto::LoggedLocks.
-};
+using kv::SealedWrites;
 
 }  // namespace interlock::txn

@@ -37,6 +37,11 @@ class SiteLog {
   // Includes an activation that is only proposed, which every later record follows in the log.
   virtual ClusterVersion get_cluster_version() const = 0;
   virtual LogicalTime get_clock_bound() const = 0;
+  // True if a commit record with writes, and a timestamp up to `timestamp`, is proposed but not
+  // applied.
+  virtual bool has_unapplied_commit(LogicalTime timestamp) const = 0;
+  // Notes in some later entry that every replica should keep `timestamp` readable.
+  virtual void append_held_timestamp(LogicalTime timestamp) = 0;
   // Returns null unless the prepare of `id` is applied and its decision is not.
   virtual const SealedWrites* find_prepared_writes(TransactionId id) const = 0;
   // For an id of this site. Returns committed, unknown past the retention horizon, and otherwise

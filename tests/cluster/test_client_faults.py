@@ -41,9 +41,10 @@ def test_stalled_clients_lose_their_locks_by_the_deadline(create_cluster):
         observer = stack.enter_context(connect_to_site(cluster, 2))
         observer.fetch_rows("SET lock_timeout = '500ms'")
         closed_query = f"SELECT holder FROM items WHERE id = {CLIENT_KINDS.index('closed')} AND "
-        assert observer.fetch_rows(closed_query + "site IN (1, 2)") == []
-        assert observer.execute_batch(["SELECT holder FROM items"]).error_code == "40P01"
-        while observer.execute_batch(["SELECT holder FROM items"]).error_code:
+        assert observer.fetch_rows(closed_query + "site IN (1, 2) FOR UPDATE") == []
+        locking_query = "SELECT holder FROM items FOR UPDATE"
+        assert observer.execute_batch([locking_query]).error_code == "40P01"
+        while observer.execute_batch([locking_query]).error_code:
             assert time.monotonic() - start_time < 30
             sockets["trickling"].send(b"x")
         assert wait_for_quiescence(observer, cluster.sites) == []

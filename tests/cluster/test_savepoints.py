@@ -36,7 +36,8 @@ def fetch_units(connection, table):
 @pytest.mark.parametrize("sql", ["SELECT * FROM {} WHERE site = 2", "DELETE FROM {} WHERE site = 2",
                                  "INSERT INTO {} VALUES (2, 0) ON CONFLICT DO NOTHING"])
 def test_locks_outlive_rollback_to_savepoint(table, first, second, sql):
-    first.execute(f"BEGIN; SAVEPOINT a; {sql.format(table)}; ROLLBACK TO a")
+    first.execute(f"BEGIN; SELECT * FROM {table} WHERE site = 1 FOR UPDATE")  # It keeps its locks.
+    first.execute(f"SAVEPOINT a; {sql.format(table)}; ROLLBACK TO a")
     first.execute(f"SELECT * FROM {table} WHERE site = 1")
     with pytest.raises(errors.DeadlockDetected):
         second.execute(f"DELETE FROM {table} WHERE site = 2")

@@ -98,7 +98,7 @@ def test_dropping_a_user_ends_its_sessions_and_frees_their_locks(cluster, user, 
         holder.execute(f"BEGIN; UPDATE {table} SET amount = 1")
         cluster.execute(f"DROP USER {user}")
         other.execute("SET lock_timeout = '15s'")
-        assert other.execute(f"SELECT sum(amount) FROM {table}").fetchone() == (0,)
+        assert set(other.execute(f"SELECT amount FROM {table} FOR UPDATE")) == {(0,)}
         with pytest.raises(psycopg.OperationalError, match=f'role "{user}" was dropped'):
             holder.execute("COMMIT")
         wait_for_termination(idle)
@@ -133,19 +133,19 @@ def test_cancel_ends_a_lock_wait(cluster, locked_table):
         canceller = threading.Thread(target=cancel_when_waiting)
         canceller.start()
         with pytest.raises(errors.QueryCanceled, match="user request"):
-            connection.execute(f"SELECT * FROM {locked_table}")
+            connection.execute(f"SELECT * FROM {locked_table} FOR UPDATE")
         canceller.join()
         assert connection.execute("SELECT 1").fetchone() == (1,)
 
 
 def test_statement_and_lock_timeouts(cluster, locked_table):
     with cluster.connect(options="-c lock_timeout=20s -c statement_timeout=100") as connection:
-        for sql in [f"SELECT * FROM {locked_table}", "SELECT pg_sleep(20)"]:
+        for sql in [f"SELECT * FROM {locked_table} FOR UPDATE", "SELECT pg_sleep(20)"]:
             with pytest.raises(errors.QueryCanceled, match="statement timeout"):
                 connection.execute(sql)
         connection.execute("SET statement_timeout = 0; SET lock_timeout = 50")
         with pytest.raises(errors.DeadlockDetected, match=locked_table):
-            connection.execute(f"SELECT * FROM {locked_table}")
+            connection.execute(f"SELECT * FROM {locked_table} FOR UPDATE")
 
 
 @pytest.mark.parametrize("writes", [False, True])

@@ -111,11 +111,13 @@ def test_function_runs_in_one_round_and_follows_its_replacement(cluster, table):
 ])
 def test_statement_locks_only_what_it_needs(cluster, table, holder, compatible, conflicting):
     with cluster.connect(autocommit=False) as first, cluster.connect(site=2) as second:
-        first.execute(holder.format(t=table))
+        # Only a transaction that has written is sure to lock what it reads.
+        write_nothing = f"DELETE FROM {table} WHERE site = 1 AND id = NULL; "
+        first.execute(write_nothing + holder.format(t=table))
         second.execute("SET lock_timeout = '100ms'")
-        second.execute(compatible.format(t=table))
+        second.execute(write_nothing + compatible.format(t=table))
         with pytest.raises(psycopg.errors.DeadlockDetected):
-            second.execute(conflicting.format(t=table))
+            second.execute(write_nothing + conflicting.format(t=table))
 
 
 @pytest.mark.parametrize("order_column", ["id", "code"])

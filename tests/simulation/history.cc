@@ -124,9 +124,14 @@ class HistoryChecker {
       }
       edges_[writer].push_back({reader, read.item, "is read by"});
     }
+    const Transaction& transaction = transactions_[reader];
+    const bool has_committed_write =
+        transaction.outcome == Outcome::committed && !transaction.writes.empty();
+    const TimePoint freshness_time =
+        has_committed_write ? read.send_time : transaction.snapshot_time.value_or(read.send_time);
     for (const TransactionNumber writer : final_writers) {
       if (writer >= transactions_.size() || is_observed[writer] || writer == reader) continue;
-      if (is_acknowledged_before(writer, read.send_time)) {
+      if (is_acknowledged_before(writer, freshness_time)) {
         throw Violation("stale read: T{} missed the acknowledged write of T{} to {}", reader,
                         writer, item_name);
       }

@@ -63,6 +63,9 @@ struct Transaction {
   std::optional<Outcome> reported_outcome;  // From pg_xact_status().
   std::vector<Write> writes;
   std::vector<Read> reads;
+  // If set, its reads may miss the writes that were acknowledged after this, unless it commits a
+  // write. Otherwise each read must see those that were acknowledged before it was sent.
+  std::optional<TimePoint> snapshot_time;
 };
 
 struct History {

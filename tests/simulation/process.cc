@@ -60,6 +60,7 @@ Process::Process(Context& context, const Scenario& scenario, Network& network, M
                                    .raft = scenario.raft,
                                    .tuner = tuner_options,
                                    .contention = scenario.contention,
+                                   .versions = scenario.versions,
                                    .seed = context.random.draw_bits()},
                                   log_store_, row_store_, *executor_, *this);
   gateway_ = txn::create_gateway({.address = machine.address,

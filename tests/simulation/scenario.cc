@@ -34,6 +34,8 @@ Scenario draw_scenario(Random& random) {
   scenario.max_round_trip = scenario.min_round_trip * 3 / 2;
   scenario.max_disk_latency = draw_choice<Duration>(random, {300us, 3ms, 30ms});
   scenario.raft = draw_raft_options(random);
+  scenario.versions.base_interval = draw_choice<Duration>(random, {0ms, 100ms, 2s});
+  scenario.versions.retention = draw_choice<Duration>(random, {100ms, 2s, 10s, 10s});
   if (random.draw_chance(0.6)) {
     scenario.tuner.initial_timeout_ms = draw_choice<double>(random, {5, 100, 1000, 5000});
   }

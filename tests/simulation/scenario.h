@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/random.h"
 #include "base/time.h"
+#include "mvcc/version_store.h"
 #include "raft/options.h"
 #include "tuner/tuner_options.h"
 #include "txn/contention_options.h"
@@ -51,6 +52,7 @@ struct Scenario {
   double slow_worker_probability = 0.05;  // The chance that background work takes up to 300 ms.
   raft::Options raft;
   txn::ContentionOptions contention;
+  mvcc::VersionStoreOptions versions;
   tuner::TunerOptions tuner;
   std::map<SiteId, tuner::TunerOptions> site_tuners;  // They replace `tuner` at some sites.
   bool checks_invariants = true;  // After each turn. Experiments under load save that time.

@@ -8,6 +8,7 @@
 
 #include "simulation/availability_probe.h"
 #include "simulation/fault_injector.h"
+#include "simulation/generation_client.h"
 #include "simulation/limit_client.h"
 #include "simulation/schema_client.h"
 #include "simulation/transaction_client.h"
@@ -30,10 +31,13 @@ class Simulation {
         auditor_(context, scenario_, cluster_, workload_,
                  scenario_.audited_site_count > 1 ? scenario_.get_site_count() : SiteId{1},
                  "client auditor"),
-        schema_client_(context, scenario_, cluster_) {
+        schema_client_(context, scenario_, cluster_),
+        generation_client_(context, scenario_, cluster_) {
     context.trace_event("{}", format_scenario(scenario_));
     for (SiteId site = 1; site <= scenario_.get_site_count(); ++site) {
       probe_clients_.emplace_back(context, cluster_, site, fmt::format("probe {}", site));
+      commit_probes_.emplace_back(context, scenario_, cluster_, workload_, site,
+                                  fmt::format("commit probe {}", site));
       for (std::size_t index = 1; index <= scenario_.clients_per_site; ++index) {
         clients_.emplace_back(context, scenario_, cluster_, workload_, site,
                               fmt::format("client {}.{}", site, index));
@@ -49,6 +53,7 @@ class Simulation {
     wait_for_convergence();
     start_task(create_schema());
     wait_for_tasks("unavailable: the schema is not created", 20s);
+    context_.loop.run_for(1500ms);  // Until then a stale read may precede the first rows.
 
     const TimePoint end_time = context_.get_time() + scenario_.load_duration;
     start_task(fault_injector_.inject_faults(end_time));
@@ -56,6 +61,11 @@ class Simulation {
     start_task(audit_writer_.run_audit(end_time, /*is_writer=*/true));
     start_task(auditor_.run_audit(end_time, /*is_writer=*/false));
     for (TransactionClient& client : clients_) start_task(client.run_transactions(end_time));
+    for (TransactionClient& client : commit_probes_) start_task(client.run_probes(end_time));
+    start_task(generation_client_.replace_rows(end_time));
+    for (SiteId site = 1; site <= scenario_.get_site_count(); ++site) {
+      start_task(generation_client_.read_rows(site, end_time));
+    }
     for (LimitClient& client : limit_clients_) start_task(client.run_transactions(end_time));
     for (SqlClient& client : probe_clients_) {
       start_task(probe_availability(context_, scenario_, cluster_, client, end_time));
@@ -108,6 +118,7 @@ class Simulation {
 
   Task<> create_schema() {
     std::vector<std::string> statements = workload_.get_setup_statements();
+    std::ranges::move(generation_client_.get_setup_statements(), std::back_inserter(statements));
     if (!limit_clients_.empty()) {
       std::ranges::move(LimitClient::get_setup_statements(scenario_.get_site_count()),
                         std::back_inserter(statements));
@@ -146,6 +157,8 @@ class Simulation {
   TransactionClient audit_writer_;
   TransactionClient auditor_;
   SchemaClient schema_client_;
+  GenerationClient generation_client_;
+  std::deque<TransactionClient> commit_probes_;
   std::deque<SqlClient> probe_clients_;
   std::deque<TransactionClient> clients_;
   std::deque<LimitClient> limit_clients_;

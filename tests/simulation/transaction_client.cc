@@ -1,6 +1,7 @@
 #include "simulation/transaction_client.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/error_codes.h"
@@ -59,9 +60,51 @@ Task<> TransactionClient::run_audit(TimePoint end_time, bool is_writer) {
     co_await client_.connect();
     const TransactionNumber number = workload_.add_transaction();
     std::vector<Step> steps = workload_.make_audit_steps(number, is_writer);
+    // A transaction whose id is known keeps its locks while it is idle.
+    if (!is_writer && context_.random.draw_chance(0.5)) {
+      steps.insert(steps.begin(), make_fixed_step("SELECT pg_current_xact_id()"));
+    }
     co_await run_transaction(number, std::move(steps), 0, Ending::commit);
     co_await context_.sleep_for(context_.draw_exponential(scenario_.load_duration / 60));
   }
+}
+
+Task<> TransactionClient::run_probes(TimePoint end_time) {
+  Random& random = context_.random;
+  const std::vector<Transaction>& transactions = workload_.get_history().transactions;
+  while (context_.get_time() < end_time) {
+    co_await client_.connect();
+    const TimePoint poll_time = context_.get_time();
+    co_await context_.sleep_for(context_.draw_duration(1ms, 10ms));
+    const bool probes_running_writer = random.draw_chance(0.02);
+    const auto recent = transactions | std::views::reverse | std::views::take(100);
+    const auto writer = std::ranges::find_if(recent, [&](const Transaction& transaction) {
+      return !transaction.writes.empty() && transaction.end_time >= poll_time &&
+             (transaction.outcome == Outcome::committed || probes_running_writer);
+    });
+    if (writer == recent.end()) continue;
+    const TransactionNumber writer_number = &*writer - transactions.data();
+    const TransactionNumber number = workload_.add_transaction();
+    std::vector<Step> steps = workload_.make_probe_steps(number, writer_number);
+    const bool is_block = random.draw_chance(0.5);
+    if (is_block && random.draw_chance(0.5)) {
+      steps.insert(steps.begin(), make_fixed_step("SET TRANSACTION READ ONLY, DEFERRABLE"));
+    }
+    if (is_block) allow_staleness(number, steps);
+    ++context_.statistics["probes of a commit"];
+    co_await run_transaction(number, std::move(steps), is_block ? 0.8 : 0.0,
+                             is_block ? Ending::commit : Ending::implicit_commit);
+  }
+}
+
+void TransactionClient::allow_staleness(TransactionNumber number, std::vector<Step>& steps) {
+  if (!context_.random.draw_chance(0.15)) return;
+  const Duration staleness = draw_choice<Duration>(context_.random, {600ms, 1s, 30s});
+  steps.insert(steps.begin(), make_fixed_step(fmt::format("SET LOCAL interlock.max_staleness = {}",
+                                                          staleness / 1ms)));
+  // The age is measured by the home site's clock, and by messages that a fault can delay.
+  workload_.get_history().transactions[number].snapshot_time =
+      scenario_.fault_kinds.empty() ? context_.get_time() - staleness : TimePoint::min();
 }
 
 Task<> TransactionClient::resolve_outcomes() {
@@ -109,6 +152,7 @@ Task<> TransactionClient::run_random_transaction() {
              std::ranges::none_of(steps, &Step::needs_earlier_results) && random.draw_chance(0.3)) {
     ending = Ending::implicit_commit;
   }
+  if (ending != Ending::implicit_commit) allow_staleness(number, steps);
   co_await run_transaction(number, std::move(steps), split_probability, ending);
 }
 
@@ -122,6 +166,9 @@ Task<> TransactionClient::run_transaction(TransactionNumber number, std::vector<
 
   const TimePoint start_time = context_.get_time();
   const TimePoint node_deadline = client_.get_node_time() + answer_bound;
+  std::optional<TimePoint>& snapshot_time =
+      workload_.get_history().transactions[number].snapshot_time;
+  if (!snapshot_time) snapshot_time = start_time;
   has_interrupted_ = false;
   Response response;
   bool has_commit = false;

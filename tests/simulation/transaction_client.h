@@ -30,6 +30,8 @@ class TransactionClient {
   Task<> run_transactions(TimePoint end_time);
   // Writes or reads the audited row until `end_time`.
   Task<> run_audit(TimePoint end_time, bool is_writer);
+  // Until `end_time`, reads what other transactions write, during their commits and just after.
+  Task<> run_probes(TimePoint end_time);
   // Asks pg_xact_status() about the transactions that are left, until each answer is definite.
   Task<> resolve_outcomes();
   // Reads everything in one transaction, repeating it until it commits.
@@ -39,6 +41,8 @@ class TransactionClient {
   enum class Ending { commit, implicit_commit, rollback, disconnect };
 
   Task<> run_random_transaction();
+  // Sometimes lets transaction `number` read a stale snapshot.
+  void allow_staleness(TransactionNumber number, std::vector<Step>& steps);
   // `split_probability` is the chance that a statement starts another batch.
   Task<> run_transaction(TransactionNumber number, std::vector<Step> steps,
                          double split_probability, Ending ending);

@@ -186,6 +186,20 @@ std::vector<Step> Workload::make_audit_steps(TransactionNumber number, bool is_w
   return steps;
 }
 
+std::vector<Step> Workload::make_probe_steps(TransactionNumber number, TransactionNumber writer) {
+  Random& random = context_.random;
+  const std::vector<Write>& writes = history_.transactions[writer].writes;
+  std::vector<Step> steps;
+  for (const std::size_t first = random.draw_below(writes.size());
+       steps.size() < writes.size() && (steps.empty() || random.draw_chance(0.7));) {
+    const Item item = writes[(first + steps.size()) % writes.size()].item;
+    Selection selection{item.kind, item.site, item.id, false, false, random.draw_chance(0.5)};
+    if (random.draw_chance(0.3)) selection.site.reset();
+    steps.push_back(make_read(number, selection));
+  }
+  return steps;
+}
+
 std::vector<Step> Workload::make_final_steps(TransactionNumber number) {
   std::vector<Step> steps;
   for (const ItemKind kind :

@@ -39,6 +39,8 @@ class Workload {
   void add_savepoints(SiteId home_site, std::vector<Step>& steps);
   // Returns a write or a read of the audited row at each of its sites.
   std::vector<Step> make_audit_steps(TransactionNumber number, bool is_writer);
+  // Returns reads of some of the items that `writer` wrote.
+  std::vector<Step> make_probe_steps(TransactionNumber number, TransactionNumber writer);
   // Returns reads that lock everything, and cover each item through every access path.
   std::vector<Step> make_final_steps(TransactionNumber number);
 

@@ -86,14 +86,19 @@ class IsolationChecker:
             if any(are_stored) and not all(are_stored):
                 yield "partial_write", str(transaction)
 
+    def _get_freshness_time(self, reader: Transaction, operation: Operation) -> float:
+        """A read sees what was acknowledged before this. Only a writer's reads are current."""
+        return operation.start_time if self.has_stored_writes(reader) else reader.start_time
+
     def _check_read(self, read: Read) -> Iterator[Anomaly]:
         final = self._lists[read.key]
+        freshness_time = self._get_freshness_time(read.transaction, read.operation)
         kind = None
         if not read.has_own_writes:
             kind = "missed_own_write"
         elif read.elements != final[:len(read.elements)]:
             kind = "uncommitted_read"
-        elif any(writer.outcome == "committed" and writer.end_time < read.operation.start_time
+        elif any(writer.outcome == "committed" and writer.end_time < freshness_time
                  for writer in self._list_writers(read.key, final[len(read.elements):])):
             kind = "stale_read"
         if kind:
@@ -154,8 +159,9 @@ class IsolationChecker:
                 continue
             sales = self._sales[audit.group_key]
             sold = get_capacity(*audit.group_key) - audit.available
+            freshness_time = self._get_freshness_time(transaction, audit)
             if sold < sum(amount for seller, amount in sales
-                          if seller.outcome == "committed" and seller.end_time < audit.start_time):
+                          if seller.outcome == "committed" and seller.end_time < freshness_time):
                 yield "stale_read", f"an acknowledged sale is missing from {transaction}"
             ledger = list(list_reads(transaction))
             seen = {writer.number for read in ledger

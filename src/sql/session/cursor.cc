@@ -51,7 +51,7 @@ void Cursor::add_rows(std::vector<Row> rows, bool must_succeed) {
 }
 
 Task<> Cursor::fetch_page() {
-  if (is_expired_) throw make_deadline_error();
+  if (is_expired_) throw session_.get_scheduler().make_deadline_error();
   if (!statement_) {
     throw Error(error_code::object_not_in_prerequisite_state,
                 "a cursor that has failed cannot be run");

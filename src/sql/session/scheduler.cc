@@ -47,12 +47,6 @@ bool may_write(const PendingStatement& statement) {
 
 }  // namespace
 
-Error make_deadline_error() {
-  return {error_code::serialization_failure,
-          fmt::format("the transaction exceeded its deadline of {} ms",
-                      to_milliseconds(kv::transaction_timeout))};
-}
-
 void Scheduler::start_statement(std::shared_ptr<const Statement> statement, Row parameters,
                                 bool is_whole_transaction, Cursor* cursor) {
   if (statements_.empty()) start_statement_timer();
@@ -194,6 +188,7 @@ Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round
       round,
       std::ranges::any_of(statements_, [](const auto& statement) { return may_write(*statement); }),
       session_.get_engine().transactions.get_cluster_version());
+  add_read_options(round);
   const bool survives_errors = round.has_savepoint();
   has_sent_round_ = true;
   kv::Transaction& transaction = get_attempt();
@@ -208,17 +203,41 @@ Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round
   co_return result;
 }
 
+void Scheduler::add_read_options(proto::Round& round) const {
+  const Settings& settings = session_.get_settings();
+  round.set_timeout_us(settings.get_transaction_timeout().count());
+  if (has_written_) return;
+  const TransactionModes modes = settings.get_transaction_modes();
+  proto::ReadOptions& options = *round.mutable_read_options();
+  options.set_is_whole_transaction(session_.is_single_query());
+  options.set_is_read_only(modes.is_read_only);
+  options.set_is_deferrable(modes.is_read_only && modes.is_deferrable);
+  options.set_max_staleness_us(settings.get_max_staleness().count());
+}
+
 kv::Transaction& Scheduler::get_attempt() {
   if (!transaction_) {
     transaction_ = session_.get_engine().transactions.begin_transaction(retry_count_);
-    deadline_ = session_.get_engine().environment.get_time() + kv::transaction_timeout;
+    start_time_ = session_.get_engine().environment.get_time();
   }
   return *transaction_;
 }
 
+Error Scheduler::make_deadline_error() {
+  return kv::make_deadline_error(get_deadline() - start_time_);
+}
+
 TimePoint Scheduler::get_deadline() {
   get_attempt();
-  return deadline_;
+  const Settings& settings = session_.get_settings();
+  const Duration timeout = settings.get_transaction_timeout();
+  if (timeout != 0s) {
+    return start_time_ + (has_written_ ? std::min(timeout, kv::transaction_timeout) : timeout);
+  }
+  const TransactionModes modes = settings.get_transaction_modes();
+  return modes.is_read_only && modes.is_deferrable && !has_written_
+             ? TimePoint::max()
+             : start_time_ + kv::transaction_timeout;
 }
 
 void Scheduler::deliver_results(bool withholds_last_result) {
@@ -286,9 +305,9 @@ void Scheduler::restart() {
   const std::unique_ptr<kv::Transaction> earlier = std::move(transaction_);
   abort();
   if (!earlier) return;
-  const TimePoint deadline = deadline_;
+  const TimePoint start_time = start_time_;
   get_attempt().inherit_deadline(*earlier);
-  deadline_ = deadline;
+  start_time_ = start_time;
 }
 
 void Scheduler::record_ending(bool is_retryable_abort) {
@@ -329,8 +348,10 @@ void Scheduler::cancel(Error reason) {
 }
 
 Task<TransactionId> Scheduler::reveal_transaction_id() {
-  if (!has_sent_round_) {
+  // An attempt that has only read may have no id yet, or may be about to replace it.
+  if (!is_id_revealed_ && (!has_sent_round_ || !has_written_)) {
     proto::Round empty_round;
+    empty_round.set_record_outcome(true);
     Result<proto::RoundResult> result = co_await run_attempt_round(std::move(empty_round));
     if (!result.has_value()) throw result.error();
   }

@@ -19,8 +19,6 @@ namespace interlock::sql {
 
 class Session;
 
-Error make_deadline_error();
-
 // Runs a session's statements in as few rounds as possible.
 //
 // A statement that has issued its last operations stays pending while later ones start, so that
@@ -39,6 +37,7 @@ class Scheduler {
 
   // Begins an attempt too.
   TimePoint get_deadline();
+  Error make_deadline_error();
 
   // Requires can_start_statement(). If `cursor` is not null, it receives the result.
   void start_statement(std::shared_ptr<const Statement> statement, Row parameters,
@@ -104,13 +103,14 @@ class Scheduler {
   void start_round(kv::Transaction& transaction, proto::Round round,
                    const Future<Result<proto::RoundResult>>& finished);
   Task<Result<proto::RoundResult>> run_attempt_round(proto::Round round);
+  void add_read_options(proto::Round& round) const;
   kv::Transaction& get_attempt();
   void deliver_results(bool withholds_last_result);
   [[noreturn]] void report_failure(const Error& error);
 
   Session& session_;
   std::unique_ptr<kv::Transaction> transaction_;
-  TimePoint deadline_;  // Of transaction_.
+  TimePoint start_time_;  // Of transaction_.
   std::uint32_t retry_count_ = 0;
   bool has_written_ = false;  // In this attempt.
   bool has_sent_round_ = false;

@@ -76,6 +76,8 @@ void Session::begin_statement() {
 Task<> Session::execute_statement(CachedStatement& statement, Row parameters, bool ends_batch) {
   const std::shared_ptr<const Statement>& plan = get_plan(statement);
   if (statement.get_kind() == StatementKind::planned) {
+    is_single_query_ = ends_batch && transaction_.get_status() == TransactionStatus::idle &&
+                       transaction_.get_statement_count() == 0;
     return execute_plan(plan, std::move(parameters));
   }
   begin_statement();
@@ -156,6 +158,7 @@ Task<> Session::finish_batch() {
 }
 
 void Session::end_batch() {
+  is_single_query_ = false;
   batch_catalog_.reset();
   repeat_count_ = 0;
 }
@@ -178,8 +181,9 @@ Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat
     co_return std::nullopt;
   }
   if (error.code == error_code::stale_catalog) {
-    error = Error(error_code::serialization_failure,
-                  "could not serialize access due to a concurrent schema change");
+    error.code = error_code::serialization_failure;
+    if (error.hint.empty())
+      error.message = "could not serialize access due to a concurrent schema change";
   }
   transaction_.fail(error);
   end_batch();

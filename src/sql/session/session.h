@@ -82,6 +82,8 @@ class Session {
   void cancel_statement();
 
   // True if the running statement is outside a block and alone in its batch.
+  // As is_whole_transaction(), for a planned statement, and until its batch ends.
+  bool is_single_query() const { return is_single_query_; }
   bool is_whole_transaction() const { return is_whole_transaction_; }
 
   const std::shared_ptr<const Catalog>& get_catalog() const;
@@ -134,6 +136,7 @@ class Session {
   Environment environment_;
 
   bool is_whole_transaction_ = false;
+  bool is_single_query_ = false;
   // The oldest catalog with which this batch has planned a statement.
   std::shared_ptr<const Catalog> batch_catalog_;
   int repeat_count_ = 0;  // Of this batch.

@@ -132,6 +132,7 @@ constexpr auto definitions = std::to_array<SettingDefinition>({
     {"idle_in_transaction_session_timeout", "0", require_zero_duration, "0"},
     {"in_hot_standby", "off", nullptr, "", true},
     {"integer_datetimes", "on", nullptr, "", true},
+    {"interlock.max_staleness", "0", normalize_duration, durations},
     {"IntervalStyle", "postgres", normalize_interval_style, "postgres", true},
     {"is_superuser", "off", nullptr, "", true},
     {"jit", "off", normalize_boolean, booleans},
@@ -152,6 +153,7 @@ constexpr auto definitions = std::to_array<SettingDefinition>({
     {"transaction_deferrable", "off", normalize_boolean, booleans},
     {"transaction_isolation", "serializable", normalize_isolation, isolation_levels},
     {"transaction_read_only", "off", normalize_boolean, booleans},
+    {"transaction_timeout", "0", normalize_duration, durations},
     {"work_mem", "4MB", normalize_text},
 });
 // clang-format on

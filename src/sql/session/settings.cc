@@ -59,6 +59,11 @@ void store_value(Settings::Values& values, const std::string& name,
   }
 }
 
+// A mode lasts for one transaction, and has a default_ setting for the next ones.
+bool is_transaction_mode(std::string_view key) {
+  return key.starts_with("transaction_") && key != "transaction_timeout";
+}
+
 }  // namespace
 
 Settings::Settings(std::string_view user_name, bool is_administrator)
@@ -101,7 +106,7 @@ void Settings::set_value(std::string_view name, std::optional<std::string_view> 
   // The running transaction keeps its modes.
   if (key.starts_with("default_transaction_")) store_transaction_modes(modes_);
   store_value(current_, key, stored);
-  if (!is_local && !key.starts_with("transaction_")) {
+  if (!is_local && !is_transaction_mode(key)) {
     store_value(transaction.after_commit, key, stored);
   }
   update_derived_values();
@@ -119,7 +124,7 @@ std::optional<std::string> Settings::find_value(std::string_view name) const {
   if (const auto entry = current_.find(key); entry != current_.end()) return entry->second;
   const SettingDefinition* definition = find_setting_definition(name);
   if (definition == nullptr) return std::nullopt;
-  if (key.starts_with("transaction_")) return find_value("default_" + key);
+  if (is_transaction_mode(key)) return find_value("default_" + key);
   return std::string(definition->default_value);
 }
 
@@ -196,6 +201,8 @@ bool Settings::should_send_notice(NoticeLevel level) const {
 void Settings::update_derived_values() {
   lock_timeout_ = *parse_duration(get_value("lock_timeout"));
   statement_timeout_ = *parse_duration(get_value("statement_timeout"));
+  transaction_timeout_ = *parse_duration(get_value("transaction_timeout"));
+  max_staleness_ = *parse_duration(get_value("interlock.max_staleness"));
   time_zone_ = *find_time_zone(get_value("TimeZone"));
   modes_ = {get_value("transaction_read_only") == "on",
             get_value("transaction_deferrable") == "on"};

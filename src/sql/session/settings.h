@@ -66,6 +66,8 @@ class Settings {
 
   Duration get_lock_timeout() const { return lock_timeout_; }  // 0 selects the learned table.
   Duration get_statement_timeout() const { return statement_timeout_; }
+  Duration get_transaction_timeout() const { return transaction_timeout_; }  // 0 is the default.
+  Duration get_max_staleness() const { return max_staleness_; }
   const TimeZone& get_time_zone() const { return time_zone_; }
   bool is_read_only() const { return modes_.is_read_only; }
   bool should_send_notice(NoticeLevel level) const;
@@ -90,6 +92,8 @@ class Settings {
 
   Duration lock_timeout_ = 0s;
   Duration statement_timeout_ = 0s;
+  Duration transaction_timeout_ = 0s;
+  Duration max_staleness_ = 0s;
   TimeZone time_zone_;
   TransactionModes modes_;
   bool is_read_write_forbidden_ = false;  // In this transaction.

@@ -4,8 +4,9 @@
 
 namespace interlock::txn {
 
-void CommitDelivery::deliver_commit(TransactionId id, SiteMask prepared_sites) {
-  if (prepared_sites != 0) send_commit(id, deliveries_[id] = {prepared_sites});
+void CommitDelivery::deliver_commit(TransactionId id, SiteMask prepared_sites,
+                                    LogicalTime timestamp) {
+  if (prepared_sites != 0) send_commit(id, deliveries_[id] = {prepared_sites, timestamp});
 }
 
 void CommitDelivery::send_commit(TransactionId id, Delivery& delivery) {
@@ -15,6 +16,7 @@ void CommitDelivery::send_commit(TransactionId id, Delivery& delivery) {
         *context_.outbox.get_message(std::countr_zero(sites)).add_decisions();
     decision.set_transaction_id(to_integer(id));
     decision.set_outcome(proto::OUTCOME_COMMIT);
+    decision.set_timestamp(delivery.timestamp);
   }
 }
 

@@ -12,18 +12,24 @@ class CommitDelivery {
  public:
   explicit CommitDelivery(LeaderContext& context) : context_(context) {}
 
-  void deliver_commit(TransactionId id, SiteMask prepared_sites);
+  void deliver_commit(TransactionId id, SiteMask prepared_sites, LogicalTime timestamp);
   void receive_acknowledgement(SiteId source, TransactionId id);
   // Resends the commits whose acknowledgement is overdue.
   void sweep_timeouts();
   // Makes the next sweep resend every commit that `site` has not acknowledged.
   void schedule_resend(SiteId site);
 
+  // Returns 0 once every participant has acknowledged the commit.
+  LogicalTime get_timestamp(TransactionId id) const {
+    const auto found = deliveries_.find(id);
+    return found == deliveries_.end() ? LogicalTime{} : found->second.timestamp;
+  }
   bool empty() const { return deliveries_.empty(); }
 
  private:
   struct Delivery {
     SiteMask pending_sites = 0;
+    LogicalTime timestamp = 0;
     TimePoint resend_time;
   };
 

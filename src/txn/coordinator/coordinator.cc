@@ -498,19 +498,26 @@ void Coordinator::receive_lease_reply(SiteId source, const proto::LeaseReply& re
 
 void Coordinator::try_finish_round(Transaction& transaction) {
   if (transaction.phase != Phase::executing ||
-      std::ranges::any_of(transaction.sites, &SiteState::is_reply_pending) ||
-      !check_leases(transaction)) {
+      std::ranges::any_of(transaction.sites, &SiteState::is_reply_pending)) {
     return;
   }
   if (transaction.is_preliminary_round) return start_round(transaction);
+  const proto::RoundRequest& round = transaction.request;
+  const bool is_logged =
+      round.commit() && !transaction.has_failed &&
+      (round.record_outcome() || std::ranges::any_of(transaction.sites, &SiteState::has_writes));
+  // A commit takes its timestamp when it is proposed, so that it is above every closed timestamp
+  // and every snapshot that has already read this site.
+  transaction.timestamp = std::max<LogicalTime>(
+      transaction.timestamp, is_logged ? context_.read_clock().get_value() : round.min_timestamp());
+  if (is_logged || round.min_timestamp() != 0) {
+    context_.clock.move_past(transaction.timestamp, context_.now);
+  }
+  if (!check_leases(transaction)) return;
   if (estimate_size(transaction.results) > kv::max_transaction_bytes) {
     return abort_transaction(transaction, kv::encode_error(make_result_size_error()));
   }
-  const proto::RoundRequest& round = transaction.request;
-  if (round.commit() && !transaction.has_failed &&
-      (round.record_outcome() || std::ranges::any_of(transaction.sites, &SiteState::has_writes))) {
-    return propose_commit(transaction);
-  }
+  if (is_logged) return propose_commit(transaction);
   const SiteState* home = transaction.find_site(context_.site);
   if (home == nullptr || home->part_index < 0) return send_result(transaction);
   transaction.phase = Phase::confirming;
@@ -545,18 +552,22 @@ void Coordinator::propose_commit(Transaction& transaction) {
   for (const SiteState& site : transaction.sites) {
     if (!site.has_writes) continue;
     if (site.site == context_.site) {
-      commit.set_writes(home_participant_.begin_home_commit(transaction.id));
+      SealedWrites sealed = home_participant_.begin_home_commit(transaction.id);
+      commit.set_writes(std::move(sealed.writes));
+      commit.set_locks(std::move(sealed.locks));
     } else {
       prepared_sites |= get_site_bit(site.site);
     }
   }
   commit.set_transaction_id(to_integer(transaction.id));
   commit.set_prepared_sites(prepared_sites);
+  if (!context_.is_version_active(ClusterVersion::v0_3)) transaction.timestamp = 0;
+  commit.set_timestamp(transaction.timestamp);
   *commit.mutable_gateway() = transaction.gateway;
   commit.set_round_number(transaction.request.round_number());
   commit.mutable_results()->Swap(&transaction.results);
   context_.log.append_record(std::move(record), [this, &transaction, prepared_sites] {
-    delivery_.deliver_commit(transaction.id, prepared_sites);
+    delivery_.deliver_commit(transaction.id, prepared_sites, transaction.timestamp);
     end_transaction(transaction, AttemptOutcome::committed);
   });
 }

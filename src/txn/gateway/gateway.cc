@@ -14,6 +14,7 @@
 #include "kv/error_conversion.h"
 #include "txn/errors.h"
 #include "txn/gateway/round_encoding.h"
+#include "txn/gateway/snapshot_gateway.h"
 #include "txn/protocol.h"
 
 namespace interlock::txn {
@@ -24,7 +25,7 @@ constexpr Duration outcome_timeout = 28500ms;
 constexpr Duration resend_interval = 100ms;
 constexpr Duration call_timeout = 4500ms;
 
-class GatewayImpl final : public Gateway {
+class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
  public:
   GatewayImpl(const GatewayOptions& options, GatewayEnvironment& environment)
       : options_(options), environment_(environment) {
@@ -34,7 +35,8 @@ class GatewayImpl final : public Gateway {
   }
 
   std::unique_ptr<kv::Transaction> begin_transaction(std::uint32_t session_id) override {
-    return std::make_unique<Attempt>(*this, session_id);
+    return snapshots_.begin_transaction(
+        [=, this] { return std::make_unique<Attempt>(*this, session_id); });
   }
 
   void call_site(proto::SiteCall call,
@@ -66,6 +68,8 @@ class GatewayImpl final : public Gateway {
         return observe_term(reply.leader_term());
       case proto::GatewayReply::kCall:
         return receive_call_reply(*reply.mutable_call());
+      case proto::GatewayReply::kSnapshot:
+        return snapshots_.get_client().receive_reply(std::move(*reply.mutable_snapshot()));
       case proto::GatewayReply::BODY_NOT_SET:
         return;
     }
@@ -78,6 +82,7 @@ class GatewayImpl final : public Gateway {
   void run_timers() override {
     const TimePoint now = environment_.get_time();
     if (now >= next_sweep_time_) sweep_timeouts(now);
+    snapshots_.run_timers();
     // Callbacks run only here and in receive_reply(), and may destroy any attempt.
     while (!wakeups_.empty() && wakeups_.begin()->first <= now) {
       const Handle handle = wakeups_.begin()->second;
@@ -89,7 +94,8 @@ class GatewayImpl final : public Gateway {
 
   TimePoint get_next_deadline() const override {
     const bool is_idle = attempts_.empty() && calls_.empty();
-    const TimePoint sweep_time = is_idle ? TimePoint::max() : next_sweep_time_;
+    const TimePoint sweep_time =
+        std::min(is_idle ? TimePoint::max() : next_sweep_time_, snapshots_.get_next_deadline());
     return wakeups_.empty() ? sweep_time : std::min(sweep_time, wakeups_.begin()->first);
   }
 
@@ -165,6 +171,14 @@ class GatewayImpl final : public Gateway {
     TimePoint deadline;
     TimePoint resend_time;
   };
+
+  TimePoint get_time() const override { return environment_.get_time(); }
+
+  void send_snapshot_request(proto::SnapshotRequest body) override {
+    proto::GatewayRequest request = make_request();
+    *request.mutable_snapshot() = std::move(body);
+    environment_.send_request(std::move(request));
+  }
 
   proto::GatewayRequest make_request() const {
     proto::GatewayRequest request;
@@ -331,6 +345,7 @@ class GatewayImpl final : public Gateway {
   void observe_term(Term term) {
     if (term <= term_) return;
     term_ = term;
+    snapshots_.get_client().schedule_probes();
     remaining_id_count_ = 0;
     next_id_request_time_ = {};
     next_sweep_time_ = {};
@@ -404,6 +419,7 @@ class GatewayImpl final : public Gateway {
   const GatewayOptions options_;
   GatewayEnvironment& environment_;
   proto::GatewayAddress address_;
+  SnapshotGateway snapshots_{*this, options_.address.site, *this};
   Term term_ = 0;
   ClusterVersion cluster_version_ = ClusterVersion::v0_2;
   bool is_isolated_ = false;

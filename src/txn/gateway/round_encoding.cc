@@ -57,6 +57,7 @@ std::optional<Error> encode_round(const proto::Round& round, proto::RoundRequest
     append_measured_message(part, byte_count, *encoded.mutable_part());
   }
   add_hashes(round, request);
+  request.set_min_timestamp(round.min_timestamp());
   request.set_commit(round.commit());
   request.set_is_schema_change(round.is_schema_change());
   request.set_record_outcome(round.record_outcome());

@@ -72,6 +72,9 @@ struct RoundProgress {
   std::vector<proto::Lock> owned_locks;  // Those of `steps` that `part` does not declare.
   absl::InlinedVector<LockStep, 8> steps;
   std::size_t next_step = 0;
+  // For a part that may be declined: the rows in its ranges, and whether the next step's count.
+  std::size_t counted_row_count = 0;
+  bool is_step_counted = false;
   std::optional<LockWait> wait;
   bool has_stalled = false;  // The wait has lasted max_priority_timeout_with_locks.
   bool is_deadlock_victim = false;

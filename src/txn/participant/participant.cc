@@ -168,6 +168,7 @@ void Participant::prepare_branch(Branch& branch) {
   SealedWrites sealed = seal_writes(branch);
   proto::Record record;
   record.mutable_prepare()->set_transaction_id(to_integer(branch.id));
+  record.mutable_prepare()->set_vote_time(context_.read_clock());
   record.mutable_prepare()->set_writes(std::move(sealed.writes));
   record.mutable_prepare()->set_locks(std::move(sealed.locks));
   context_.log.append_record(std::move(record), [this, id = branch.id] { send_round_reply(id); });
@@ -256,7 +257,7 @@ void Participant::receive_decision(const proto::Decision& decision) {
     }
   } else if (branch->state == State::prepared) {
     CHECK(decision.outcome() != proto::OUTCOME_RELEASE);
-    decide_prepared(*branch, is_commit);
+    decide_prepared(*branch, is_commit, decision.timestamp());
   } else if (branch->state == State::committing) {
     CHECK(is_commit);
     end_branch(*branch, true);
@@ -266,17 +267,18 @@ void Participant::receive_decision(const proto::Decision& decision) {
   }
 }
 
-void Participant::decide_prepared(Branch& branch, bool is_committed) {
+void Participant::decide_prepared(Branch& branch, bool is_committed, LogicalTime timestamp) {
   const TransactionId id = branch.id;
   branch.state = State::decided;
   branch.has_lost_locks = true;
   auto& decisions = recent_decisions_[get_home_site(id)];
   if (decisions.size() == recent_decision_count) decisions.pop_front();
-  decisions.emplace_back(id, is_committed);
+  decisions.push_back({id, is_committed, timestamp});
 
   proto::Record record;
   record.mutable_decision()->set_transaction_id(to_integer(id));
   record.mutable_decision()->set_is_committed(is_committed);
+  record.mutable_decision()->set_timestamp(timestamp);
   bool releases_early = true;
   if (is_committed) {
     const SealedWrites* sealed = context_.log.find_prepared_writes(id);
@@ -314,12 +316,17 @@ std::string Participant::commit_reservations(const SealedWrites& sealed) {
   return batch;
 }
 
-std::string Participant::begin_home_commit(TransactionId id) {
+SealedWrites Participant::begin_home_commit(TransactionId id) {
   Branch* branch = find_branch(branches_, id);
   CHECK(branch != nullptr && branch->state == State::idle && !branch->workspace);
   branch->state = State::committing;
   SealedWrites sealed = std::move(branch->home_writes);
-  return commit_reservations(sealed) + std::move(sealed.writes);
+  if (const std::string counter_writes = commit_reservations(sealed); !counter_writes.empty()) {
+    sealed.writes.insert(0, counter_writes);
+  } else {
+    sealed.locks.clear();
+  }
+  return sealed;
 }
 
 void Participant::end_branch(Branch& branch, bool is_committed) {
@@ -334,10 +341,14 @@ void Participant::cancel_operations() {
   for (const auto& [id, branch] : branches_) rounds_.release_branch(*branch);
 }
 
-std::optional<bool> Participant::find_decision(TransactionId id) const {
+std::optional<proto::Decision> Participant::find_decision(TransactionId id) const {
   const auto& decisions = recent_decisions_[get_home_site(id)];
-  const auto found = std::ranges::find(decisions, id, &std::pair<TransactionId, bool>::first);
-  return found == decisions.end() ? std::nullopt : std::optional(found->second);
+  const auto found = std::ranges::find(decisions, id, &RecentDecision::id);
+  if (found == decisions.end()) return std::nullopt;
+  proto::Decision decision;
+  decision.set_outcome(found->is_committed ? proto::OUTCOME_COMMIT : proto::OUTCOME_ABORT);
+  decision.set_timestamp(found->timestamp);
+  return decision;
 }
 
 void Participant::sweep_timeouts() {

@@ -38,10 +38,10 @@ class Participant final : private RoundExecutor::Listener {
   }
   void receive_decision(const proto::Decision& decision);
   // Returns the decision on a transaction that was prepared here, if it is recent.
-  std::optional<bool> find_decision(TransactionId id) const;
+  std::optional<proto::Decision> find_decision(TransactionId id) const;
 
-  // Returns the write batch of a transaction of this site, which must go into the next record.
-  std::string begin_home_commit(TransactionId id);
+  // Returns the writes of a transaction of this site, which must go into the next record.
+  SealedWrites begin_home_commit(TransactionId id);
   // The row store now holds the writes of the records through `record_number`.
   void on_records_applied(std::uint64_t record_number) {
     rows_.remove_applied_writes(record_number);
@@ -75,7 +75,7 @@ class Participant final : private RoundExecutor::Listener {
   void send_lease_reply(const proto::LeaseRequest& request);
   LogicalTime extend_lease(Branch& branch);
 
-  void decide_prepared(Branch& branch, bool is_committed);
+  void decide_prepared(Branch& branch, bool is_committed, LogicalTime timestamp);
   void acknowledge_commit(TransactionId id);
   std::string commit_reservations(const SealedWrites& sealed);
   void end_branch(Branch& branch, bool is_committed);
@@ -92,8 +92,12 @@ class Participant final : private RoundExecutor::Listener {
   RoundExecutor rounds_;
   proto::LoggedLocks scratch_locks_;                // Reused, with its allocations.
   std::vector<DuplicateFilter> duplicate_filters_;  // By home site.
-  // By home site: the latest decisions on prepared transactions, and whether each committed.
-  std::vector<std::deque<std::pair<TransactionId, bool>>> recent_decisions_;
+  struct RecentDecision {
+    TransactionId id;
+    bool is_committed;
+    LogicalTime timestamp;
+  };
+  std::vector<std::deque<RecentDecision>> recent_decisions_;  // By home site.
 };
 
 }  // namespace interlock::txn

@@ -18,6 +18,8 @@ namespace {
 using lock::LockMode;
 using lock::LockStatus;
 
+// A part that may be declined locks no more rows than this.
+constexpr std::size_t max_locked_read_row_count = 4096;
 constexpr std::size_t max_reused_part_bytes = 4096;
 // Above these sizes, parsing, encoding and freeing take about a millisecond, and use another
 // thread.
@@ -324,11 +326,17 @@ bool RoundExecutor::acquire_locks(Branch& branch) {
       --turn_lock_budget_;
     }
     const LockStep& step = round.steps[round.next_step];
+    if (round.part->may_decline() && !check_small_read(branch)) return false;
     const LockStatus status =
         step.request.mode == LockMode::reservation
             ? lock_table_.acquire_reservation(
                   branch.id, round.part->operations(step.operation_index).reservation())
             : lock_table_.acquire_lock(branch.id, step.request);
+    if (status == LockStatus::waiting && round.part->may_decline()) {
+      add_wakeups(lock_table_.cancel_wait(branch.id));
+      decline_round(branch);
+      return false;
+    }
     if (status == LockStatus::waiting) {
       suspend_round(branch, Suspension::lock_wait);
       waits_.begin_wait(branch, round.request.other_lock_count() + get_row_lock_count(branch));
@@ -337,6 +345,38 @@ bool RoundExecutor::acquire_locks(Branch& branch) {
     finish_lock_step(branch, status);
   }
   return true;
+}
+
+// Counts the rows of a range before it is locked, so that a large read never holds up a writer.
+bool RoundExecutor::check_small_read(Branch& branch) {
+  RoundProgress& round = *branch.round;
+  const lock::LockRequest& request = round.steps[round.next_step].request;
+  if (round.counted_row_count + round.steps.size() > max_locked_read_row_count) {
+    decline_round(branch);
+    return false;
+  }
+  if (request.end_key.empty() || std::exchange(round.is_step_counted, false)) return true;
+  const auto row_count = std::make_shared<std::size_t>(round.counted_row_count + 1);
+  run_in_background(
+      branch, WorkKind::prefetch,
+      [row_count, &store = rows_.get_store(),
+       range = kv::KeyRange{std::string(request.key), std::string(request.end_key)}] {
+        store.scan_rows(range, kv::ScanOrder::ascending, [&](std::string_view, std::string_view) {
+          return ++*row_count <= max_locked_read_row_count;
+        });
+      },
+      [this, row_count](Branch& waiting) {
+        waiting.round->counted_row_count = *row_count;
+        waiting.round->is_step_counted = true;
+        continue_round(waiting);
+      });
+  return false;
+}
+
+void RoundExecutor::decline_round(Branch& branch) {
+  *branch.round->result.mutable_error() =
+      kv::encode_error(Error(declined_read_code, "the read should use a snapshot"));
+  finish_round(branch);
 }
 
 void RoundExecutor::finish_lock_step(Branch& branch, LockStatus status) {

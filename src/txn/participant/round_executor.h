@@ -91,6 +91,9 @@ class RoundExecutor {
   bool run_next_operation(Branch& branch);
   bool accept_run(Branch& branch, OperationRun run);
 
+  // Returns false if the round has been declined, or is suspended.
+  bool check_small_read(Branch& branch);
+  void decline_round(Branch& branch);
   void finish_lock_step(Branch& branch, lock::LockStatus status);
   bool has_current_versions(const Branch& branch, const proto::Operation& operation) const;
   void run_on_worker(Branch& branch);

@@ -1,0 +1,177 @@
+#include "txn/snapshot/snapshot_service.h"
+
+#include <algorithm>
+
+#include "kv/error_conversion.h"
+#include "txn/errors.h"
+
+namespace interlock::txn {
+namespace {
+
+// Covers the time in which this site's clock catches up with that of an acknowledged commit.
+constexpr Duration staleness_margin = 250ms;
+constexpr Duration clock_sample_retention = 1h;
+constexpr Duration hold_interval = 500ms;
+// Stale reads may need the timestamp before a prepare that has been undecided for this long.
+constexpr Duration min_blocked_age = 1s;
+
+}  // namespace
+
+SnapshotService::SnapshotService(LeaderContext& context, const mvcc::VersionStore& versions,
+                                 const kv::RowReader& rows, kv::OperationExecutor& executor,
+                                 GatewaySender send_to_gateway)
+    : context_(context),
+      versions_(versions),
+      send_to_gateway_(std::move(send_to_gateway)),
+      reads_(context.site, versions, rows, executor, context.failure_detector, *this),
+      resolved_timestamps_(context.get_site_count() + 1) {}
+
+void SnapshotService::receive_gateway_request(const proto::GatewayAddress& gateway,
+                                              proto::SnapshotRequest request) {
+  own_held_timestamps_.insert(request.held_timestamps().begin(), request.held_timestamps().end());
+  if (request.has_stale_timestamp()) {
+    proto::SnapshotReply reply;
+    reply.set_read_id(request.stale_timestamp().read_id());
+    reply.set_timestamp(choose_stale_timestamp(request.stale_timestamp()));
+    send_reply({context_.site, gateway}, std::move(reply));
+  }
+  const LogicalTime clock = context_.read_clock();
+  for (proto::SnapshotRead& read : *request.mutable_reads()) {
+    if (read.timestamp() == 0) read.set_timestamp(clock);
+    relay_read(gateway, std::move(read));
+  }
+}
+
+void SnapshotService::relay_read(const proto::GatewayAddress& gateway, proto::SnapshotRead read) {
+  const SiteId site = read.site();
+  if (site == context_.site) return reads_.receive_read({site, gateway}, std::move(read));
+  if (!context_.is_valid_site(site) || !context_.is_reachable(site) ||
+      (read.is_optional() && context_.is_suspected(site))) {
+    proto::SnapshotReply reply;
+    reply.set_read_id(read.read_id());
+    reply.set_state(proto::SnapshotReply::FAILED);
+    *reply.mutable_error() = kv::encode_error(make_unreachable_error(site));
+    return send_reply({context_.site, gateway}, std::move(reply));
+  }
+  proto::SnapshotCall& call =
+      *context_.outbox.get_message(site, read.part().size()).add_snapshot_calls();
+  *call.mutable_gateway() = gateway;
+  *call.mutable_read() = std::move(read);
+}
+
+void SnapshotService::receive_site_message(SiteId source, proto::SiteMessage& message) {
+  for (proto::SnapshotCall& call : *message.mutable_snapshot_calls()) {
+    if (call.has_read()) {
+      reads_.receive_read({source, call.gateway()}, std::move(*call.mutable_read()));
+    } else {
+      send_reply({context_.site, call.gateway()}, std::move(*call.mutable_reply()));
+    }
+  }
+  if (!message.has_snapshot_status()) return;
+  const proto::SnapshotStatus& status = message.snapshot_status();
+  resolved_timestamps_[source] = status.resolved_timestamp();
+  other_held_timestamps_.insert(status.held_timestamps().begin(), status.held_timestamps().end());
+}
+
+void SnapshotService::send_reply(const ReadOrigin& origin, proto::SnapshotReply reply) {
+  if (origin.site == context_.site) {
+    proto::GatewayReply envelope;
+    *envelope.mutable_snapshot() = std::move(reply);
+    return send_to_gateway_(origin.gateway, std::move(envelope));
+  }
+  proto::SnapshotCall& call =
+      *context_.outbox.get_message(origin.site, reply.result().size()).add_snapshot_calls();
+  *call.mutable_gateway() = origin.gateway;
+  *call.mutable_reply() = std::move(reply);
+}
+
+// A deposed leader's clock may be below the timestamps of its successor's commits.
+void SnapshotService::read_confirmed_clock(std::function<void(LogicalTime)> on_clock) {
+  context_.clock.move_past(versions_.get_max_timestamp(), context_.now);
+  context_.log.confirm_leadership(std::bind_front(std::move(on_clock), context_.read_clock()));
+}
+
+// Later votes and commits of this term get their timestamps from the clock, and those of later
+// terms from above the bound. So only the commit records that are already proposed can still add to
+// the snapshot. A prepare record that is not applied has not voted yet, and will do so with a later
+// clock.
+bool SnapshotService::make_readable(const mvcc::ReadPoint& point) {
+  context_.clock.move_past(point.timestamp, context_.now);
+  return point.timestamp <= context_.log.get_clock_bound() &&
+         !context_.log.has_unapplied_commit(std::max(point.timestamp, point.observed_clock));
+}
+
+void SnapshotService::run_in_background(std::function<void()> work, std::function<void()> on_done) {
+  context_.run_in_background(WorkKind::snapshot, std::move(work), std::move(on_done));
+}
+
+LogicalTime SnapshotService::choose_stale_timestamp(
+    const proto::StaleTimestampRequest& request) const {
+  const LogicalTime oldest = get_oldest_allowed_timestamp(Duration(request.max_staleness_us()));
+  LogicalTime timestamp = context_.read_clock();
+  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+    const LogicalTime resolved = resolved_timestamps_[site];
+    const bool is_needed = (request.sites() & get_site_bit(site)) != 0;
+    if (is_needed && resolved < oldest) return 0;
+    if (is_needed ||
+        (request.may_read_other_sites() && context_.is_reachable(site) && resolved >= oldest)) {
+      timestamp = std::min(timestamp, resolved);
+    }
+  }
+  return timestamp;
+}
+
+// A failover anywhere moves the logical clock forward, so by itself it overstates an age.
+LogicalTime SnapshotService::get_oldest_allowed_timestamp(Duration age) const {
+  const LogicalTime clock = context_.read_clock();
+  age -= staleness_margin;
+  const auto sample = std::ranges::lower_bound(clock_samples_, context_.now - age, {},
+                                               &std::pair<TimePoint, LogicalTime>::first);
+  if (sample == clock_samples_.end()) return clock;
+  if (sample != clock_samples_.begin()) return sample->second;
+  return clock - std::min<std::uint64_t>(clock - 1, age.count());
+}
+
+void SnapshotService::sweep_timeouts() {
+  reads_.sweep_timeouts();
+  clock_samples_.emplace_back(context_.now, context_.read_clock());
+  while (context_.now - clock_samples_.front().first > clock_sample_retention) {
+    clock_samples_.pop_front();
+  }
+  if (context_.is_version_active(ClusterVersion::v0_3)) send_status();
+}
+
+// The site's resolved timestamp is one of these for as long as a prepare stays in doubt.
+void SnapshotService::hold_blocked_timestamps() {
+  std::vector<LogicalTime> oldest_votes(context_.get_site_count() + 1, context_.read_clock());
+  for (const auto& [id, writes] : versions_.get_prepares()) {
+    LogicalTime& oldest = oldest_votes[get_home_site(id)];
+    oldest = std::min(oldest, writes->vote);
+  }
+  for (const LogicalTime vote : oldest_votes) {
+    if (vote > 1 && vote + min_blocked_age.count() < context_.read_clock()) {
+      own_held_timestamps_.insert(vote - 1);
+    }
+  }
+}
+
+void SnapshotService::send_status() {
+  proto::SnapshotStatus status;
+  resolved_timestamps_[context_.site] = versions_.get_resolved_timestamp();
+  status.set_resolved_timestamp(resolved_timestamps_[context_.site]);
+  if (context_.now >= next_hold_time_) {
+    next_hold_time_ = context_.now + hold_interval;
+    hold_blocked_timestamps();
+    status.mutable_held_timestamps()->Add(own_held_timestamps_.begin(), own_held_timestamps_.end());
+    other_held_timestamps_.merge(std::exchange(own_held_timestamps_, {}));
+    for (const LogicalTime timestamp : std::exchange(other_held_timestamps_, {})) {
+      context_.log.append_held_timestamp(timestamp);
+    }
+  }
+  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+    if (site == context_.site) continue;
+    context_.outbox.get_message(site).mutable_snapshot_status()->MergeFrom(status);
+  }
+}
+
+}  // namespace interlock::txn

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <deque>
+#include <functional>
+#include <utility>
+#include <vector>
+
+#include "proto/site.pb.h"
+#include "txn/leader_context.h"
+#include "txn/snapshot/snapshot_executor.h"
+
+namespace interlock::txn {
+
+// A leader's share of reads at a timestamp. It runs those on its site's rows, and relays those of
+// its gateways without keeping any state for them. It also chooses the timestamps of stale reads,
+// and spreads the timestamps that every site must keep readable. Not thread-safe. Performs no I/O.
+class SnapshotService final : private SnapshotExecutor::Environment {
+ public:
+  using GatewaySender = std::function<void(const proto::GatewayAddress&, proto::GatewayReply)>;
+
+  SnapshotService(LeaderContext& context, const mvcc::VersionStore& versions,
+                  const kv::RowReader& rows, kv::OperationExecutor& executor,
+                  GatewaySender send_to_gateway);
+
+  void receive_gateway_request(const proto::GatewayAddress& gateway,
+                               proto::SnapshotRequest request);
+  void receive_site_message(SiteId source, proto::SiteMessage& message);
+  void on_entry_applied() { reads_.on_entry_applied(); }
+  // Call it every sweep_interval.
+  void sweep_timeouts();
+
+ private:
+  TimePoint get_time() const override { return context_.now; }
+  void read_confirmed_clock(std::function<void(LogicalTime)> on_clock) override;
+  bool make_readable(const mvcc::ReadPoint& point) override;
+  bool allows_live_reads() const override { return true; }
+  void run_in_background(std::function<void()> work, std::function<void()> on_done) override;
+  void send_reply(const ReadOrigin& origin, proto::SnapshotReply reply) override;
+
+  void relay_read(const proto::GatewayAddress& gateway, proto::SnapshotRead read);
+  LogicalTime choose_stale_timestamp(const proto::StaleTimestampRequest& request) const;
+  // Returns a timestamp that covers the writes that were acknowledged more than `age` ago.
+  LogicalTime get_oldest_allowed_timestamp(Duration age) const;
+  void hold_blocked_timestamps();
+  void send_status();
+
+  LeaderContext& context_;
+  const mvcc::VersionStore& versions_;
+  const GatewaySender send_to_gateway_;
+  SnapshotExecutor reads_;
+
+  std::vector<LogicalTime> resolved_timestamps_;                 // By SiteId, as last heard.
+  std::deque<std::pair<TimePoint, LogicalTime>> clock_samples_;  // Oldest first.
+  // Named since the last status: by this site, and by other sites.
+  absl::btree_set<LogicalTime> own_held_timestamps_;
+  absl::btree_set<LogicalTime> other_held_timestamps_;
+  TimePoint next_hold_time_;
+};
+
+}  // namespace interlock::txn
