@@ -6,6 +6,7 @@
 #include <bit>
 #include <utility>
 
+#include "base/check.h"
 #include "kv/error_conversion.h"
 #include "txn/errors.h"
 
@@ -387,6 +388,15 @@ void Leader::stamp_message(SiteId destination, proto::SiteMessage& message) cons
   message.set_clock(context_.read_clock());
   message.set_backup_id(backup_.get_marked_id());
   message.set_watermark(coordinator_.get_watermark());
+}
+
+void Leader::check_invariants() const {
+  coordinator_.check_invariants();
+  participant_.check_invariants();
+  CHECK(resources_.state.get_clock_bound() <= proposed_clock_bound_);
+  // Whatever the log holds in doubt has a branch, and so its locks.
+  for (const TransactionId id : resources_.state.list_prepared_ids())
+    CHECK(participant_.has_branch(id));
 }
 
 TimePoint Leader::get_next_deadline() const {

@@ -59,6 +59,8 @@ class Leader {
 
   // Aborts the transactions of the clients of `node`, except those that are committing.
   void abort_node_transactions(NodeId node);
+  // Aborts the process if an invariant is broken. Call it between events.
+  void check_invariants() const;
   // Interrupts the operations on worker threads. Only destruction may follow.
   void cancel_operations() { participant_.cancel_operations(); }
   void stop_admission(TimePoint deadline) { coordinator_.stop_admission(deadline); }

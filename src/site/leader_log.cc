@@ -21,6 +21,7 @@ void LeaderLog::append_record(proto::Record record, std::function<void()> on_app
   const std::size_t byte_count = estimate_size(record);
   if (entry_bytes_ + byte_count > max_entry_bytes) propose_records();
   entry_bytes_ += byte_count;
+  unapplied_bytes_ += byte_count;
   if (!record.commit().writes().empty()) {
     unapplied_commits_.emplace_back(get_next_record_number(), record.commit().timestamp());
   }
@@ -46,11 +47,13 @@ void LeaderLog::propose_records(LogicalTime closed_timestamp) {
   entry_.set_format_version(to_integer(cluster_version_));
   raft_log_.propose(serialize_message(entry_));
   entry_.Clear();
-  entry_bytes_ = 0;
+  unapplied_entry_bytes_.push_back(std::exchange(entry_bytes_, 0));
 }
 
 void LeaderLog::complete_entry(LogIndex index, std::size_t record_count) {
   applied_index_ = index;
+  unapplied_bytes_ -= unapplied_entry_bytes_.front();
+  unapplied_entry_bytes_.pop_front();
   CHECK(record_count <= apply_callbacks_.size());
   while (!unapplied_commits_.empty() &&
          unapplied_commits_.front().first <= applied_count_ + record_count) {

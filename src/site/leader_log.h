@@ -33,6 +33,7 @@ class LeaderLog final : public txn::SiteLog {
   bool is_overloaded() const override {
     return raft_log_.is_overloaded() || row_store_.is_overloaded();
   }
+  std::size_t get_unapplied_bytes() const override { return unapplied_bytes_; }
   ClusterVersion get_cluster_version() const override { return cluster_version_; }
   txn::LogicalTime get_clock_bound() const override { return state_.get_clock_bound(); }
   bool has_unapplied_commit(LogicalTime timestamp) const override {
@@ -69,6 +70,8 @@ class LeaderLog final : public txn::SiteLog {
   ClusterVersion cluster_version_;
   proto::EntryPayload entry_;
   std::size_t entry_bytes_ = 0;
+  std::deque<std::size_t> unapplied_entry_bytes_;  // Of each proposed entry.
+  std::size_t unapplied_bytes_ = 0;
   std::uint64_t applied_count_ = 0;
   LogIndex applied_index_ = 0;
   std::deque<std::function<void()>> apply_callbacks_;  // One for each unapplied record.

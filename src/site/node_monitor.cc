@@ -14,9 +14,7 @@ constexpr Duration sample_interval = 100ms;
 // not.
 constexpr Duration fast_probe_interval = 10ms;
 // It outlasts a heartbeat interval plus a TCP retransmission.
-constexpr Duration peer_timeout = 700ms;
-// It outlasts an election.
-constexpr Duration isolation_timeout = 1400ms;
+constexpr Duration min_peer_timeout = 700ms;
 constexpr Duration transfer_retry_interval = 3s;
 // If leadership itself makes a node slow, each node in turn would hand over. So a node that has
 // done so is not chosen for speed for this long, which doubles with each repetition.
@@ -30,12 +28,13 @@ constexpr NodeMask get_node_bit(NodeId node) { return NodeMask{1} << node; }
 }  // namespace
 
 NodeMonitor::NodeMonitor(NodeAddress address, const std::vector<NodeId>& node_counts,
-                         std::uint32_t incarnation, const txn::FailureDetector& failure_detector,
-                         Callbacks callbacks)
+                         std::uint32_t incarnation, Duration election_timeout,
+                         const txn::FailureDetector& failure_detector, Callbacks callbacks)
     : address_(address),
+      peer_timeout_(std::max(min_peer_timeout, election_timeout * 3 / 2)),
       failure_detector_(failure_detector),
       callbacks_(std::move(callbacks)),
-      now_(peer_timeout),  // So that no initial time is recent.
+      now_(peer_timeout_),  // So that no initial time is recent.
       members_(node_counts[address.site - 1]),
       remote_sites_(node_counts.size()),
       leader_contact_time_(now_) {
@@ -45,7 +44,7 @@ NodeMonitor::NodeMonitor(NodeAddress address, const std::vector<NodeId>& node_co
   for (std::size_t index = 0; index < remote_sites_.size(); ++index) report_.add_site_links();
 }
 
-bool NodeMonitor::is_recent(TimePoint time) const { return now_ - time < peer_timeout; }
+bool NodeMonitor::is_recent(TimePoint time) const { return now_ - time < peer_timeout_; }
 
 bool NodeMonitor::is_majority(NodeMask nodes) const {
   return std::cmp_greater(2 * std::popcount(nodes), members_.size());
@@ -130,10 +129,11 @@ void NodeMonitor::update_leader_contact(const raft::Status& status) {
       status.leader == address_.node
           ? is_majority(linked_nodes)
           : status.leader != 0 && (linked_nodes & get_node_bit(status.leader)) != 0;
-  // Every way of losing contact is noticed a peer_timeout late.
-  if (has_contact) leader_contact_time_ = now_ - peer_timeout;
+  // Every way of losing contact is noticed a peer_timeout_ late.
+  if (has_contact) leader_contact_time_ = now_ - peer_timeout_;
   report_.set_has_leader_contact(has_contact);
-  is_isolated_ = now_ - leader_contact_time_ >= isolation_timeout && can_others_serve();
+  // Twice that outlasts an election.
+  is_isolated_ = now_ - leader_contact_time_ >= 2 * peer_timeout_ && can_others_serve();
 }
 
 // If the whole site has no leader, its clients have no better node to go to, and keep their
@@ -182,7 +182,7 @@ void NodeMonitor::update_report(const raft::Status& status) {
       connected_sites |= txn::get_site_bit(site);
     RemoteSite& remote = remote_sites_[site - 1];
     if (std::exchange(remote.measured_leader, leader) != leader) remote.loss.reset();
-    // Loss stalls a link for longer than peer_timeout now and then.
+    // Loss stalls a link for longer than peer_timeout_ now and then.
     remote.loss.record_sample(callbacks_.read_link_counters({site, leader}),
                               now_ - remote.heartbeat_time < txn::silence_timeout);
     *report_.mutable_site_links(site - 1) = remote.loss.get_loss();

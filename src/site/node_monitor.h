@@ -38,8 +38,8 @@ class NodeMonitor {
 
   // `failure_detector` must outlive the monitor. `incarnation` must differ after every restart.
   NodeMonitor(NodeAddress address, const std::vector<NodeId>& node_counts,
-              std::uint32_t incarnation, const txn::FailureDetector& failure_detector,
-              Callbacks callbacks);
+              std::uint32_t incarnation, Duration election_timeout,
+              const txn::FailureDetector& failure_detector, Callbacks callbacks);
 
   // Call it for every message. These take the time of the last advance_time().
   void record_message(NodeAddress source) { heard_times_[source.site - 1][source.node - 1] = now_; }
@@ -83,6 +83,8 @@ class NodeMonitor {
   void send_reports(bool includes_probes);
 
   const NodeAddress address_;
+  // A node that has been silent for this long counts as not heard.
+  const Duration peer_timeout_;
   const txn::FailureDetector& failure_detector_;
   const Callbacks callbacks_;
 

@@ -61,7 +61,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
              [this](std::string_view message) { environment_.log_event(message); }})),
         node_monitor_(
             options.address, options.node_counts, static_cast<std::uint32_t>(random_.draw_bits()),
-            failure_detector_,
+            options.raft.election_timeout, failure_detector_,
             {.send_report = std::bind_front(&ReplicaImpl::send_node_report, this),
              .read_link_counters =
                  std::bind_front(&ReplicaEnvironment::read_link_counters, &environment),
@@ -141,6 +141,10 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     on_stopped_ = std::move(on_stopped);
     stop_time_ = environment_.get_time();
     continue_stop();
+  }
+
+  void check_invariants() const override {
+    if (leader_) leader_->check_invariants();
   }
 
   ReplicaStatus get_status() const override {

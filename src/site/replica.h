@@ -92,6 +92,8 @@ class Replica {
   virtual void stop_gracefully(std::function<void()> on_stopped) = 0;
 
   virtual ReplicaStatus get_status() const = 0;
+  // Aborts the process if an invariant is broken. It takes time linear in the open transactions.
+  virtual void check_invariants() const = 0;
 };
 
 std::unique_ptr<Replica> create_replica(const ReplicaOptions& options, raft::LogStore& log_store,

@@ -33,6 +33,8 @@ class SiteLog {
   virtual void confirm_leadership(std::function<void()> on_confirmed) = 0;
   // True while the log or the row store cannot keep up with bulk writes.
   virtual bool is_overloaded() const = 0;
+  // Returns the size of the writes and results that are proposed, but not applied.
+  virtual std::size_t get_unapplied_bytes() const = 0;
 
   // Includes an activation that is only proposed, which every later record follows in the log.
   virtual ClusterVersion get_cluster_version() const = 0;

@@ -65,6 +65,7 @@ struct Context {
   Random random;
   const TraceLevel trace_level;
   Statistics statistics;
+  bool checks_replica_invariants = true;  // If Scenario::checks_invariants.
 };
 
 template <typename T>

@@ -172,9 +172,17 @@ void Process::schedule_task(Duration delay, std::function<void()> task) {
 }
 
 void Process::run_ready_tasks() {
-  for (const std::function<void()>& task : ready_tasks_) task();
+  for (const std::function<void()>& task : ready_tasks_) {
+    task();
+    check_invariants();
+  }
   ready_tasks_.clear();
   schedule_turn(thread_latency_ / 4);
+}
+
+void Process::check_invariants() const {
+  if (scenario_.checks_invariants && context_.checks_replica_invariants)
+    replica_->check_invariants();
 }
 
 void Process::schedule_turn(Duration delay) {
@@ -192,7 +200,9 @@ void Process::run_turn() {
   if (get_time() >= server_->get_next_deadline()) server_->run_timers();
   if (get_time() >= gateway_->get_next_deadline()) gateway_->run_timers();
   replica_->process_pending_work();
+  check_invariants();
   gateway_->set_isolated(replica_->get_status().is_isolated);
+  server_->set_isolated(replica_->get_status().is_isolated);
   on_progress_();
 
   const TimePoint now = get_time();

@@ -72,6 +72,7 @@ class Process final : site::ReplicaEnvironment, txn::GatewayEnvironment, pgwire:
   // Runs `task` after `delay` or the current pause, unless the process has ended by then.
   void schedule_task(Duration delay, std::function<void()> task);
   void run_ready_tasks();
+  void check_invariants() const;
   // A turn runs the timers and pending work of every component.
   void schedule_turn(Duration delay);
   void run_turn();

@@ -167,12 +167,12 @@ class Simulation {
 
 }  // namespace
 
-SimulationResult run_simulation(std::uint64_t seed, TraceLevel trace_level,
-                                bool has_limit_clients) {
-  Context context(seed, trace_level);
+SimulationResult run_simulation(std::uint64_t seed, const SimulationOptions& options) {
+  Context context(seed, options.trace_level);
+  context.checks_replica_invariants = !options.skips_invariants;
   SimulationResult result;
   try {
-    Simulation(context, has_limit_clients).run_phases();
+    Simulation(context, options.has_limit_clients).run_phases();
   } catch (const Violation& violation) {
     result.violation = violation.what();
   } catch (const std::exception& failure) {

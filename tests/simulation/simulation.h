@@ -8,13 +8,18 @@
 
 namespace interlock::simulation {
 
+struct SimulationOptions {
+  TraceLevel trace_level = TraceLevel::none;
+  bool has_limit_clients = false;  // Adds LimitClients, which makes it a different run.
+  bool skips_invariants = false;   // Lets a defect reach the checks of the clients' history.
+};
+
 struct SimulationResult {
   std::optional<std::string> violation;
   Statistics statistics;
 };
 
 // Runs the cluster, clients and faults that `seed` determines, and checks every promise.
-// `has_limit_clients` adds LimitClients, which makes it a different run.
-SimulationResult run_simulation(std::uint64_t seed, TraceLevel trace_level, bool has_limit_clients);
+SimulationResult run_simulation(std::uint64_t seed, const SimulationOptions& options);
 
 }  // namespace interlock::simulation

@@ -74,6 +74,9 @@ class Coordinator {
   // has changed.
   void sweep_timeouts();
 
+  // Aborts the process if an invariant is broken. Call it between events.
+  void check_invariants() const;
+
   std::uint64_t get_watermark() const;
   std::size_t get_running_count() const { return running_serials_.size(); }
   bool needs_new_term() const { return ids_.is_nearly_exhausted(); }

@@ -18,6 +18,7 @@ using State = Branch::State;
 
 constexpr std::size_t recent_decision_count = 4096;
 constexpr std::size_t max_listed_row_count = 10;
+constexpr std::size_t max_cheap_row_bytes = std::size_t{256} << 10;
 // A new leader restores locks before it serves, at about a microsecond each. Transactions with more
 // rows than their share of this count get range locks.
 constexpr std::size_t max_restored_lock_count = 100'000;
@@ -46,13 +47,23 @@ Participant::Participant(LeaderContext& context, const kv::RowReader& store,
     : context_(context),
       executor_(executor),
       rows_(store),
-      lock_table_([this, row = std::string()](std::string_view key, std::uint32_t column) mutable {
-        const bool is_reservable = rows_.read_row(key, row) && row.size() <= max_reserved_row_bytes;
-        return is_reservable ? executor_.get_counter(row, column) : std::nullopt;
-      }),
+      lock_table_(std::bind_front(&Participant::read_counter, this)),
       rounds_(context, branches_, lock_table_, rows_, executor, *this),
       duplicate_filters_(context.get_site_count() + 1),
       recent_decisions_(context.get_site_count() + 1) {}
+
+// Reading a large row takes milliseconds. So a turn reads one, and its waiters share that read.
+std::optional<std::int64_t> Participant::read_counter(std::string_view key, std::uint32_t column) {
+  if (key == oversized_row_key_ || !rows_.read_row(key, scratch_row_)) return std::nullopt;
+  if (scratch_row_.size() <= max_reserved_row_bytes)
+    return executor_.get_counter(scratch_row_, column);
+  if (scratch_row_.size() > max_cheap_row_bytes) {
+    oversized_row_key_ = key;
+    std::string().swap(scratch_row_);
+    rounds_.end_lock_turn();
+  }
+  return std::nullopt;
+}
 
 void Participant::restore_prepared(const std::vector<TransactionId>& ids) {
   for (const TransactionId id : ids) {
@@ -352,6 +363,7 @@ std::optional<proto::Decision> Participant::find_decision(TransactionId id) cons
 }
 
 void Participant::sweep_timeouts() {
+  oversized_row_key_.reset();
   std::vector<Branch*> expired_branches;
   for (const auto& [id, branch] : branches_) {
     const SiteId home_site = get_home_site(id);

@@ -56,8 +56,12 @@ class Participant final : private RoundExecutor::Listener {
   // Makes the inquiries about the transactions of `home_site` due.
   void schedule_inquiries(SiteId home_site);
 
+  // Aborts the process if an invariant is broken. Call it between events.
+  void check_invariants() const;
+
   const RoundExecutor& get_round_executor() const { return rounds_; }
   std::size_t get_lock_count() const { return lock_table_.get_total_lock_count(); }
+  bool has_branch(TransactionId id) const { return branches_.contains(id); }
   std::size_t get_prepared_count() const;
   proto::TextTable get_in_doubt_rows() const;
 
@@ -65,6 +69,7 @@ class Participant final : private RoundExecutor::Listener {
   void on_round_finished(Branch& branch) override;
   void on_round_aborted(Branch& branch, const Error& error) override;
 
+  std::optional<std::int64_t> read_counter(std::string_view key, std::uint32_t column);
   void restore_branch(TransactionId id, std::size_t max_lock_count);
   SealedWrites seal_writes(Branch& branch);
   void prepare_branch(Branch& branch);
@@ -90,6 +95,9 @@ class Participant final : private RoundExecutor::Listener {
   lock::LockTable lock_table_;
   BranchMap branches_;
   RoundExecutor rounds_;
+  std::string scratch_row_;
+  // Until the next sweep it takes no reservation, which only costs an exclusive lock.
+  std::optional<std::string> oversized_row_key_;
   proto::LoggedLocks scratch_locks_;                // Reused, with its allocations.
   std::vector<DuplicateFilter> duplicate_filters_;  // By home site.
   struct RecentDecision {

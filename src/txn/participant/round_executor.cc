@@ -27,6 +27,8 @@ constexpr std::size_t max_inline_part_bytes = std::size_t{256} << 10;
 constexpr std::size_t max_inline_result_bytes = std::size_t{1} << 20;
 // The log and the network do not report when they have capacity again.
 constexpr Duration backpressure_poll_interval = 10ms;
+// Small records queue behind large ones, so those wait while this much is unapplied.
+constexpr std::size_t max_unapplied_log_bytes = std::size_t{8} << 20;
 // Two transactions may each be prepared at one site and wait for the WriteAccount of the other.
 constexpr Duration seal_timeout = 5s;
 
@@ -301,7 +303,7 @@ bool RoundExecutor::charge_sealed_writes(Branch& branch) {
   TimePoint& deadline = branch.round->seal_deadline;
   deadline = std::min(deadline, context_.now + seal_timeout);
   if (context_.now < deadline) {
-    apply_backpressure(branch);
+    apply_backpressure(branch, &RoundExecutor::finish_round);
   } else {
     listener_.on_round_aborted(branch, make_capacity_error(context_.site, "committing and in-doubt",
                                                            WriteAccount::max_sealed_bytes));
@@ -310,6 +312,16 @@ bool RoundExecutor::charge_sealed_writes(Branch& branch) {
 }
 
 void RoundExecutor::report_result(Branch& branch) {
+  if (const std::size_t byte_count = branch.write_charge.sealed_bytes;
+      byte_count > WriteAccount::max_small_transaction_bytes) {
+    if (context_.now < next_large_record_time_ ||
+        context_.log.get_unapplied_bytes() > max_unapplied_log_bytes) {
+      return apply_backpressure(branch, &RoundExecutor::report_result);
+    }
+    // The coordinator proposes a home site's writes a little later. A nanosecond a byte covers
+    // that.
+    next_large_record_time_ = context_.now + Duration(byte_count / 1000);
+  }
   suspend_round(branch, Suspension::reply);
   listener_.on_round_finished(branch);
 }
@@ -317,7 +329,9 @@ void RoundExecutor::report_result(Branch& branch) {
 bool RoundExecutor::acquire_locks(Branch& branch) {
   RoundProgress& round = *branch.round;
   while (round.next_step < round.steps.size()) {
-    if (round.steps.size() > max_bulk_lock_count_per_turn) {
+    if (round.steps.size() > max_bulk_lock_count_per_turn ||
+        (has_lock_turn_ended_ &&
+         round.steps[round.next_step].request.mode == LockMode::reservation)) {
       if (turn_lock_budget_ == 0) {
         suspend_round(branch, Suspension::next_turn);
         yielded_ids_.insert(branch.id);
@@ -448,7 +462,7 @@ void RoundExecutor::run_on_worker(Branch& branch) {
   if (worker_operation_count_ >= context_.max_worker_operation_count ||
       context_.is_congested(get_home_site(branch.id)) ||
       (operation.is_bulk() && context_.log.is_overloaded())) {
-    return apply_backpressure(branch);
+    return apply_backpressure(branch, &RoundExecutor::run_on_worker);
   }
   if (rows_.has_unapplied_writes(branch.workspace->locks)) {
     suspend_round(branch, Suspension::barrier);
@@ -472,23 +486,16 @@ void RoundExecutor::run_on_worker(Branch& branch) {
       });
 }
 
-void RoundExecutor::apply_backpressure(Branch& branch) {
+void RoundExecutor::apply_backpressure(Branch& branch, RoundStep retry) {
   suspend_round(branch, Suspension::backpressure);
-  delayed_ids_.push_back(branch.id);
+  delayed_rounds_.push_back({branch.id, retry});
 }
 
 // A round that is still delayed queues again, in the same order.
 void RoundExecutor::resume_delayed_rounds() {
   next_resume_time_ = context_.now + backpressure_poll_interval;
-  for (const TransactionId id : std::exchange(delayed_ids_, {})) {
-    Branch* branch = resume_round(id, Suspension::backpressure);
-    if (branch == nullptr) continue;
-    const bool is_sealing = branch->round->seal_deadline != TimePoint::max();
-    if (is_sealing) {
-      finish_round(*branch);
-    } else {
-      run_on_worker(*branch);
-    }
+  for (const auto& [id, retry] : std::exchange(delayed_rounds_, {})) {
+    if (Branch* branch = resume_round(id, Suspension::backpressure)) (this->*retry)(*branch);
   }
 }
 
@@ -546,11 +553,12 @@ void RoundExecutor::run_pending_work() {
   prefetcher_.start_job();
   turn_budget_ = max_inline_work_per_turn;
   turn_lock_budget_ = max_bulk_lock_count_per_turn;
+  has_lock_turn_ended_ = false;
   while (turn_lock_budget_ > 0 && !yielded_ids_.empty()) {
     const TransactionId id = yielded_ids_.extract(yielded_ids_.begin()).value();
     continue_round(*resume_round(id, Suspension::next_turn));
   }
-  if (!delayed_ids_.empty() && context_.now >= next_resume_time_) resume_delayed_rounds();
+  if (!delayed_rounds_.empty() && context_.now >= next_resume_time_) resume_delayed_rounds();
   while (get_next_wait_deadline() <= context_.now) {
     if (wakeups_.empty()) {
       waits_.run_next_timer();
@@ -568,7 +576,7 @@ void RoundExecutor::run_pending_work() {
 TimePoint RoundExecutor::get_next_deadline() const {
   if (!yielded_ids_.empty()) return TimePoint::min();
   return std::min(get_next_wait_deadline(),
-                  delayed_ids_.empty() ? TimePoint::max() : next_resume_time_);
+                  delayed_rounds_.empty() ? TimePoint::max() : next_resume_time_);
 }
 
 TimePoint RoundExecutor::get_next_wait_deadline() const {

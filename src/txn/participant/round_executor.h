@@ -53,11 +53,19 @@ class RoundExecutor {
     write_account_.set_charge(branch.write_charge, {.sealed_bytes = byte_count});
   }
 
+  // Defers further reservations, and the locks of large rounds, to the next turn.
+  void end_lock_turn() {
+    turn_lock_budget_ = 0;
+    has_lock_turn_ended_ = true;
+  }
+
   // Queues the waiters that a release has unblocked, for run_pending_work().
   void add_wakeups(const std::vector<lock::Wakeup>& wakeups);
   // Resumes the rounds that can continue, and expires overdue waiters.
   void run_pending_work();
   TimePoint get_next_deadline() const;
+
+  void check_invariants() const;
 
   // Does not count the locks on table versions.
   std::size_t get_row_lock_count(const Branch& branch) const;
@@ -67,6 +75,12 @@ class RoundExecutor {
   const LockWaits& get_waits() const { return waits_; }
 
  private:
+  using RoundStep = void (RoundExecutor::*)(Branch&);
+  struct DelayedRound {
+    TransactionId id;
+    RoundStep retry;
+  };
+
   // Returns the branch of `id`, whose round must be suspended for `reason`, or null if it has
   // ended. An id never gets a second branch.
   Branch* resume_round(TransactionId id, Suspension reason);
@@ -97,7 +111,7 @@ class RoundExecutor {
   void finish_lock_step(Branch& branch, lock::LockStatus status);
   bool has_current_versions(const Branch& branch, const proto::Operation& operation) const;
   void run_on_worker(Branch& branch);
-  void apply_backpressure(Branch& branch);
+  void apply_backpressure(Branch& branch, RoundStep retry);
   void resume_delayed_rounds();
 
   TimePoint get_next_wait_deadline() const;
@@ -115,14 +129,16 @@ class RoundExecutor {
   // The last finished part. Parsing into it reuses allocations that are still in the CPU caches.
   std::shared_ptr<proto::Part> spare_part_;
   std::deque<lock::Wakeup> wakeups_;
-  std::vector<TransactionId> delayed_ids_;  // Under backpressure, oldest first.
+  std::vector<DelayedRound> delayed_rounds_;  // Under backpressure, oldest first.
   TimePoint next_resume_time_;
+  TimePoint next_large_record_time_;
   std::size_t worker_operation_count_ = 0;
   WriteAccount write_account_;
   kv::Work turn_budget_ = max_inline_work_per_turn;
   // Large rounds that have locks left to take in a later turn. The oldest continues first.
   absl::btree_set<TransactionId> yielded_ids_;
   std::size_t turn_lock_budget_ = max_bulk_lock_count_per_turn;
+  bool has_lock_turn_ended_ = false;
 };
 
 }  // namespace interlock::txn

@@ -1,0 +1,99 @@
+// What holds for a participant between any two events. The simulation checks it after each.
+#include <algorithm>
+
+#include "base/check.h"
+#include "txn/participant/participant.h"
+
+namespace interlock::txn {
+namespace {
+
+using State = Branch::State;
+
+// Larger write sets are not compared with their locks, because that is quadratic.
+constexpr std::size_t max_compared_write_bytes = 1024;
+
+void check_writes_are_locked(std::string_view writes, const std::vector<lock::LockRequest>& locks) {
+  visit_write_locks(writes, max_row_lock_count, [&](std::string_view key, std::string_view) {
+    CHECK(std::ranges::any_of(locks, [&](const lock::LockRequest& held) {
+      return held.mode == lock::LockMode::exclusive &&
+             (held.key == key || (held.key < key && key < held.end_key));
+    }));
+  });
+}
+
+}  // namespace
+
+void Participant::check_invariants() const {
+  std::size_t lock_count = 0;
+  for (const auto& [id, branch] : branches_) {
+    CHECK(branch->id == id);
+    lock_count += lock_table_.get_lock_count(id);
+    const bool is_home = get_home_site(id) == context_.site;
+    // A later leader's clock starts above the bound, so no lease may exceed it.
+    CHECK(branch->lease <= context_.log.get_clock_bound());
+    // Without a vote, a branch that loses a lock ends.
+    CHECK(!branch->has_lost_locks || branch->state == State::prepared ||
+          branch->state == State::decided);
+
+    switch (branch->state) {
+      case State::executing:
+        CHECK(branch->round != nullptr);
+        CHECK(branch->workspace != nullptr);
+        break;
+      case State::idle:
+        CHECK(branch->round == nullptr);
+        CHECK(branch->workspace != nullptr || is_home);
+        break;
+      case State::committing:
+        CHECK(is_home);
+        CHECK(branch->round == nullptr);
+        break;
+      case State::prepared: {
+        CHECK(!is_home);
+        CHECK(branch->workspace == nullptr);
+        // The vote, which ends the round, follows the prepare record.
+        const auto* sealed = context_.log.find_prepared_writes(id);
+        CHECK(sealed != nullptr || branch->round != nullptr);
+        if (sealed != nullptr && !branch->has_downgraded_locks &&
+            sealed->writes.size() <= max_compared_write_bytes) {
+          check_writes_are_locked(sealed->writes, lock_table_.get_held_locks(id));
+        }
+        break;
+      }
+      case State::decided:
+        CHECK(!is_home);
+        CHECK(branch->has_lost_locks);
+        break;
+    }
+  }
+  // No lock outlives its branch.
+  CHECK(lock_count == lock_table_.get_total_lock_count());
+  rounds_.check_invariants();
+}
+
+// Each suspended round is where the event that resumes it will look for it.
+void RoundExecutor::check_invariants() const {
+  WriteCharge total_charge;
+  std::size_t yielded_count = 0;
+  for (const auto& [id, branch] : branches_) {
+    total_charge.open_bytes += branch->write_charge.open_bytes;
+    total_charge.sealed_bytes += branch->write_charge.sealed_bytes;
+    const Suspension suspension = branch->round ? branch->round->suspension : Suspension::none;
+    CHECK((suspension == Suspension::lock_wait) == lock_table_.get_waiting_request(id).has_value());
+    if (!branch->round) continue;
+    CHECK(suspension != Suspension::none);
+    CHECK((suspension == Suspension::lock_wait) == branch->round->wait.has_value());
+    CHECK((suspension == Suspension::lock_wakeup) ==
+          (std::ranges::count(wakeups_, id, &lock::Wakeup::transaction) == 1));
+    CHECK((suspension == Suspension::backpressure) ==
+          (std::ranges::count(delayed_rounds_, id, &DelayedRound::id) == 1));
+    CHECK((suspension == Suspension::next_turn) == yielded_ids_.contains(id));
+    CHECK(suspension == Suspension::reply || branch->state == State::executing);
+    yielded_count += suspension == Suspension::next_turn ? 1 : 0;
+  }
+  CHECK(yielded_count == yielded_ids_.size());
+  CHECK(total_charge.open_bytes == write_account_.get_total().open_bytes);
+  CHECK(total_charge.sealed_bytes == write_account_.get_total().sealed_bytes);
+}
+
+}  // namespace interlock::txn
