@@ -19,6 +19,7 @@
 #include "txn/coordinator/coordinator.h"
 #include "txn/leader_context.h"
 #include "txn/participant/participant.h"
+#include "txn/snapshot/snapshot_service.h"
 
 namespace interlock::site {
 
@@ -58,6 +59,8 @@ class Leader {
 
   // Aborts the transactions of the clients of `node`, except those that are committing.
   void abort_node_transactions(NodeId node);
+  // Aborts the process if an invariant is broken. Call it between events.
+  void check_invariants() const;
   // Interrupts the operations on worker threads. Only destruction may follow.
   void cancel_operations() { participant_.cancel_operations(); }
   void stop_admission(TimePoint deadline) { coordinator_.stop_admission(deadline); }
@@ -75,6 +78,7 @@ class Leader {
   bool is_congested(SiteId home_site) const;
   void update_site_health();
   void advance_tuner();
+  void propose_records();
   void send_heartbeat(SiteId site);
   void send_to_node(NodeAddress destination, StreamKind stream_kind, proto::SiteMessage message);
   void stamp_message(SiteId destination, proto::SiteMessage& message) const;
@@ -88,6 +92,7 @@ class Leader {
   txn::Participant participant_;
   txn::CommitDelivery delivery_;
   txn::Coordinator coordinator_;
+  txn::SnapshotService snapshots_;
   BackupSource backup_;
   const SiteCallHandler call_handler_;
 

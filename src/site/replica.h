@@ -13,6 +13,7 @@
 #include "base/time.h"
 #include "kv/operation_executor.h"
 #include "kv/row_store.h"
+#include "mvcc/version_store.h"
 #include "proto/peer.pb.h"
 #include "raft/log_store.h"
 #include "raft/replicated_log.h"
@@ -31,6 +32,7 @@ struct ReplicaOptions {
   raft::Options raft;
   tuner::TunerOptions tuner;
   txn::ContentionOptions contention;
+  mvcc::VersionStoreOptions versions;
   std::size_t worker_thread_count = 8;
   // The simulation lowers it to model the nodes of an earlier release.
   ClusterVersion supported_version = latest_cluster_version;
@@ -90,6 +92,8 @@ class Replica {
   virtual void stop_gracefully(std::function<void()> on_stopped) = 0;
 
   virtual ReplicaStatus get_status() const = 0;
+  // Aborts the process if an invariant is broken. It takes time linear in the open transactions.
+  virtual void check_invariants() const = 0;
 };
 
 std::unique_ptr<Replica> create_replica(const ReplicaOptions& options, raft::LogStore& log_store,

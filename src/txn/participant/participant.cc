@@ -18,6 +18,7 @@ using State = Branch::State;
 
 constexpr std::size_t recent_decision_count = 4096;
 constexpr std::size_t max_listed_row_count = 10;
+constexpr std::size_t max_cheap_row_bytes = std::size_t{256} << 10;
 // A new leader restores locks before it serves, at about a microsecond each. Transactions with more
 // rows than their share of this count get range locks.
 constexpr std::size_t max_restored_lock_count = 100'000;
@@ -46,13 +47,23 @@ Participant::Participant(LeaderContext& context, const kv::RowReader& store,
     : context_(context),
       executor_(executor),
       rows_(store),
-      lock_table_([this, row = std::string()](std::string_view key, std::uint32_t column) mutable {
-        const bool is_reservable = rows_.read_row(key, row) && row.size() <= max_reserved_row_bytes;
-        return is_reservable ? executor_.get_counter(row, column) : std::nullopt;
-      }),
+      lock_table_(std::bind_front(&Participant::read_counter, this)),
       rounds_(context, branches_, lock_table_, rows_, executor, *this),
       duplicate_filters_(context.get_site_count() + 1),
       recent_decisions_(context.get_site_count() + 1) {}
+
+// Reading a large row takes milliseconds. So a turn reads one, and its waiters share that read.
+std::optional<std::int64_t> Participant::read_counter(std::string_view key, std::uint32_t column) {
+  if (key == oversized_row_key_ || !rows_.read_row(key, scratch_row_)) return std::nullopt;
+  if (scratch_row_.size() <= max_reserved_row_bytes)
+    return executor_.get_counter(scratch_row_, column);
+  if (scratch_row_.size() > max_cheap_row_bytes) {
+    oversized_row_key_ = key;
+    std::string().swap(scratch_row_);
+    rounds_.end_lock_turn();
+  }
+  return std::nullopt;
+}
 
 void Participant::restore_prepared(const std::vector<TransactionId>& ids) {
   for (const TransactionId id : ids) {
@@ -168,6 +179,7 @@ void Participant::prepare_branch(Branch& branch) {
   SealedWrites sealed = seal_writes(branch);
   proto::Record record;
   record.mutable_prepare()->set_transaction_id(to_integer(branch.id));
+  record.mutable_prepare()->set_vote_time(context_.read_clock());
   record.mutable_prepare()->set_writes(std::move(sealed.writes));
   record.mutable_prepare()->set_locks(std::move(sealed.locks));
   context_.log.append_record(std::move(record), [this, id = branch.id] { send_round_reply(id); });
@@ -256,7 +268,7 @@ void Participant::receive_decision(const proto::Decision& decision) {
     }
   } else if (branch->state == State::prepared) {
     CHECK(decision.outcome() != proto::OUTCOME_RELEASE);
-    decide_prepared(*branch, is_commit);
+    decide_prepared(*branch, is_commit, decision.timestamp());
   } else if (branch->state == State::committing) {
     CHECK(is_commit);
     end_branch(*branch, true);
@@ -266,17 +278,18 @@ void Participant::receive_decision(const proto::Decision& decision) {
   }
 }
 
-void Participant::decide_prepared(Branch& branch, bool is_committed) {
+void Participant::decide_prepared(Branch& branch, bool is_committed, LogicalTime timestamp) {
   const TransactionId id = branch.id;
   branch.state = State::decided;
   branch.has_lost_locks = true;
   auto& decisions = recent_decisions_[get_home_site(id)];
   if (decisions.size() == recent_decision_count) decisions.pop_front();
-  decisions.emplace_back(id, is_committed);
+  decisions.push_back({id, is_committed, timestamp});
 
   proto::Record record;
   record.mutable_decision()->set_transaction_id(to_integer(id));
   record.mutable_decision()->set_is_committed(is_committed);
+  record.mutable_decision()->set_timestamp(timestamp);
   bool releases_early = true;
   if (is_committed) {
     const SealedWrites* sealed = context_.log.find_prepared_writes(id);
@@ -314,12 +327,17 @@ std::string Participant::commit_reservations(const SealedWrites& sealed) {
   return batch;
 }
 
-std::string Participant::begin_home_commit(TransactionId id) {
+SealedWrites Participant::begin_home_commit(TransactionId id) {
   Branch* branch = find_branch(branches_, id);
   CHECK(branch != nullptr && branch->state == State::idle && !branch->workspace);
   branch->state = State::committing;
   SealedWrites sealed = std::move(branch->home_writes);
-  return commit_reservations(sealed) + std::move(sealed.writes);
+  if (const std::string counter_writes = commit_reservations(sealed); !counter_writes.empty()) {
+    sealed.writes.insert(0, counter_writes);
+  } else {
+    sealed.locks.clear();
+  }
+  return sealed;
 }
 
 void Participant::end_branch(Branch& branch, bool is_committed) {
@@ -334,13 +352,18 @@ void Participant::cancel_operations() {
   for (const auto& [id, branch] : branches_) rounds_.release_branch(*branch);
 }
 
-std::optional<bool> Participant::find_decision(TransactionId id) const {
+std::optional<proto::Decision> Participant::find_decision(TransactionId id) const {
   const auto& decisions = recent_decisions_[get_home_site(id)];
-  const auto found = std::ranges::find(decisions, id, &std::pair<TransactionId, bool>::first);
-  return found == decisions.end() ? std::nullopt : std::optional(found->second);
+  const auto found = std::ranges::find(decisions, id, &RecentDecision::id);
+  if (found == decisions.end()) return std::nullopt;
+  proto::Decision decision;
+  decision.set_outcome(found->is_committed ? proto::OUTCOME_COMMIT : proto::OUTCOME_ABORT);
+  decision.set_timestamp(found->timestamp);
+  return decision;
 }
 
 void Participant::sweep_timeouts() {
+  oversized_row_key_.reset();
   std::vector<Branch*> expired_branches;
   for (const auto& [id, branch] : branches_) {
     const SiteId home_site = get_home_site(id);

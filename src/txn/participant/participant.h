@@ -38,10 +38,10 @@ class Participant final : private RoundExecutor::Listener {
   }
   void receive_decision(const proto::Decision& decision);
   // Returns the decision on a transaction that was prepared here, if it is recent.
-  std::optional<bool> find_decision(TransactionId id) const;
+  std::optional<proto::Decision> find_decision(TransactionId id) const;
 
-  // Returns the write batch of a transaction of this site, which must go into the next record.
-  std::string begin_home_commit(TransactionId id);
+  // Returns the writes of a transaction of this site, which must go into the next record.
+  SealedWrites begin_home_commit(TransactionId id);
   // The row store now holds the writes of the records through `record_number`.
   void on_records_applied(std::uint64_t record_number) {
     rows_.remove_applied_writes(record_number);
@@ -56,8 +56,12 @@ class Participant final : private RoundExecutor::Listener {
   // Makes the inquiries about the transactions of `home_site` due.
   void schedule_inquiries(SiteId home_site);
 
+  // Aborts the process if an invariant is broken. Call it between events.
+  void check_invariants() const;
+
   const RoundExecutor& get_round_executor() const { return rounds_; }
   std::size_t get_lock_count() const { return lock_table_.get_total_lock_count(); }
+  bool has_branch(TransactionId id) const { return branches_.contains(id); }
   std::size_t get_prepared_count() const;
   proto::TextTable get_in_doubt_rows() const;
 
@@ -65,6 +69,7 @@ class Participant final : private RoundExecutor::Listener {
   void on_round_finished(Branch& branch) override;
   void on_round_aborted(Branch& branch, const Error& error) override;
 
+  std::optional<std::int64_t> read_counter(std::string_view key, std::uint32_t column);
   void restore_branch(TransactionId id, std::size_t max_lock_count);
   SealedWrites seal_writes(Branch& branch);
   void prepare_branch(Branch& branch);
@@ -75,7 +80,7 @@ class Participant final : private RoundExecutor::Listener {
   void send_lease_reply(const proto::LeaseRequest& request);
   LogicalTime extend_lease(Branch& branch);
 
-  void decide_prepared(Branch& branch, bool is_committed);
+  void decide_prepared(Branch& branch, bool is_committed, LogicalTime timestamp);
   void acknowledge_commit(TransactionId id);
   std::string commit_reservations(const SealedWrites& sealed);
   void end_branch(Branch& branch, bool is_committed);
@@ -90,10 +95,17 @@ class Participant final : private RoundExecutor::Listener {
   lock::LockTable lock_table_;
   BranchMap branches_;
   RoundExecutor rounds_;
+  std::string scratch_row_;
+  // Until the next sweep it takes no reservation, which only costs an exclusive lock.
+  std::optional<std::string> oversized_row_key_;
   proto::LoggedLocks scratch_locks_;                // Reused, with its allocations.
   std::vector<DuplicateFilter> duplicate_filters_;  // By home site.
-  // By home site: the latest decisions on prepared transactions, and whether each committed.
-  std::vector<std::deque<std::pair<TransactionId, bool>>> recent_decisions_;
+  struct RecentDecision {
+    TransactionId id;
+    bool is_committed;
+    LogicalTime timestamp;
+  };
+  std::vector<std::deque<RecentDecision>> recent_decisions_;  // By home site.
 };
 
 }  // namespace interlock::txn
