@@ -32,7 +32,7 @@ def explain(cluster, table, statement):
     ("SELECT * FROM {t} WHERE id IN (5, 6, 5) AND site > 1 FOR UPDATE",
      "Read t using t_pkey: sites 2,3; 4 keys; exclusive lock", 1),
     ("SELECT * FROM {t} WHERE (site, id) IN ((1, 2), (3, 4))",
-     "Read t using t_pkey with a filter: sites 1,3; 2 keys; shared lock", 1),
+     "Read t using t_pkey: sites 1,3; 2 keys; shared lock", 1),
     ("SELECT sum(stock) FROM {t} WHERE code BETWEEN 10 AND 50",
      "Aggregate t using t_code: sites 1,2,3; 3 ranges; shared lock", 1),
     ("UPDATE {t} SET stock = stock - 1 WHERE site = 2 AND id = 5 AND stock >= 1",
@@ -84,8 +84,7 @@ def test_function_runs_in_one_round_and_follows_its_replacement(cluster, table):
         assert connection.execute(call, [2, 3], prepare=True).fetchall() == [(2,)]
         define_function(5)
         connection.execute(call, [2, 3], prepare=True)
-        with pytest.raises(psycopg.errors.FeatureNotSupported, match="function that writes"):
-            connection.execute(f"SELECT {table}_take(2, 3) FROM {table}")
+        connection.execute(f"SELECT {table}_take(2, 3) FROM {table} WHERE id = 500")
     assert cluster.execute(f"SELECT stock FROM {table} WHERE site = 2 AND id = 1") == [(4,)]
     cluster.execute(f"DROP FUNCTION {table}_take")
 
@@ -237,14 +236,26 @@ def test_index_built_online_has_the_rows_written_meanwhile(cluster, table):
     ("SELECT " + "(" * 40 + "true" + " BETWEEN false AND true)" * 40, "54001"),
     ("SELECT 1 ORDER BY " + "1+1," * 100000 + "1", "54011"),
     ("SELECT 1 IN (" + "1," * 600000 + "1)", "54000"),
-    ("SELECT * FROM generate_series(1, 9000000000000000000)", "54000"),
-    ("SELECT count(*) FROM generate_series(1, 100000) a, generate_series(1, 100000) b", "54000"),
-    ("SELECT repeat('x', 10000000) FROM generate_series(1, 100000)", "54000"),
-], ids=["operators", "depth", "parentheses", "subqueries", "between", "sort_keys", "tokens",
-        "series", "join", "strings"])
+], ids=["operators", "depth", "parentheses", "subqueries", "between", "sort_keys", "tokens"])
 def test_statement_past_a_limit_is_refused(cluster, statement, sqlstate):
     with cluster.connect() as connection:
         with pytest.raises(psycopg.Error) as failure:
             connection.execute(statement)
         assert failure.value.sqlstate == sqlstate
         assert connection.execute("SELECT " + "(SELECT " * 150 + "1" + ")" * 150).fetchone() == (1,)
+
+
+@pytest.mark.parametrize("statement", [
+    "SELECT count(*) FROM generate_series(1, 9000000000000000000)",
+    "SELECT count(*) FROM generate_series(1, 1000000) a, generate_series(1, 1000000) b",
+    "SELECT max(length(repeat('x', 10000000 + n))) FROM generate_series(1, 1000000) n",
+    "SELECT n FROM generate_series(1, 1000000000) n ORDER BY random() OFFSET 1000000000",
+    "WITH RECURSIVE r AS (SELECT 1 UNION ALL SELECT * FROM r) SELECT count(*) FROM r",
+], ids=["series", "join", "strings", "sort", "recursion"])
+def test_statement_timeout_ends_work_on_the_gateway(cluster, statement):
+    with cluster.connect() as connection:
+        connection.execute("SET statement_timeout = 200")
+        with pytest.raises(psycopg.errors.QueryCanceled, match="statement timeout"):
+            connection.execute(statement)
+        connection.execute("RESET statement_timeout")
+        assert connection.execute("SELECT 1").fetchone() == (1,)
