@@ -27,7 +27,7 @@ class RoundsTest : public testing::Test {
 TEST_F(RoundsTest, WorkAtTheSitesLetsCommitJoin) {
   EXPECT_EQ(run("UPDATE t SET n = 1 / n WHERE site = 2 RETURNING 1 / n"),
             (Rounds{{{2}, cannot_fail}}));
-  EXPECT_EQ(run("SELECT 1 / n FROM t WHERE site IN (3, 1) ORDER BY id + 1 LIMIT 2"),
+  EXPECT_EQ(run("SELECT n FROM t WHERE site IN (3, 1) ORDER BY 1 / id LIMIT 2"),
             (Rounds{{{1, 3}, cannot_fail}}));
   EXPECT_EQ(run("INSERT INTO t VALUES (3, 1), (2, 1), (3, 2)"), (Rounds{{{2, 3}, cannot_fail}}));
   EXPECT_EQ(run("INSERT INTO t SELECT 2, n FROM generate_series(1, 9) n"),
@@ -36,7 +36,8 @@ TEST_F(RoundsTest, WorkAtTheSitesLetsCommitJoin) {
 
 TEST_F(RoundsTest, WorkOnTheGatewayKeepsCommitOut) {
   EXPECT_EQ(run("SELECT count(*) FROM t"), (Rounds{{{1, 2, 3}, may_fail}}));
-  EXPECT_EQ(run("SELECT 1 / n FROM (SELECT n FROM t WHERE site = 2) s"), (Rounds{{{2}, may_fail}}));
+  EXPECT_EQ(run("SELECT 1 / n FROM (SELECT n FROM t WHERE site = 2 LIMIT 5) s"),
+            (Rounds{{{2}, may_fail}}));
   EXPECT_EQ(run("SELECT (SELECT n FROM t WHERE site = 2)"), (Rounds{{{2}, may_fail}}));
 }
 
@@ -51,7 +52,18 @@ TEST_F(RoundsTest, IndependentReadsShareARound) {
   EXPECT_EQ(run("SELECT 1 FROM t a JOIN t b USING (n) WHERE a.site = 2 AND b.site = 3"),
             (Rounds{{{2, 3}, may_fail}}));
   EXPECT_EQ(run("SELECT EXISTS (SELECT FROM t WHERE site = s) FROM generate_series(3, 1, -1) s"),
-            (Rounds{{{3, 2, 1}, may_fail}}));
+            (Rounds{{{3, 2, 1}, more_rounds}}));
+}
+
+TEST_F(RoundsTest, TablesAtOneSiteAreReadThereTogether) {
+  EXPECT_EQ(run("SELECT e.n FROM t a JOIN t b ON (b.site, b.id) = (2, a.n) "
+                "JOIN t c ON (c.site, c.id) = (b.site, b.n) LEFT JOIN t d ON (d.site, d.id) = "
+                "(2, c.n) JOIN t e ON (e.site, e.id) = (a.site, d.n) WHERE a.site = 2 AND a.id = 1"),
+            (Rounds{{{2}, cannot_fail}}));
+  EXPECT_EQ(run("SELECT 1 FROM t WHERE site = 3 AND id = (SELECT max(n) FROM t WHERE site = 3)"),
+            (Rounds{{{3}, cannot_fail}}));
+  EXPECT_EQ(run("SELECT count(*) FROM t a JOIN t b ON (b.site, b.id) = (a.site, a.n)"),
+            (Rounds{{{1, 2, 3}, may_fail}}));
 }
 
 TEST_F(RoundsTest, RoutineTakesOneRoundThatCommitCanJoin) {
@@ -60,7 +72,7 @@ TEST_F(RoundsTest, RoutineTakesOneRoundThatCommitCanJoin) {
   // The first operation checks the routine's definition at home.
   EXPECT_EQ(run("SELECT f(2)"), (Rounds{{{1, 2, 1, 3}, cannot_fail}}));
   EXPECT_EQ(run("SELECT * FROM f(2)"), (Rounds{{{1, 2, 1, 3}, cannot_fail}}));
-  EXPECT_EQ(run("SELECT f(2), f(3) + 1"), (Rounds{{{1, 2, 1, 3, 1, 3, 1, 3}, may_fail}}));
+  EXPECT_EQ(run("SELECT f(2), f(3) + 1"), (Rounds{{{1, 2, 1, 3, 3, 1, 3}, may_fail}}));
 }
 
 TEST_F(RoundsTest, RoutineStatementWaitsForTheLastRoundOfTheOneBefore) {
