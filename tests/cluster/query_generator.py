@@ -228,25 +228,30 @@ class QueryGenerator:
 
     def draw_select(self, outer_columns, column_count):
         text, columns = self.draw_from(outer_columns)
-        text += self.draw_where(columns, outer_columns)
+        where_clause = self.draw_where(columns, outer_columns)
+        group_clause = ""
         if self.draw_chance(0.25):
             keys = list(dict.fromkeys(self.random.choices(columns, k=self.random.randint(0, 2))))
             outputs = [self.draw_value(keys, 1) if keys and self.draw_chance(0.5)
                        else self.draw_aggregate(columns) for _ in range(column_count)]
             if keys:
                 form = self.random.choice(["", "", "", "", "ROLLUP ", "CUBE ", "GROUPING SETS "])
-                text += f" GROUP BY {form}({', '.join(keys)})"
+                group_clause = f" GROUP BY {form}({', '.join(keys)})"
+                # PostgreSQL 15 takes a key that equals a constant for one, even where it is NULL.
+                if form and where_clause:
+                    where_clause = f" WHERE ({where_clause.removeprefix(' WHERE ')}) IS TRUE"
                 if form and self.draw_chance(0.5):
                     outputs[0] = f"grouping({', '.join(keys)})"
             if self.draw_chance(0.3):
-                text += f" HAVING {self.draw_condition([*keys, 'count(*)'], 2)}"
+                group_clause += f" HAVING {self.draw_condition([*keys, 'count(*)'], 2)}"
         else:
             visible = columns + outer_columns if self.draw_chance(0.1) else columns
             outputs = [self.draw_value(visible) for _ in range(column_count)]
             if self.draw_chance(0.15):
                 outputs[-1] = self.draw_window_call(columns)
         names = (f"{output} AS c{index}" for index, output in enumerate(outputs))
-        return f"SELECT {'DISTINCT ' * self.draw_chance(0.1)}{', '.join(names)} FROM {text}"
+        return (f"SELECT {'DISTINCT ' * self.draw_chance(0.1)}{', '.join(names)} FROM {text}"
+                f"{where_clause}{group_clause}")
 
     def draw_with(self, outer_columns, column_count):
         name = self.make_alias()
@@ -279,8 +284,11 @@ class QueryGenerator:
         query += f" ORDER BY {self.draw_order(range(1, column_count + 1))}"
         if query.startswith("SELECT x") and self.draw_chance(0.3):
             query = query.replace("SELECT", "SELECT DISTINCT ON (1)", 1)
-        return query + self.random.choice(["", " LIMIT 3", " LIMIT 2 OFFSET 1", " OFFSET 2",
-                                           " FETCH FIRST 2 ROWS WITH TIES"])
+        limits = ["", " LIMIT 3", " LIMIT 2 OFFSET 1", " OFFSET 2"]
+        # PostgreSQL 15 fails with 21000 if it answers min() or max() from an index WITH TIES.
+        if "min(" not in query and "max(" not in query:
+            limits.append(" FETCH FIRST 2 ROWS WITH TIES")
+        return query + self.random.choice(limits)
 
     def draw_insert(self, table):
         # Each key is proposed once, so the order of the rows does not matter.

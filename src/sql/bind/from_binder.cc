@@ -142,6 +142,15 @@ class FromBinder {
 
   std::vector<ScopeColumn> compute_columns(BoundQuery& query) {
     compute_outputs(context_, query);
+    // Two outputs of one column are two columns here: a grouping set may have only one of them.
+    ColumnSet ids;
+    std::vector<ComputedColumn> copies;
+    for (Expression& output : query.outputs) {
+      if (ids.insert(output.index).second) continue;
+      const Expression copy = context_.allocate_column(output.type);
+      copies.push_back({copy.index, std::exchange(output, copy)});
+    }
+    query.node = make_project(std::move(query.node), std::move(copies));
     std::vector<ScopeColumn> columns;
     columns.reserve(query.outputs.size());
     for (std::size_t index = 0; index < query.outputs.size(); ++index) {

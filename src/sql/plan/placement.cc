@@ -186,7 +186,9 @@ OperatorPointer GatewayCompiler::place_select(const LogicalNode& node, const Dem
 
   SubqueryExtractor subqueries(*this);
   Conditions conditions = pipeline.get_conditions();
-  if (!pipeline.is_valid() || !convert_list(conditions, *scan, subqueries) ||
+  // A subquery of the outputs must not run, or fail, unless there is a row.
+  if (!pipeline.is_valid() || std::ranges::any_of(definition.outputs, has_subquery) ||
+      !convert_list(conditions, *scan, subqueries) ||
       !convert_list(definition.outputs, *scan, subqueries)) {
     return nullptr;
   }

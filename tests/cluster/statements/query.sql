@@ -61,6 +61,7 @@ SELECT (SELECT id FROM slots) FROM customers WHERE id = 99;
 SELECT site, route, grouping(site, route), count(*), sum(price) FROM slots GROUP BY CUBE (site, route);
 SELECT site, count(*), max(id) FROM slots WHERE id < 0 GROUP BY GROUPING SETS ((site), (), ());
 SELECT site, count(*) FROM slots GROUP BY DISTINCT ROLLUP (site), ROLLUP (site) HAVING site > 1 OR site IS NULL;
+SELECT a, b FROM (SELECT site, site FROM slots) s (a, b) GROUP BY GROUPING SETS (a, b);
 SELECT grouping(id) FROM slots GROUP BY site;
 SELECT DISTINCT ON (route) route, site, id FROM slots ORDER BY route, price DESC, site;
 SELECT DISTINCT ON (route) id FROM slots ORDER BY id;
