@@ -24,7 +24,7 @@ SCHEMA = [
     "CREATE VIEW v1 AS SELECT t2.site, t2.a, t3.b, t2.c + 1 AS c, t3.d "
     "FROM t2 LEFT JOIN t3 ON t3.a = t2.b",
     "CREATE FUNCTION add_values(x numeric, y numeric) RETURNS numeric RETURN (x + y) % 6",
-    "CREATE FUNCTION count_rows(x numeric) RETURNS bigint "
+    "CREATE FUNCTION count_rows(x numeric) RETURNS bigint STABLE "
     "RETURN (SELECT count(*) FROM t2 WHERE b = x)",
 ]
 CLEANUP = ["DROP TABLE t1, t2, t3 CASCADE", "DROP FUNCTION add_values"]
@@ -249,7 +249,9 @@ class QueryGenerator:
             outputs = [self.draw_value(visible) for _ in range(column_count)]
             if self.draw_chance(0.15):
                 outputs[-1] = self.draw_window_call(columns)
-        names = (f"{output} AS c{index}" for index, output in enumerate(outputs))
+        # PostgreSQL 15 takes two outputs of one column for one key of a grouping set.
+        names = (f"{output}{' + 0' * outputs[:index].count(output)} AS c{index}"
+                 for index, output in enumerate(outputs))
         return (f"SELECT {'DISTINCT ' * self.draw_chance(0.1)}{', '.join(names)} FROM {text}"
                 f"{where_clause}{group_clause}")
 
