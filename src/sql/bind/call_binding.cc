@@ -32,6 +32,7 @@ Expression ExpressionBinder::bind_call(const PgQuery__FuncCall& call) {
   const std::string_view name = get_function_name(call);
   if (call.over != nullptr) return bind_window_call(name, call);
   if (is_aggregate_function(name)) return bind_aggregate(name, call);
+  refuse_if(call.agg_within_group != 0, "WITHIN GROUP");
   if (is_window_function(name) && context_.catalog.find_routine(name) == nullptr) {
     throw_error(error_code::wrong_object_type, "window function {} requires an OVER clause", name);
   }

@@ -25,9 +25,8 @@ ColumnName find_subquery_name(const PgQuery__SubLink& link) {
   const PgQuery__SelectStmt* first_term = link.subselect->select_stmt;
   while (first_term->larg != nullptr) first_term = first_term->larg;
   const PgQuery__SelectStmt& select = *first_term;
-  if (link.sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK || select.n_target_list == 0) {
-    return {};
-  }
+  if (link.sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK) return {};
+  if (select.n_target_list == 0) return {"column1", true};
   const PgQuery__ResTarget& target = *select.target_list[0]->res_target;
   return {is_set(target.name) ? target.name : find_name(*target.val).text, true};
 }

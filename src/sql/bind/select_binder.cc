@@ -257,6 +257,10 @@ class SelectBinder {
     logical::Limit limit{bind_count(node_.limit_count, "LIMIT"),
                          bind_count(node_.limit_offset, "OFFSET")};
     if (node_.limit_option == PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_WITH_TIES) {
+      if (limit.count->kind == ExpressionKind::constant && limit.count->value.is_null()) {
+        throw_error(error_code::invalid_row_count_in_limit_clause,
+                    "row count cannot be null in FETCH FIRST ... WITH TIES clause");
+      }
       for (const SortKey& key : std::span(sort_keys_).first(node_.n_sort_clause)) {
         limit.tie_columns.push_back(key.column);
       }

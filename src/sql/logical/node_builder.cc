@@ -121,6 +121,14 @@ std::size_t count_nodes(const Expression& expression) {
   return count;
 }
 
+void move_columns(Expression& expression, const TableColumns& table, ColumnId first_column) {
+  rewrite_nodes(expression, [&](Expression& node) {
+    if (node.kind == ExpressionKind::column && table.contains(node.index)) {
+      node.index = node.index - table.first_column + first_column;
+    }
+  });
+}
+
 void replace_columns(Expression& expression, const ColumnValues& values) {
   rewrite_nodes(expression, [&](Expression& node) {
     if (node.kind != ExpressionKind::column && node.kind != ExpressionKind::parameter) return;

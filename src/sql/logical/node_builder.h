@@ -58,6 +58,8 @@ ColumnSet find_free_columns(const LogicalNode& node);
 // A rewrite copies no expression with more nodes, so that nested copies stay small and shallow.
 inline constexpr std::size_t max_inlined_node_count = 100;
 std::size_t count_nodes(const Expression& expression);
+// Makes `expression` use the columns from `first_column` in place of those of `table`.
+void move_columns(Expression& expression, const TableColumns& table, ColumnId first_column);
 // Replaces each column or parameter of `expression` that has an entry in `values`.
 void replace_columns(Expression& expression, const ColumnValues& values);
 

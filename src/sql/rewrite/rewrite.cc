@@ -3,6 +3,8 @@
 #include "sql/rewrite/effects.h"
 #include "sql/rewrite/inlining.h"
 #include "sql/rewrite/pushdown.h"
+#include "sql/rewrite/row_by_row_writes.h"
+#include "sql/rewrite/simplification.h"
 #include "sql/rewrite/statement_visibility.h"
 
 namespace interlock::sql {
@@ -26,11 +28,14 @@ void add_row_counts(LogicalPlan& plan, const RowCountEstimator& estimate_row_cou
 }  // namespace
 
 void rewrite_plan(LogicalPlan& plan, const RowCountEstimator& estimate_row_count) {
+  write_row_by_row(plan);
   infer_volatility(plan);
   inline_routines(plan);
   inline_common_tables(plan);
+  simplify_expressions(plan);
   if (estimate_row_count) add_row_counts(plan, estimate_row_count);
   push_conditions_and_limits(plan);
+  limit_extreme_aggregates(plan);
   hoist_reads_before_writes(plan);
 }
 

@@ -124,13 +124,11 @@ class ReadHoister {
     const logical::Scan original = scan;
     const bool is_target = targets_.contains(scan.first_column);
     if (is_target) scan.first_column = plan_.allocate_columns(scan.table->columns.size());
-    ColumnValues copies;
     Conditions is_unchanged;
     for (std::uint32_t position = 0; position < scan.table->columns.size(); ++position) {
       const Type type = scan.table->columns[position].type;
       const Expression column = make_column(original.first_column + position, type);
-      const Expression& copy = copies[column.index] =
-          make_column(scan.first_column + position, type);
+      const Expression copy = make_column(scan.first_column + position, type);
       const bool is_key = std::ranges::count(scan.table->get_primary_key().columns, position) != 0;
       is_unchanged.push_back({.kind = is_key ? ExpressionKind::equal : ExpressionKind::is_distinct,
                               .type = TypeId::boolean,
@@ -142,7 +140,7 @@ class ReadHoister {
     if (const auto* filter = node.get_if<logical::Filter>()) {
       for (const Expression& condition : filter->conditions) {
         Expression copy = condition;
-        replace_columns(copy, copies);
+        move_columns(copy, original, scan.first_column);
         LogicalNode candidate = make_filter(make_logical_node(scan), {copy});
         if (can_run_first(candidate)) {
           independent.push_back(std::move(copy));

@@ -21,6 +21,15 @@ SELECT count(*) FROM customers, increment();
 SELECT EXISTS (SELECT increment() FROM customers);
 SELECT n FROM counters;
 INSERT INTO counters VALUES (1000) RETURNING get_volatile(), get_stable();
+-- A VOLATILE function sees the rows that its statement has written so far.
+CREATE TABLE invoices (id integer PRIMARY KEY, number integer);
+CREATE FUNCTION get_next() RETURNS integer RETURN (SELECT coalesce(max(number), 0) + 1 FROM invoices);
+INSERT INTO invoices SELECT n, get_next() FROM generate_series(1, 3) n RETURNING *, get_next();
+INSERT INTO invoices VALUES (4, get_next()), (5, get_next()) RETURNING *, (SELECT count(*) FROM invoices);
+UPDATE invoices SET number = get_next() + (SELECT max(number) FROM invoices) WHERE id > 1;
+SELECT number FROM invoices;
+DELETE FROM invoices WHERE id > 4 RETURNING get_next();
+DROP TABLE invoices CASCADE;
 CREATE FUNCTION make_token(prefix integer) RETURNS text RETURN prefix || '-' || gen_random_uuid();
 CREATE FUNCTION subtract_self(x float8) RETURNS float8 IMMUTABLE RETURN x - x;
 SELECT count(DISTINCT make_token(1)), max(subtract_self(random())) FROM customers;

@@ -57,6 +57,11 @@ SELECT 1 FROM slots WHERE (site, id) = (SELECT site, id FROM bookings);
 UPDATE slots SET price = 1 WHERE (site, id) = (SELECT site, id FROM slots ORDER BY id, site LIMIT 1 FOR UPDATE);
 SELECT 'R1' LIKE ANY (SELECT route FROM routes), (1, NULL) IS NULL, 2 BETWEEN SYMMETRIC 3 AND 1;
 SELECT (SELECT id FROM slots) FROM customers WHERE id = 99;
+SELECT min(id), max(id), max(site) FROM slots WHERE price > 5;
+SELECT max(departs_at), min(departs_at) FROM slots WHERE route = 'R9';
+SELECT count(*) FROM slots s, routes r
+  WHERE s.route = r.route AND s.id < 3 OR s.route = r.route AND NOT (r.distance < 200 OR s.id <> 5);
+SELECT count(*) FROM slots WHERE NOT NULL > available * 2000000000;
 -- Grouping sets and DISTINCT ON.
 SELECT site, route, grouping(site, route), count(*), sum(price) FROM slots GROUP BY CUBE (site, route);
 SELECT site, count(*), max(id) FROM slots WHERE id < 0 GROUP BY GROUPING SETS ((site), (), ());

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "sql/logical/logical_plan.h"
+
+namespace interlock::sql {
+
+// Brings conditions into forms that select keys and join inputs: NOT moves inward, and what all
+// alternatives of an OR share moves out of it. A strict operator with a NULL literal becomes NULL.
+void simplify_expressions(LogicalPlan& plan);
+
+// Makes min() and max() of an indexed column read only the first row in that order.
+void limit_extreme_aggregates(LogicalPlan& plan);
+
+}  // namespace interlock::sql
