@@ -35,13 +35,15 @@ proto::TextTable get_site_rows(const SiteCallHandler& handler) {
   for (SiteId site = 1; context.is_valid_site(site); ++site) {
     if (!context.is_reachable(site)) unreachable_sites.push_back(site);
   }
+  const txn::RetrySummary retries = handler.coordinator.get_retry_summary();
   proto::TextTable table;
   kv::add_text_row(table, context.site, handler.node, context.term, statistics.commit_count,
                    statistics.lock_timeout_count, statistics.other_abort_count,
                    handler.coordinator.get_running_count(),
                    handler.participant.get_prepared_count(), handler.participant.get_lock_count(),
                    format_percentile(50), format_percentile(99),
-                   fmt::format("{}", fmt::join(unreachable_sites, ",")));
+                   fmt::format("{}", fmt::join(unreachable_sites, ",")), retries.retrying_count,
+                   to_milliseconds(retries.oldest_age));
   return table;
 }
 

@@ -189,6 +189,9 @@ Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round
       std::ranges::any_of(statements_, [](const auto& statement) { return may_write(*statement); }),
       session_.get_engine().transactions.get_cluster_version());
   add_read_options(round);
+  round.set_is_schema_change(std::ranges::any_of(statements_, [](const auto& statement) {
+    return statement->get_description().effect == StatementEffect::schema_change;
+  }));
   const bool survives_errors = round.has_savepoint();
   has_sent_round_ = true;
   kv::Transaction& transaction = get_attempt();
@@ -217,7 +220,7 @@ void Scheduler::add_read_options(proto::Round& round) const {
 
 kv::Transaction& Scheduler::get_attempt() {
   if (!transaction_) {
-    transaction_ = session_.get_engine().transactions.begin_transaction(retry_count_);
+    transaction_ = session_.get_engine().transactions.begin_transaction(session_.get_process_id());
     start_time_ = session_.get_engine().environment.get_time();
   }
   return *transaction_;
@@ -310,10 +313,6 @@ void Scheduler::restart() {
   start_time_ = start_time;
 }
 
-void Scheduler::record_ending(bool is_retryable_abort) {
-  retry_count_ = is_retryable_abort ? retry_count_ + 1 : 0;
-}
-
 void Scheduler::release_savepoints() {
   rollback_tracker_.release_savepoints();
   lost_attempt_error_.reset();
@@ -361,7 +360,7 @@ Task<TransactionId> Scheduler::reveal_transaction_id() {
 }
 
 Task<AutonomousResults> Scheduler::run_autonomous_transactions(std::vector<SiteOperations> rounds,
-                                                               std::uint32_t retry_count) {
+                                                               std::uint32_t /*retry_count*/) {
   struct AutonomousTransaction {
     MergedRound merged;
     MergedRound::Range range;
@@ -374,7 +373,8 @@ Task<AutonomousResults> Scheduler::run_autonomous_transactions(std::vector<SiteO
     autonomous.range = autonomous.merged.add_operations(std::move(operations));
     proto::Round round = autonomous.merged.take_round();
     round.set_commit(true);
-    autonomous.transaction = session_.get_engine().transactions.begin_transaction(retry_count);
+    autonomous.transaction =
+        session_.get_engine().transactions.begin_transaction(session_.get_process_id());
     start_round(*autonomous.transaction, std::move(round), autonomous.finished);
   }
   interrupt_wait_ = [&running] {

@@ -68,8 +68,6 @@ class Scheduler {
   void abort();
   // As abort(), but the next attempt keeps the deadline.
   void restart();
-  // Sets the backoff of the next attempt, from how the transaction ended.
-  void record_ending(bool is_retryable_abort);
 
   // These require that no statement is pending.
   std::uint64_t add_savepoint() { return rollback_tracker_.add_savepoint(); }
@@ -110,8 +108,7 @@ class Scheduler {
 
   Session& session_;
   std::unique_ptr<kv::Transaction> transaction_;
-  TimePoint start_time_;  // Of transaction_.
-  std::uint32_t retry_count_ = 0;
+  TimePoint start_time_;      // Of transaction_.
   bool has_written_ = false;  // In this attempt.
   bool has_sent_round_ = false;
   bool can_restart_ = true;

@@ -125,7 +125,7 @@ Task<> SchemaMaintenance::take_over_job(KeySpace key_space, std::string progress
 }
 
 Task<RoundResults> SchemaMaintenance::run_transactions(std::vector<SiteOperations> rounds,
-                                                       std::uint32_t retry_count) {
+                                                       std::uint32_t /*retry_count*/) {
   struct Attempt {
     MergedRound merged;
     MergedRound::Range range;
@@ -138,7 +138,7 @@ Task<RoundResults> SchemaMaintenance::run_transactions(std::vector<SiteOperation
     attempt.range = attempt.merged.add_operations(std::move(operations));
     proto::Round round = attempt.merged.take_round();
     round.set_commit(true);
-    attempt.transaction = transactions_.begin_transaction(retry_count);
+    attempt.transaction = transactions_.begin_transaction(/*session_id=*/0);
     attempt.transaction->run_round(std::move(round), attempt.finished.get_resolver());
   }
   RoundResults results;

@@ -81,7 +81,6 @@ Task<> Session::execute_transaction_control(const PgQuery__TransactionStmt& stat
 }
 
 Task<> Session::commit_transaction(bool is_implicit) {
-  const bool has_rounds = scheduler_.has_sent_round() || scheduler_.has_pending_statements();
   try {
     if (transaction_.has_cursors()) co_await complete_cursors(true);
     co_await scheduler_.commit(is_implicit);
@@ -90,7 +89,6 @@ Task<> Session::commit_transaction(bool is_implicit) {
     if (!scheduler_.has_pending_statements()) transaction_.close_block();
     throw;
   }
-  if (has_rounds) scheduler_.record_ending(false);
   const bool has_changed_catalog = transaction_.get_catalog() != nullptr;
   transaction_.finish_commit();
   // If this fails, the first statement that uses the old catalog reloads it. The timeout is

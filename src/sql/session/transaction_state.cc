@@ -22,13 +22,10 @@ void TransactionState::open_block() {
 
 void TransactionState::roll_back() {
   scheduler_.abort();
-  if (status_ != TransactionStatus::failed) scheduler_.record_ending(false);
   end_transaction(false);
 }
 
 void TransactionState::fail(const Error& error) {
-  // The errors of a transaction that has already failed must not reset its backoff.
-  if (status_ != TransactionStatus::failed) scheduler_.record_ending(error.is_retryable());
   // Only the transaction's own commit reports an unknown outcome.
   if (status_ == TransactionStatus::idle ||
       error.code == error_code::statement_completion_unknown) {

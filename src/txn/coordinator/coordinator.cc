@@ -88,8 +88,7 @@ void Coordinator::receive_round(const proto::GatewayAddress& gateway, proto::Rou
       return;  // A duplicate.
     }
     transaction->request = std::move(request);
-    transaction->needs_remembered_locks =
-        retries_.record_round(transaction->attempt, transaction->request);
+    retries_.record_round(transaction->attempt, transaction->request);
     return start_round(*transaction);
   }
   if (!ids_.claim_id(id) || request.round_number() != 1) {
@@ -106,7 +105,6 @@ void Coordinator::receive_round(const proto::GatewayAddress& gateway, proto::Rou
   transaction.request = std::move(request);
   const Attempt& attempt = transaction.attempt =
       retries_.begin_attempt(gateway, transaction.request, context_.now, context_.read_clock());
-  transaction.needs_remembered_locks = attempt.retry_count > 0;
   transaction.tuner_attempt.first_start_time = attempt.first_start_time;
   if (attempt.retry_count > 0)
     transaction.tuner_attempt.previous_end_time = attempt.previous_end_time;
@@ -186,6 +184,7 @@ void Coordinator::admit_transactions() {
       postponed_ids_.push_back(transaction->id);
       continue;
     }
+    retries_.verify_claim(transaction->attempt);
     transaction->serial = next_serial_++;
     running_serials_.insert(transaction->serial);
     start_round(*transaction);
@@ -229,12 +228,9 @@ void Coordinator::start_round(Transaction& transaction) {
   if (const std::optional<Error> error = enlist_sites(transaction)) {
     return abort_transaction(transaction, kv::encode_error(*error));
   }
-  const bool needs_remembered_locks = std::exchange(transaction.needs_remembered_locks, false);
   // A last round requests all that it needs anyway.
   if (!transaction.request.commit()) {
-    const RememberedLocks* locks =
-        needs_remembered_locks ? retries_.find_remembered_locks(transaction.attempt) : nullptr;
-    if (locks != nullptr) {
+    if (const RememberedLocks* locks = retries_.take_remembered_locks(transaction.attempt)) {
       for (const proto::EncodedPart& part : locks->get_parts()) request_locks(transaction, part);
     }
     run_cached_parts(transaction);
@@ -249,8 +245,8 @@ void Coordinator::update_rank(Transaction& transaction) {
   const Attempt& attempt = transaction.attempt;
   RankClass rank_class = RankClass::ordinary;
   if (context_.contention.is_priority_enabled) {
-    if (transaction.needs_remembered_locks &&
-        context_.now - attempt.first_start_time >= context_.contention.priority_age) {
+    if (attempt.retry_count > 0 &&
+        attempt.start_time - attempt.first_start_time >= context_.contention.priority_age) {
       rank_class = RankClass::old_retry;
     }
     if (transaction.request.is_schema_change()) rank_class = RankClass::schema_change;
@@ -437,7 +433,7 @@ void Coordinator::receive_execute_reply(SiteId source, proto::ExecuteReply& repl
   if (site == nullptr || !site->is_reply_pending || reply.round_number() != site->round_number) {
     return;
   }
-  if (site->row_cache || !reply.lock_report().empty()) {
+  if ((site->row_cache && !reply.has_abort()) || !reply.lock_report().empty()) {
     site->get_row_cache().replace_rows(std::move(*reply.mutable_lock_report()));
   }
   if (reply.has_abort()) {

@@ -11,8 +11,13 @@ namespace {
 // backoff. A weaker match has less time, because it may be another transaction.
 constexpr Duration retry_timeout = 10s;
 constexpr Duration partial_match_timeout = 2s;
+// An attempt on another session starts no sooner after the abort, so that the aborted session's own
+// retry can take the transaction over first. Many clients may run identical transactions.
+constexpr Duration own_session_lead = 25ms;
 // A retry on another session is recognized within this many rounds.
 constexpr std::size_t max_indexed_round_count = 3;
+// From this retry on, the remembered locks are requested in the first round instead of the second.
+constexpr std::uint32_t min_urgent_retry_count = 3;
 constexpr std::size_t max_compared_round_count = 32;
 constexpr std::size_t max_transaction_count = 65536;
 // Bounds a lookup when very many transactions are identical.
@@ -59,19 +64,27 @@ Attempt RetryTracker::begin_attempt(const proto::GatewayAddress& gateway,
   return attempt;
 }
 
-bool RetryTracker::record_round(Attempt& attempt, const proto::RoundRequest& round) {
+void RetryTracker::record_round(Attempt& attempt, const proto::RoundRequest& round) {
   auto& hashes = attempt.signature.round_hashes;
-  if (hashes.size() == max_compared_round_count) return false;
+  if (hashes.size() == max_compared_round_count) return;
   hashes.push_back(combine_hashes(hashes.back(), round.key_hash()));
   if (Transaction* transaction = find_claimed_transaction(attempt)) {
     const auto& expected_hashes = transaction->signature.round_hashes;
     const bool is_expected = hashes.size() > expected_hashes.size() ||
                              hashes.back() == expected_hashes[hashes.size() - 1];
-    if (is_expected && !attempt.has_diverged) return false;
+    if (is_expected && !attempt.has_diverged) return;
     attempt.has_diverged = true;
     transaction->match = Match::partial;
   }
-  return hashes.size() <= max_indexed_round_count && claim_by_keys(attempt);
+  if (hashes.size() <= max_indexed_round_count) claim_by_keys(attempt);
+}
+
+void RetryTracker::verify_claim(Attempt& attempt) {
+  if (attempt.retry_count == 0 || find_claimed_transaction(attempt) != nullptr) return;
+  attempt.first_start_time = attempt.start_time;
+  attempt.first_serial_time = attempt.serial_time;
+  attempt.retry_count = 0;
+  attempt.has_diverged = false;
 }
 
 bool RetryTracker::claim_by_keys(Attempt& attempt) {
@@ -114,10 +127,23 @@ RememberedLocks* RetryTracker::find_remembered_locks(const Attempt& attempt) {
   return transaction == nullptr || attempt.has_diverged ? nullptr : &transaction->locks;
 }
 
+const RememberedLocks* RetryTracker::take_remembered_locks(Attempt& attempt) {
+  const Transaction* transaction = find_claimed_transaction(attempt);
+  if (transaction == nullptr || attempt.has_diverged || attempt.has_requested_locks) return nullptr;
+  // The first statement is often common to many transactions, and guards the others' lock order.
+  const bool is_urgent = transaction->match == Match::session_and_keys &&
+                         attempt.retry_count >= min_urgent_retry_count;
+  if (attempt.signature.round_hashes.size() == 1 && !is_urgent) return nullptr;
+  attempt.has_requested_locks = true;
+  return &transaction->locks;
+}
+
 Duration RetryTracker::get_backoff(const Attempt& attempt) const {
   if (attempt.retry_count == 0) return {};
   const Transaction& transaction = transactions_.at(attempt.first_serial_time);
-  return std::max(transaction.abort_time + transaction.backoff - attempt.start_time, Duration{});
+  const bool is_own_session = transaction.signature.session_hash == attempt.signature.session_hash;
+  const Duration backoff = std::max(transaction.backoff, is_own_session ? 0us : own_session_lead);
+  return std::max(transaction.abort_time + backoff - attempt.start_time, Duration{});
 }
 
 RememberedLocks* RetryTracker::record_abort(const Attempt& attempt, TimePoint now,

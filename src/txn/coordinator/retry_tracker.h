@@ -30,9 +30,10 @@ struct Attempt {
   LogicalTime serial_time{};  // The logical time of its start. Unique at this site.
   TimePoint first_start_time;
   LogicalTime first_serial_time{};
-  std::uint32_t retry_count = 0;  // Of earlier attempts.
-  TimePoint previous_end_time;    // Of the attempt before, if any.
-  bool has_diverged = false;      // It named other keys than the attempt that it repeats.
+  std::uint32_t retry_count = 0;     // Of earlier attempts.
+  TimePoint previous_end_time;       // Of the attempt before, if any.
+  bool has_diverged = false;         // It named other keys than the attempt that it repeats.
+  bool has_requested_locks = false;  // The remembered ones.
   AttemptSignature signature;
 };
 
@@ -51,12 +52,16 @@ class RetryTracker {
   // Call it for an attempt's first round, and record_round() for each later one.
   Attempt begin_attempt(const proto::GatewayAddress& gateway, const proto::RoundRequest& round,
                         TimePoint now, LogicalTime clock);
-  // Returns true if this round shows that `attempt` is a retry of another transaction than thought.
-  bool record_round(Attempt& attempt, const proto::RoundRequest& round);
+  void record_round(Attempt& attempt, const proto::RoundRequest& round);
+  // Makes `attempt` a first attempt if a better match has taken its transaction over.
+  void verify_claim(Attempt& attempt);
 
   // Returns null unless `attempt` has so far named the same keys as the attempt that it repeats.
   RememberedLocks* find_remembered_locks(const Attempt& attempt);
-  // Returns the delay before `attempt` that its predecessor's abort asked for.
+  // As find_remembered_locks(), but at most once for an attempt, and only if they are likely to
+  // help it.
+  const RememberedLocks* take_remembered_locks(Attempt& attempt);
+  // Returns the delay before the first round of `attempt`.
   Duration get_backoff(const Attempt& attempt) const;
 
   // For a retryable abort. The caller adds the attempt's locks to the result, unless it is null.

@@ -36,6 +36,7 @@ struct LockWait {
   std::size_t held_lock_count;
   TimePoint timer_time;
   bool is_notice_pending = false;  // The timer is for the TimeoutNotice, not for the timeout.
+  bool has_priority_timeout = false;
   bool has_awaited_abort = false;  // It was extended for the announced aborts of its holders.
 };
 

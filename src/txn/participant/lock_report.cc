@@ -73,7 +73,8 @@ std::string report_needed_locks(const Branch& branch, const lock::LockTable& loc
   proto::LockReport report;
   if (round.has_stalled)
     add_lock(round.steps[round.next_step].request, report).set_is_stalled(true);
-  if (!is_small) return encode_report(report);
+  // To request the locks of the last round earlier would save no round, and hold them longer.
+  if (!is_small || round.request.prepare()) return encode_report(report);
   for (const lock::LockRequest& request : lock_table.get_held_locks(branch.id)) {
     add_lock(request, report);
   }

@@ -148,7 +148,10 @@ TimePoint LockWaits::extend_wait(Branch& branch) {
     const bool holds_locks = wait.held_lock_count > 0;
     const Duration timeout = holds_locks ? max_priority_timeout_with_locks
                                          : Duration(round.request.priority_timeout_us());
-    wait.timeout = std::max(wait.timeout, timeout);
+    // The blockers' own timeouts must pass first, even if the tables are longer than usual.
+    if (!std::exchange(wait.has_priority_timeout, true)) {
+      wait.timeout = std::max(wait.timeout * (holds_locks ? 2 : 1), timeout);
+    }
     round.has_stalled = holds_locks && context_.now >= wait.start_time + wait.timeout;
     return std::min(wait.start_time + wait.timeout, context_.now + rank_check_interval);
   }

@@ -22,7 +22,6 @@ class ConnectionTest : public testing::Test, public ServerEnvironment {
                   "WITH (site_column = 'site'); INSERT INTO t VALUES (1, 100), (2, 100), (3, 0)")),
               "CREATE TABLE, INSERT 0 3, I");
     transactions.rounds.clear();
-    transactions.retry_counts.clear();
   }
 
   TimePoint get_time() const override { return now; }

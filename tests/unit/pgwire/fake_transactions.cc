@@ -71,8 +71,7 @@ class FakeTransactions::Attempt final : public kv::Transaction {
 
 FakeTransactions::FakeTransactions() : executor_(sql::create_operation_executor()) {}
 
-std::unique_ptr<kv::Transaction> FakeTransactions::begin_transaction(std::uint32_t retry_count) {
-  retry_counts.push_back(retry_count);
+std::unique_ptr<kv::Transaction> FakeTransactions::begin_transaction(std::uint32_t) {
   return std::make_unique<Attempt>(*this);
 }
 

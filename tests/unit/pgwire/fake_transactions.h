@@ -20,7 +20,7 @@ class FakeTransactions final : public kv::TransactionService {
  public:
   FakeTransactions();
 
-  std::unique_ptr<kv::Transaction> begin_transaction(std::uint32_t retry_count) override;
+  std::unique_ptr<kv::Transaction> begin_transaction(std::uint32_t session_id) override;
   void call_site(proto::SiteCall call,
                  std::function<void(Result<proto::TextTable>)> on_result) override;
   SiteId get_home_site() const override { return 1; }
@@ -31,7 +31,6 @@ class FakeTransactions final : public kv::TransactionService {
   void run_until_idle();
 
   std::vector<proto::Round> rounds;
-  std::vector<std::uint32_t> retry_counts;  // Of each transaction.
   int open_transaction_count = 0;
   std::optional<Error> commit_error;  // Fails the next round that has commit=true.
 

@@ -78,7 +78,7 @@ TEST_F(SchedulingTest, DeadlineStartsAtBegin) {
   EXPECT_EQ(transactions.rounds.size(), 0);
 }
 
-TEST_F(SchedulingTest, AbortedRoundReportsOnlyTheRetryableErrorAndBacksOff) {
+TEST_F(SchedulingTest, AbortedRoundReportsOnlyTheRetryableError) {
   for (int attempt = 0; attempt < 2; ++attempt) {
     transactions.commit_error = Error(error_code::deadlock_detected, "timeout");
     EXPECT_EQ(exchange(booking), "BEGIN, 40P01, E");
@@ -86,9 +86,6 @@ TEST_F(SchedulingTest, AbortedRoundReportsOnlyTheRetryableErrorAndBacksOff) {
     EXPECT_EQ(exchange(encode_query("SELECT 1")), "25P02, E");
     EXPECT_EQ(exchange(encode_query("ROLLBACK")), "ROLLBACK, I");
   }
-  exchange(booking);
-  exchange(booking);
-  EXPECT_THAT(transactions.retry_counts, ElementsAre(0, 1, 2, 0));
 }
 
 TEST_F(SchedulingTest, FailedExplicitCommitEndsTheBlock) {

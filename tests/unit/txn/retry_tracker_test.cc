@@ -1,0 +1,113 @@
+#include "txn/coordinator/retry_tracker.h"
+
+#include <gtest/gtest.h>
+
+#include "base/hash.h"
+
+namespace interlock::txn {
+namespace {
+
+constexpr std::uint64_t booking = 1;
+constexpr std::uint64_t search = 2;
+
+proto::RoundRequest make_round(std::uint64_t session_id, std::uint64_t program, std::uint64_t key) {
+  proto::RoundRequest round;
+  round.set_session_id(session_id);
+  round.set_program_hash(program);
+  round.set_operation_hash(combine_hashes(combine_hashes(program, key), 0));
+  round.set_key_hash(combine_hashes(program, key));
+  return round;
+}
+
+class RetryTrackerTest : public testing::Test {
+ protected:
+  Attempt begin_attempt(std::uint64_t session_id, std::uint64_t program, std::uint64_t key) {
+    now += 100ms;
+    tracker.remove_expired_transactions(now);
+    return tracker.begin_attempt({}, make_round(session_id, program, key), now,
+                                 now.time_since_epoch().count());
+  }
+
+  void add_round(Attempt& attempt, std::uint64_t key) {
+    tracker.record_round(attempt, make_round(0, booking, key));
+  }
+
+  void abort_attempt(const Attempt& attempt) {
+    tracker.record_abort(attempt, now, 0s);
+    tracker.record_completion(attempt);
+  }
+
+  TimePoint now{1h};
+  RetryTracker tracker;
+};
+
+TEST_F(RetryTrackerTest, RetryKeepsItsFirstStartTimeAcrossASearchUntilItCommits) {
+  const Attempt first = begin_attempt(1, booking, 7);
+  abort_attempt(first);
+  const Attempt interleaved = begin_attempt(1, search, 7);
+  EXPECT_EQ(interleaved.retry_count, 0);
+  tracker.record_completion(interleaved);
+  abort_attempt(begin_attempt(1, booking, 7));
+
+  const Attempt third = begin_attempt(1, booking, 7);
+  EXPECT_EQ(third.retry_count, 2);
+  EXPECT_EQ(third.first_start_time, first.start_time);
+  EXPECT_EQ(tracker.get_summary(now).oldest_age, 300ms);
+  tracker.record_completion(third);
+  EXPECT_EQ(tracker.get_summary(now).retrying_count, 0);
+  EXPECT_EQ(begin_attempt(1, booking, 7).retry_count, 0);
+}
+
+TEST_F(RetryTrackerTest, RetryWithOtherKeysKeepsItsAgeButNotItsLocks) {
+  abort_attempt(begin_attempt(1, booking, 7));
+  const Attempt retry = begin_attempt(1, booking, 8);
+  EXPECT_EQ(retry.retry_count, 1);
+  EXPECT_EQ(tracker.find_remembered_locks(retry), nullptr);
+  tracker.record_completion(retry);
+  EXPECT_EQ(begin_attempt(1, booking, 9).retry_count, 0);
+}
+
+TEST_F(RetryTrackerTest, PoolRetryTakesOverFromTheNextTransactionOfTheAbortedSession) {
+  const Attempt first = begin_attempt(1, booking, 7);
+  abort_attempt(first);
+  const Attempt unrelated = begin_attempt(1, booking, 8);
+  const Attempt retry = begin_attempt(2, booking, 7);
+  EXPECT_EQ(retry.first_start_time, first.start_time);
+  EXPECT_NE(tracker.find_remembered_locks(retry), nullptr);
+  abort_attempt(unrelated);
+  EXPECT_EQ(begin_attempt(3, booking, 8).first_start_time, unrelated.start_time);
+}
+
+TEST_F(RetryTrackerTest, SecondRoundIdentifiesARetryWhoseFirstStatementIsCommon) {
+  Attempt first = begin_attempt(1, booking, 7);
+  add_round(first, 20);
+  abort_attempt(first);
+  Attempt unrelated = begin_attempt(2, booking, 7);
+  Attempt retry = begin_attempt(3, booking, 7);
+  EXPECT_EQ(retry.retry_count, 0);
+  add_round(unrelated, 21);
+  add_round(retry, 20);
+  EXPECT_EQ(retry.first_start_time, first.start_time);
+}
+
+TEST_F(RetryTrackerTest, OwnSessionWinsAmongIdenticalTransactions) {
+  const Attempt first = begin_attempt(1, booking, 7);
+  abort_attempt(first);
+  Attempt identical = begin_attempt(2, booking, 7);
+  EXPECT_EQ(begin_attempt(1, booking, 7).first_start_time, first.start_time);
+  tracker.verify_claim(identical);
+  EXPECT_EQ(identical.retry_count, 0);
+  EXPECT_EQ(identical.first_start_time, identical.start_time);
+}
+
+TEST_F(RetryTrackerTest, AbandonedTransactionIsForgotten) {
+  abort_attempt(begin_attempt(1, booking, 7));
+  now += 3s;
+  EXPECT_EQ(tracker.get_summary(now).retrying_count, 0);
+  EXPECT_EQ(begin_attempt(1, booking, 8).retry_count, 0);
+  now += 10s;
+  EXPECT_EQ(begin_attempt(1, booking, 7).retry_count, 0);
+}
+
+}  // namespace
+}  // namespace interlock::txn
