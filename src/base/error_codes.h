@@ -54,6 +54,7 @@ inline constexpr std::string_view statement_completion_unknown = "40003";
 inline constexpr std::string_view deadlock_detected = "40P01";
 inline constexpr std::string_view insufficient_privilege = "42501";
 inline constexpr std::string_view syntax_error = "42601";
+inline constexpr std::string_view invalid_name = "42602";
 inline constexpr std::string_view duplicate_column = "42701";
 inline constexpr std::string_view ambiguous_column = "42702";
 inline constexpr std::string_view undefined_column = "42703";

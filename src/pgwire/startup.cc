@@ -11,6 +11,7 @@
 #include "pgwire/message_writer.h"
 #include "pgwire/scram.h"
 #include "sql/parse/nodes.h"
+#include "sql/session/user_lookup.h"
 #include "sql/types/utf8.h"
 
 namespace interlock::pgwire {
@@ -140,14 +141,14 @@ Task<sql::User> look_up_user(const std::string& name, const StartupContext& cont
     user.is_administrator = true;
     co_return user;
   }
-  // Always reloading makes DROP USER and a new password take effect at every gateway at once.
-  const sql::CatalogLoad load = co_await sql::reload_catalog(context.engine);
-  if (!load.is_usable) {
+  // Always reading it makes DROP USER and a new password take effect at every gateway at once.
+  try {
+    const std::shared_ptr<const sql::User> stored =
+        co_await sql::read_current_user(context.engine, name);
+    if (stored) user = *stored;
+  } catch (const Error& error) {
     throw_error(error_code::cannot_connect_now, "could not read the list of users: {}",
-                load.error->message);
-  }
-  if (const auto stored = context.engine.catalog_cache.get_catalog()->find_user(name)) {
-    user = *stored;
+                error.message);
   }
   co_return user;
 }

@@ -71,6 +71,24 @@ def test_user_changes_apply_at_every_site(cluster, user):
         cluster.connect(2, user=user, password=password)
 
 
+def test_open_user_change_does_not_stop_logins(cluster, user):
+    cluster.execute(f"CREATE USER other_{user} PASSWORD 'secret'")
+    with cluster.connect(user=user, password="secret") as changer:
+        changer.execute(f"BEGIN; ALTER USER {user} PASSWORD 'changed'")
+        for name in (user, f"other_{user}"):
+            with cluster.connect(2, user=name, password="secret") as connection:
+                assert connection.execute("SELECT current_user").fetchone() == (name,)
+        changer.execute("COMMIT")
+    cluster.connect(2, user=user, password="changed").close()
+
+
+def test_password_options_have_bounded_cost(cluster, user):
+    with pytest.raises(errors.ProgramLimitExceeded, match="1024 bytes"):
+        cluster.execute(f"ALTER USER {user} PASSWORD '{'x' * 1025}'")
+    with pytest.raises(errors.SyntaxError, match="redundant"):
+        cluster.execute(f"ALTER USER {user} PASSWORD 'a' PASSWORD 'b'")
+
+
 def wait_for_termination(connection):
     def is_closed():
         with contextlib.suppress(psycopg.OperationalError):

@@ -102,7 +102,7 @@ def test_script_has_the_results_of_postgresql(comparison, name, is_simple, is_ca
 
 
 @pytest.mark.parametrize("is_simple", [True, False], ids=["simple", "extended"])
-@pytest.mark.parametrize("name", ["savepoint", "cursor"])
+@pytest.mark.parametrize("name", ["savepoint", "cursor", "sequence"])
 def test_session_script_has_the_results_of_postgresql(comparison, name, is_simple):
     comparison.run_script(f"{name}.sql", is_simple)
     comparison.assert_no_differences()

@@ -5,7 +5,10 @@
 
 #include <algorithm>
 #include <atomic>
+#include <chrono>
+#include <thread>
 
+#include "base/error.h"
 #include "cli/common/parallel.h"
 #include "cli/import/chunk_loader.h"
 #include "cli/import/input_file.h"
@@ -54,6 +57,50 @@ void load_chunks(const ImportSource& source, const std::vector<Chunk>& chunks,
   });
 }
 
+// Otherwise a later INSERT would be given an id that the file had.
+void advance_sequences(SqlConnection& connection, const std::string& quoted_table_name,
+                       const CsvLayout& layout) {
+  for (const CsvColumn& column : layout.columns) {
+    if (!column.target) continue;
+    const std::string sequence = connection.execute(
+        "SELECT pg_get_serial_sequence($1, $2)", {{quoted_table_name, column.target->name}})[0][0];
+    if (sequence.empty()) continue;
+    const SqlConnection::Rows bounds = connection.execute(
+        fmt::format("SELECT min({0})::bigint, max({0})::bigint FROM {1}",
+                    SqlConnection::quote_identifier(column.target->name), quoted_table_name));
+    // One of the two has no effect, depending on the sequence's direction.
+    for (const std::string& bound : bounds[0]) {
+      if (!bound.empty())
+        connection.execute("SELECT interlock_advance_sequence($1, $2)", {{sequence, bound}});
+    }
+  }
+}
+
+void advance_sequences_with_retries(const ImportSource& source, const CsvLayout& layout,
+                                    const ImportOptions& options) {
+  constexpr std::size_t max_attempt_count = 10;
+  for (std::size_t attempt_count = 1;; ++attempt_count) {
+    try {
+      SqlConnection connection(
+          options.connection_strings[attempt_count % options.connection_strings.size()]);
+      return advance_sequences(connection, source.quoted_table_name, layout);
+    } catch (const Error& error) {
+      const bool is_old_cluster = error.code == error_code::feature_not_supported ||
+                                  error.code == error_code::undefined_function;
+      if (!is_old_cluster && attempt_count < max_attempt_count) {
+        std::this_thread::sleep_for(std::chrono::milliseconds(300));
+        continue;
+      }
+      const std::string message = fmt::format(
+          "the rows are imported, but the table's sequences were not advanced ({}); run the import "
+          "again",
+          error.message);
+      if (!is_old_cluster) throw Error(error.code, message);
+      return fmt::print(stderr, "warning: {} after the upgrade\n", message);
+    }
+  }
+}
+
 }  // namespace
 
 ImportResult import_file(const std::filesystem::path& path, const ImportOptions& options) {
@@ -74,6 +121,7 @@ ImportResult import_file(const std::filesystem::path& path, const ImportOptions&
       plan_chunks(CsvReader(source.text, layout.delimiter, layout.first_record), imported_chunks,
                   options.chunk_row_count);
   load_chunks(source, chunks, options);
+  advance_sequences_with_retries(source, layout, options);
   return {count_rows(chunks), count_rows(imported_chunks)};
 }
 

@@ -107,13 +107,21 @@ std::shared_ptr<const User> Catalog::find_user(std::string_view name) const {
 void Catalog::add_row(std::string_view key, std::string_view row) {
   const std::optional<CatalogRowKind> kind = get_catalog_row_kind(key);
   if (kind == CatalogRowKind::catalog_version) version_ = load_big_endian(row);
-  if (kind == CatalogRowKind::table) add_descriptor(tables_, decode_table(row));
+  if (kind == CatalogRowKind::sequence) sequences_.add_row(row);
+  if (kind == CatalogRowKind::table) {
+    Table table = decode_table(row);
+    sequences_.add_implicit_sequences(table);
+    add_descriptor(tables_, std::move(table));
+  }
   if (kind == CatalogRowKind::routine) add_descriptor(routines_, decode_routine(row));
   if (kind == CatalogRowKind::user) add_descriptor(users_, decode_user(row));
 }
 
 void Catalog::remove_row(std::string_view key) {
   const std::optional<CatalogRowKind> kind = get_catalog_row_kind(key);
+  if (kind == CatalogRowKind::sequence || kind == CatalogRowKind::table_version) {
+    sequences_.remove_row(key);
+  }
   if (kind == CatalogRowKind::table) {
     const std::uint64_t table_id = load_big_endian(get_catalog_key_suffix(key));
     absl::erase_if(tables_, [&](const auto& entry) { return entry.second->id == table_id; });

@@ -12,6 +12,7 @@
 
 #include "kv/key_range.h"
 #include "sql/catalog/descriptors.h"
+#include "sql/catalog/sequence.h"
 
 namespace interlock::sql {
 
@@ -68,6 +69,7 @@ class Catalog {
   std::shared_ptr<const Routine> find_routine(std::string_view name) const;
   std::shared_ptr<const User> find_user(std::string_view name) const;
 
+  const SequenceSet& get_sequences() const { return sequences_; }
   const ByName<Table>& get_tables() const { return tables_; }
   const ByName<Routine>& get_routines() const { return routines_; }
   const ByName<User>& get_users() const { return users_; }
@@ -77,6 +79,7 @@ class Catalog {
   void remove_row(std::string_view key);
 
   std::uint64_t version_ = 0;
+  SequenceSet sequences_;
   ByName<Table> tables_;
   ByName<Routine> routines_;
   ByName<User> users_;

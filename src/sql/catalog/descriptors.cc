@@ -38,6 +38,7 @@ void encode_column(const Column& column, proto::Column& encoded) {
   }
   encoded.set_default_text(column.default_text);
   encoded.set_identity(static_cast<std::uint32_t>(column.identity));
+  encoded.set_sequence_id(column.sequence_id);
   encoded.set_is_hidden(column.is_hidden);
   append_value(*encoded.mutable_missing_value(), column.missing_value);
 }
@@ -50,7 +51,8 @@ Column decode_column(const proto::Column& encoded) {
                 .default_text = encoded.default_text(),
                 .identity = static_cast<Identity>(encoded.identity()),
                 .is_hidden = encoded.is_hidden(),
-                .missing_value = consume_value(missing_value)};
+                .missing_value = consume_value(missing_value),
+                .sequence_id = encoded.sequence_id()};
   if (encoded.has_default_value())
     column.default_value = decode_expression(encoded.default_value());
   return column;

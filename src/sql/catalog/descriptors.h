@@ -24,10 +24,12 @@ struct Column {
   bool is_not_null = false;
   std::optional<Expression> default_value;  // Of `type`, without columns or parameters.
   std::string default_text;                 // Its SQL, for display.
-  // The gateway supplies the values, from the counter at make_sequence_key().
+  // The gateway supplies the values, from the sequence of get_sequence_id(). With `default_text`,
+  // the column is serial or has nextval() as its default.
   Identity identity = Identity::none;
   bool is_hidden = false;  // Not visible to SQL: a hidden key or a dropped column.
   Value missing_value;     // The value in rows written before ADD COLUMN.
+  std::uint64_t sequence_id = 0;
 };
 
 struct CheckConstraint {

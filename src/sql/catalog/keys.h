@@ -19,6 +19,7 @@ kv::KeyRange get_key_range(KeySpace key_space);
 enum class CatalogRowKind : char {
   catalog_version = 'c',
   routine = 'f',
+  sequence = 'q',
   standalone_marker = 's',
   table = 't',
   user = 'u',
@@ -45,7 +46,7 @@ std::string make_user_key(std::string_view name);
 // Returns the content of a version row.
 std::string encode_version(std::uint64_t version);
 
-// The counter of an identity column. It is outside the catalog range.
+// The counter of a sequence. It is outside the catalog range.
 std::string make_sequence_key(std::uint64_t table_id, std::uint32_t column);
 kv::KeyRange get_sequence_range(std::uint64_t table_id);
 

@@ -2,6 +2,7 @@
 
 #include "sql/bind/write_binder.h"
 #include "sql/ddl/commands.h"
+#include "sql/ddl/sequence_commands.h"
 #include "sql/ddl/table_change.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/expression/evaluator.h"
@@ -59,6 +60,8 @@ void apply_command(SchemaContext& context, TableEditor& editor,
       return editor.drop_column(resolve_column(table, command.name));
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
       return editor.set_default(resolve_column(table, command.name), command.def);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddIdentity:
+      return editor.add_identity(resolve_column(table, command.name), *command.def->constraint);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
       return editor.set_not_null(resolve_column(table, command.name), true);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
@@ -104,7 +107,13 @@ Task<> alter_table(SchemaContext& context) {
   }
   TableEditor editor(context, context.get_current_table(table->name));
   for (const Node* command : NodeList(node.cmds, node.n_cmds)) {
-    apply_command(context, editor, *command->alter_table_cmd);
+    const PgQuery__AlterTableType type = command->alter_table_cmd->subtype;
+    if (type == PG_QUERY__ALTER_TABLE_TYPE__AT_SetIdentity ||
+        type == PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity) {
+      co_await alter_identity(context, editor.get_table(), *command->alter_table_cmd);
+    } else {
+      apply_command(context, editor, *command->alter_table_cmd);
+    }
   }
   TableEdit edit = editor.take_edit();
   const bool adds_only_index =
@@ -123,6 +132,7 @@ Task<> rename_table(SchemaContext& context) {
   if (table == nullptr) co_return;
   context.check_new_relation(node.newname, false);
   TableEditor editor(context, *table);
+  store_owned_sequences(context, editor.get_table(), false);
   editor.get_table().name = node.newname;
   TableEdit edit = editor.take_edit();
   co_await apply_table_edit(context, std::move(edit));

@@ -7,15 +7,6 @@
 namespace interlock::sql {
 namespace {
 
-bool has_cascade(const Node& node) {
-  constexpr auto cascade = PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE;
-  if (node.node_case == PG_QUERY__NODE__NODE_DROP_STMT) return node.drop_stmt->behavior == cascade;
-  return node.node_case == PG_QUERY__NODE__NODE_ALTER_TABLE_STMT &&
-         std::ranges::any_of(
-             NodeList(node.alter_table_stmt->cmds, node.alter_table_stmt->n_cmds),
-             [](const Node* command) { return command->alter_table_cmd->behavior == cascade; });
-}
-
 // Returns what `table` has become in `catalog`, or nullptr if it was dropped.
 std::shared_ptr<const Table> find_successor(const Table& table, const Catalog& catalog) {
   if (auto successor = catalog.find_table(table.name)) return successor;
@@ -95,6 +86,15 @@ bool update_direct_dependents(SchemaContext& context, CatalogChange& change) {
 }
 
 }  // namespace
+
+bool has_cascade(const Node& node) {
+  constexpr auto cascade = PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE;
+  if (node.node_case == PG_QUERY__NODE__NODE_DROP_STMT) return node.drop_stmt->behavior == cascade;
+  return node.node_case == PG_QUERY__NODE__NODE_ALTER_TABLE_STMT &&
+         std::ranges::any_of(
+             NodeList(node.alter_table_stmt->cmds, node.alter_table_stmt->n_cmds),
+             [](const Node* command) { return command->alter_table_cmd->behavior == cascade; });
+}
 
 void update_dependents(SchemaContext& context, CatalogChange& change) {
   if (context.get_catalog().get_routines().empty()) return;

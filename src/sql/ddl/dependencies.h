@@ -10,4 +10,7 @@ namespace interlock::sql {
 // dependent_objects_still_exist.
 void update_dependents(SchemaContext& context, CatalogChange& change);
 
+// True if the statement `node` drops dependent objects too.
+bool has_cascade(const Node& node);
+
 }  // namespace interlock::sql

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/ddl/commands.h"
+#include "sql/ddl/sequence_commands.h"
 #include "sql/ddl/table_change.h"
 #include "sql/ddl/table_editor.h"
 
@@ -105,13 +106,16 @@ Task<> truncate_tables(SchemaContext& context) {
     Table table = *context.get_bind_context().get_table(*relation->range_var);
     if (std::ranges::count(truncated_ids, table.id) != 0) continue;
     truncated_ids.push_back(table.id);
-    // Gateways cache identity values by table id, so restarting them needs a new id.
-    if (node.restart_seqs != 0) {
+    if (node.restart_seqs != 0) store_owned_sequences(context, table, true);
+    // At cluster version 1 gateways cache identity values by table id, so a restart needs a new id.
+    const bool needs_new_id = node.restart_seqs != 0 &&
+                              context.get_session().get_cluster_version() < ClusterVersion::v0_3;
+    if (needs_new_id) {
       change.drop_table(table);
       table.id = context.draw_id();
     }
     for (Index& index : table.indexes) {
-      if (node.restart_seqs == 0) change.drop_key_space(index.key_space);
+      if (!needs_new_id) change.drop_key_space(index.key_space);
       index.key_space = context.draw_key_space();
       index.state = IndexState::ready;
     }

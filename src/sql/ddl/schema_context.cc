@@ -1,7 +1,10 @@
 #include "sql/ddl/schema_context.h"
 
+#include <algorithm>
+
 #include "sql/catalog/keys.h"
 #include "sql/ddl/dependencies.h"
+#include "sql/ddl/sequence_commands.h"
 #include "sql/execute/raw_operations.h"
 
 namespace interlock::sql {
@@ -20,7 +23,15 @@ const Table& SchemaContext::get_current_table(std::string_view name) const {
   throw_error(error_code::undefined_table, "relation \"{}\" does not exist", name);
 }
 
+bool SchemaContext::has_pending_sequence(std::uint64_t id) const {
+  return std::ranges::count(pending_sequences_, id, &Sequence::id) != 0;
+}
+
 bool SchemaContext::has_relation(std::string_view name) const {
+  if (catalog_->get_sequences().find_by_name(name) != nullptr ||
+      std::ranges::count(pending_sequences_, name, &Sequence::name) != 0) {
+    return true;
+  }
   return catalog_->find_table(name) != nullptr || catalog_->find_indexed_table(name) != nullptr ||
          bind_context_.system_objects.find_table("", name) != nullptr;
 }
@@ -41,6 +52,7 @@ Task<> SchemaContext::apply_change(RoundRunner& runner, CatalogChange change) {
 }
 
 SiteOperations SchemaContext::build_change_operations(CatalogChange& change) {
+  update_sequences(*this, change);
   update_dependents(*this, change);
   change.version = catalog_->make_next_version(draw_id());
   if (session_.is_whole_transaction()) change.writes[make_standalone_marker_key()] = std::nullopt;

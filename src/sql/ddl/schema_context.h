@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <memory>
 #include <string_view>
+#include <utility>
+#include <vector>
 
 #include "sql/bind/bind_context.h"
 #include "sql/plan/statement.h"
@@ -35,6 +37,11 @@ class SchemaContext {
   // Returns false, after a notice, if `name` exists and `allows_existing`.
   bool check_new_relation(std::string_view name, bool allows_existing);
 
+  // The next change stores `sequence` too.
+  void put_sequence(Sequence sequence) { pending_sequences_.push_back(std::move(sequence)); }
+  bool has_pending_sequence(std::uint64_t id) const;
+  std::vector<Sequence> take_pending_sequences() { return std::exchange(pending_sequences_, {}); }
+
   // Applies `change` at every site through `runner`. Fails with stale_catalog if another statement
   // has changed the catalog.
   Task<> apply_change(RoundRunner& runner, CatalogChange change);
@@ -47,6 +54,7 @@ class SchemaContext {
   StatementContext& session_;
   const ParsedStatement& parsed_;
   std::shared_ptr<const Catalog> catalog_;
+  std::vector<Sequence> pending_sequences_;
   BindBudget budget_;
   BindContext bind_context_;
 };

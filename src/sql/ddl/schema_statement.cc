@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "sql/ddl/commands.h"
+#include "sql/ddl/sequence_commands.h"
 
 namespace interlock::sql {
 namespace {
@@ -14,6 +15,8 @@ struct Command {
 
 Command get_drop_command(const PgQuery__DropStmt& node) {
   switch (node.remove_type) {
+    case PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE:
+      return {"DROP SEQUENCE", drop_sequences};
     case PG_QUERY__OBJECT_TYPE__OBJECT_TABLE:
       return {"DROP TABLE", drop_tables};
     case PG_QUERY__OBJECT_TYPE__OBJECT_INDEX:
@@ -45,7 +48,14 @@ std::optional<Command> find_command(const Node& node) {
           create_routine};
     case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
       return Command{"ALTER TABLE", alter_table};
+    case PG_QUERY__NODE__NODE_CREATE_SEQ_STMT:
+      return Command{"CREATE SEQUENCE", create_sequence};
+    case PG_QUERY__NODE__NODE_ALTER_SEQ_STMT:
+      return Command{"ALTER SEQUENCE", alter_sequence};
     case PG_QUERY__NODE__NODE_RENAME_STMT:
+      if (node.rename_stmt->rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE) {
+        return Command{"ALTER SEQUENCE", rename_sequence};
+      }
       return Command{"ALTER TABLE", rename_table};
     case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
       return Command{"TRUNCATE TABLE", truncate_tables};

@@ -4,6 +4,7 @@
 
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/write_binder.h"
+#include "sql/ddl/sequence_commands.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/types/utf8.h"
@@ -72,13 +73,15 @@ std::uint32_t TableEditor::add_column(const PgQuery__ColumnDef& definition) {
   table.columns.push_back({.name = definition.colname,
                            .type = serial_type ? *serial_type : bind_type(*definition.type_name),
                            .identity = serial_type ? Identity::by_default : Identity::none});
+  if (serial_type)
+    add_owned_sequence(context_, table, position, generate_name({&position, 1}, "seq"), {}, false);
   bool is_declared_nullable = false;
   for (const Node* node : NodeList(definition.constraints, definition.n_constraints)) {
     is_declared_nullable |= node->constraint->contype == PG_QUERY__CONSTR_TYPE__CONSTR_NULL;
     if (!is_table_constraint(*node->constraint))
       apply_column_constraint(*node->constraint, position);
   }
-  if (table.columns[position].identity != Identity::none) set_not_null(position, true);
+  if (serial_type) set_not_null(position, true);
   if (is_declared_nullable && table.columns[position].is_not_null) {
     throw_error(error_code::syntax_error,
                 "conflicting NULL/NOT NULL declarations for column \"{}\"", definition.colname);
@@ -101,13 +104,8 @@ void TableEditor::apply_column_constraint(const PgQuery__Constraint& constraint,
     case PG_QUERY__CONSTR_TYPE__CONSTR_DEFAULT:
       return set_default(position, constraint.raw_expr);
     case PG_QUERY__CONSTR_TYPE__CONSTR_IDENTITY:
-      refuse_if(constraint.n_options != 0, "a sequence option for an identity column");
-      if (!column.type.is_integer()) {
-        throw_error(error_code::invalid_parameter_value,
-                    "identity column type must be smallint, integer, or bigint");
-      }
-      column.identity = *constraint.generated_when == 'a' ? Identity::always : Identity::by_default;
-      return;
+      set_not_null(position, true);
+      return add_identity(position, constraint);
     case PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED:
       throw_unsupported("a generated column");
     case PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRABLE:
@@ -215,12 +213,34 @@ void TableEditor::add_index(IndexDefinition definition) {
   edit_.added_indexes.push_back(table.indexes.back().key_space);
 }
 
+void TableEditor::add_identity(std::uint32_t position, const PgQuery__Constraint& constraint) {
+  Column& column = edit_.table.columns[position];
+  if (!column.type.is_integer()) {
+    throw_error(error_code::invalid_parameter_value,
+                "identity column type must be smallint, integer, or bigint");
+  }
+  if (!column.is_not_null || column.identity != Identity::none || !column.default_text.empty()) {
+    throw_error(error_code::object_not_in_prerequisite_state,
+                "column \"{}\" must be NOT NULL, and have no default, before it can be an identity",
+                column.name);
+  }
+  column.identity = *constraint.generated_when == 'a' ? Identity::always : Identity::by_default;
+  add_owned_sequence(context_, edit_.table, position, generate_name({&position, 1}, "seq"),
+                     {constraint.options, constraint.n_options}, true);
+}
+
 void TableEditor::set_default(std::uint32_t position, const Node* expression) {
   Column& column = edit_.table.columns[position];
-  refuse_if(column.identity != Identity::none, "changing the default of an identity column");
+  // A column with an implicit sequence may have been serial.
+  if (column.sequence_id != 0 && column.default_text.empty()) {
+    throw_error(error_code::syntax_error, "column \"{}\" of relation \"{}\" is an identity column",
+                column.name, edit_.table.name);
+  }
+  column.identity = Identity::none;
+  column.sequence_id = 0;
   column.default_value.reset();
   column.default_text.clear();
-  if (expression == nullptr) return;
+  if (expression == nullptr || set_sequence_default(context_, column, *expression)) return;
   const Scope scope;
   ExpressionBinder binder(context_.get_bind_context(), scope, {"DEFAULT"});
   column.default_value =

@@ -44,6 +44,8 @@ class TableEditor {
   void add_constraint(const PgQuery__Constraint& constraint, std::optional<std::uint32_t> column);
   void add_hidden_key();
   void add_index(IndexDefinition definition);
+  // `constraint` is GENERATED AS IDENTITY.
+  void add_identity(std::uint32_t column, const PgQuery__Constraint& constraint);
   // A null `expression` removes the default.
   void set_default(std::uint32_t column, const Node* expression);
   void set_not_null(std::uint32_t column, bool is_not_null);

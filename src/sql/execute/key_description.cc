@@ -45,6 +45,9 @@ kv::KeyDescription describe_system_key(std::string_view key, const kv::RowReader
       return {decode_table(row).name, "(schema)"};
     }
   }
+  if (key.starts_with(get_sequence_range(0).begin.substr(0, kv::key_space_size))) {
+    return {"sequence", "(counter)"};
+  }
   if (get_catalog_range().contains(key)) return {"catalog", "(schema)"};
   return {"unknown", fmt::format("(0x{})", absl::BytesToHexString(to_absl(key)))};
 }

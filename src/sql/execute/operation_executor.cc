@@ -14,6 +14,7 @@
 #include "sql/execute/key_description.h"
 #include "sql/execute/program_run.h"
 #include "sql/execute/raw_operations.h"
+#include "sql/execute/sequence_counters.h"
 #include "sql/types/row_encoding.h"
 
 namespace interlock::sql {
@@ -45,6 +46,9 @@ class Executor final : public kv::OperationExecutor {
  public:
   proto::OperationResult execute_operation(const proto::Operation& operation,
                                            kv::TransactionView& view) override {
+    if (operation.program().starts_with(static_cast<char>(Opcode::sequence_counter))) {
+      return sequence_counters_.run_operation(operation, view);
+    }
     if (!operation.program().starts_with(static_cast<char>(Opcode::run_program))) {
       return run_raw_operation(operation, view);
     }
@@ -146,6 +150,7 @@ class Executor final : public kv::OperationExecutor {
     cached_byte_count_ = byte_count;
   }
 
+  SequenceCounters sequence_counters_;
   std::mutex mutex_;  // Protects the members below.
   absl::flat_hash_map<std::string, std::shared_ptr<const DecodedProgram>> programs_;
   // By id and version.

@@ -20,8 +20,10 @@ enum class Opcode : char {
   change_catalog = 4,
   increment = 5,
   read_catalog_unlocked = 6,
-  put = 16,            // Since cluster version 2.
-  scan_unlocked = 17,  // Since cluster version 2.
+  get = 8,               // Since cluster version 2.
+  sequence_counter = 7,  // Since cluster version 2.
+  put = 16,              // Since cluster version 2.
+  scan_unlocked = 17,    // Since cluster version 2.
 };
 
 // The result of a backfill is empty, or the key at which its remainder starts, or this tag and a

@@ -81,11 +81,23 @@ proto::OperationResult run_unlocked_scan(const kv::KeyRange& range, kv::Transact
   return result;
 }
 
+proto::OperationResult run_get(std::string_view key, kv::TransactionView& view) {
+  proto::OperationResult result;
+  if (std::string row; view.read_row(key, kv::Access::shared, row))
+    append_scanned_row(result, key, row);
+  return result;
+}
+
 proto::OperationResult run_increment(std::string_view arguments, kv::TransactionView& view) {
   const std::string_view key = consume_bytes(arguments);
   const std::uint64_t amount = consume_varint(arguments);
   proto::OperationResult result;
-  result.set_row_count(read_number(view, key) + amount);
+  // A gateway may not yet know that the cluster version is 2. This write ends the lease of
+  // SequenceCounters, but it must not erase the origin of a setval(), which follows the token.
+  std::string row;
+  view.read_row(key, kv::Access::exclusive, row);
+  if (row.size() > 16) throw Error(error_code::serialization_failure, "the sequence was changed");
+  result.set_row_count(load_big_endian(std::string_view(row).substr(0, 8)) + amount);
   view.put_row(key, encode_version(result.row_count()));
   return result;
 }
@@ -98,6 +110,13 @@ proto::Operation make_scan_operation(const kv::KeyRange& range) {
   lock.set_key(range.begin);
   lock.set_end_key(range.end);
   operation.set_is_bulk(true);
+  return operation;
+}
+
+proto::Operation make_get_operation(const std::string& key) {
+  proto::Operation operation = make_operation(Opcode::get);
+  operation.set_arguments(key);
+  operation.add_locks()->set_key(key);
   return operation;
 }
 
@@ -168,6 +187,8 @@ proto::OperationResult run_raw_operation(const proto::Operation& operation,
   switch (static_cast<Opcode>(consume_byte(program))) {
     case Opcode::scan:
       return run_scan(decode_range(arguments), view);
+    case Opcode::get:
+      return run_get(arguments, view);
     case Opcode::scan_unlocked:
       return run_unlocked_scan(decode_range(arguments), view);
     case Opcode::read_catalog_unlocked:

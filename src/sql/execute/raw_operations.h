@@ -15,6 +15,8 @@ namespace interlock::sql {
 
 // Reads `range` under a shared lock.
 proto::Operation make_scan_operation(const kv::KeyRange& range);
+// As make_scan_operation() for one key, without a worker. Requires cluster version 2.
+proto::Operation make_get_operation(const std::string& key);
 // Reads a few committed rows without a lock. Requires cluster version 2.
 proto::Operation make_unlocked_scan_operation(const kv::KeyRange& range);
 std::vector<KeyValue> decode_scanned_rows(const proto::OperationResult& result);

@@ -9,12 +9,6 @@
 #include "sql/session/future.h"
 
 namespace interlock::sql {
-namespace {
-
-// Long enough for the decision on an acknowledged schema change to arrive from another site.
-constexpr Duration lock_timeout = 500ms;
-
-}  // namespace
 
 void CatalogCache::request_load(LoadCallback on_loaded) {
   queued_callbacks_.push_back(std::move(on_loaded));
@@ -23,30 +17,41 @@ void CatalogCache::request_load(LoadCallback on_loaded) {
 
 void CatalogCache::start_load() {
   running_callbacks_ = std::exchange(queued_callbacks_, {});
-  run_read({make_catalog_read_operation()}, [this](std::optional<Error> error) {
+  if (catalog_->get_version() == 0) return read_whole_catalog();
+  // Usually nothing has changed, and this check needs no worker, however many tables there are.
+  run_read(
+      make_check_operation(make_catalog_version_key(), encode_version(catalog_->get_version())),
+      [this](std::optional<Error> error) {
+        if (error && error->is_retryable()) return read_past_schema_change(std::move(*error));
+        if (error) return read_whole_catalog();
+        finish_load({.is_usable = true});
+      });
+}
+
+void CatalogCache::read_whole_catalog() {
+  run_read(make_catalog_read_operation(), [this](std::optional<Error> error) {
     if (error && error->is_retryable()) return read_past_schema_change(std::move(*error));
     finish_load({.error = error, .is_usable = !error});
   });
 }
 
 // A schema change that is in doubt keeps its locks until its site is reachable again. Without this
-// read, no user could log in until then, and a restarted node could run no statement.
+// read, a restarted node could run no statement until then.
 void CatalogCache::read_past_schema_change(Error conflict) {
-  run_read({make_scan_operation(get_catalog_range(CatalogRowKind::user)),
-            make_unlocked_catalog_read_operation()},
+  run_read(make_unlocked_catalog_read_operation(),
            [this, conflict = std::move(conflict)](const std::optional<Error>& error) {
              finish_load({.error = conflict, .is_usable = !error});
            });
 }
 
-void CatalogCache::run_read(std::vector<proto::Operation> operations,
+void CatalogCache::run_read(proto::Operation operation,
                             std::function<void(std::optional<Error>)> on_installed) {
   proto::Round round;
   round.set_commit(true);
-  round.set_lock_timeout_us(lock_timeout.count());
+  round.set_lock_timeout_us(catalog_lock_timeout.count());
   proto::Part& part = *round.add_parts();
   part.set_site(transactions_.get_home_site());
-  for (proto::Operation& operation : operations) *part.add_operations() = std::move(operation);
+  *part.add_operations() = std::move(operation);
   transaction_ = transactions_.begin_transaction(0);
   transaction_->run_round(std::move(round), [this, on_installed = std::move(on_installed)](
                                                 Result<proto::RoundResult> result) {
@@ -69,14 +74,15 @@ std::optional<Error> CatalogCache::install_catalog(Result<proto::RoundResult> re
   }
   const proto::PartResult& part = result->parts(0);
   if (part.has_error()) return kv::decode_error(part.error());
-  const proto::OperationResult& last_result = *part.results().rbegin();
-  if (last_result.data() == encoded_catalog_) return std::nullopt;
+  const proto::OperationResult& rows = part.results(0);
+  // A version check returns no rows.
+  if (rows.data().empty() || rows.data() == encoded_catalog_) return std::nullopt;
   try {
-    catalog_ = std::make_shared<Catalog>(decode_catalog(last_result));
+    catalog_ = std::make_shared<Catalog>(decode_catalog(rows));
   } catch (const Error& error) {
     return error;
   }
-  encoded_catalog_ = last_result.data();
+  encoded_catalog_ = rows.data();
   return std::nullopt;
 }
 

@@ -15,11 +15,14 @@ namespace interlock::sql {
 
 struct Engine;
 
+// Long enough for the decision on an acknowledged schema change to arrive from another site.
+inline constexpr Duration catalog_lock_timeout = 500ms;
+
 struct CatalogLoad {
   // Set unless the cache now has every schema change that was acknowledged before the load.
   std::optional<Error> error;
-  // Also true despite `error` if the cache lacks only a running or in-doubt schema change. Its
-  // users are then current, and sites refuse statements on the tables that the change has locked.
+  // Also true despite `error` if the cache lacks only a running or in-doubt schema change. Sites
+  // then refuse statements on the tables that the change has locked.
   bool is_usable = false;
 };
 
@@ -40,9 +43,9 @@ class CatalogCache {
 
  private:
   void start_load();
+  void read_whole_catalog();
   void read_past_schema_change(Error conflict);
-  void run_read(std::vector<proto::Operation> operations,
-                std::function<void(std::optional<Error>)> on_installed);
+  void run_read(proto::Operation operation, std::function<void(std::optional<Error>)> on_installed);
   void finish_load(const CatalogLoad& load);
   std::optional<Error> install_catalog(Result<proto::RoundResult> result);
 

@@ -77,9 +77,9 @@ void list_relations(const Table& table, Session& session, Rows& rows) {
 
 void list_attributes(const Table& table, Session&, Rows& rows) {
   const auto add_attribute = [&](std::int64_t relation, std::size_t number, const Column& column) {
-    const char* identity = column.identity == Identity::none     ? ""
-                           : column.identity == Identity::always ? "a"
-                                                                 : "d";
+    const char* identity = column.identity == Identity::none || !column.default_text.empty() ? ""
+                           : column.identity == Identity::always                             ? "a"
+                                                                                             : "d";
     add_row(rows, relation, column.name, column.type.get_oid(), number, column.type.modifier,
             column.is_not_null, identity, false, format_type(column.type),
             make_optional_text(column.default_text));
@@ -147,6 +147,15 @@ Task<Rows> read_for_each_table(Session& session, const VirtualTable&) {
   Rows rows;
   for (const auto& [name, table] : session.get_catalog()->get_tables()) {
     list_rows(*table, session, rows);
+  }
+  co_return rows;
+}
+
+Task<Rows> read_relations(Session& session, const VirtualTable& table) {
+  Rows rows = co_await read_for_each_table<list_relations>(session, table);
+  for (const auto& [id, sequence] : session.get_catalog()->get_sequences().get_all()) {
+    add_row(rows, make_oid(id), sequence->name, public_namespace_oid, "S", "p", false, 0, "public",
+            session.get_engine().administrator_name, Value(), "", make_oid(id));
   }
   co_return rows;
 }
@@ -239,7 +248,7 @@ std::vector<VirtualTableDefinition> define_catalog_tables() {
          {"relpersistence", text}, {"relhasindex", boolean}, {"relchecks", smallint},
          {"schema_name", text}, {"owner_name", text}, {"table_name", text}, {"placement", text},
          {"relfilenode", oid}}},
-       pg_catalog, read_for_each_table<list_relations>},
+       pg_catalog, read_relations},
       {{"pg_constraint",
         {{"conname", text}, {"contype", text}, {"conrelid", oid}, {"check_text", text}}},
        pg_catalog, read_for_each_table<list_constraints>},

@@ -11,6 +11,7 @@
 #include "kv/transaction_service.h"
 #include "sql/session/catalog_cache.h"
 #include "sql/session/identity_cache.h"
+#include "sql/session/sequence_client.h"
 #include "sql/session/statement_cache.h"
 #include "sql/session/timer_queue.h"
 
@@ -33,7 +34,10 @@ class EngineEnvironment {
 // The state that the sessions of one gateway thread share. Not thread-safe.
 struct Engine {
   Engine(kv::TransactionService& service, EngineEnvironment& engine_environment)
-      : transactions(service), environment(engine_environment), catalog_cache(service) {}
+      : transactions(service),
+        environment(engine_environment),
+        catalog_cache(service),
+        sequence_client(service, engine_environment) {}
 
   [[nodiscard]] TimerQueue::Timer start_timer(Duration delay, std::function<void()> callback) {
     return timers.start_timer(environment.get_time() + delay, std::move(callback));
@@ -45,6 +49,7 @@ struct Engine {
   std::string administrator_name;  // The bootstrap administrator, who is not in the catalog.
   TimerQueue timers;
   CatalogCache catalog_cache;
+  SequenceClient sequence_client;
   StatementCache statement_cache;
   IdentityCache identity_cache;
 };

@@ -12,7 +12,8 @@ namespace interlock::sql {
 
 class Session;
 
-// The unused identity values that one gateway thread has allocated. Not thread-safe.
+// At cluster version 1, whose sites have no SequenceCounters: the unused identity values that one
+// gateway thread has allocated. Not thread-safe.
 class IdentityCache {
  public:
   // Returns `count` values for `column` that no other caller in the cluster receives. If the cache

@@ -165,7 +165,7 @@ Task<Value> PendingStatement::call_session_function(const SessionFunction& funct
   const auto& definition = static_cast<const SessionFunctionDefinition&>(function);
   Task<Value> call = definition.call(session_, std::move(arguments));
   if (definition.is_immediate) return call;
-  return request_task(std::move(call));
+  return request_task(std::move(call), definition.order);
 }
 
 Task<std::vector<Row>> PendingStatement::read_virtual_table(const VirtualTable& table) {
@@ -185,9 +185,8 @@ Task<AutonomousResults> PendingStatement::run_autonomous_transactions(
 Task<std::vector<std::int64_t>> PendingStatement::allocate_identity_values(const Table& table,
                                                                            std::uint32_t column,
                                                                            std::size_t count) {
-  return request_task(
-      session_.get_engine().identity_cache.take_values(session_, table, column, count),
-      TaskOrder::before_next_round);
+  return request_task(sql::allocate_identity_values(session_, table, column, count),
+                      TaskOrder::before_next_round);
 }
 
 }  // namespace interlock::sql

@@ -85,6 +85,8 @@ class Scheduler {
   Task<TransactionId> reveal_transaction_id();
   Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations> rounds,
                                                       std::uint32_t retry_count);
+  // Throws Error at once if the statement is canceled.
+  Task<> wait_for_event(const Future<bool>& event);
   Task<> sleep_for(Duration duration);
   Task<> deliver_page(std::vector<Row> page);
   Task<> run_on_worker(std::function<void()> slice);
@@ -94,7 +96,6 @@ class Scheduler {
   bool is_commit_observable() const { return has_written_ || is_id_revealed_; }
   bool can_commit_with_round() const;
   Task<> wait_until_deadline(const Future<bool>& event);
-  Task<> wait_for_event(const Future<bool>& event);
   bool has_unfinished_statement() const;
   Task<> serve_request(bool withholds_last_result);
   Task<> run_merged_round(bool should_commit);

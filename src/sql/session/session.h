@@ -12,6 +12,7 @@
 #include "base/task.h"
 #include "sql/session/engine.h"
 #include "sql/session/scheduler.h"
+#include "sql/session/sequence_functions.h"
 #include "sql/session/settings.h"
 #include "sql/session/statement_cache.h"
 #include "sql/session/transaction_state.h"
@@ -37,7 +38,7 @@ class SessionClient {
 };
 
 // Whether a refresh of the catalog fails while a schema change is running or in doubt. It need not
-// for users, which are then still current, or for a plan, whose table versions the sites check.
+// for users, or for a plan, whose table versions the sites check.
 enum class InDoubtChange { fail, ignore };
 
 // Executes one client's statements. Performs no I/O.
@@ -107,6 +108,7 @@ class Session {
   Scheduler& get_scheduler() { return scheduler_; }
   TransactionState& get_transaction() { return transaction_; }
   const TransactionState& get_transaction() const { return transaction_; }
+  SequenceHistory& get_sequence_history() { return sequence_history_; }
   Settings& get_settings() { return settings_; }
   Environment& get_environment() {
     environment_.time_zone = settings_.get_time_zone();
@@ -134,6 +136,7 @@ class Session {
   std::uint32_t process_id_;
   Settings settings_;
   Environment environment_;
+  SequenceHistory sequence_history_;
 
   bool is_whole_transaction_ = false;
   bool is_single_query_ = false;

@@ -117,6 +117,7 @@ void discard_session_state(Session& session) {
   session.get_client().close_portal("");
   session.get_client().deallocate_statement("");
   session.get_settings().reset_values();
+  session.get_sequence_history() = {};
 }
 
 }  // namespace
@@ -152,6 +153,8 @@ Task<> execute_command(Session& session, const PgQuery__Node& node,
     case PG_QUERY__NODE__NODE_DISCARD_STMT:
       if (node.discard_stmt->target == PG_QUERY__DISCARD_MODE__DISCARD_ALL) {
         discard_session_state(session);
+      } else if (node.discard_stmt->target == PG_QUERY__DISCARD_MODE__DISCARD_SEQUENCES) {
+        session.get_sequence_history() = {};
       }
       break;
     case PG_QUERY__NODE__NODE_DEALLOCATE_STMT:

@@ -4,6 +4,7 @@
 
 #include "base/task.h"
 #include "sql/bind/system_objects.h"
+#include "sql/session/pending_statement.h"
 #include "sql/types/value.h"
 
 namespace interlock::sql {
@@ -14,6 +15,8 @@ struct SessionFunctionDefinition : SessionFunction {
   Task<Value> (*call)(Session& session, Row arguments) = nullptr;
   // It neither waits nor changes anything, so it need not follow the pending statements.
   bool is_immediate = false;
+  PendingStatement::TaskOrder order =
+      PendingStatement::TaskOrder::after_earlier_statements;  // Unless it is immediate.
 };
 
 std::span<const SessionFunctionDefinition> get_session_functions();

@@ -4,6 +4,7 @@
 
 #include "sql/session/catalog_tables.h"
 #include "sql/session/client_queries.h"
+#include "sql/session/sequence_functions.h"
 #include "sql/session/session_functions.h"
 #include "sql/session/site_views.h"
 
@@ -13,16 +14,18 @@ namespace {
 class SessionObjects final : public SystemObjects {
  public:
   SessionObjects() : tables_(define_site_views()) {
-    for (VirtualTableDefinition& table : define_catalog_tables()) {
-      tables_.push_back(std::move(table));
+    for (const auto define_tables : {define_catalog_tables, define_sequence_views}) {
+      for (VirtualTableDefinition& table : define_tables()) tables_.push_back(std::move(table));
     }
   }
 
   const SessionFunction* find_function(std::string_view name,
                                        std::size_t argument_count) const override {
-    for (const SessionFunction& function : get_session_functions()) {
-      if (function.name == name && function.argument_types.size() == argument_count) {
-        return &function;
+    for (const auto functions : {get_session_functions(), get_sequence_functions()}) {
+      for (const SessionFunction& function : functions) {
+        if (function.name == name && function.argument_types.size() == argument_count) {
+          return &function;
+        }
       }
     }
     return nullptr;

@@ -17,6 +17,9 @@
 namespace interlock::sql {
 namespace {
 
+// Normalizing a password takes time quadratic in its length.
+constexpr std::size_t max_password_bytes = 1024;
+
 using Options = std::span<PgQuery__Node* const>;
 
 class UserChange final : public Statement {
@@ -63,11 +66,19 @@ Error make_undefined_role_error(std::string_view name) {
 }
 
 void apply_options(Options options, User& user, Session& session) {
+  std::vector<std::string_view> names;
   for (const PgQuery__Node* node : options) {
     const PgQuery__DefElem& option = *node->def_elem;
     const std::string_view name = option.defname;
+    if (std::ranges::count(names, name) != 0)
+      throw Error(error_code::syntax_error, "conflicting or redundant options");
+    names.push_back(name);
     if (name == "password") {
       const std::string password = option.arg != nullptr ? get_option_text(*option.arg) : "";
+      if (password.size() > max_password_bytes) {
+        throw_error(error_code::program_limit_exceeded, "a password can have at most {} bytes",
+                    max_password_bytes);
+      }
       user.password_verifier =
           password.empty() ? ""
                            : session.get_engine().environment.create_password_verifier(password);

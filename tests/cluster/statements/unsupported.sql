@@ -38,7 +38,6 @@ CREATE TEMPORARY TABLE t (a integer) => TEMPORARY;
 CREATE TABLE t (a text REFERENCES routes) => FOREIGN KEY;
 CREATE TABLE t (a integer UNIQUE DEFERRABLE) => deferrable;
 CREATE TABLE t (a integer GENERATED ALWAYS AS (1) STORED) => generated column;
-CREATE TABLE t (a integer GENERATED ALWAYS AS IDENTITY (START 5)) => sequence option;
 CREATE TABLE t (a integer[]) => array;
 CREATE TABLE t (a integer) PARTITION BY HASH (a) => PARTITION;
 CREATE TABLE t (a integer) WITH (autovacuum_enabled = false) => autovacuum_enabled;

@@ -1,0 +1,351 @@
+#include "sql/ddl/sequence_commands.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "sql/bind/write_binder.h"
+#include "sql/catalog/keys.h"
+#include "sql/ddl/dependencies.h"
+#include "sql/ddl/sequence_options.h"
+#include "sql/execute/sequence_counters.h"
+#include "sql/parse/relation_name.h"
+#include "sql/types/cast.h"
+
+namespace interlock::sql {
+namespace {
+
+bool has_sequences(SchemaContext& context) {
+  return context.get_session().get_cluster_version() >= ClusterVersion::v0_3;
+}
+
+void require_sequences(SchemaContext& context) {
+  refuse_if(!has_sequences(context), "until every node of the cluster is upgraded, a sequence");
+}
+
+// Returns null, after a notice, if there is none and `allows_missing`.
+SequenceSet::Pointer find_sequence(SchemaContext& context, std::string_view name,
+                                   bool allows_missing) {
+  require_sequences(context);
+  if (auto sequence = context.get_catalog().get_sequences().find_by_name(name)) return sequence;
+  if (context.has_relation(name))
+    throw_error(error_code::wrong_object_type, "\"{}\" is not a sequence", name);
+  if (!allows_missing)
+    throw_error(error_code::undefined_table, "relation \"{}\" does not exist", name);
+  context.get_session().add_notice(fmt::format("relation \"{}\" does not exist, skipping", name));
+  return nullptr;
+}
+
+std::string format_default(const Sequence& sequence) {
+  std::string literal;
+  for (const char character : quote_identifier(sequence.name))
+    literal.append(character == '\'' ? 2 : 1, character);
+  return fmt::format("nextval('{}'::regclass)", literal);
+}
+
+const Table* find_table(const Catalog& catalog, std::uint64_t id) {
+  for (const auto& [name, table] : catalog.get_tables()) {
+    if (table->id == id) return table.get();
+  }
+  return nullptr;
+}
+
+void clear_sequence(Column& column) {
+  column.identity = Identity::none;
+  column.sequence_id = 0;
+  column.default_text.clear();
+}
+
+void start_counter(SchemaContext& context, Sequence& sequence, const Table* owner,
+                   std::int64_t value, bool is_called) {
+  check_sequence_bounds(sequence, "RESTART", value);
+  const StatementContext& session = context.get_session();
+  const bool is_fixed = owner != nullptr && owner->fixed_site != 0;
+  sequence.counter_key = make_sequence_key(context.draw_id(), 0);
+  sequence.choose_layout(owner, session.get_site_count());
+  sequence.origin = sequence.make_origin(value, is_called,
+                                         is_fixed ? owner->fixed_site : session.get_home_site());
+}
+
+// Calls `edit` for each column that takes its values from `sequence`, and stores their tables.
+template <typename Edit>
+void edit_users(SchemaContext& context, const Catalog& catalog, const Sequence& sequence,
+                CatalogChange& change, const Edit& edit) {
+  for (const auto& [name, table] : catalog.get_tables()) {
+    std::optional<Table> edited;
+    for (std::uint32_t position = 0; position < table->columns.size(); ++position) {
+      if (table->columns[position].identity == Identity::none ||
+          get_sequence_id(*table, position) != sequence.id)
+        continue;
+      if (!edited) edited = *table;
+      edit(*edited, edited->columns[position]);
+    }
+    if (!edited || encode_table(*edited) == encode_table(*table)) continue;
+    edited->version = context.draw_id();
+    change.put_table(*edited);
+  }
+}
+
+Task<> store_sequence(SchemaContext& context, Sequence sequence) {
+  CatalogChange change;
+  edit_users(context, context.get_catalog(), sequence, change, [&](const Table&, Column& column) {
+    column.sequence_id = sequence.id;
+    if (!column.default_text.empty()) column.default_text = format_default(sequence);
+  });
+  context.put_sequence(std::move(sequence));
+  return context.apply_change(context.get_session(), std::move(change));
+}
+
+// Returns the owner, or null.
+const Table* apply_owner_option(SchemaContext& context, Sequence& sequence, NodeList options) {
+  const PgQuery__DefElem* option = find_option(options, "owned_by");
+  if (option == nullptr) return find_table(context.get_catalog(), sequence.owner_table_id);
+  refuse_if(sequence.is_identity, "changing the ownership of an identity sequence");
+  const NodeList names = get_items(*option->arg);
+  if (names.size() == 1) {
+    if (get_string(*names[0]) != "none")
+      throw Error(error_code::syntax_error, "invalid OWNED BY option");
+    sequence.owner_table_id = 0;
+    return nullptr;
+  }
+  const Table& owner = context.get_current_table(get_object_name(names.first(names.size() - 1)));
+  sequence.owner_table_id = owner.id;
+  sequence.owner_column = resolve_column(owner, get_string(*names.back()));
+  return &owner;
+}
+
+// Stops the sites from handing out values until the transaction ends, and then reads how far they
+// have come. Locks on the counters themselves would outlive a ROLLBACK TO, and block nextval().
+Task<proto::SequenceOrigin> read_last_value(SchemaContext& context, Sequence sequence) {
+  StatementContext& session = context.get_session();
+  sequence = resolve_site_count(std::move(sequence), session.get_site_count());
+  CatalogChange lock;
+  lock.writes[sequence.defining_key] = sequence.defining_row;
+  Task<> locking = context.apply_change(session, std::move(lock));
+  co_await locking;
+
+  proto::CounterCommand command;
+  command.set_key(sequence.counter_key);
+  std::vector<SiteOperations> rounds(1);
+  for (const SiteId site : sequence.get_counter_sites())
+    rounds[0].push_back({site, make_counter_operation(command)});
+  const AutonomousResults results =
+      co_await session.run_autonomous_transactions(std::move(rounds), 0);
+  if (!results[0].has_value()) {
+    throw_error(error_code::serialization_failure, "could not read the counters of sequence \"{}\"",
+                sequence.name);
+  }
+  std::vector<proto::CounterState> counters;
+  for (const proto::OperationResult& result : *results[0])
+    counters.push_back(decode_counter_state(result));
+  co_return sequence.find_last_value(counters);
+}
+
+// Moves `sequence` to new counters, which continue the old ones unless `options` restart it.
+Task<> apply_alteration(SchemaContext& context, Sequence& sequence, NodeList options) {
+  const Sequence original = sequence;
+  const std::optional<std::int64_t> restart = apply_sequence_options(sequence, options, false);
+  proto::SequenceOrigin origin;
+  if (restart) {
+    origin.set_value(*restart);
+  } else {
+    origin = co_await read_last_value(context, original);
+  }
+  const Table* owner = apply_owner_option(context, sequence, options);
+  start_counter(context, sequence, owner, origin.value(), origin.is_called());
+}
+
+void drop_sequence(const Sequence& sequence, CatalogChange& change) {
+  if (get_catalog_row_kind(sequence.defining_key) == CatalogRowKind::sequence)
+    change.writes[sequence.defining_key] = std::nullopt;
+  change.dropped_ranges.push_back({sequence.counter_key, sequence.counter_key + '\0'});
+}
+
+void drop_defaults(SchemaContext& context, const Sequence& sequence, CatalogChange& change) {
+  const Catalog catalog = context.get_catalog().apply_change(change);
+  edit_users(context, catalog, sequence, change, [&](const Table& table, Column& column) {
+    const std::string dependent =
+        fmt::format("default value for column {} of table {}", column.name, table.name);
+    if (column.default_text.empty() || !has_cascade(context.get_node())) {
+      Error error(
+          error_code::dependent_objects_still_exist,
+          fmt::format("cannot drop sequence {} because other objects depend on it", sequence.name));
+      error.detail =
+          fmt::format("Column {} of table {} takes its values from it.", column.name, table.name);
+      throw error;
+    }
+    context.get_session().add_notice("drop cascades to " + dependent);
+    clear_sequence(column);
+  });
+}
+
+// True if `change` drops the column that owns `sequence`, or that column's identity.
+bool drops_owner(const CatalogChange& change, const Sequence& sequence) {
+  const auto write = change.writes.find(make_table_key(sequence.owner_table_id));
+  if (sequence.owner_table_id == 0 || write == change.writes.end()) return false;
+  if (!write->second) return true;
+  const Table table = decode_table(*write->second);
+  const Column& column = table.columns[sequence.owner_column];
+  return column.is_hidden ||
+         (sequence.is_identity && (column.identity == Identity::none ||
+                                   get_sequence_id(table, sequence.owner_column) != sequence.id));
+}
+
+}  // namespace
+
+Task<> create_sequence(SchemaContext& context) {
+  const PgQuery__CreateSeqStmt& node = *context.get_node().create_seq_stmt;
+  const NodeList options(node.options, node.n_options);
+  require_sequences(context);
+  Sequence sequence{.id = context.draw_id(),
+                    .name = std::string(get_new_relation_name(*node.sequence))};
+  if (!context.check_new_relation(sequence.name, node.if_not_exists != 0)) co_return;
+  const std::optional<std::int64_t> restart = apply_sequence_options(sequence, options, true);
+  const Table* owner = apply_owner_option(context, sequence, options);
+  start_counter(context, sequence, owner, restart.value_or(sequence.start), false);
+  Task<> storing = store_sequence(context, std::move(sequence));
+  co_await storing;
+}
+
+Task<> alter_sequence(SchemaContext& context) {
+  const PgQuery__AlterSeqStmt& node = *context.get_node().alter_seq_stmt;
+  const auto original =
+      find_sequence(context, get_relation_name(*node.sequence), node.missing_ok != 0);
+  if (original == nullptr) co_return;
+  Sequence sequence = *original;
+  const NodeList options(node.options, node.n_options);
+  co_await apply_alteration(context, sequence, options);
+  Task<> storing = store_sequence(context, std::move(sequence));
+  co_await storing;
+}
+
+Task<> rename_sequence(SchemaContext& context) {
+  const PgQuery__RenameStmt& node = *context.get_node().rename_stmt;
+  const auto original =
+      find_sequence(context, get_relation_name(*node.relation), node.missing_ok != 0);
+  if (original == nullptr) co_return;
+  context.check_new_relation(node.newname, false);
+  Sequence sequence = resolve_site_count(*original, context.get_session().get_site_count());
+  sequence.name = node.newname;
+  Task<> storing = store_sequence(context, std::move(sequence));
+  co_await storing;
+}
+
+Task<> drop_sequences(SchemaContext& context) {
+  const PgQuery__DropStmt& node = *context.get_node().drop_stmt;
+  CatalogChange change;
+  for (const Node* object : NodeList(node.objects, node.n_objects)) {
+    const auto sequence =
+        find_sequence(context, get_object_name(get_items(*object)), node.missing_ok != 0);
+    if (sequence == nullptr) continue;
+    drop_defaults(context, *sequence, change);
+    drop_sequence(*sequence, change);
+  }
+  if (change.writes.empty()) co_return;
+  Task<> applying = context.apply_change(context.get_session(), std::move(change));
+  co_await applying;
+}
+
+void add_owned_sequence(SchemaContext& context, Table& table, std::uint32_t position,
+                        std::string name, NodeList options, bool is_identity) {
+  if (options.empty() && !has_sequences(context)) return;
+  require_sequences(context);
+  Column& column = table.columns[position];
+  if (find_option(options, "as") != nullptr)
+    throw Error(error_code::syntax_error, "conflicting or redundant options");
+  if (const PgQuery__DefElem* option = find_option(options, "sequence_name")) {
+    name = get_object_name(get_items(*option->arg));
+    context.check_new_relation(name, false);
+  }
+  Sequence sequence{.id = context.draw_id(),
+                    .name = std::move(name),
+                    .type = column.type.id,
+                    .owner_table_id = table.id,
+                    .owner_column = position,
+                    .is_identity = is_identity};
+  const std::optional<std::int64_t> restart = apply_sequence_options(sequence, options, true);
+  start_counter(context, sequence, &table, restart.value_or(sequence.start), false);
+  column.sequence_id = sequence.id;
+  if (!is_identity) column.default_text = format_default(sequence);
+  context.put_sequence(std::move(sequence));
+}
+
+bool set_sequence_default(SchemaContext& context, Column& column, const Node& expression) {
+  if (expression.node_case != PG_QUERY__NODE__NODE_FUNC_CALL) return false;
+  const PgQuery__FuncCall& call = *expression.func_call;
+  if (call.n_args != 1 || get_object_name({call.funcname, call.n_funcname}) != "nextval")
+    return false;
+  const Node* argument = call.args[0];
+  while (argument->node_case == PG_QUERY__NODE__NODE_TYPE_CAST) argument = argument->type_cast->arg;
+  if (argument->node_case != PG_QUERY__NODE__NODE_A_CONST ||
+      argument->a_const->val_case != PG_QUERY__A__CONST__VAL_SVAL ||
+      !can_cast(TypeId::bigint, column.type.id, CastContext::assignment)) {
+    return false;
+  }
+  const auto sequence =
+      find_sequence(context, parse_relation_name(argument->a_const->sval->sval), false);
+  refuse_if(sequence->is_identity, "a default that uses the sequence of an identity column");
+  column.identity = Identity::by_default;
+  column.sequence_id = sequence->id;
+  column.default_text = format_default(*sequence);
+  return true;
+}
+
+void store_owned_sequences(SchemaContext& context, Table& table, bool should_restart) {
+  if (!has_sequences(context)) return;
+  for (const auto& [id, original] : context.get_catalog().get_sequences().get_all()) {
+    if (original->owner_table_id != table.id) continue;
+    Sequence sequence = resolve_site_count(*original, context.get_session().get_site_count());
+    if (sequence.is_identity) table.columns[sequence.owner_column].sequence_id = id;
+    if (should_restart) start_counter(context, sequence, &table, sequence.start, false);
+    context.put_sequence(std::move(sequence));
+  }
+}
+
+Task<> alter_identity(SchemaContext& context, Table& table, const PgQuery__AlterTableCmd& command) {
+  require_sequences(context);
+  const std::uint32_t position = resolve_column(table, command.name);
+  Column& column = table.columns[position];
+  const bool is_drop = command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity;
+  if (column.identity == Identity::none || !column.default_text.empty()) {
+    const std::string message = fmt::format(
+        "column \"{}\" of relation \"{}\" is not an identity column", column.name, table.name);
+    if (!is_drop || command.missing_ok == 0)
+      throw Error(error_code::object_not_in_prerequisite_state, message);
+    context.get_session().add_notice(message + ", skipping");
+    co_return;
+  }
+  const auto original =
+      context.get_catalog().get_sequences().find_by_id(get_sequence_id(table, position));
+  refuse_if(original == nullptr || context.has_pending_sequence(original->id),
+            "changing one identity twice in a statement");
+  if (is_drop) co_return clear_sequence(column);
+  const NodeList options = get_items(*command.def);
+  const PgQuery__DefElem* generated = find_option(options, "generated");
+  if (generated != nullptr) {
+    column.identity =
+        generated->arg->integer->ival == 'a' ? Identity::always : Identity::by_default;
+    if (options.size() == 1) co_return;
+  }
+  Sequence sequence = *original;
+  co_await apply_alteration(context, sequence, options);
+  column.sequence_id = sequence.id;
+  context.put_sequence(std::move(sequence));
+}
+
+void update_sequences(SchemaContext& context, CatalogChange& change) {
+  const SequenceSet& sequences = context.get_catalog().get_sequences();
+  for (const Sequence& sequence : context.take_pending_sequences()) {
+    const auto original = sequences.find_by_id(sequence.id);
+    if (original != nullptr && original->counter_key != sequence.counter_key)
+      drop_sequence(*original, change);
+    if (!drops_owner(change, sequence))
+      change.writes[make_sequence_descriptor_key(sequence.id)] = encode_sequence(sequence);
+  }
+  for (const auto& [id, sequence] : sequences.get_all()) {
+    if (!drops_owner(change, *sequence)) continue;
+    if (!sequence->is_identity) drop_defaults(context, *sequence, change);
+    drop_sequence(*sequence, change);
+  }
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "sql/ddl/schema_context.h"
+
+// Sequences in schema changes. Everything here throws Error.
+namespace interlock::sql {
+
+// Each executes the statement of `context`, which must be of its kind.
+Task<> create_sequence(SchemaContext& context);
+Task<> alter_sequence(SchemaContext& context);
+Task<> rename_sequence(SchemaContext& context);
+Task<> drop_sequences(SchemaContext& context);
+
+// The next three change `table`, and record their sequences in SchemaContext::put_sequence().
+
+// Gives a serial or identity column a new sequence. At cluster version 1 that is an implicit one.
+void add_owned_sequence(SchemaContext& context, Table& table, std::uint32_t column,
+                        std::string name, NodeList options, bool is_identity);
+// Returns false unless `expression` is nextval() of a constant name.
+bool set_sequence_default(SchemaContext& context, Column& column, const Node& expression);
+// Stores the table's implicit sequences, so that they keep their names. With `should_restart`, all
+// of its sequences return to their start.
+void store_owned_sequences(SchemaContext& context, Table& table, bool should_restart);
+
+// Executes the ALTER COLUMN actions that change or drop an identity.
+Task<> alter_identity(SchemaContext& context, Table& table, const PgQuery__AlterTableCmd& command);
+
+// Completes `change`: drops the sequences of the columns that it drops, and refuses it, or
+// cascades, if another column's default uses a dropped sequence.
+void update_sequences(SchemaContext& context, CatalogChange& change);
+
+}  // namespace interlock::sql

@@ -1,0 +1,96 @@
+#include "sql/execute/sequence_counters.h"
+
+#include <algorithm>
+
+#include "base/big_endian.h"
+#include "base/serialization.h"
+#include "sql/execute/operation_format.h"
+#include "sql/types/row_encoding.h"
+
+namespace interlock::sql {
+namespace {
+
+// A new leader skips the rest of a refill, so a young sequence has small ones.
+constexpr std::uint64_t min_refill_size = 32;
+constexpr std::uint64_t max_refill_size = 4096;
+constexpr std::size_t max_lease_count = 100'000;
+
+// The limit and the token, of 8 bytes each, and then the origin, if any. At cluster version 1 there
+// is only the limit.
+struct CounterRow {
+  std::uint64_t limit = 0;
+  std::uint64_t token = 0;
+  std::string_view origin;
+};
+
+CounterRow decode_row(std::string_view row) {
+  CounterRow decoded{.limit = load_big_endian(row.substr(0, 8))};
+  if (row.size() < 16) return decoded;
+  decoded.token = load_big_endian(row.substr(8, 8));
+  decoded.origin = row.substr(16);
+  return decoded;
+}
+
+std::string encode_row(const CounterRow& decoded) {
+  std::string row;
+  append_big_endian(row, decoded.limit, 8);
+  append_big_endian(row, decoded.token, 8);
+  return row.append(decoded.origin);
+}
+
+}  // namespace
+
+proto::Operation make_counter_operation(const proto::CounterCommand& command) {
+  proto::Operation operation;
+  operation.set_program(std::string(1, static_cast<char>(Opcode::sequence_counter)));
+  operation.set_arguments(serialize_message(command));
+  proto::Lock& lock = *operation.add_locks();
+  lock.set_key(command.key());
+  lock.set_is_exclusive(command.refill_token() != 0);
+  return operation;
+}
+
+proto::CounterState decode_counter_state(const proto::OperationResult& result) {
+  proto::CounterState state;
+  if (!parse_message(result.data(), state)) throw_malformed_encoding();
+  return state;
+}
+
+proto::OperationResult SequenceCounters::run_operation(const proto::Operation& operation,
+                                                       kv::TransactionView& view) {
+  proto::CounterCommand command;
+  if (!parse_message(operation.arguments(), command)) throw_malformed_encoding();
+  const bool can_write = command.refill_token() != 0;
+  std::string encoded_row;
+  view.read_row(command.key(), can_write ? kv::Access::exclusive : kv::Access::shared, encoded_row);
+  const CounterRow row = decode_row(encoded_row);
+  proto::CounterState state;
+  if (!row.origin.empty() && !parse_message(row.origin, *state.mutable_origin()))
+    throw_malformed_encoding();
+
+  const std::lock_guard lock(mutex_);
+  const auto lease = leases_.find(command.key());
+  const bool has_lease = lease != leases_.end() && lease->second.token == row.token;
+  state.set_position(has_lease ? lease->second.next_position : row.limit);
+  const std::uint64_t end =
+      std::max(state.position() + command.take_count(), command.min_position());
+  if (command.has_origin()) {
+    view.put_row(command.key(), encode_row({.origin = serialize_message(command.origin())}));
+  } else if (has_lease && command.has_take_count() && end <= row.limit) {
+    lease->second.next_position = end;
+  } else if (end > state.position() && !can_write) {
+    state.set_needs_refill(true);
+  } else if (end > state.position()) {
+    const std::uint64_t spare_count =
+        command.has_take_count() ? std::clamp(end / 16, min_refill_size, max_refill_size) : 0;
+    view.put_row(command.key(),
+                 encode_row({end + spare_count, command.refill_token(), row.origin}));
+    if (leases_.size() >= max_lease_count) leases_.clear();
+    leases_[command.key()] = {command.refill_token(), end};
+  }
+  proto::OperationResult result;
+  result.set_data(serialize_message(state));
+  return result;
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,320 @@
+#include "sql/session/sequence_functions.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "sql/parse/nodes.h"
+#include "sql/parse/relation_name.h"
+#include "sql/session/future.h"
+#include "sql/session/session.h"
+
+namespace interlock::sql {
+namespace {
+
+using CounterStates = std::vector<proto::CounterState>;
+
+// A transaction's answer is due 5 s after its deadline.
+constexpr Duration counter_timeout = 3s;
+
+bool has_counter_commands(Session& session) {
+  return session.get_engine().transactions.get_cluster_version() >= ClusterVersion::v0_3;
+}
+
+SiteId get_home_site(Session& session) { return session.get_engine().transactions.get_home_site(); }
+
+SequenceClient::Counter make_counter(Session& session, const Sequence& sequence, SiteId site) {
+  SequenceClient::Counter counter{site, sequence.counter_key};
+  // The check would wait for the session's own schema change, which also excludes any other.
+  if (!session.get_transaction().get_catalog()) {
+    counter.check.set_key(sequence.defining_key);
+    counter.check.set_expected_value(sequence.defining_row);
+  }
+  return counter;
+}
+
+// One request to the SequenceClient, which a cancel or the timeout abandons.
+class CounterRequest {
+ public:
+  SequenceClient::Callback get_callback() const {
+    return [result = result_, resolve = event_.get_resolver()](Result<CounterStates> states) {
+      result->emplace(std::move(states));
+      resolve(true);
+    };
+  }
+
+  Task<CounterStates> wait_for_result(Session& session, const Sequence& sequence) {
+    const auto timer = session.get_engine().start_timer(
+        counter_timeout, [resolve = event_.get_resolver()] { resolve(true); });
+    co_await session.get_scheduler().wait_for_event(event_);
+    if (!result_->has_value()) {
+      throw_error(error_code::serialization_failure,
+                  "the counter of sequence \"{}\" did not answer within {} ms", sequence.name,
+                  to_milliseconds(counter_timeout));
+    }
+    Result<CounterStates>& states = **result_;
+    if (!states.has_value()) throw states.error();
+    co_return std::move(*states);
+  }
+
+ private:
+  Future<bool> event_;
+  std::shared_ptr<std::optional<Result<CounterStates>>> result_ =
+      std::make_shared<std::optional<Result<CounterStates>>>();
+};
+
+// Runs the command of `make_command` for each of the sequence's counters, by its index.
+template <typename MakeCommand>
+Task<CounterStates> run_at_all_counters(Session& session, const Sequence& sequence, bool may_write,
+                                        const MakeCommand& make_command) {
+  SequenceClient::Commands commands;
+  for (const SiteId site : sequence.get_counter_sites()) {
+    commands.emplace_back(make_counter(session, sequence, site),
+                          make_command(site, commands.size()));
+  }
+  CounterRequest request;
+  session.get_engine().sequence_client.run_commands(std::move(commands), may_write,
+                                                    request.get_callback());
+  co_return co_await request.wait_for_result(session, sequence);
+}
+
+Task<CounterStates> read_counters(Session& session, const Sequence& sequence) {
+  const auto make_read = [](SiteId, std::size_t) { return proto::CounterCommand(); };
+  co_return co_await run_at_all_counters(session, sequence, false, make_read);
+}
+
+Task<std::vector<std::int64_t>> take_values(Session& session, const Sequence& sequence,
+                                            std::size_t count) {
+  const SiteId site = sequence.get_counter_site(get_home_site(session));
+  CounterRequest request;
+  session.get_engine().sequence_client.take_positions(make_counter(session, sequence, site), count,
+                                                      request.get_callback());
+  const CounterStates states = co_await request.wait_for_result(session, sequence);
+  std::vector<std::int64_t> values(count);
+  for (std::size_t index = 0; index < count; ++index) {
+    values[index] = sequence.get_value(site, states[0], states[0].position() + index);
+  }
+  SequenceHistory& history = session.get_sequence_history();
+  history.values[sequence.id] = values.back();
+  history.last_sequence_id = sequence.id;
+  co_return values;
+}
+
+// Returns the result of `use` for the sequence that `find` returns from the session's catalog. If
+// that catalog is out of date it reloads it, so an ALTER SEQUENCE aborts no open transaction.
+template <typename T, typename Find, typename Use>
+Task<T> use_sequence(Session& session, Find find, Use use) {
+  for (bool is_current = false;; is_current = true) {
+    try {
+      const SequenceSet::Pointer found = find(*session.get_catalog());
+      std::optional<Sequence> resolved;
+      if (found->site_count == 0)
+        resolved = resolve_site_count(*found, session.get_engine().transactions.get_site_count());
+      const Sequence& sequence = resolved ? *resolved : *found;
+      co_return co_await use(sequence);
+    } catch (const Error& error) {
+      if (is_current || (error.code != error_code::stale_catalog && !error.code.starts_with("42")))
+        throw;
+    }
+    co_await session.refresh_catalog(InDoubtChange::ignore);
+  }
+}
+
+// As use_sequence(), for a function whose first argument names the sequence. Returns NULL if any
+// argument is.
+template <Task<Value> (*use)(Session&, const Sequence&, const Row&)>
+Task<Value> call_with_sequence(Session& session, Row arguments) {
+  if (std::ranges::any_of(arguments, &Value::is_null)) co_return Value();
+  const std::string name = parse_relation_name(arguments[0].get_string());
+  const auto find = [&](const Catalog& catalog) {
+    if (auto sequence = catalog.get_sequences().find_by_name(name)) {
+      refuse_if(!has_counter_commands(session),
+                "until every node of the cluster is upgraded, a sequence function");
+      return sequence;
+    }
+    if (catalog.find_table(name))
+      throw_error(error_code::wrong_object_type, "\"{}\" is not a sequence", name);
+    throw_error(error_code::undefined_table, "relation \"{}\" does not exist", name);
+  };
+  Task<Value> call = use_sequence<Value>(
+      session, find, [&](const Sequence& sequence) { return use(session, sequence, arguments); });
+  co_return co_await call;
+}
+
+void check_writable(Session& session, const char* function) {
+  session.check_writable({.command = function, .effect = StatementEffect::write});
+}
+
+Task<Value> take_next_value(Session& session, const Sequence& sequence, const Row&) {
+  check_writable(session, "nextval()");
+  const std::vector<std::int64_t> values = co_await take_values(session, sequence, 1);
+  co_return Value(values[0]);
+}
+
+Task<Value> get_current_value(Session& session, const Sequence& sequence, const Row&) {
+  const auto& values = session.get_sequence_history().values;
+  if (const auto entry = values.find(sequence.id); entry != values.end())
+    co_return Value(entry->second);
+  throw_error(error_code::object_not_in_prerequisite_state,
+              "currval of sequence \"{}\" is not yet defined in this session", sequence.name);
+}
+
+Task<Value> get_last_session_value(Session& session, Row) {
+  const SequenceHistory& history = session.get_sequence_history();
+  if (!session.get_catalog()->get_sequences().find_by_id(history.last_sequence_id)) {
+    throw Error(error_code::object_not_in_prerequisite_state,
+                "lastval is not yet defined in this session");
+  }
+  co_return Value(history.values.at(history.last_sequence_id));
+}
+
+Task<Value> set_value(Session& session, const Sequence& sequence, const Row& arguments) {
+  check_writable(session, "setval()");
+  const std::int64_t value = arguments[1].get_integer();
+  const bool is_called = arguments.size() == 2 || arguments[2].is_true();
+  if (value < sequence.min_value || value > sequence.max_value) {
+    throw_error(error_code::numeric_value_out_of_range,
+                "setval: value {} is out of bounds for sequence \"{}\" ({}..{})", value,
+                sequence.name, sequence.min_value, sequence.max_value);
+  }
+  const auto make_command = [&](SiteId, std::size_t) {
+    proto::CounterCommand command;
+    *command.mutable_origin() = sequence.make_origin(value, is_called, get_home_site(session));
+    return command;
+  };
+  co_await run_at_all_counters(session, sequence, true, make_command);
+  if (is_called) session.get_sequence_history().values[sequence.id] = value;
+  co_return Value(value);
+}
+
+// Unlike setval() it never moves a counter back, so it is safe beside nextval().
+Task<Value> advance_counters(Session& session, const Sequence& sequence, const Row& arguments) {
+  check_writable(session, "interlock_advance_sequence()");
+  const CounterStates states = co_await read_counters(session, sequence);
+  const auto make_command = [&](SiteId site, std::size_t index) {
+    proto::CounterCommand command;
+    command.set_min_position(
+        sequence.find_position_after(site, states[index], arguments[1].get_integer()));
+    return command;
+  };
+  co_await run_at_all_counters(session, sequence, true, make_command);
+  co_return arguments[1];
+}
+
+Task<Value> read_last_value(Session& session, const Sequence& sequence, const Row&) {
+  const CounterStates states = co_await read_counters(session, sequence);
+  const proto::SequenceOrigin last = sequence.find_last_value(states);
+  co_return last.is_called() ? Value(last.value()) : Value();
+}
+
+Task<Value> find_serial_sequence(Session& session, Row arguments) {
+  if (std::ranges::any_of(arguments, &Value::is_null)) co_return Value();
+  co_await session.refresh_catalog(InDoubtChange::ignore);
+  const std::string name = parse_relation_name(arguments[0].get_string());
+  const std::shared_ptr<const Table> table = session.get_catalog()->find_table(name);
+  if (table == nullptr)
+    throw_error(error_code::undefined_table, "relation \"{}\" does not exist", name);
+  const std::optional<std::uint32_t> column = table->find_column(arguments[1].get_string());
+  if (!column)
+    throw_error(error_code::undefined_column, "column \"{}\" of relation \"{}\" does not exist",
+                arguments[1].get_string(), name);
+  for (const auto& [id, sequence] : session.get_catalog()->get_sequences().get_all()) {
+    if (sequence->owner_table_id == table->id && sequence->owner_column == *column)
+      co_return Value("public." + quote_identifier(sequence->name));
+  }
+  co_return Value();
+}
+
+Value make_text(std::string_view text) { return Value(std::string(text)); }
+
+Task<std::vector<Row>> read_pg_sequences(Session& session, const VirtualTable&) {
+  co_await session.refresh_catalog(InDoubtChange::fail);
+  const std::shared_ptr<const Catalog> catalog = session.get_catalog();
+  const Row no_arguments;
+  std::vector<Row> rows;
+  for (const auto& [id, found] : catalog->get_sequences().get_all()) {
+    const Sequence sequence =
+        resolve_site_count(*found, session.get_engine().transactions.get_site_count());
+    Value last_value;
+    if (has_counter_commands(session)) {
+      last_value = co_await read_last_value(session, sequence, no_arguments);
+    }
+    rows.push_back({make_text("public"), Value(sequence.name),
+                    Value(session.get_engine().administrator_name),
+                    Value(format_type(sequence.type)), Value(sequence.start),
+                    Value(sequence.min_value), Value(sequence.max_value), Value(sequence.increment),
+                    Value(sequence.is_cycling), Value(sequence.cache_size), last_value});
+  }
+  co_return rows;
+}
+
+Task<std::vector<Row>> read_standard_sequences(Session& session, const VirtualTable&) {
+  co_await session.refresh_catalog(InDoubtChange::fail);
+  std::vector<Row> rows;
+  for (const auto& [id, sequence] : session.get_catalog()->get_sequences().get_all()) {
+    if (sequence->is_identity) continue;
+    Row& row = rows.emplace_back(Row{Value(session.get_engine().database_name), make_text("public"),
+                                     Value(sequence->name), Value(format_type(sequence->type))});
+    for (const std::int64_t number :
+         {sequence->start, sequence->min_value, sequence->max_value, sequence->increment}) {
+      row.emplace_back(std::to_string(number));
+    }
+    row.push_back(make_text(sequence->is_cycling ? "YES" : "NO"));
+  }
+  co_return rows;
+}
+
+}  // namespace
+
+Task<std::vector<std::int64_t>> allocate_identity_values(Session& session, const Table& table,
+                                                         std::uint32_t column, std::size_t count) {
+  if (count == 0 || !has_counter_commands(session)) {
+    return session.get_engine().identity_cache.take_values(session, table, column, count);
+  }
+  const auto find = [id = get_sequence_id(table, column)](const Catalog& catalog) {
+    if (auto sequence = catalog.get_sequences().find_by_id(id)) return sequence;
+    throw Error(error_code::stale_catalog, "the column's sequence was dropped");
+  };
+  return use_sequence<std::vector<std::int64_t>>(session, find,
+                                                 [&session, count](const Sequence& sequence) {
+                                                   return take_values(session, sequence, count);
+                                                 });
+}
+
+std::span<const SessionFunctionDefinition> get_sequence_functions() {
+  using enum TypeId;
+  constexpr auto at_once = PendingStatement::TaskOrder::before_next_round;
+  static const std::vector<SessionFunctionDefinition> functions = {
+      {{"currval", {text}, bigint}, call_with_sequence<get_current_value>, false, at_once},
+      {{"interlock_advance_sequence", {text, bigint}, bigint},
+       call_with_sequence<advance_counters>},
+      {{"lastval", {}, bigint}, get_last_session_value, false, at_once},
+      {{"nextval", {text}, bigint}, call_with_sequence<take_next_value>, false, at_once},
+      {{"pg_get_serial_sequence", {text, text}, text}, find_serial_sequence, false, at_once},
+      {{"pg_sequence_last_value", {text}, bigint}, call_with_sequence<read_last_value>},
+      {{"setval", {text, bigint}, bigint}, call_with_sequence<set_value>},
+      {{"setval", {text, bigint, boolean}, bigint}, call_with_sequence<set_value>},
+  };
+  return functions;
+}
+
+std::vector<VirtualTableDefinition> define_sequence_views() {
+  using enum TypeId;
+  // clang-format off
+  return {
+      {{"pg_sequences",
+        {{"schemaname", text}, {"sequencename", text}, {"sequenceowner", text}, {"data_type", text},
+         {"start_value", bigint}, {"min_value", bigint}, {"max_value", bigint},
+         {"increment_by", bigint}, {"cycle", boolean}, {"cache_size", bigint},
+         {"last_value", bigint}}},
+       "pg_catalog", read_pg_sequences},
+      {{"sequences",
+        {{"sequence_catalog", text}, {"sequence_schema", text}, {"sequence_name", text},
+         {"data_type", text}, {"start_value", text}, {"minimum_value", text},
+         {"maximum_value", text}, {"increment", text}, {"cycle_option", text}}},
+       "information_schema", read_standard_sequences},
+  };
+  // clang-format on
+}
+
+}  // namespace interlock::sql
