@@ -12,6 +12,7 @@
 
 #include "kv/key_range.h"
 #include "sql/catalog/descriptors.h"
+#include "sql/catalog/sequence.h"
 
 namespace interlock::sql {
 
@@ -71,6 +72,7 @@ class Catalog {
   std::shared_ptr<const View> find_view(std::string_view name) const;
   std::shared_ptr<const User> find_user(std::string_view name) const;
 
+  const SequenceSet& get_sequences() const { return sequences_; }
   const ByName<Table>& get_tables() const { return tables_; }
   const ByName<Routine>& get_routines() const { return routines_; }
   const ByName<View>& get_views() const { return views_; }
@@ -81,6 +83,7 @@ class Catalog {
   void remove_row(std::string_view key);
 
   std::uint64_t version_ = 0;
+  SequenceSet sequences_;
   ByName<Table> tables_;
   ByName<Routine> routines_;
   ByName<View> views_;

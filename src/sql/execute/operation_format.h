@@ -20,9 +20,11 @@ enum class Opcode : char {
   change_catalog = 4,
   increment = 5,
   read_catalog_unlocked = 6,
-  run_fragment = 7,    // Since cluster version 2. See encode_fragment().
-  put = 16,            // Since cluster version 2.
-  scan_unlocked = 17,  // Since cluster version 2.
+  get = 8,               // Since cluster version 2.
+  sequence_counter = 7,  // Since cluster version 2.
+  run_fragment = 9,  // Since cluster version 2. See encode_fragment().
+  put = 16,              // Since cluster version 2.
+  scan_unlocked = 17,    // Since cluster version 2.
 };
 
 // The result of a backfill is empty, or the key at which its remainder starts, or this tag and a

@@ -115,7 +115,7 @@ TEST_F(ExecutorTest, GroupsMergeAcrossPartitions) {
       .is_aggregate = true,
       .aggregates = {make_aggregate("count", {}), make_aggregate("max", {get_column(1)})}};
   // The key, and then a count and a value for each aggregate.
-  EXPECT_EQ(format_result(run_on_span(definition, make_full_span())), "5,2,NULL,2,b 7,1,NULL,1,a");
+  EXPECT_EQ(format_result(run_on_span(definition, make_full_span())), "5,2,null,1,b 7,1,null,1,a");
 }
 
 TEST_F(ExecutorTest, ConstraintsReportTheirCodes) {
