@@ -1,0 +1,2 @@
+interlock_add_test(protocol interlock_txn interlock_support)
+target_compile_definitions(protocol_test PRIVATE CASE_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/cases")
