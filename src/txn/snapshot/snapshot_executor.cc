@@ -18,6 +18,7 @@ using Request = proto::SnapshotRead;
 constexpr std::size_t max_live_part_bytes = std::size_t{16} << 10;
 // The estimated work of live runs may be this far ahead of the time that has passed.
 constexpr Duration max_live_work_burst = 20ms;
+constexpr std::size_t max_worker_run_count = 32;
 
 Error make_too_old_error(SiteId site) {
   Error error = make_site_error(site, "no longer has the rows of the transaction's snapshot");
@@ -107,14 +108,33 @@ void SnapshotExecutor::continue_read(Read& read) {
     read.job->run = {.required_timestamp = oldest_timestamp};
     return finish_run(read);
   }
-  environment_.run_in_background(
-      [job = read.job, snapshot = std::move(snapshot), &executor = executor_, options]() mutable {
-        run_job(*job, *std::exchange(snapshot, nullptr), executor, options);
-      },
-      lifetime_.bind_callback(
-          [this, key = make_key(read.origin, read.request.read_id()), job = read.job] {
-            if (Read* finished = find_read(key, job)) finish_run(*finished);
-          }));
+  queued_runs_.push_back(
+      {make_key(read.origin, read.request.read_id()), read.job,
+       [job = read.job, snapshot = std::move(snapshot), &executor = executor_, options]() mutable {
+         run_job(*job, *std::exchange(snapshot, nullptr), executor, options);
+       }});
+  start_queued_runs();
+}
+
+// A result may be large, so a run starts only if it could leave again.
+void SnapshotExecutor::start_queued_runs() {
+  auto run = queued_runs_.begin();
+  auto kept_end = run;
+  for (; run != queued_runs_.end() && worker_run_count_ < max_worker_run_count; ++run) {
+    if (!run->job->is_canceled && environment_.is_congested(std::get<0>(run->key))) {
+      std::swap(*kept_end++, *run);
+      continue;
+    }
+    ++worker_run_count_;
+    environment_.run_in_background(std::move(run->work),
+                                   lifetime_.bind_callback([this, key = run->key, job = run->job] {
+                                     --worker_run_count_;
+                                     if (Read* finished = find_read(key, job))
+                                       finish_run(*finished);
+                                     start_queued_runs();
+                                   }));
+  }
+  queued_runs_.erase(kept_end, run);
 }
 
 bool SnapshotExecutor::try_live_run(Read& read, const SnapshotRunOptions& options) {
@@ -214,6 +234,7 @@ bool SnapshotExecutor::fail_if_in_doubt(Read& read) {
 }
 
 void SnapshotExecutor::sweep_timeouts() {
+  start_queued_runs();
   const TimePoint now = environment_.get_time();
   std::vector<Read*> waiting_reads;
   absl::erase_if(reads_, [&](const auto& entry) {

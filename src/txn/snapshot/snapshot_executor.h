@@ -4,7 +4,6 @@
 
 #include <atomic>
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <memory>
 #include <tuple>
@@ -44,6 +43,8 @@ class SnapshotExecutor {
     virtual bool make_readable(const mvcc::ReadPoint& point) = 0;
     // False if the store's rows can change between two calls of on_entry_applied().
     virtual bool allows_live_reads() const = 0;
+    // True while large messages for the clients of `home_site` wait for the network.
+    virtual bool is_congested(SiteId /*home_site*/) const { return false; }
     virtual void run_in_background(std::function<void()> work, std::function<void()> on_done) = 0;
     virtual void send_reply(const ReadOrigin& origin, proto::SnapshotReply reply) = 0;
   };
@@ -92,6 +93,13 @@ class SnapshotExecutor {
     TimePoint expiry;
   };
 
+  // A run for a worker thread.
+  struct QueuedRun {
+    Key key;
+    std::shared_ptr<Job> job;
+    std::function<void()> work;
+  };
+
   static Key make_key(const ReadOrigin& origin, std::uint64_t read_id);
   static void run_job(Job& job, const mvcc::Snapshot& snapshot, kv::OperationExecutor& executor,
                       const SnapshotRunOptions& options);
@@ -101,6 +109,7 @@ class SnapshotExecutor {
   // Returns false if the read needs a worker thread.
   bool try_live_run(Read& read, const SnapshotRunOptions& options);
   void finish_run(Read& read);
+  void start_queued_runs();
   void wait_for_entry(Read& read);
   bool fail_if_in_doubt(Read& read);
   void fail_read(Read& read, proto::SnapshotReply::State state, const Error& error);
@@ -116,6 +125,8 @@ class SnapshotExecutor {
   const Lifetime lifetime_;
   absl::btree_map<Key, std::unique_ptr<Read>> reads_;
   std::vector<Key> waiting_keys_;
+  std::vector<QueuedRun> queued_runs_;  // Oldest first.
+  std::size_t worker_run_count_ = 0;
   // Live runs take at most half of the replica thread's time.
   TimePoint live_work_end_time_;
 };

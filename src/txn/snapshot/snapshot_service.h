@@ -36,6 +36,7 @@ class SnapshotService final : private SnapshotExecutor::Environment {
   void read_confirmed_clock(std::function<void(LogicalTime)> on_clock) override;
   bool make_readable(const mvcc::ReadPoint& point) override;
   bool allows_live_reads() const override { return true; }
+  bool is_congested(SiteId home_site) const override { return context_.is_congested(home_site); }
   void run_in_background(std::function<void()> work, std::function<void()> on_done) override;
   void send_reply(const ReadOrigin& origin, proto::SnapshotReply reply) override;
 
