@@ -23,6 +23,7 @@ Consensus::Consensus(NodeState& node, Applier& applier, kv::RowStore& row_store,
       applier_(applier),
       random_(seed),
       follower_(node, applier, row_store),
+      witness_(node),
       election_deadline_(node.now) {
   start_incarnation();
 }
@@ -73,6 +74,16 @@ void Consensus::enter_term(Term term) {
 }
 
 void Consensus::receive_message(NodeId source, proto::RaftMessage& message) {
+  if (stop_) {
+    if (message.recorded_stop_id() == stop_->id) stop_->is_recorded = true;
+    return;
+  }
+  if (message.has_refused_stop_id()) return witness_.receive_refusal(source, message);
+  if (witness_.has_record(source) &&
+      witness_.offer_resumption(source, message, can_admit_without(source))) {
+    return;
+  }
+  if (!message.is_recovering()) contact_ = {source, message.incarnation()};
   if (message.term() > node_.get_term()) enter_term(message.term());
   const bool is_current = message.term() == node_.get_term();
   switch (message.body_case()) {
@@ -102,9 +113,95 @@ void Consensus::receive_message(NodeId source, proto::RaftMessage& message) {
         start_campaign(Campaign::Phase::election);
       }
       break;
+    case proto::RaftMessage::kStopRecord:
+      witness_.receive_record(source, message);
+      break;
+    case proto::RaftMessage::kResumptionOffer:
+      receive_resumption_offer(source, message);
+      break;
+    case proto::RaftMessage::kRecordedStopId:
+    case proto::RaftMessage::kRefusedStopId:
     case proto::RaftMessage::BODY_NOT_SET:
       break;
   }
+}
+
+bool Consensus::request_stop() {
+  if (!stop_ && !node_.is_recovering && contact_.node != 0 && !is_installing_snapshot()) {
+    stop_ = {random_.draw_bits() | 1};
+    election_deadline_ = node_.now;
+  }
+  return stop_.has_value();
+}
+
+void Consensus::send_stop_record() {
+  if (node_.now < election_deadline_) return;
+  const bool is_durable = !node_.log.has_pending_writes() &&
+                          node_.log.get_durable_index() == node_.log.get_last_index();
+  election_deadline_ = node_.now + (is_durable ? node_.options.heartbeat_interval : Duration(1ms));
+  if (!is_durable || stop_->is_recorded) return;
+  proto::RaftMessage message;
+  message.set_destination_incarnation(contact_.incarnation);
+  proto::RaftStopRecord& record = *message.mutable_stop_record();
+  record.set_stop_id(stop_->id);
+  record.set_incarnation(node_.incarnation);
+  record.set_term(node_.get_term());
+  record.set_forced_recovery_term(node_.log.get_hard_state().forced_recovery_term);
+  record.set_last_index(node_.log.get_last_index());
+  record.set_last_term(node_.log.get_last_position().term);
+  record.set_campaign_count(campaign_count_);
+  record.set_sequence(follower_.get_leader_sequence());
+  record.mutable_incarnations()->Add(node_.admitted_incarnations.begin(),
+                                     node_.admitted_incarnations.end());
+  node_.send_message(contact_.node, std::move(message));
+}
+
+bool Consensus::has_live_leader() const {
+  const Options& options = node_.options;
+  return leader_ ||
+         (leader_id_ != 0 && node_.now - leader_contact_time_ <
+                                 options.election_timeout - 2 * options.heartbeat_interval);
+}
+
+bool Consensus::can_admit_without(NodeId member) const {
+  return leader_ ? leader_->has_active_majority_without(member)
+                 : leader_id_ != member && has_live_leader();
+}
+
+// This process may have accepted entries meanwhile, as the stopped incarnation could have.
+void Consensus::receive_resumption_offer(NodeId source, const proto::RaftMessage& message) {
+  if (message.destination_incarnation() != node_.incarnation) return;
+  const proto::RaftStopRecord& record = message.resumption_offer();
+  const HardState& hard_state = node_.log.get_hard_state();
+  const LogPosition position{record.last_term(), record.last_index()};
+  const bool has_stopped_state =
+      hard_state.is_initialized && hard_state.term >= record.term() &&
+      hard_state.forced_recovery_term == record.forced_recovery_term() &&
+      node_.log.contains(position) && node_.log.get_durable_index() >= position.index;
+  // The list of admitted incarnations must include every admission in the log.
+  const std::uint64_t sequence = follower_.get_leader_sequence();
+  const bool has_newer_list =
+      sequence != 0 && (hard_state.term > record.term() || sequence >= record.sequence());
+  if (!node_.is_recovering || !has_stopped_state || is_installing_snapshot() ||
+      (!has_newer_list && node_.log.get_last_position() != position)) {
+    proto::RaftMessage refusal;
+    refusal.set_refused_stop_id(record.stop_id());
+    return node_.send_message(source, std::move(refusal));
+  }
+  if (!node_.log.is_hard_state_durable()) return;  // The witness repeats its offer.
+  if (!has_newer_list) {
+    node_.admitted_incarnations.assign(record.incarnations().begin(), record.incarnations().end());
+    if (hard_state.term == record.term()) follower_.set_leader_sequence(record.sequence());
+  }
+  become_follower();
+  pending_vote_.reset();
+  has_voted_ = true;
+  campaign_count_ = std::max(campaign_count_, record.campaign_count());
+  node_.incarnation = record.incarnation();
+  node_.finish_recovery();
+  node_.callbacks.log_event(
+      fmt::format("resumed after a graceful stop, which node={} witnessed at index={}", source,
+                  position.index));
 }
 
 void Consensus::receive_leader_message(NodeId source, proto::RaftMessage& message) {
@@ -134,16 +231,12 @@ bool Consensus::should_grant_vote(NodeId source, const proto::RaftMessage& messa
   if (message.term() < node_.get_term() || candidate_position < own_position) return false;
   if (!request.is_pre_vote()) return !has_voted_;
 
-  const Options& options = node_.options;
-  const bool has_live_leader =
-      leader_ || (leader_id_ != 0 && node_.now - leader_contact_time_ <
-                                         options.election_timeout - 2 * options.heartbeat_interval);
   // Of two nodes with equal logs that campaign together, the lower one proceeds.
   const bool is_competing =
       node_.is_recovering ||
       (campaign_ && node_.now - campaign_->get_start_time() < get_pre_vote_interval());
   const bool has_priority = candidate_position == own_position && node_.membership.node < source;
-  return !has_live_leader && !(is_competing && has_priority);
+  return !has_live_leader() && !(is_competing && has_priority);
 }
 
 // A recovering node answers like any other. Its message is marked, so that the candidate counts
@@ -255,6 +348,13 @@ void Consensus::become_leader(Quorum quorum) {
 }
 
 void Consensus::advance() {
+  if (stop_) {
+    if (leader_) {
+      become_follower();
+      election_deadline_ = node_.now;
+    }
+    return;
+  }
   follower_.advance_snapshot();
   if (std::exchange(is_resignation_requested_, false) && leader_) {
     become_follower();
@@ -285,6 +385,7 @@ void Consensus::flush() {
     pending_vote_.reset();
     reset_election_deadline(node_.options.election_timeout);
   }
+  if (stop_) return send_stop_record();
   follower_.send_responses();
 }
 

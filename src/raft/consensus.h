@@ -12,6 +12,7 @@
 #include "raft/leader.h"
 #include "raft/node_state.h"
 #include "raft/status.h"
+#include "raft/stop_witness.h"
 
 namespace interlock::raft {
 
@@ -31,6 +32,10 @@ class Consensus {
   // If this node leads, the next advance() resigns and campaigns at once.
   void request_resignation() { is_resignation_requested_ = leader_.has_value(); }
 
+  // See ReplicatedLog::record_stop(). It takes effect in the next advance().
+  bool request_stop();
+  bool is_stop_recorded() const { return stop_ && stop_->is_recorded; }
+
   void receive_message(NodeId source, proto::RaftMessage& message);
   // Acts on timers and on completed store operations.
   void advance();
@@ -42,6 +47,22 @@ class Consensus {
     NodeId candidate = 0;
     proto::RaftMessage response;
   };
+
+  // The latest sender that was not recovering.
+  struct Contact {
+    NodeId node = 0;
+    Incarnation incarnation = 0;
+  };
+
+  struct Stop {
+    std::uint64_t id = 0;
+    bool is_recorded = false;
+  };
+
+  void send_stop_record();
+  bool can_admit_without(NodeId member) const;
+  bool has_live_leader() const;
+  void receive_resumption_offer(NodeId source, const proto::RaftMessage& message);
 
   void start_incarnation();
   void enter_term(Term term);
@@ -64,6 +85,9 @@ class Consensus {
   Follower follower_;
   std::optional<Campaign> campaign_;
   std::optional<Leader> leader_;
+  StopWitness witness_;
+  Contact contact_;
+  std::optional<Stop> stop_;  // Once set, the node takes no further step of the protocol.
 
   NodeId leader_id_ = 0;
   TimePoint leader_contact_time_;

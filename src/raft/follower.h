@@ -21,6 +21,10 @@ class Follower {
   // While true, the node must not apply entries, change its log or campaign.
   bool is_installing_snapshot() const;
 
+  // The sequence of the newest leader state in this term, or 0. Older ones are ignored.
+  std::uint64_t get_leader_sequence() const { return session_.sequence; }
+  void set_leader_sequence(std::uint64_t sequence) { session_.sequence = sequence; }
+
   // Call it when the term changes. An installation that has started still completes.
   void reset_session();
 

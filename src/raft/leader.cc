@@ -48,6 +48,14 @@ bool Leader::has_quorum() const {
              node_.get_majority_count();
 }
 
+bool Leader::has_active_majority_without(NodeId member) const {
+  const auto is_active = [&](const auto& replicator) {
+    return replicator->get_follower() != member && replicator->get_counted_sequence() != 0 &&
+           replicator->get_silence() < 3 * node_.options.heartbeat_interval;
+  };
+  return 1 + std::ranges::count_if(replicators_, is_active) >= node_.get_majority_count();
+}
+
 bool Leader::is_disk_stalled() const {
   return node_.now - disk_progress_time_ >= node_.options.quorum_timeout;
 }

@@ -27,6 +27,8 @@ class Leader {
   // Returns the largest requested sequence that a majority has acknowledged.
   std::uint64_t get_confirmed_sequence() const;
   bool has_quorum() const;
+  // True if a majority that excludes `member` counts and has answered the last heartbeats.
+  bool has_active_majority_without(NodeId member) const;
   // True if the followers have committed entries that this node's own disk is too slow to store.
   bool is_disk_stalled() const;
   // Returns the index after which some follower needs entries.

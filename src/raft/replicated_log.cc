@@ -93,6 +93,8 @@ class Driver final : public ReplicatedLog {
     if (!transfer_leadership()) consensus_.request_resignation();
   }
 
+  bool record_stop() override { return consensus_.request_stop(); }
+
   Status get_status() const override {
     return {.role = consensus_.get_role(),
             .term = node_.get_term(),
@@ -102,7 +104,8 @@ class Driver final : public ReplicatedLog {
             .applied_index = applier_.get_applied_index(),
             .checkpoint_index = applier_.get_checkpoint_index(),
             .is_recovering = node_.is_recovering,
-            .forced_recovery_term = node_.log.get_hard_state().forced_recovery_term};
+            .forced_recovery_term = node_.log.get_hard_state().forced_recovery_term,
+.is_stop_recorded = consensus_.is_stop_recorded()};
   }
 
  private:

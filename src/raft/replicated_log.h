@@ -59,6 +59,11 @@ class ReplicatedLog {
   // Ends this leader's term: by a transfer, or else by resigning and campaigning again.
   virtual void end_term() = 0;
 
+  // Ends this node's part in the protocol, and leaves its state with another member, so that its
+  // next process counts again even if no majority can admit it. Status::is_stop_recorded shows
+  // success. Returns false, and does nothing, if the node does not count or has heard no other.
+  virtual bool record_stop() = 0;
+
   // Replaces Options::batch_interval, from the next batch.
   virtual void set_batch_interval(Duration interval) = 0;
 

@@ -46,6 +46,7 @@ class Replicator {
   // Both return 0 while the follower is recovering.
   LogIndex get_counted_index() const { return is_recovering_ ? LogIndex{} : durable_index_; }
   std::uint64_t get_counted_sequence() const { return is_recovering_ ? 0 : acknowledged_sequence_; }
+  Duration get_silence() const { return node_.now - response_time_; }
   bool is_responsive() const;
   // True if the follower is responsive, and counts toward majorities or will once it catches up.
   bool supports_quorum() const;

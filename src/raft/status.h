@@ -17,6 +17,7 @@ struct Status {
   // True from the start until the node has caught up. It then counts toward no majority.
   bool is_recovering = true;
   Term forced_recovery_term = 0;  // Of the last forced recovery in this node's history.
+  bool is_stop_recorded = false;
 };
 
 }  // namespace interlock::raft

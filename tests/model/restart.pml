@@ -12,7 +12,10 @@
 #define MAX_INDEX 3
 
 /* Figure 8 needs four terms, and two empty disks need two restarts. Both at once are too slow. */
-#if defined(TWO_RESTARTS) || defined(DEFECT_EMPTY_DISKS_RECOVER)
+#if defined(DEFECT_RESUMPTION_WITH_OLD_LOG) || defined(DEFECT_RESUMPTION_REPEATS)
+#define GRACEFUL_STOPS
+#endif
+#if defined(TWO_RESTARTS) || defined(DEFECT_EMPTY_DISKS_RECOVER) || defined(GRACEFUL_STOPS)
 #define MAX_TERM 3
 #define MAX_RESTART_COUNT 2
 #else
@@ -45,6 +48,11 @@ typedef Node {
   byte match_indexes[NODE_COUNT];
   byte admission_indexes[NODE_COUNT]; /* 0 until the member's current incarnation is known. */
   bool is_unanimous;
+
+  /* What a witness holds of this node's graceful stop. The term is 0 if there is nothing. */
+  byte stop_term;
+  byte stop_index;
+  byte stop_entry_term;
 }
 
 Node nodes[NODE_COUNT];
@@ -133,7 +141,15 @@ inline truncate_log(n, new_last_index) {
   nodes[n].last_index = new_last_index
 }
 
+inline forget_stop(n) {
+  nodes[n].stop_term = 0;
+  nodes[n].stop_index = 0;
+  nodes[n].stop_entry_term = 0
+}
+
+/* Any other end of a recovery names a new incarnation, which fences the stopped one. */
 inline finish_recovery(n) {
+  forget_stop(n);
   nodes[n].is_recovering = false;
   nodes[n].is_initialized = true;
   nodes[n].has_lost_data = false
@@ -224,6 +240,36 @@ inline replace_disk(n, is_old_disk) {
   nodes[n].has_lost_data = true
 }
 
+#ifdef GRACEFUL_STOPS
+#define CAN_STOP(n) (restart_count < MAX_RESTART_COUNT && !nodes[n].is_recovering)
+#else
+#define CAN_STOP(n) false
+#endif
+
+#ifdef DEFECT_RESUMPTION_WITH_OLD_LOG
+#define HAS_STOPPED_LOG(n) true
+#else
+#define HAS_STOPPED_LOG(n) (nodes[n].term >= nodes[n].stop_term && \
+    nodes[n].entry_terms[nodes[n].stop_index] == nodes[n].stop_entry_term)
+#endif
+
+inline record_stop(n) {
+  nodes[n].stop_term = nodes[n].term;
+  nodes[n].stop_index = nodes[n].last_index;
+  nodes[n].stop_entry_term = LAST_TERM(n)
+}
+
+/* A witness that restarts only removes this step, so it is not modelled. */
+inline resume_incarnation(n) {
+  become_follower(n, nodes[n].term);
+#ifdef DEFECT_RESUMPTION_REPEATS
+  nodes[n].is_recovering = false;
+  nodes[n].has_lost_data = false
+#else
+  finish_recovery(n)
+#endif
+}
+
 #define HAS_OLD_DISK(n) (nodes[n].has_lost_data && nodes[n].is_initialized)
 
 #define PEER_STEPS(a, b) \
@@ -254,6 +300,11 @@ inline replace_disk(n, is_old_disk) {
               replace_disk(n, false) } \
   :: d_step { restart_count < MAX_RESTART_COUNT && !nodes[b].has_lost_data && \
               !nodes[c].has_lost_data -> replace_disk(n, true) } \
+  :: d_step { CAN_STOP(n) -> record_stop(n); restart_node(n) } \
+  :: d_step { CAN_STOP(n) && !nodes[b].has_lost_data && !nodes[c].has_lost_data -> \
+              record_stop(n); replace_disk(n, true) } \
+  :: d_step { nodes[n].is_recovering && nodes[n].is_initialized && nodes[n].stop_term != 0 && \
+              HAS_STOPPED_LOG(n) -> resume_incarnation(n) } \
   PEER_STEPS(n, b) \
   PEER_STEPS(n, c)
 

@@ -16,8 +16,8 @@ namespace {
 // Runs a workload under random faults. TestProcess checks safety throughout.
 class FaultRun {
  public:
-  explicit FaultRun(std::uint64_t seed)
-      : random_(seed),
+  FaultRun(std::uint64_t seed, bool has_graceful_stops)
+      : has_graceful_stops_(has_graceful_stops), random_(seed),
         node_count_(std::vector<NodeId>{3, 5, 3, 5, 3, 4, 3, 2, 3, 1}[seed % 10]),
         site_(node_count_, create_small_options(), seed) {
     site_.loss_probability = random_.draw_chance(0.5) ? random_.draw_uniform(0, 0.15) : 0;
@@ -100,6 +100,14 @@ class FaultRun {
     const NodeId node = leader != 0 && random_.draw_chance(0.3) ? leader : draw_node();
     if (!site_.is_running(node)) return site_.start_node(node);
     TestProcess& process = site_.get_process(node);
+    if (has_graceful_stops_ && random_.draw_chance(0.3)) {
+      process.log->record_stop();
+      site_.run_for(random_.draw_below(100) * 1ms);
+      site_.crash_node(node);
+      if (random_.draw_chance(0.5)) old_images_[node - 1] = site_.get_image(node);
+      if (random_.draw_chance(0.2)) return damage_disk(node, old_images_[node - 1]);
+      return site_.start_node(node);
+    }
     switch (random_.draw_below(18)) {
       case 0:
         return site_.crash_node(node);
@@ -139,6 +147,7 @@ class FaultRun {
     }
   }
 
+  bool has_graceful_stops_;
   Random random_;
   NodeId node_count_;
   TestSite site_;
@@ -152,19 +161,23 @@ std::uint64_t read_environment_number(const char* name, std::uint64_t default_va
   return text == nullptr ? default_value : std::stoull(text);
 }
 
-TEST(RandomFaults, SiteStaysSafeAndRecovers) {
+void check_seeds(bool has_graceful_stops) {
   const std::uint64_t first_seed = read_environment_number("RAFT_FIRST_SEED", 0);
   const std::uint64_t seed_count = read_environment_number("RAFT_SEED_COUNT", 500);
   std::size_t committed_count = 0;
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("RAFT_FIRST_SEED={}", seed));
-    FaultRun run(seed);
+    FaultRun run(seed, has_graceful_stops);
     run.run_faults();
     run.check_liveness();
     committed_count += run.get_committed_count();
   }
   EXPECT_GT(committed_count, 100 * seed_count) << "the faults left too little progress to check";
 }
+
+TEST(RandomFaults, SiteStaysSafeAndRecovers) { check_seeds(false); }
+
+TEST(RandomFaults, SiteStaysSafeWithGracefulStops) { check_seeds(true); }
 
 }  // namespace
 }  // namespace interlock::raft

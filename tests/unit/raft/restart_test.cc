@@ -48,6 +48,63 @@ TEST(Restart, RestartedNodeCountsNeitherForCommitNorConfirmation) {
   site.wait_for_convergence();
 }
 
+void stop_gracefully(TestSite& site, NodeId node) {
+  ASSERT_TRUE(site.get_process(node).log->record_stop());
+  ASSERT_TRUE(site.run_until([&] { return site.get_status(node).is_stop_recorded; }));
+  site.crash_node(node);
+}
+
+TEST(Restart, GracefullyStoppedNodesResumeWhileThirdIsDown) {
+  TestSite site(3);
+  commit_without_third_node(site);
+  site.run_for(500ms);
+  for (const Duration downtime : {Duration(10ms), Duration(5s)}) {
+    for (const NodeId node : {2, 1}) {
+      stop_gracefully(site, node);
+      site.run_for(downtime);
+      site.start_node(node);
+      site.run_for(2s);
+      site.commit_entries(1);
+    }
+  }
+  site.heal_network();
+  site.wait_for_convergence();
+  EXPECT_EQ(site.get_process(3).get_applied_count(), 9);
+}
+
+TEST(Restart, StopRecordDoesNotAdmitOldDisk) {
+  TestSite site(3);
+  const DiskImage old_image = commit_without_third_node(site);
+  stop_gracefully(site, 2);
+  site.run_for(5s);
+  site.get_image(2) = old_image;
+  site.start_node(2);
+  EXPECT_FALSE(can_elect_leader(site));
+}
+
+TEST(Restart, StopRecordIsUsedOnceDespiteRepeatedMessage) {
+  TestSite site(3);
+  commit_without_third_node(site);
+  Envelope record;
+  site.filter = [&](const Envelope& envelope) {
+    if (envelope.message.has_stop_record()) record = envelope;
+    return envelope.source != 3 && envelope.destination != 3;
+  };
+  stop_gracefully(site, 2);
+  const DiskImage stopped_image = site.get_image(2);
+  site.run_for(5s);
+  site.start_node(2);
+  ASSERT_TRUE(can_elect_leader(site));
+  site.commit_entries(5);
+
+  site.crash_node(2);
+  site.run_for(5s);
+  site.deliver_message(record);
+  site.get_image(2) = stopped_image;
+  site.start_node(2);
+  EXPECT_FALSE(can_elect_leader(site));
+}
+
 TEST(Restart, DeposedLeaderCannotAdmitNode) {
   TestSite site(3);
   site.wait_for_convergence();
