@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <csignal>
 #include <nlohmann/json.hpp>
 
@@ -15,6 +16,7 @@ struct LocalArguments {
   LocalClusterOptions options;
   SiteId site = 0;
   std::optional<NodeId> node;
+  bool is_wan_only = false;
   bool is_json = false;
   bool is_recovery_forced = false;
 };
@@ -30,7 +32,7 @@ void print_status_json(const LocalCluster& cluster) {
     nlohmann::ordered_json& node = nodes.emplace_back(convert_to_json(config, health));
     node["pid"] = convert_pid(cluster.get_node_daemon(health.address).find_pid());
     node["data_dir"] = cluster.get_data_directory(health.address);
-    node["is_partitioned"] = cluster.is_partitioned(health.address.site);
+    node["is_partitioned"] = cluster.open_partitions().is_cut_from_wan(health.address);
   }
   const nlohmann::ordered_json status = {
       {"user", config.administrator_name},
@@ -44,8 +46,18 @@ void print_status_json(const LocalCluster& cluster) {
 
 void print_status_table(const LocalCluster& cluster) {
   print_health_table(cluster.get_config(), cluster.get_status());
+  const PartitionSet partitions = cluster.open_partitions();
+  const auto is_cut = [&](NodeAddress node) { return partitions.is_cut_from_wan(node); };
   for (SiteId site = 1; site <= cluster.get_config().sites.size(); ++site) {
-    if (cluster.is_partitioned(site)) fmt::print("Site {} is partitioned.\n", site);
+    const std::vector<NodeAddress> nodes = cluster.select_nodes(site);
+    const bool is_site_cut = std::ranges::all_of(nodes, is_cut);
+    if (is_site_cut) fmt::print("Site {} is partitioned.\n", site);
+    for (const NodeAddress node : nodes) {
+      const bool is_isolated = partitions.is_cut_from_site(node);
+      if (!is_isolated && (is_site_cut || !is_cut(node))) continue;
+      fmt::print("Site {} node {} is cut off from all other {}.\n", site, node.node,
+                 is_isolated ? "nodes" : "sites");
+    }
   }
 }
 
@@ -130,11 +142,18 @@ void add_local_commands(CLI::App& application) {
       ->add_flag("--json", builder.get_arguments().is_json, "Print JSON, with the password");
   builder.add_cluster_command("down", "Stop all processes, and keep the data",
                               [](auto& cluster, auto&) { cluster.stop(); });
-  builder.add_site_command(
-      "partition", "Silently drop a site's WAN traffic",
-      [](auto& cluster, auto& arguments) { cluster.partition_site(arguments.site); });
+  builder
+      .add_node_command("partition", "Silently drop a site's WAN traffic, or all of a node's",
+                        [](auto& cluster, auto& arguments) {
+                          if (!arguments.node) return cluster.partition_site(arguments.site);
+                          cluster.partition_node({arguments.site, *arguments.node},
+                                                 arguments.is_wan_only);
+                        })
+      ->add_flag("--wan-only", builder.get_arguments().is_wan_only,
+                 "The node still reaches the nodes of its own site")
+      ->needs("--node");
   builder.add_cluster_command("heal", "End all partitions",
-                              [](auto& cluster, auto&) { cluster.heal_partitions(); });
+                              [](auto& cluster, auto&) { cluster.open_partitions().clear(); });
   builder.add_node_command("kill", "End nodes with SIGKILL", [](auto& cluster, auto& arguments) {
     cluster.kill_nodes(cluster.select_nodes(arguments.site, arguments.node));
   });

@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/common/address_parser.h"
 #include "cli/common/cluster_directory.h"
+#include "cli/proxy/partition_set.h"
 #include "net/certificates.h"
 #include "node/node.h"
 
@@ -25,6 +26,7 @@ struct NodeArguments {
   std::string data_directory;
   bool is_recovery_forced = false;
   std::string backup_directory;
+  std::string partition_file;
 
   node::NodeOptions load_options() const {
     return {node::load_config(config_path), address, data_directory, is_recovery_forced};
@@ -85,6 +87,18 @@ void add_node_options(CLI::App& command, NodeArguments& arguments) {
   command.add_option("--data-dir", arguments.data_directory, "The node's data")->required();
 }
 
+void run_node(const NodeArguments& arguments) {
+  node::NodeOptions options = arguments.load_options();
+  if (!arguments.partition_file.empty()) {
+    // Traffic within a site does not pass the proxy, which would slow every commit.
+    options.is_link_cut = [partitions = std::make_shared<PartitionSet>(arguments.partition_file),
+                           address = options.address](NodeAddress peer) {
+      return peer.site == address.site && partitions->is_link_cut(address, peer);
+    };
+  }
+  node::run_node(options);
+}
+
 void issue_certificate(const NodeArguments& arguments) {
   const node::ClusterConfig config = node::load_config(arguments.config_path);
   net::create_node_certificate(config.certificate_directory, config.cluster_id, arguments.address,
@@ -120,7 +134,9 @@ void add_node_commands(CLI::App& application) {
   run->add_flag("--force-recovery", arguments->is_recovery_forced,
                 "Recover the site from a majority of its nodes. Acknowledged transactions that "
                 "only the other nodes hold are lost");
-  run->callback([arguments] { node::run_node(arguments->load_options()); });
+  // Hidden: `interlock local` sets it.
+  run->add_option("--partition-file", arguments->partition_file)->group("");
+  run->callback([arguments] { run_node(*arguments); });
 }
 
 }  // namespace interlock::cli

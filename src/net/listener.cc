@@ -6,6 +6,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <set>
 
 #include "base/error.h"
 
@@ -25,20 +26,31 @@ bool is_loopback(const asio::ip::address& address) {
   return address.is_loopback();
 }
 
+std::set<asio::ip::address> list_listen_addresses(asio::io_context& context,
+                                                  const std::string& host) {
+  std::set<asio::ip::address> addresses;
+  for (const auto& entry : tcp::resolver(context).resolve(host, "0", tcp::resolver::passive)) {
+    addresses.insert(entry.endpoint().address());
+  }
+  // Debian's /etc/hosts gives the machine's own name this address, which hides those at which other
+  // machines reach it.
+  const std::string own_name_address = "127.0.1.1";
+  if (host != own_name_address && addresses.contains(asio::ip::make_address(own_name_address))) {
+    std::erase_if(addresses, [](const asio::ip::address& address) { return address.is_v4(); });
+    addresses.insert(asio::ip::address_v4::any());
+  }
+  return addresses;
+}
+
 }  // namespace
 
 void close_socket(const AcceptedSocket& socket) { ::close(socket.descriptor); }
 
 class Listener::State : public std::enable_shared_from_this<State> {
  public:
-  State(asio::io_context& context, const Endpoint& endpoint,
+  State(asio::io_context& context, const tcp::endpoint& endpoint,
         std::function<void(const AcceptedSocket&)> on_accepted)
-      : acceptor_(context, *tcp::resolver(context)
-                                .resolve(endpoint.host, std::to_string(endpoint.port),
-                                         tcp::resolver::passive | tcp::resolver::numeric_service)
-                                .begin()),
-        retry_timer_(context),
-        on_accepted_(std::move(on_accepted)) {}
+      : acceptor_(context, endpoint), retry_timer_(context), on_accepted_(std::move(on_accepted)) {}
 
   void accept_connection() {
     if (!acceptor_.is_open()) return;
@@ -74,18 +86,33 @@ bool is_abandoned(const AcceptedSocket& socket) {
 }
 
 Listener::Listener(EventLoop& loop, const Endpoint& endpoint,
-                   std::function<void(const AcceptedSocket&)> on_accepted) {
-  try {
-    state_ = std::make_shared<State>(loop.get_context(), endpoint, std::move(on_accepted));
-  } catch (const boost::system::system_error& error) {
-    throw_error(error_code::io_error, "cannot listen on {}:{}: {}", endpoint.host, endpoint.port,
-                error.code().message());
+                   const std::function<void(const AcceptedSocket&)>& on_accepted) try {
+  asio::io_context& context = loop.get_context();
+  boost::system::error_code last_error;
+  for (const asio::ip::address& address : list_listen_addresses(context, endpoint.host)) {
+    try {
+      const tcp::endpoint local(address, states_.empty() ? endpoint.port : get_port());
+      states_.push_back(std::make_shared<State>(context, local, on_accepted));
+    } catch (const boost::system::system_error& error) {
+      // A name can also have addresses that are not this machine's, as behind NAT.
+      last_error = error.code();
+      if (last_error != boost::system::errc::address_not_available &&
+          last_error != boost::system::errc::address_family_not_supported) {
+        throw;
+      }
+    }
   }
-  state_->accept_connection();
+  if (states_.empty()) throw boost::system::system_error(last_error);
+  for (const auto& state : states_) state->accept_connection();
+} catch (const boost::system::system_error& error) {
+  throw_error(error_code::io_error, "cannot listen on {}:{}: {}", endpoint.host, endpoint.port,
+              error.code().message());
 }
 
-Listener::~Listener() { state_->close(); }
+Listener::~Listener() {
+  for (const auto& state : states_) state->close();
+}
 
-std::uint16_t Listener::get_port() const { return state_->get_port(); }
+std::uint16_t Listener::get_port() const { return states_.front()->get_port(); }
 
 }  // namespace interlock::net

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "net/endpoint.h"
 #include "net/event_loop.h"
@@ -25,9 +26,10 @@ bool is_abandoned(const AcceptedSocket& socket);
 // Accepts TCP connections until it is destroyed. Belongs to the thread of `loop`.
 class Listener {
  public:
-  // Throws Error if it cannot bind `endpoint`. Port 0 selects a free port.
+  // Binds each address of `endpoint` that this machine has. Throws Error. Port 0 selects a free
+  // port.
   Listener(EventLoop& loop, const Endpoint& endpoint,
-           std::function<void(const AcceptedSocket&)> on_accepted);
+           const std::function<void(const AcceptedSocket&)>& on_accepted);
   Listener(const Listener&) = delete;
   Listener& operator=(const Listener&) = delete;
   ~Listener();
@@ -36,7 +38,7 @@ class Listener {
 
  private:
   class State;
-  std::shared_ptr<State> state_;
+  std::vector<std::shared_ptr<State>> states_;  // One for each address.
 };
 
 }  // namespace interlock::net

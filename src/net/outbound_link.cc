@@ -24,9 +24,9 @@ constexpr Duration retry_interval = 50ms;
 
 class OutboundLink::Connection final : public StreamHandler {
  public:
-  Connection(OutboundLink& link, TimePoint now)
+  Connection(OutboundLink& link, const std::vector<Endpoint>& addresses, TimePoint now)
       : link_(link),
-        stream_(link.loop_, link.options_.endpoint, link.options_.stream, *this),
+        stream_(link.loop_, addresses, link.options_.stream, *this),
         deadline_(now + connect_timeout),
         waiting_frames_(std::exchange(link.waiting_frames_, {})) {
     const EncodedPreamble preamble = encode_preamble(link.options_.preamble);
@@ -92,7 +92,10 @@ class OutboundLink::Connection final : public StreamHandler {
 };
 
 OutboundLink::OutboundLink(EventLoop& loop, const TlsContext& tls, LinkOptions options)
-    : loop_(loop), tls_(tls), options_(std::move(options)) {}
+    : loop_(loop),
+      tls_(tls),
+      options_(std::move(options)),
+      address_cache_(options_.endpoint.host) {}
 
 OutboundLink::~OutboundLink() = default;
 
@@ -154,7 +157,24 @@ std::size_t OutboundLink::get_queued_byte_count() const {
 }
 
 void OutboundLink::start_attempt(TimePoint now) {
-  connections_.emplace_back(*this, now);
+  const AddressCache::Answer answer = address_cache_.get_addresses(now);
+  if (answer.addresses.empty()) {
+    if (!lookup_deadline_) lookup_deadline_ = now + connect_timeout;
+    if (answer.error.empty() && now < *lookup_deadline_) return;
+    report_failure(answer.error.empty() ? "the lookup of its name takes too long" : answer.error);
+    lookup_deadline_.reset();
+    waiting_frames_.clear();
+    backlog_.clear();
+    backlog_byte_count_ = 0;
+    next_attempt_time_ = now + retry_interval;
+    return;
+  }
+  std::vector<Endpoint> addresses;
+  addresses.reserve(answer.addresses.size());
+  for (const std::string& address : answer.addresses) {
+    addresses.push_back({address, options_.endpoint.port});
+  }
+  connections_.emplace_back(*this, addresses, now);
   next_attempt_time_ = now + attempt_interval;
 }
 
@@ -170,11 +190,14 @@ void OutboundLink::adopt_connection(Connection& connection) {
   send_backlog();
 }
 
+void OutboundLink::report_failure(std::string_view reason) {
+  if (std::exchange(is_failure_logged_, true)) return;
+  spdlog::warn("no connection to {} at {}:{}: {}", options_.expected_identity,
+               options_.endpoint.host, options_.endpoint.port, reason);
+}
+
 void OutboundLink::remove_connection(Connection& connection, std::string_view reason) {
-  if (!std::exchange(is_failure_logged_, true)) {
-    spdlog::warn("no connection to {} at {}:{}: {}", options_.expected_identity,
-                 options_.endpoint.host, options_.endpoint.port, reason);
-  }
+  report_failure(reason);
   connections_.remove_if([&](const Connection& other) { return &other == &connection; });
   is_established_ = false;
   backlog_.clear();

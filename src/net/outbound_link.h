@@ -6,9 +6,11 @@
 #include <deque>
 #include <list>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/time.h"
+#include "net/address_cache.h"
 #include "net/preamble.h"
 #include "net/stream.h"
 
@@ -54,11 +56,14 @@ class OutboundLink {
   void send_backlog();
   void start_attempt(TimePoint now);
   void adopt_connection(Connection& connection);
+  void report_failure(std::string_view reason);
   void remove_connection(Connection& connection, std::string_view reason);
 
   EventLoop& loop_;
   const TlsContext& tls_;
   const LinkOptions options_;
+  AddressCache address_cache_;
+  std::optional<TimePoint> lookup_deadline_;  // Set while frames wait for a first address.
   // The attempts, oldest first, or only the established connection.
   std::list<Connection> connections_;
   bool is_established_ = false;

@@ -70,24 +70,18 @@ class Stream::State : public std::enable_shared_from_this<State> {
     handle_connected();
   }
 
-  void resolve_and_connect(const Endpoint& endpoint) {
-    SystemError error;
-    const asio::ip::address address = asio::ip::make_address(endpoint.host, error);
-    // Asio has one resolver thread, so an address must not wait behind a slow name.
-    if (!error) return connect({tcp::endpoint(address, endpoint.port)});
-    resolver_.emplace(loop_.get_context());
-    resolver_->async_resolve(
-        endpoint.host, std::to_string(endpoint.port),
-        [self = shared_from_this()](const SystemError& failure, const auto& results) {
-          if (failure) return self->fail(failure.message());
-          if (self->handler_ != nullptr) self->connect({results.begin(), results.end()});
-        });
+  void connect_to_any(const std::vector<Endpoint>& addresses) {
+    std::vector<tcp::endpoint> endpoints;
+    endpoints.reserve(addresses.size());
+    for (const auto& [host, port] : addresses) {
+      endpoints.emplace_back(asio::ip::make_address(host), port);
+    }
+    connect(endpoints);
   }
 
   void close() {
     handler_ = nullptr;
     is_connected_ = false;
-    resolver_.reset();
     close_timer_.reset();
     SystemError ignored;
     std::ignore = socket_.close(ignored);
@@ -274,7 +268,6 @@ class Stream::State : public std::enable_shared_from_this<State> {
   const StreamOptions options_;
   StreamHandler* handler_;  // Null once closed.
   tcp::socket socket_;
-  std::optional<tcp::resolver> resolver_;
   std::optional<asio::steady_timer> close_timer_;
   std::optional<TlsSession> tls_;
   std::unique_ptr<char[]> read_buffer_;
@@ -295,10 +288,10 @@ Stream::Stream(EventLoop& loop, const AcceptedSocket& socket, const StreamOption
   state_->adopt_socket(socket);
 }
 
-Stream::Stream(EventLoop& loop, const Endpoint& endpoint, const StreamOptions& options,
-               StreamHandler& handler)
+Stream::Stream(EventLoop& loop, const std::vector<Endpoint>& addresses,
+               const StreamOptions& options, StreamHandler& handler)
     : state_(std::make_shared<State>(loop, options, handler)) {
-  state_->resolve_and_connect(endpoint);
+  state_->connect_to_any(addresses);
 }
 
 Stream::~Stream() { state_->close(); }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/link_counters.h"
 #include "net/endpoint.h"
@@ -40,8 +41,9 @@ class Stream {
  public:
   Stream(EventLoop& loop, const AcceptedSocket& socket, const StreamOptions& options,
          StreamHandler& handler);
-  // Connects to `endpoint`. Bytes sent meanwhile are queued.
-  Stream(EventLoop& loop, const Endpoint& endpoint, const StreamOptions& options,
+  // Connects to the first of `addresses` that accepts. Their hosts are IP addresses. Bytes sent
+  // meanwhile are queued.
+  Stream(EventLoop& loop, const std::vector<Endpoint>& addresses, const StreamOptions& options,
          StreamHandler& handler);
   Stream(const Stream&) = delete;
   Stream& operator=(const Stream&) = delete;

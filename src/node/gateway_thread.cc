@@ -24,6 +24,7 @@ class GatewayThread::Client final : private net::StreamHandler, private pgwire::
         connection_(owner.server_->accept_connection(*this, client.options)) {}
 
   ~Client() override {
+    owner_.forget_silent_client(id_);
     end_connection();
     --owner_.socket_count_;
   }
@@ -40,6 +41,7 @@ class GatewayThread::Client final : private net::StreamHandler, private pgwire::
 
   void receive_bytes(std::string_view bytes) override {
     const TimePoint now = net::read_clock();
+    if (last_read_time_ == TimePoint()) owner_.forget_silent_client(id_);
     owner_.pacer_.record_event(now - std::exchange(last_read_time_, now) >= min_delay_tolerant_gap);
     connection_->receive_bytes(bytes);
   }
@@ -106,11 +108,32 @@ void GatewayThread::stop() {
 
 void GatewayThread::add_client(const AdmittedClient& client) {
   ++socket_count_;
-  if (!client.options.is_over_connection_limit) ++connection_count_;
-  loop_.post([this, client] {
-    const std::uint64_t id = next_client_id_++;
-    clients_.emplace(id, std::make_unique<Client>(*this, id, client));
-  });
+  const std::uint64_t id = next_client_id_++;
+  if (!client.options.is_over_connection_limit) {
+    ++connection_count_;
+    const std::lock_guard lock(silent_mutex_);
+    silent_clients_.emplace(id, net::read_clock());
+  }
+  loop_.post(
+      [this, id, client] { clients_.emplace(id, std::make_unique<Client>(*this, id, client)); });
+}
+
+TimePoint GatewayThread::get_oldest_silent_time() const {
+  const std::lock_guard lock(silent_mutex_);
+  return silent_clients_.empty() ? TimePoint::max() : silent_clients_.begin()->second;
+}
+
+bool GatewayThread::evict_silent_client(TimePoint time) {
+  const std::lock_guard lock(silent_mutex_);
+  if (silent_clients_.empty() || silent_clients_.begin()->second >= time) return false;
+  loop_.post([this, id = silent_clients_.begin()->first] { clients_.erase(id); });
+  silent_clients_.erase(silent_clients_.begin());
+  return true;
+}
+
+void GatewayThread::forget_silent_client(std::uint64_t id) {
+  const std::lock_guard lock(silent_mutex_);
+  silent_clients_.erase(id);
 }
 
 void GatewayThread::cancel_request(pgwire::CancelKey key) {

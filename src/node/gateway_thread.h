@@ -1,10 +1,12 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <thread>
 
 #include "net/listener.h"
@@ -37,9 +39,14 @@ class GatewayThread final : private pgwire::ServerEnvironment {
   void add_client(const AdmittedClient& client);
   // Thread-safe.
   void cancel_request(pgwire::CancelKey key);
-  // Closes each connection as soon as it is outside a transaction.
   void set_isolated(bool is_isolated);
+  // Closes each connection as soon as it is outside a transaction.
   void shut_down_clients();
+
+  // Returns when the oldest connection that has sent nothing was admitted, or TimePoint::max().
+  TimePoint get_oldest_silent_time() const;
+  // Closes that connection, if it was admitted before `time`. Returns whether it did.
+  bool evict_silent_client(TimePoint time);
 
   // Counts sockets, also those that are being refused or closed.
   std::size_t get_socket_count() const { return socket_count_; }
@@ -54,6 +61,7 @@ class GatewayThread final : private pgwire::ServerEnvironment {
   void fill_secure_random(std::span<char> bytes) override;
   void broadcast_cancel(pgwire::CancelKey key) override { broadcast_cancel_(key); }
 
+  void forget_silent_client(std::uint64_t id);
   TimePoint finish_turn();
 
   net::EventLoop loop_;
@@ -64,7 +72,10 @@ class GatewayThread final : private pgwire::ServerEnvironment {
   std::atomic<std::size_t> connection_count_ = 0;
   LocalGateway gateway_;
   std::unique_ptr<pgwire::Server> server_;
-  std::uint64_t next_client_id_ = 0;
+  std::uint64_t next_client_id_ = 0;  // Of the main thread.
+  mutable std::mutex silent_mutex_;
+  // The admission times of counted clients that have sent nothing, by id. Guarded by silent_mutex_.
+  absl::btree_map<std::uint64_t, TimePoint> silent_clients_;
   absl::flat_hash_map<std::uint64_t, std::unique_ptr<Client>> clients_;
   std::jthread thread_;
 };

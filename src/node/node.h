@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "base/ids.h"
 #include "node/config.h"
@@ -15,6 +16,8 @@ struct NodeOptions {
   // Lets this node count toward a majority although its disk may be old, which can lose
   // acknowledged transactions. Only for a site that cannot gather all its nodes.
   bool is_recovery_forced = false;
+  // Injects partitions: if set, messages from a peer are dropped while it returns true.
+  std::function<bool(NodeAddress peer)> is_link_cut;
 };
 
 // Throws Error if the cluster has no node at options.address.

@@ -56,6 +56,7 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
                              const net::TlsContext& tls)
     : address_(options.address),
       settings_(settings),
+      is_link_cut_(options.is_link_cut),
       pacer_(settings.batch_interval),
       directory_(options.data_directory, make_identity(options), options.is_recovery_forced),
       network_(loop_, tls, make_network_options(options, settings),
@@ -153,6 +154,7 @@ void ReplicaThread::run_in_background(txn::WorkKind kind, std::function<void()> 
 void ReplicaThread::log_event(std::string_view message) { spdlog::info("{}", message); }
 
 void ReplicaThread::receive_message(NodeAddress source, std::string_view payload) {
+  if (is_link_cut_ && is_link_cut_(source)) return;
   proto::PeerMessage message;
   if (!parse_message(payload, message)) {
     spdlog::error("dropped a malformed message of {} bytes from site {} node {}", payload.size(),

@@ -62,6 +62,7 @@ class ReplicaThread final : private site::ReplicaEnvironment {
 
   const NodeAddress address_;
   const Settings settings_;
+  const std::function<bool(NodeAddress)> is_link_cut_;
   net::EventLoop loop_;
   TurnPacer pacer_;
   const storage::DataDirectory directory_;

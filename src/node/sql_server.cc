@@ -1,5 +1,8 @@
 #include "node/sql_server.h"
 
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
 #include <algorithm>
 
 namespace interlock::node {
@@ -8,6 +11,8 @@ namespace {
 // Sockets beyond the connection limit that wait for their error message, or to be closed. Further
 // ones are closed without a message.
 constexpr std::size_t max_excess_socket_count = 1024;
+// A client sends its first bytes as soon as it has connected.
+constexpr Duration silence_timeout = 1s;
 constexpr std::size_t max_default_thread_count = 8;
 
 // By default half of this node's share of the host's cores. The rest replicate and store.
@@ -22,11 +27,39 @@ std::size_t get_thread_count(const NodeOptions& options, const Settings& setting
                                  max_default_thread_count);
 }
 
+// Clients must never take the descriptors that the stores and the peers need: a node that cannot
+// open its next log segment stops.
+std::size_t get_max_socket_count(const NodeOptions& options, const Settings& settings) {
+  constexpr std::size_t fixed_descriptor_count = 512;  // Handshakes of peers, HTTP and event loops.
+  constexpr std::size_t descriptors_per_peer = 8;
+  constexpr std::size_t min_socket_count = 16;
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const std::size_t storage_descriptor_count = limit.rlim_cur / 4;
+  const std::size_t reserved_count = fixed_descriptor_count + storage_descriptor_count +
+                                     descriptors_per_peer * options.config.list_nodes().size();
+  if (limit.rlim_cur < reserved_count + min_socket_count) {
+    throw_error(error_code::too_many_connections,
+                "the limit of {} open files leaves none for clients; raise it with LimitNOFILE or "
+                "ulimit -n",
+                limit.rlim_cur);
+  }
+  const std::size_t socket_count = limit.rlim_cur - reserved_count;
+  if (socket_count <= settings.max_connection_count) {
+    spdlog::warn(
+        "the limit of {} open files allows only {} SQL sockets, but sql.max_connections={}",
+        limit.rlim_cur, socket_count, settings.max_connection_count);
+  }
+  return std::min(socket_count, settings.max_connection_count + max_excess_socket_count);
+}
+
 }  // namespace
 
 SqlServer::SqlServer(net::EventLoop& loop, ReplicaThread& replica, const NodeOptions& options,
                      const Settings& settings, const net::TlsContext& tls)
-    : max_connection_count_(settings.max_connection_count),
+    : max_socket_count_(get_max_socket_count(options, settings)),
+      // Some sockets remain to tell further clients why they are refused.
+      max_connection_count_(std::min(settings.max_connection_count, max_socket_count_ * 7 / 8)),
       is_tls_required_on_loopback_(settings.is_tls_required_on_loopback) {
   const NodeConfig& self = options.config.get_node(options.address);
   listener_.emplace(loop, net::Endpoint{self.get_listen_host(), self.sql_port},
@@ -68,17 +101,22 @@ SqlCounters SqlServer::get_counters() const {
 void SqlServer::accept_client(const net::AcceptedSocket& socket) {
   std::size_t socket_count = 0;
   for (const auto& thread : threads_) socket_count += thread->get_socket_count();
-  if (socket_count >= max_connection_count_ + max_excess_socket_count) {
+  const bool is_over_limit = get_counters().open_connections >= max_connection_count_;
+  // Sockets that never send anything must not lock out clients that do.
+  const auto& idle_thread =
+      *std::ranges::min_element(threads_, {}, &GatewayThread::get_oldest_silent_time);
+  const bool is_replacement =
+      is_over_limit && idle_thread->evict_silent_client(net::read_clock() - silence_timeout);
+  if (socket_count >= max_socket_count_ && !is_replacement) {
     ++refused_count_;
     return net::close_socket(socket);
   }
-  const bool is_over_limit = get_counters().open_connections >= max_connection_count_;
-  ++(is_over_limit ? refused_count_ : accepted_count_);
+  ++(is_over_limit && !is_replacement ? refused_count_ : accepted_count_);
   const auto& thread = *std::ranges::min_element(threads_, {}, &GatewayThread::get_socket_count);
   thread->add_client({socket,
                       {.is_tls_available = true,
                        .is_tls_required = !socket.is_loopback || is_tls_required_on_loopback_,
-                       .is_over_connection_limit = is_over_limit}});
+                       .is_over_connection_limit = is_over_limit && !is_replacement}});
 }
 
 }  // namespace interlock::node

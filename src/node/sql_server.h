@@ -39,6 +39,7 @@ class SqlServer {
  private:
   void accept_client(const net::AcceptedSocket& socket);
 
+  const std::size_t max_socket_count_;
   const std::size_t max_connection_count_;
   const bool is_tls_required_on_loopback_;
   std::vector<std::unique_ptr<GatewayThread>> threads_;

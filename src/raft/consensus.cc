@@ -35,6 +35,7 @@ Role Consensus::get_role() const {
 }
 
 TimePoint Consensus::get_next_deadline() const {
+  if (stop_) return stop_->send_time;
   return leader_ ? leader_->get_next_deadline() : election_deadline_;
 }
 
@@ -127,18 +128,18 @@ void Consensus::receive_message(NodeId source, proto::RaftMessage& message) {
 }
 
 bool Consensus::request_stop() {
-  if (!stop_ && !node_.is_recovering && contact_.node != 0 && !is_installing_snapshot()) {
-    stop_ = {random_.draw_bits() | 1};
-    election_deadline_ = node_.now;
+  // The leader would not resend the chunks that this incarnation has acknowledged.
+  if (!stop_ && !node_.is_recovering && contact_.node != 0 && !follower_.is_receiving_snapshot()) {
+    stop_ = {random_.draw_bits() | 1, node_.now};
   }
   return stop_.has_value();
 }
 
 void Consensus::send_stop_record() {
-  if (node_.now < election_deadline_) return;
+  if (node_.now < stop_->send_time) return;
   const bool is_durable = !node_.log.has_pending_writes() &&
                           node_.log.get_durable_index() == node_.log.get_last_index();
-  election_deadline_ = node_.now + (is_durable ? node_.options.heartbeat_interval : Duration(1ms));
+  stop_->send_time = node_.now + (is_durable ? node_.options.heartbeat_interval : Duration(1ms));
   if (!is_durable || stop_->is_recorded) return;
   proto::RaftMessage message;
   message.set_destination_incarnation(contact_.incarnation);
@@ -151,6 +152,7 @@ void Consensus::send_stop_record() {
   record.set_last_term(node_.log.get_last_position().term);
   record.set_campaign_count(campaign_count_);
   record.set_sequence(follower_.get_leader_sequence());
+  record.set_matched_index(follower_.get_matched_index());
   record.mutable_incarnations()->Add(node_.admitted_incarnations.begin(),
                                      node_.admitted_incarnations.end());
   node_.send_message(contact_.node, std::move(message));
@@ -174,10 +176,10 @@ void Consensus::receive_resumption_offer(NodeId source, const proto::RaftMessage
   const proto::RaftStopRecord& record = message.resumption_offer();
   const HardState& hard_state = node_.log.get_hard_state();
   const LogPosition position{record.last_term(), record.last_index()};
-  const bool has_stopped_state =
-      hard_state.is_initialized && hard_state.term >= record.term() &&
-      hard_state.forced_recovery_term == record.forced_recovery_term() &&
-      node_.log.contains(position) && node_.log.get_durable_index() >= position.index;
+  const bool has_stopped_state = hard_state.is_initialized && hard_state.term >= record.term() &&
+                                 hard_state.forced_recovery_term == record.forced_recovery_term() &&
+                                 node_.log.contains(position) &&
+                                 node_.log.get_durable_index() >= position.index;
   // The list of admitted incarnations must include every admission in the log.
   const std::uint64_t sequence = follower_.get_leader_sequence();
   const bool has_newer_list =
@@ -191,7 +193,9 @@ void Consensus::receive_resumption_offer(NodeId source, const proto::RaftMessage
   if (!node_.log.is_hard_state_durable()) return;  // The witness repeats its offer.
   if (!has_newer_list) {
     node_.admitted_incarnations.assign(record.incarnations().begin(), record.incarnations().end());
-    if (hard_state.term == record.term()) follower_.set_leader_sequence(record.sequence());
+  }
+  if (hard_state.term == record.term()) {
+    follower_.resume_session(record.sequence(), record.matched_index());
   }
   become_follower();
   pending_vote_.reset();
@@ -348,13 +352,7 @@ void Consensus::become_leader(Quorum quorum) {
 }
 
 void Consensus::advance() {
-  if (stop_) {
-    if (leader_) {
-      become_follower();
-      election_deadline_ = node_.now;
-    }
-    return;
-  }
+  if (stop_) return become_follower();
   follower_.advance_snapshot();
   if (std::exchange(is_resignation_requested_, false) && leader_) {
     become_follower();

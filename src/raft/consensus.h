@@ -56,6 +56,7 @@ class Consensus {
 
   struct Stop {
     std::uint64_t id = 0;
+    TimePoint send_time;
     bool is_recorded = false;
   };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -18,12 +19,18 @@ class Follower {
   Follower(NodeState& node, Applier& applier, kv::RowStore& row_store)
       : node_(node), applier_(applier), row_store_(row_store) {}
 
+  bool is_receiving_snapshot() const { return snapshot_.has_value(); }
   // While true, the node must not apply entries, change its log or campaign.
   bool is_installing_snapshot() const;
 
   // The sequence of the newest leader state in this term, or 0. Older ones are ignored.
   std::uint64_t get_leader_sequence() const { return session_.sequence; }
-  void set_leader_sequence(std::uint64_t sequence) { session_.sequence = sequence; }
+  LogIndex get_matched_index() const { return session_.matched_index; }
+  // Takes those two values from a stopped incarnation in this term.
+  void resume_session(std::uint64_t sequence, LogIndex matched_index) {
+    session_.sequence = std::max(session_.sequence, sequence);
+    session_.matched_index = std::max(session_.matched_index, matched_index);
+  }
 
   // Call it when the term changes. An installation that has started still completes.
   void reset_session();

@@ -105,7 +105,7 @@ class Driver final : public ReplicatedLog {
             .checkpoint_index = applier_.get_checkpoint_index(),
             .is_recovering = node_.is_recovering,
             .forced_recovery_term = node_.log.get_hard_state().forced_recovery_term,
-.is_stop_recorded = consensus_.is_stop_recorded()};
+            .is_stop_recorded = consensus_.is_stop_recorded()};
   }
 
  private:

@@ -37,7 +37,7 @@ class StopWitness {
   };
 
   const NodeState& node_;
-  std::vector<Stop> stops_;  // At index node - 1.
+  std::vector<Stop> stops_;                      // At index node - 1.
   absl::flat_hash_set<std::uint64_t> stop_ids_;  // A repeated message must not renew a record.
 };
 

@@ -26,6 +26,7 @@ constexpr Duration drain_timeout = 500ms;     // Running transactions are aborte
 constexpr Duration delivery_timeout = 700ms;  // The next leader delivers the remaining commits.
 constexpr Duration handover_timeout = 3s;
 constexpr Duration garbage_collection_interval = 500ms;
+constexpr Duration stop_record_timeout = 500ms;  // From the end of the other steps.
 constexpr std::size_t arena_block_bytes = std::size_t{64} << 10;
 
 StreamKind choose_stream_kind(std::size_t byte_count) {
@@ -379,6 +380,15 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
       is_handing_over_ = raft_log_->transfer_leadership();
       if (is_handing_over_) return;
     }
+    if (state_.get_cluster_version() >= ClusterVersion::v0_3 && raft_log_->record_stop() &&
+        !raft_log_->get_status().is_stop_recorded) {
+      if (!stop_record_deadline_)
+        stop_record_deadline_ = environment_.get_time() + stop_record_timeout;
+      if (environment_.get_time() < *stop_record_deadline_) return;
+      environment_.log_event(
+          "no other node has recorded this stop. If one of them is down, the site may need it to "
+          "resume");
+    }
     std::exchange(on_stopped_, nullptr)();
   }
 
@@ -407,6 +417,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
 
   std::function<void()> on_stopped_;
   TimePoint stop_time_;
+  std::optional<TimePoint> stop_record_deadline_;
   bool is_handing_over_ = false;
 };
 

@@ -34,6 +34,43 @@ def test_site_commits_without_its_leader(create_cluster, fault_name):
                 wait_for_commits(cluster, cluster.sites)
 
 
+def test_deposed_leader_never_answers_from_its_own_rows(create_cluster):
+    cluster = create_cluster(site_count=1)
+    cluster.execute("CREATE TABLE items (id integer PRIMARY KEY, value integer); "
+                    "INSERT INTO items VALUES (1, 0)")
+    leader = cluster.wait_for_leader(1)["node"]
+    queries = ["SELECT value FROM items WHERE id = 1", "SELECT max(value) FROM items",
+               "BEGIN; SELECT value FROM items WHERE id = 1",
+               "BEGIN READ ONLY; SELECT value FROM items"]
+    readers = [cluster.connect(node=leader) for _ in queries]
+    cluster.run_command("partition", site=1, node=leader)
+    # The others elect a leader after about 0.5 s, and the old one resigns only after 1.5 s.
+    other = next(node for node in cluster.get_nodes(1) if node["node"] != leader)
+    with connect_to_node(cluster, other) as writer:
+        writer.fetch_rows("UPDATE items SET value = 1 WHERE id = 1")
+    for reader, query in zip(readers, queries):
+        reader.pgconn.send_query(query.encode())
+    time.sleep(0.5)
+    cluster.run_command("heal")
+    for reader in readers:
+        for result in iter(reader.pgconn.get_result, None):
+            assert result.ntuples == 0 or result.get_value(0, 0) == b"1"
+        reader.close()
+
+
+def test_site_resumes_after_a_graceful_restart_while_a_node_is_down(create_cluster):
+    cluster = create_cluster(site_count=1)
+    cluster.execute("CREATE TABLE items (id integer PRIMARY KEY)")
+    leader, follower, missing = (node["node"] for node in cluster.get_nodes(1))
+    cluster.run_command("kill", site=1, node=missing)
+    time.sleep(0.2)
+    for row_id, node in enumerate((follower, leader, follower)):
+        cluster.run_command("restart", site=1, node=node)
+        wait_until(lambda: sum(entry["is_serving"] for entry in cluster.get_nodes(1)) == 2)
+        execute_with_retries(cluster, f"INSERT INTO items VALUES ({row_id})")
+    assert execute_with_retries(cluster, "SELECT count(*) FROM items") == [["3"]]
+
+
 def test_rolling_restart_leaves_no_outcome_unknown(create_cluster):
     cluster = create_cluster(site_count=2)
     with check_history(cluster) as injector:

@@ -71,6 +71,15 @@ class Injector:
                 self.cluster.run_command("heal")
 
     @contextlib.contextmanager
+    def partition_node(self, node: Node, *options: str) -> Iterator[None]:
+        with self.record_fault("partition", node):
+            self.cluster.run_command("partition", *options, site=node["site"], node=node["node"])
+            try:
+                yield
+            finally:
+                self.cluster.run_command("heal")
+
+    @contextlib.contextmanager
     def restart_node(self, node: Node) -> Iterator[None]:
         """Stops `node` gracefully and starts it, before the block."""
         with self.record_fault("graceful restart", node):
@@ -109,4 +118,8 @@ FAULTS: dict[str, Callable[[Injector, int], AbstractContextManager[None]]] = {
     "old_disk": lambda injector, site: injector.roll_back_disk(injector.get_follower(site)),
     "kill_cluster": lambda injector, _: injector.kill_nodes(
         *injector.cluster.get_status()["nodes"]),
+    "partition_leader": lambda injector, site: injector.partition_node(
+        injector.cluster.wait_for_leader(site)),
+    "partition_leader_wan": lambda injector, site: injector.partition_node(
+        injector.cluster.wait_for_leader(site), "--wan-only"),
 }

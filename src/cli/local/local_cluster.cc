@@ -12,7 +12,6 @@
 #include "cli/backup/restore.h"
 #include "cli/common/parallel.h"
 #include "cli/common/sql_connection.h"
-#include "cli/proxy/partition_set.h"
 #include "cli/proxy/wan_proxy.h"
 #include "net/preamble.h"
 #include "node/node.h"
@@ -140,7 +139,7 @@ void LocalCluster::start() const {
 
   std::vector<Daemon> started_daemons = get_node_daemons(stopped_nodes);
   try {
-    heal_partitions();
+    open_partitions().clear();
     signal_nodes(config_.list_nodes(), SIGCONT);
     if (const Daemon proxy = get_proxy_daemon(); !proxy.find_pid()) {
       check_port_available(get_proxy_address());
@@ -188,15 +187,16 @@ void LocalCluster::signal_nodes(const std::vector<NodeAddress>& addresses,
 
 void LocalCluster::partition_site(SiteId site) const {
   config_.get_node({site, 1});
-  PartitionSet(directory_.get_path() / partition_file_name).insert(site);
+  open_partitions().insert_site(site);
 }
 
-void LocalCluster::heal_partitions() const {
-  PartitionSet(directory_.get_path() / partition_file_name).clear();
+void LocalCluster::partition_node(NodeAddress address, bool is_wan_only) const {
+  config_.get_node(address);
+  open_partitions().insert_node(address, is_wan_only);
 }
 
-bool LocalCluster::is_partitioned(SiteId site) const {
-  return PartitionSet(directory_.get_path() / partition_file_name).contains(site);
+PartitionSet LocalCluster::open_partitions() const {
+  return PartitionSet(directory_.get_path() / partition_file_name);
 }
 
 std::vector<NodeHealth> LocalCluster::get_status() const {
@@ -266,8 +266,8 @@ void LocalCluster::run_proxy() const {
     const node::NodeConfig& target = config_.get_node(preamble->destination);
     return ProxyRoute{{target.host, target.peer_port},
                       get_round_trip_time(range, config_.sites.size(), source_site, target_site),
-                      source_site,
-                      target_site};
+                      preamble->source,
+                      preamble->destination};
   };
   run_wan_proxy({{get_proxy_address(), sizeof(net::EncodedPreamble), select_route}},
                 directory_.get_path() / partition_file_name);
@@ -301,6 +301,7 @@ void LocalCluster::start_node(NodeAddress address, bool is_recovery_forced) cons
                                         fmt::format("--site={}", address.site),
                                         fmt::format("--node={}", address.node),
                                         "--data-dir=" + get_data_directory(address).string()};
+  arguments.push_back("--partition-file=" + (directory_.get_path() / partition_file_name).string());
   if (is_recovery_forced) arguments.emplace_back("--force-recovery");
   get_node_daemon(address).start(std::move(arguments));
 }

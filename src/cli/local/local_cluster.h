@@ -10,6 +10,7 @@
 #include "cli/common/node_health.h"
 #include "cli/local/daemon.h"
 #include "cli/local/local_topology.h"
+#include "cli/proxy/partition_set.h"
 #include "node/config.h"
 
 namespace interlock::cli {
@@ -47,8 +48,8 @@ class LocalCluster {
   void restart_nodes(const std::vector<NodeAddress>& addresses, bool is_recovery_forced) const;
   void signal_nodes(const std::vector<NodeAddress>& addresses, int signal_number) const;
   void partition_site(SiteId site) const;
-  void heal_partitions() const;
-  bool is_partitioned(SiteId site) const;
+  void partition_node(NodeAddress address, bool is_wan_only) const;
+  PartitionSet open_partitions() const;
 
   // Sorted by site, with each site's leader first. A role can also be "stopped" or "paused".
   std::vector<NodeHealth> get_status() const;

@@ -89,7 +89,7 @@ class ProxyConnection : public std::enable_shared_from_this<ProxyConnection> {
   }
 
   bool is_partitioned() const {
-    return partitions_.contains(route_.source_site) || partitions_.contains(route_.target_site);
+    return partitions_.is_link_cut(route_.source_node, route_.target_node);
   }
 
   asio::awaitable<void> connect_target() {

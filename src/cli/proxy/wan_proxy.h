@@ -16,8 +16,8 @@ namespace interlock::cli {
 struct ProxyRoute {
   net::Endpoint target;        // The host is an IP address.
   Duration round_trip_time{};  // Half is added in each direction.
-  SiteId source_site = 0;      // 0 if the route is never partitioned.
-  SiteId target_site = 0;
+  NodeAddress source_node;     // Site 0 if the route is never partitioned.
+  NodeAddress target_node;
 };
 
 struct ProxyListener {
@@ -30,7 +30,7 @@ struct ProxyListener {
 
 // Forwards TCP streams with a delay until the process is terminated. Throws if it cannot listen.
 //
-// While either site of a route is in the PartitionSet at `partition_file` (which may be empty),
+// While a route is cut in the PartitionSet at `partition_file` (which may be empty),
 // the route delivers nothing, not even a close. Its streams continue without a gap when the
 // partition heals, as TCP's retransmissions would make them.
 void run_wan_proxy(const std::vector<ProxyListener>& listeners,

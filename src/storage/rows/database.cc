@@ -6,6 +6,7 @@
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
+#include <rocksdb/perf_context.h>
 #include <rocksdb/perf_level.h>
 #include <rocksdb/sst_file_writer.h>
 #include <rocksdb/table.h>
@@ -27,6 +28,8 @@ constexpr std::size_t max_key_space_file_count = 16;
 
 constexpr std::uint64_t min_part_bytes = std::uint64_t{512} << 10;  // Of a parallel scan.
 constexpr int max_bisection_step_count = 512;
+// A compaction for tombstones rewrites at most about 4 rows for each that it removes.
+constexpr double min_compacted_tombstone_share = 0.2;
 
 // Returns the mean of the bounds, read as base-256 fractions.
 std::string find_middle_key(const kv::KeyRange& range) {
@@ -131,6 +134,80 @@ rocksdb::Options make_options(const std::filesystem::path& path, std::size_t blo
   options.stats_persist_period_sec = 0;
   options.listeners.push_back(std::make_shared<FailureListener>(path));
   return options;
+}
+
+// Counts the tombstones that a scan on this thread steps over, until finish().
+class TombstoneCounter {
+ public:
+  // Does nothing if `count` is null.
+  explicit TombstoneCounter(std::size_t* count) : count_(count) {
+    rocksdb::SetPerfLevel(count_ == nullptr ? rocksdb::kDisable : rocksdb::kEnableCount);
+    if (count_ != nullptr) rocksdb::get_perf_context()->internal_delete_skipped_count = 0;
+  }
+  TombstoneCounter(const TombstoneCounter&) = delete;
+  TombstoneCounter& operator=(const TombstoneCounter&) = delete;
+  ~TombstoneCounter() { finish(); }
+
+  // For one that is not yet in RocksDB.
+  void add_tombstone() {
+    if (count_ != nullptr) ++*count_;
+  }
+
+  void finish() {
+    if (count_ == nullptr) return;
+    *std::exchange(count_, nullptr) += rocksdb::get_perf_context()->internal_delete_skipped_count;
+    rocksdb::SetPerfLevel(rocksdb::kDisable);
+  }
+
+ private:
+  std::size_t* count_;
+};
+
+struct FileSummary {
+  std::string smallest_key;
+  std::string largest_key;
+  std::uint64_t row_count = 0;
+  std::uint64_t tombstone_count = 0;
+};
+
+std::vector<FileSummary> summarize_files(rocksdb::DB& database, const std::filesystem::path& path) {
+  std::vector<rocksdb::LiveFileMetaData> files;
+  database.GetLiveFilesMetaData(&files);
+  rocksdb::TablePropertiesCollection properties;
+  check_status(database.GetPropertiesOfAllTables(&properties), path);
+  std::vector<FileSummary> summaries;
+  for (const rocksdb::LiveFileMetaData& file : files) {
+    const auto found = properties.find(file.db_path + file.name);
+    if (found == properties.end()) continue;  // A compaction has just replaced it.
+    const rocksdb::TableProperties& table = *found->second;
+    summaries.push_back({file.smallestkey, file.largestkey, table.num_entries - table.num_deletions,
+                         table.num_deletions});
+  }
+  return summaries;
+}
+
+// Returns the file in whose range the tombstones delete the largest share of the rows, if enough.
+const FileSummary* find_densest_file(const std::vector<FileSummary>& files) {
+  const FileSummary* densest = nullptr;
+  double max_share = min_compacted_tombstone_share;
+  for (const FileSummary& file : files) {
+    if (file.tombstone_count < min_compacted_tombstone_count) continue;
+    std::uint64_t row_count = 1;
+    std::uint64_t tombstone_count = 0;
+    for (const FileSummary& other : files) {
+      if (other.smallest_key > file.largest_key || other.largest_key < file.smallest_key) continue;
+      row_count += other.row_count;
+      // Those of a wider file may delete rows elsewhere.
+      if (other.smallest_key >= file.smallest_key || other.largest_key <= file.largest_key) {
+        tombstone_count += other.tombstone_count;
+      }
+    }
+    const double share = static_cast<double>(tombstone_count) / static_cast<double>(row_count);
+    if (share < max_share) continue;
+    max_share = share;
+    densest = &file;
+  }
+  return densest;
 }
 
 // Writes sorted files, and adds them to a database atomically and durably.
@@ -283,9 +360,10 @@ bool Database::read_row(std::string_view key, std::string& row,
 }
 
 void Database::scan_rows(const RunList& runs, const kv::KeyRange& range, kv::ScanOrder order,
-                         kv::RowVisitor visitor, const DatabaseSnapshot* snapshot) const {
+                         kv::RowVisitor visitor, const DatabaseSnapshot* snapshot,
+                         std::size_t* tombstone_count) const {
   if (range.begin >= range.end) return;
-  rocksdb::SetPerfLevel(rocksdb::kDisable);
+  TombstoneCounter counter(tombstone_count);
   const rocksdb::Slice lower_bound(range.begin);
   const rocksdb::Slice upper_bound(range.end);
   rocksdb::ReadOptions options;
@@ -302,11 +380,17 @@ void Database::scan_rows(const RunList& runs, const kv::KeyRange& range, kv::Sca
       snapshot == nullptr ? std::vector<kv::KeyRange>()
                           : snapshot->find_empty_ranges(range.begin, range.end);
 
+  const auto visit_row = [&](std::string_view key, std::string_view row) {
+    counter.finish();
+    return visitor(key, row);
+  };
   RunMerger merger(runs, &range, order);
   const kv::Write* write = merger.take_write();
   const auto visit_write = [&] {
     const kv::Write& current = *std::exchange(write, merger.take_write());
-    return current.kind != kv::WriteKind::put || visitor(current.key, current.value);
+    if (current.kind == kv::WriteKind::put) return visit_row(current.key, current.value);
+    counter.add_tombstone();
+    return true;
   };
   for (is_ascending ? iterator->SeekToFirst() : iterator->SeekToLast();
        skip_ranges(*iterator, empty_ranges, order);
@@ -317,7 +401,7 @@ void Database::scan_rows(const RunList& runs, const kv::KeyRange& range, kv::Sca
       is_hidden = is_hidden || write->key == key;
       if (!visit_write()) return;
     }
-    if (!is_hidden && !visitor(key, iterator->value().ToStringView())) return;
+    if (!is_hidden && !visit_row(key, iterator->value().ToStringView())) return;
   }
   if (!iterator->status().ok()) stop_process(convert_status(iterator->status(), path_));
   while (write != nullptr) {
@@ -401,6 +485,40 @@ void Database::erase_range(const kv::KeyRange& range) {
   ingestion.ingest_files([](const kv::KeyRange&) {});
   // Frees the space now: size-based compaction might never reach the range.
   check_status(rocksdb_->SuggestCompactRange(family, &begin, &end), path_);
+}
+
+bool Database::compact_tombstones(const std::stop_token& stop_token) {
+  // A snapshot can keep tombstones, so they are tried again once it is released.
+  std::pair<std::uint64_t, std::uint64_t> sequence_numbers(get_sequence_number(), 0);
+  rocksdb_->GetIntProperty(rocksdb::DB::Properties::kOldestSnapshotSequence,
+                           &sequence_numbers.second);
+  if (sequence_numbers == inspected_sequence_numbers_) return false;
+  const std::vector<FileSummary> files = summarize_files(*rocksdb_, path_);
+  const FileSummary* file = find_densest_file(files);
+  const auto count_tombstones = [](const std::vector<FileSummary>& summaries) {
+    std::uint64_t count = 0;
+    for (const FileSummary& summary : summaries) count += summary.tombstone_count;
+    return count;
+  };
+  if (file == nullptr) {
+    inspected_sequence_numbers_ = sequence_numbers;
+    return false;
+  }
+  std::atomic<bool> is_canceled = false;
+  const std::stop_callback cancel(stop_token, [&] { is_canceled = true; });
+  rocksdb::CompactRangeOptions options;
+  options.exclusive_manual_compaction = false;
+  // Tombstones that overlap no file are ingested into the last level, and stay there otherwise.
+  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+  options.canceled = &is_canceled;
+  const rocksdb::Slice begin(file->smallest_key);
+  const rocksdb::Slice end(file->largest_key);
+  const rocksdb::Status status = rocksdb_->CompactRange(options, &begin, &end);
+  if (!status.IsIncomplete()) check_status(status, path_);
+  if (count_tombstones(summarize_files(*rocksdb_, path_)) >= count_tombstones(files)) {
+    inspected_sequence_numbers_ = sequence_numbers;
+  }
+  return true;
 }
 
 std::uint64_t Database::get_sequence_number() const { return rocksdb_->GetLatestSequenceNumber(); }

@@ -6,8 +6,10 @@
 #include <filesystem>
 #include <memory>
 #include <mutex>
+#include <stop_token>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "kv/row_store.h"
@@ -19,6 +21,9 @@ class Snapshot;
 }  // namespace rocksdb
 
 namespace interlock::storage {
+
+// Fewer tombstones are not worth a flush or a compaction of their own.
+inline constexpr std::size_t min_compacted_tombstone_count = 256;
 
 // Reads every block of the SST file at `path`. Throws Error on a checksum mismatch.
 void verify_table_file(const std::filesystem::path& path);
@@ -62,8 +67,10 @@ class Database {
   bool read_row(std::string_view key, std::string& row,
                 const DatabaseSnapshot* snapshot = nullptr) const;
   // Visits `range` as it is after the writes of `runs`.
+  // Adds the tombstones before the first row to `tombstone_count`, before it visits that row.
   void scan_rows(const RunList& runs, const kv::KeyRange& range, kv::ScanOrder order,
-                 kv::RowVisitor visitor, const DatabaseSnapshot* snapshot = nullptr) const;
+                 kv::RowVisitor visitor, const DatabaseSnapshot* snapshot = nullptr,
+                 std::size_t* tombstone_count = nullptr) const;
   // Returns the rows after the last write_runs() that has finished.
   std::shared_ptr<const DatabaseSnapshot> get_snapshot() const;
   // Returns at most `part_count` adjacent ranges that cover `range` and hold similar numbers of
@@ -73,6 +80,10 @@ class Database {
   // Applies `runs` durably. With `is_bulk`, each key space gets its own files, which can then enter
   // the last level without a compaction.
   void write_runs(const RunList& runs, bool is_bulk);
+
+  // Compacts the range with the most tombstones for its rows, if that is worth it, and returns
+  // whether it did. For one thread, which need not be that of the other methods.
+  bool compact_tombstones(const std::stop_token& stop_token);
 
   // Rises with every write_runs(), and survives reopening.
   std::uint64_t get_sequence_number() const;
@@ -95,6 +106,8 @@ class Database {
   const std::filesystem::path path_;
   std::unique_ptr<rocksdb::DB> rocksdb_;
   std::atomic<bool> is_obsolete_ = false;
+  // The newest, and that of the oldest snapshot, when compact_tombstones() last had nothing to do.
+  std::pair<std::uint64_t, std::uint64_t> inspected_sequence_numbers_;
   // Readers share one snapshot, because taking another waits for RocksDB's mutex.
   mutable std::mutex snapshot_mutex_;
   std::shared_ptr<DatabaseSnapshot> snapshot_;  // Guarded by snapshot_mutex_.

@@ -100,6 +100,34 @@ void LayerStack::read_rows(std::span<const std::string_view> keys, kv::LookupVis
   cache_rows(*version, std::span(misses).first(cached_count));
 }
 
+void LayerStack::scan_rows(const kv::KeyRange& range, kv::ScanOrder order, kv::RowVisitor visitor) {
+  if (order == kv::ScanOrder::descending) {
+    const std::shared_ptr<const Version> version = get_version_for_scan();
+    return version->database->scan_rows(version->collect_runs(), range, order, visitor);
+  }
+  std::unique_lock lock(mutex_);
+  schedule_merge_if_due();
+  const EmptyRangeCache::Scan scan = empty_ranges_.begin_scan(range);
+  const std::shared_ptr<const Version> version = version_;
+  lock.unlock();
+
+  std::size_t tombstone_count = 0;
+  bool has_row = false;
+  const auto finish_scan = [&](std::string_view first_key) {
+    if (!EmptyRangeCache::needs_finish(scan, tombstone_count)) return;
+    const std::lock_guard finish_lock(mutex_);
+    empty_ranges_.finish_scan(scan, first_key, tombstone_count);
+  };
+  version->database->scan_rows(
+      version->collect_runs(), {scan.begin, range.end}, order,
+      [&](std::string_view key, std::string_view row) {
+        if (!std::exchange(has_row, true)) finish_scan(key);
+        return visitor(key, row);
+      },
+      nullptr, &tombstone_count);
+  if (!has_row) finish_scan(range.end);
+}
+
 void LayerStack::cache_rows(const Version& version, std::span<const Lookup> lookups) {
   const std::lock_guard lock(mutex_);
   // While the active buffer is the same, it has every write made since the lookups began.
@@ -121,21 +149,43 @@ void LayerStack::apply_writes(std::string batch) {
     });
   }
   const std::lock_guard lock(mutex_);
+  empty_ranges_.finish_batch();
   if (is_large || erases_range) {
     // A dropped table's disk space is freed by the flush, so that must not wait for more writes.
     if (erases_range) unscheduled_bytes_ += max_unscheduled_bytes;
+    // Its writes are not parsed here. It may delete any number of rows.
+    erase_count_ += min_compacted_tombstone_count;
+    empty_ranges_.clear();
     write_tracker_.record_write_to_all_key_spaces();
     push_layers(std::make_shared<BatchLayer>(std::move(batch)));
     write_tracker_.finish_batch();
     return;
   }
   if (batch.size() > active_buffer_->get_free_bytes()) push_layers(nullptr);
-  for (const kv::Write& write : writes) write_tracker_.record_write(write.key);
+  for (const kv::Write& write : writes) {
+    write_tracker_.record_write(write.key);
+    if (write.kind == kv::WriteKind::put) {
+      empty_ranges_.record_put(write.key);
+    } else {
+      ++erase_count_;
+    }
+  }
   active_buffer_->append_batch(batch, writes);
   write_tracker_.finish_batch();
   unmerged_bytes_ += batch.size();
   unsorted_bytes_ += batch.size();
   if (unsorted_bytes_ >= sort_interval_bytes) schedule_sort();
+}
+
+void LayerStack::flush_idle_tombstones() {
+  const std::lock_guard lock(mutex_);
+  // A few deletions of other clients do not count as a continuation.
+  const bool has_ended = erase_count_ - previous_erase_count_ <= erase_count_ / 1024;
+  if (has_ended && erase_count_ >= min_compacted_tombstone_count) {
+    erase_count_ = 0;
+    flush_thread_.add_task([this, version = version_] { flush_version(*version, true); });
+  }
+  previous_erase_count_ = erase_count_;
 }
 
 bool LayerStack::is_overloaded() const {
@@ -149,7 +199,12 @@ bool LayerStack::is_overloaded() const {
 
 WritePosition LayerStack::get_write_position() const {
   const std::shared_lock lock(mutex_);
-  return {active_buffer_, active_buffer_->get_written_bytes()};
+  return {active_buffer_, active_buffer_->get_written_bytes(), empty_ranges_.get_batch_count()};
+}
+
+std::string LayerStack::skip_empty_range(std::string_view begin, const WritePosition& position) {
+  const std::lock_guard lock(mutex_);
+  return empty_ranges_.find_pinned_start(begin, position.batch_count);
 }
 
 bool LayerStack::has_write_after(std::string_view key, const WritePosition& position) const {
@@ -166,6 +221,12 @@ std::shared_ptr<const Version> LayerStack::get_version() const {
 
 std::shared_ptr<const Version> LayerStack::get_version_for_scan() {
   const std::lock_guard lock(mutex_);
+  schedule_merge_if_due();
+  return version_;
+}
+
+// Requires mutex_.
+void LayerStack::schedule_merge_if_due() {
   if (unmerged_bytes_ >= merge_interval_bytes) {
     unmerged_bytes_ = 0;
     flush_thread_.add_task([this] {
@@ -173,7 +234,6 @@ std::shared_ptr<const Version> LayerStack::get_version_for_scan() {
       for (const auto& layer : version->layers) layer->merge_runs();
     });
   }
-  return version_;
 }
 
 std::shared_ptr<const Version> LayerStack::seal_version() {
@@ -183,9 +243,8 @@ std::shared_ptr<const Version> LayerStack::seal_version() {
   return sealed;
 }
 
-void LayerStack::flush_version(const Version& version) {
+void LayerStack::flush_version(const Version& version, bool is_bulk) {
   RunList runs;
-  bool is_bulk = false;
   for (const auto& layer : version.layers) {
     is_bulk = is_bulk || (!layer->is_cache() && layer->get_unflushed_bytes() > 0);
     layer->begin_flush(runs);
@@ -201,6 +260,8 @@ std::shared_ptr<Database> LayerStack::replace_database(std::shared_ptr<Database>
       std::make_shared<Version>(Version{std::move(database), {buffer}});
   const std::lock_guard lock(mutex_);
   write_tracker_.record_write_to_all_key_spaces();
+  empty_ranges_.clear();
+  empty_ranges_.finish_batch();
   active_buffer_.swap(buffer);
   version_.swap(version);
   write_tracker_.finish_batch();

@@ -10,6 +10,7 @@
 
 #include "storage/io/worker_thread.h"
 #include "storage/rows/database.h"
+#include "storage/rows/empty_range_cache.h"
 #include "storage/rows/layer.h"
 #include "storage/rows/read_load_meter.h"
 #include "storage/rows/spinning_mutex.h"
@@ -32,6 +33,7 @@ struct Version {
 struct WritePosition {
   std::shared_ptr<WriteBuffer> buffer;
   std::size_t offset = 0;
+  std::uint64_t batch_count = 0;
 };
 
 // The write-back cache above RocksDB. Repeated writes of a row cost one flushed write, and flushed
@@ -44,13 +46,19 @@ class LayerStack {
 
   bool read_row(std::string_view key, std::string& row);
   void read_rows(std::span<const std::string_view> keys, kv::LookupVisitor visitor);
+  void scan_rows(const kv::KeyRange& range, kv::ScanOrder order, kv::RowVisitor visitor);
   bool needs_prefetch() const { return read_load_.is_high(); }
   void apply_writes(std::string batch);
+  // Call it about once a second, on the thread of apply_writes(). Once deletions have ended, it
+  // flushes their tombstones, which are too small to fill a buffer.
+  void flush_idle_tombstones();
   bool is_overloaded() const;
   const kv::WriteTracker& get_write_tracker() const { return write_tracker_; }
 
   // Returns the position after the last write.
   WritePosition get_write_position() const;
+  // Returns a key from `begin` on, before which the rows as of `position` have none.
+  std::string skip_empty_range(std::string_view begin, const WritePosition& position);
   // False only if `key` has not been written after `position`.
   bool has_write_after(std::string_view key, const WritePosition& position) const;
 
@@ -60,8 +68,8 @@ class LayerStack {
   // Returns a version that later writes do not change.
   std::shared_ptr<const Version> seal_version();
 
-  // Makes the writes of `version` durable. Only on the flush thread.
-  void flush_version(const Version& version);
+  // Makes the writes of `version` durable; see Database::write_runs(). Only on the flush thread.
+  void flush_version(const Version& version, bool is_bulk = false);
   // Drops all layers and returns the previous database.
   std::shared_ptr<Database> replace_database(std::shared_ptr<Database> database);
 
@@ -71,6 +79,7 @@ class LayerStack {
   // Seals the active buffer and starts another above `batch_layer`, if that is not null. Requires
   // mutex_.
   void push_layers(std::shared_ptr<Layer> batch_layer);
+  void schedule_merge_if_due();
   void schedule_sort();
   void drop_flushed_layers();
 
@@ -84,6 +93,9 @@ class LayerStack {
   // The following members, and the contents of *active_buffer_, are guarded by mutex_.
   std::shared_ptr<WriteBuffer> active_buffer_;
   std::shared_ptr<const Version> version_;
+  EmptyRangeCache empty_ranges_;
+  std::size_t erase_count_ = 0;  // Since the last flush_idle_tombstones() that flushed.
+  std::size_t previous_erase_count_ = 0;
   std::size_t unsorted_bytes_ = 0;
   std::size_t unmerged_bytes_ = 0;
   std::size_t unscheduled_bytes_ = 0;  // In sealed layers that no flush task covers.

@@ -58,8 +58,17 @@ class PinnedLayers final : public kv::PinnedRows {
 
   void scan_rows(const kv::KeyRange& range, kv::ScanOrder order,
                  kv::RowVisitor visitor) const override {
-    database_->scan_rows(get_runs(), range, order, visitor, snapshot_.get());
+    const bool is_ascending = order == kv::ScanOrder::ascending;
+    std::size_t tombstone_count = 0;
+    database_->scan_rows(
+        get_runs(),
+        {is_ascending ? stack_.skip_empty_range(range.begin, position_) : range.begin, range.end},
+        order, visitor, snapshot_.get(), is_ascending ? &tombstone_count : nullptr);
     check_not_erased(range.begin, range.end);
+    // Only a scan of the current rows can prove a range empty for later pins.
+    if (tombstone_count >= EmptyRangeCache::min_tombstone_count) {
+      stack_.scan_rows(range, order, [](std::string_view, std::string_view) { return false; });
+    }
   }
 
   void scan_partitions(const kv::KeyRange& range, std::size_t partition_count,

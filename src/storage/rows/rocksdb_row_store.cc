@@ -13,6 +13,7 @@
 #include "storage/rows/parallel_scan.h"
 #include "storage/rows/pinned_layers.h"
 #include "storage/rows/snapshot_transfer.h"
+#include "storage/rows/tombstone_compactor.h"
 
 namespace interlock::storage {
 namespace {
@@ -88,8 +89,7 @@ class RocksdbRowStore final : public kv::RowStore {
 
   void scan_rows(const kv::KeyRange& range, kv::ScanOrder order,
                  kv::RowVisitor visitor) const override {
-    const std::shared_ptr<const Version> version = layers_.get_version_for_scan();
-    version->database->scan_rows(version->collect_runs(), range, order, visitor);
+    layers_.scan_rows(range, order, visitor);
   }
 
   void scan_partitions(const kv::KeyRange& range, std::size_t partition_count,
@@ -188,7 +188,17 @@ class RocksdbRowStore final : public kv::RowStore {
   std::uint64_t installed_number_ = database_number_;
 
   mutable LayerStack layers_;
-  WorkerThread flush_thread_{"row-flush"};  // Last, so that it stops first.
+  WorkerThread flush_thread_{"row-flush"};  // Stops before what its tasks use.
+  // The flush starts on the replica thread, so that it cannot overtake a snapshot's.
+  TombstoneCompactor compactor_{{
+      [this, post = scope_.create_post_function()] {
+        post([this] { layers_.flush_idle_tombstones(); });
+      },
+      [this](const std::stop_token& stop_token) {
+        const std::shared_ptr<Database> database = layers_.get_version()->database;
+        return database->compact_tombstones(stop_token);
+      },
+  }};
 };
 
 }  // namespace

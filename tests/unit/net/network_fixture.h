@@ -23,8 +23,10 @@ inline constexpr NodeAddress third_node{3, 1};
 
 // A stream that records its events.
 struct RecordingStream : StreamHandler {
-  RecordingStream(EventLoop& loop, const auto& socket_or_endpoint)
-      : stream(loop, socket_or_endpoint, {}, *this) {}
+  RecordingStream(EventLoop& loop, const AcceptedSocket& socket)
+      : stream(loop, socket, {}, *this) {}
+  RecordingStream(EventLoop& loop, const Endpoint& endpoint)
+      : stream(loop, std::vector{endpoint}, {}, *this) {}
 
   void receive_bytes(std::string_view bytes) override { received.append(bytes); }
   void handle_closed(std::string_view) override { is_closed = true; }

@@ -17,12 +17,12 @@ class StreamTest : public NetworkFixture, public testing::WithParamInterface<boo
   }
 
   std::optional<RecordingStream> server;
-  Listener listener{loop, {loopback, 0}, [this](const AcceptedSocket& socket) {
+  Listener listener{loop, {"localhost", 0}, [this](const AcceptedSocket& socket) {
                       server.emplace(loop, socket);
                       if (GetParam())
                         server->stream.start_tls(load_tls(second_node), TlsRole::server);
                     }};
-  RecordingStream client{loop, Endpoint{"localhost", listener.get_port()}};
+  RecordingStream client{loop, Endpoint{loopback, listener.get_port()}};
 };
 
 INSTANTIATE_TEST_SUITE_P(, StreamTest, testing::Bool());

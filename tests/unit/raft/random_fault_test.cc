@@ -17,7 +17,8 @@ namespace {
 class FaultRun {
  public:
   FaultRun(std::uint64_t seed, bool has_graceful_stops)
-      : has_graceful_stops_(has_graceful_stops), random_(seed),
+      : has_graceful_stops_(has_graceful_stops),
+        random_(seed),
         node_count_(std::vector<NodeId>{3, 5, 3, 5, 3, 4, 3, 2, 3, 1}[seed % 10]),
         site_(node_count_, create_small_options(), seed) {
     site_.loss_probability = random_.draw_chance(0.5) ? random_.draw_uniform(0, 0.15) : 0;
@@ -165,7 +166,8 @@ void check_seeds(bool has_graceful_stops) {
   const std::uint64_t first_seed = read_environment_number("RAFT_FIRST_SEED", 0);
   const std::uint64_t seed_count = read_environment_number("RAFT_SEED_COUNT", 500);
   std::size_t committed_count = 0;
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !testing::Test::HasFailure(); ++seed) {
+  for (std::uint64_t seed = first_seed;
+       seed < first_seed + seed_count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("RAFT_FIRST_SEED={}", seed));
     FaultRun run(seed, has_graceful_stops);
     run.run_faults();

@@ -71,6 +71,75 @@ class RowStoreTest : public StorageFixture {
   }
 };
 
+TEST_F(RowStoreTest, ScansOfQueuesSeeRowsPutAmongTombstones) {
+  Random random(1);
+  std::set<std::string> keys;
+  auto store = open_store();
+  std::array<std::uint64_t, 3> tails = {0, 1'000'000, 2'000'000};
+  std::tuple<std::shared_ptr<const kv::PinnedRows>, kv::KeyRange, Rows> pinned;
+  for (int step = 1; step <= 3000; ++step) {
+    const std::uint64_t queue = random.draw_below(tails.size());
+    const std::uint64_t first = queue * 1'000'000;
+    const kv::KeyRange range{fmt::format("queue--{:09}", first + random.draw_below(2) * 300),
+                             fmt::format("queue--{:09}", first + 999'999)};
+    std::string batch;
+    for (std::uint64_t count = random.draw_below(60); count > 0; --count) {
+      const bool is_requeued = random.draw_chance(0.002);
+      const std::string key = fmt::format(
+          "queue--{:09}", is_requeued ? first + random.draw_below(1000) : tails[queue]++);
+      kv::append_write(batch, {kv::WriteKind::put, key, "row"});
+      keys.insert(key);
+    }
+    store->apply_writes(std::exchange(batch, {}));
+    auto expected = keys.lower_bound(range.begin);
+    const std::size_t limit = 1 + random.draw_below(80);
+    const Rows rows = scan_rows(*store, range, kv::ScanOrder::ascending, limit);
+    if (random.draw_chance(0.1)) pinned = {store->pin_rows(), range, rows};
+    if (const auto& [pin, pin_range, pin_rows] = pinned; !pin_rows.empty()) {
+      ASSERT_EQ(scan_rows(*pin, pin_range, kv::ScanOrder::ascending, pin_rows.size()), pin_rows);
+    }
+    for (const auto& [key, row] : rows) {
+      ASSERT_EQ(key, *expected);
+      expected = keys.erase(expected);
+      kv::append_write(batch, {kv::WriteKind::erase, key});
+    }
+    ASSERT_TRUE(rows.size() == limit || expected == keys.lower_bound(range.end));
+    store->apply_writes(batch);
+    if (step % 500 == 0) save_checkpoint(*store, step);
+  }
+}
+
+TEST_F(RowStoreTest, DeletedRowsGiveBackTheirDiskSpace) {
+  constexpr std::uint64_t row_count = 2000;
+  Random random(1);
+  std::string row(4000, '\0');
+  for (char& byte : row) byte = static_cast<char>(random.draw_bits());
+  auto store = open_store();
+  store->apply_writes(make_puts(0, row_count, row));
+  save_checkpoint(*store, 1);
+  const auto count_table_bytes = [&] {
+    std::uintmax_t byte_count = 0;
+    std::error_code error;  // A compaction may remove the file.
+    for (const auto& entry : std::filesystem::directory_iterator(directory / "rows/database-1")) {
+      const std::uintmax_t size = entry.file_size(error);
+      if (!error && entry.path().extension() == ".sst") byte_count += size;
+    }
+    return byte_count;
+  };
+  const std::uintmax_t initial_byte_count = count_table_bytes();
+  std::string batch;
+  for (std::uint64_t number = 0; number < row_count; ++number) {
+    kv::append_write(batch, {kv::WriteKind::erase, make_key(number)});
+  }
+  store->apply_writes(batch);
+  for (int poll_count = 0; poll_count < 600 && count_table_bytes() > initial_byte_count / 10;
+       ++poll_count) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    wait_for_callback(get_post_function());
+  }
+  EXPECT_LE(count_table_bytes(), initial_byte_count / 10);
+}
+
 TEST_F(RowStoreTest, PinnedRowsIgnoreLaterWritesAndFlushes) {
   constexpr std::uint64_t key_count = 3000;
   using Model = std::map<std::string, std::string>;
