@@ -133,7 +133,10 @@ void NodeMonitor::update_leader_contact(const raft::Status& status) {
   if (has_contact) leader_contact_time_ = now_ - peer_timeout_;
   report_.set_has_leader_contact(has_contact);
   // Twice that outlasts an election.
-  is_isolated_ = now_ - leader_contact_time_ >= 2 * peer_timeout_ && can_others_serve();
+  const bool has_lost_leader = now_ - leader_contact_time_ >= 2 * peer_timeout_;
+  // Nodes that resume after an outage of the whole site report stale contact until their election.
+  if (has_lost_leader && !can_others_serve()) earliest_isolation_time_ = now_ + 2 * peer_timeout_;
+  is_isolated_ = has_lost_leader && now_ >= earliest_isolation_time_;
 }
 
 // If the whole site has no leader, its clients have no better node to go to, and keep their

@@ -101,6 +101,7 @@ class NodeMonitor {
   proto::NodeReport report_;
 
   TimePoint leader_contact_time_;
+  TimePoint earliest_isolation_time_;
   bool was_last_leader_ = false;
   bool is_isolated_ = false;
 
