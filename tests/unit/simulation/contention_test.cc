@@ -1,0 +1,229 @@
+// Priorities, deadlocks, remembered locks, learned upgrades and the row cache, in virtual time.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "simulation/scripted_cluster.h"
+
+namespace interlock::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr Duration max_local_latency = 20ms;  // The shortest round trip between sites is 80 ms.
+
+std::string make_update(int site, int id = 1, int amount = 1) {
+  return fmt::format("UPDATE items SET amount = {} WHERE site = {} AND id = {}", amount, site, id);
+}
+
+std::string make_read(int site, int id = 1) {
+  return fmt::format("SELECT amount FROM items WHERE site = {} AND id = {}", site, id);
+}
+
+Scenario make_scenario() {
+  Scenario scenario = make_healthy_scenario(3, 1, 80ms);
+  scenario.tuner.mode = tuner::TunerMode::off;
+  return scenario;
+}
+
+class ContentionTest : public testing::Test {
+ protected:
+  ContentionTest() {
+    cluster.run_setup(
+        "CREATE TABLE items (site integer, id integer, amount integer CHECK (amount >= 0), "
+        "code integer, PRIMARY KEY (site, id), UNIQUE (site, code)) WITH (site_column = 'site')");
+    cluster.run_setup(
+        "INSERT INTO items SELECT n / 3 + 1, n % 3 + 1, 0, n FROM generate_series(0, 8) AS n");
+  }
+
+  // The client uses the simple protocol, so a query may have several statements.
+  SqlClient& connect_client(SiteId site) {
+    while (true) {
+      SqlClient& client = cluster.add_client(site);
+      run_query(client, "SELECT count(*) FROM items");
+      if (!client.uses_extended_protocol()) return client;
+    }
+  }
+
+  // Returns the rows of the last statement of `text`, which must succeed.
+  std::vector<Row> run_query(SqlClient& client, const std::string& text) {
+    const Response response = cluster.run_query(client, text);
+    EXPECT_EQ(response.error_message, "") << text;
+    return response.results.empty() ? std::vector<Row>() : response.results.back().rows;
+  }
+
+  Duration measure_latency(SqlClient& client, const std::string& text) {
+    const TimePoint start_time = get_time();
+    run_query(client, text);
+    return get_time() - start_time;
+  }
+
+  // Runs `statements` until their first attempt is old enough for priority. Every attempt must time
+  // out.
+  void age_transaction(SqlClient& client, const std::vector<std::string>& statements) {
+    for (const TimePoint start_time = get_time(); get_time() - start_time < 1100ms;) {
+      fail_transaction(client, statements);
+    }
+  }
+
+  void fail_transaction(SqlClient& client, const std::vector<std::string>& statements) {
+    Response response = cluster.run_query(client, "BEGIN");
+    for (const std::string& text : statements) {
+      if (response.is_success()) response = cluster.run_query(client, text);
+    }
+    EXPECT_EQ(response.error_code, "40P01");
+    run_query(client, "ROLLBACK");
+  }
+
+  // Returns the SQLSTATE of a read of row 1 at site 2. Only a transaction that writes locks it.
+  std::string try_shared_lock(SqlClient& client) {
+    run_query(client, "BEGIN;" + make_update(2, 3));
+    std::string code =
+        cluster.run_query(client, "SELECT code FROM items WHERE site = 2 AND id = 1").error_code;
+    run_query(client, "ROLLBACK");
+    return code;
+  }
+
+  TimePoint get_time() { return cluster.get_context().get_time(); }
+  void run_for(Duration duration) { cluster.get_context().loop.run_for(duration); }
+
+  ScriptedCluster cluster{1, make_scenario()};
+};
+
+TEST_F(ContentionTest, DeadlockOfTwoSitesHasOneVictimWhateverTheDelayBetweenItsWaits) {
+  for (Duration delay = 0ms; delay < 200ms; delay += 5ms) {
+    SqlClient& first = connect_client(1);
+    SqlClient& second = connect_client(2);
+    const bool is_first_older = delay % 10ms == 0ms;
+    run_query(is_first_older ? first : second, "BEGIN;" + make_update(is_first_older ? 1 : 2));
+    run_query(is_first_older ? second : first, "BEGIN;" + make_update(is_first_older ? 2 : 1));
+    const auto& first_response = cluster.start_query(first, make_update(2) + "; COMMIT");
+    run_for(delay);
+    const auto& second_response = cluster.start_query(second, make_update(1) + "; COMMIT");
+    run_for(11s);  // The victim is then forgotten.
+    EXPECT_NE(first_response->is_success(), second_response->is_success()) << delay.count();
+  }
+}
+
+TEST_F(ContentionTest, DeadlockWithinASiteAbortsTheYoungerTransactionAtOnce) {
+  SqlClient& older = connect_client(1);
+  SqlClient& younger = connect_client(1);
+  run_query(older, "BEGIN;" + make_update(1, 1));
+  run_query(younger, "BEGIN;" + make_update(1, 2));
+  const auto& victim = cluster.start_query(younger, make_update(1, 1));
+  run_for(10ms);
+  EXPECT_LT(measure_latency(older, make_update(1, 2)), max_local_latency);
+  run_for(10ms);
+  EXPECT_EQ(victim->error_code, "40P01");
+  EXPECT_THAT(victim->error_message, HasSubstr("deadlock detected"));
+}
+
+TEST_F(ContentionTest, OldRetryPrecedesEarlierWaitersAndOutlastsItsTimeout) {
+  SqlClient& holder = connect_client(1);
+  SqlClient& retrying = connect_client(2);
+  SqlClient& fresh = connect_client(1);
+  run_query(holder, "BEGIN;" + make_update(1));
+  age_transaction(retrying, {make_update(1)});
+  run_query(fresh, "SET lock_timeout = '10s'");
+  const auto& fresh_response = cluster.start_query(fresh, make_update(1));
+  run_for(10ms);
+  const auto& retry_response = cluster.start_query(retrying, "BEGIN;" + make_update(1));
+  run_for(1700ms);
+  run_query(holder, "COMMIT");
+  run_for(100ms);
+  EXPECT_EQ(retry_response.value().error_message, "");
+  EXPECT_FALSE(fresh_response.has_value());
+}
+
+TEST_F(ContentionTest, RetryBehindAnIdleHolderStopsBlockingItsOtherRows) {
+  SqlClient& holder = connect_client(1);
+  SqlClient& retrying = connect_client(2);
+  SqlClient& other = connect_client(2);
+  run_query(holder, "BEGIN;" + make_update(1));
+  const std::vector statements = {make_update(2), make_update(1)};
+  Duration attempt_duration{};
+  for (int count = 0; count < 10 && attempt_duration < 1s; ++count) {
+    const TimePoint start_time = get_time();
+    fail_transaction(retrying, statements);
+    attempt_duration = get_time() - start_time;
+  }
+  EXPECT_NEAR(to_milliseconds(attempt_duration), 2100, 100);
+  const auto& response = cluster.start_query(retrying, "BEGIN;" + statements[0]);
+  run_for(500ms);
+  EXPECT_LT(measure_latency(other, make_update(2)), max_local_latency);
+  run_query(holder, "COMMIT");
+  run_for(500ms);
+  EXPECT_EQ(response.value().error_message, "");
+  EXPECT_LT(measure_latency(retrying, statements[1]), max_local_latency);
+}
+
+TEST_F(ContentionTest, LockedRowIsReadAndWrittenAtHome) {
+  SqlClient& client = connect_client(1);
+  run_query(client, make_update(1));  // The home site decodes the table's descriptor.
+  run_query(client, "BEGIN;" + make_read(2));
+  EXPECT_LT(measure_latency(client, make_update(2, 1, 5)), max_local_latency);
+  EXPECT_LT(
+      measure_latency(client, "UPDATE items SET amount = amount + 2 WHERE site = 2 AND id = 1"),
+      max_local_latency);
+  EXPECT_THAT(run_query(client, make_read(2)), ElementsAre(Row{"7"}));
+  EXPECT_THAT(run_query(client, "SELECT sum(amount) FROM items WHERE site = 2"),
+              ElementsAre(Row{"7"}));
+  run_query(client, "DELETE FROM items WHERE site = 2 AND id = 1");
+  EXPECT_THAT(run_query(client, make_read(2)), ElementsAre());
+  run_query(client, "COMMIT");
+  EXPECT_THAT(run_query(connect_client(3), "SELECT count(*) FROM items WHERE site = 2"),
+              ElementsAre(Row{"2"}));
+}
+
+TEST_F(ContentionTest, CachedRowStillViolatesConstraintsAtItsOwnStatement) {
+  SqlClient& client = connect_client(1);
+  for (const auto& [assignment, code] :
+       {std::pair("amount = -1", "23514"), {"code = 4", "23505"}}) {
+    run_query(client, "BEGIN;" + make_read(2));
+    EXPECT_EQ(cluster
+                  .run_query(client, fmt::format("UPDATE items SET {} WHERE site = 2 AND id = 1",
+                                                 assignment))
+                  .error_code,
+              code);
+    run_query(client, "ROLLBACK");
+  }
+}
+
+TEST_F(ContentionTest, DeferredWritesObeySavepoints) {
+  SqlClient& client = connect_client(1);
+  for (const std::string& text :
+       {"BEGIN;" + make_read(2), make_update(2, 1, 5), std::string("SAVEPOINT s"),
+        make_update(2, 1, 6), std::string("ROLLBACK TO s")}) {
+    run_query(client, text);
+  }
+  EXPECT_THAT(run_query(client, make_read(2)), ElementsAre(Row{"5"}));
+  run_query(client, "COMMIT");
+  EXPECT_THAT(run_query(client, make_read(2)), ElementsAre(Row{"5"}));
+}
+
+TEST_F(ContentionTest, ForUpdateOfARowThatIsHeldSharedTakesItsLockAtOnce) {
+  SqlClient& client = connect_client(1);
+  SqlClient& other = connect_client(2);
+  run_query(client, "BEGIN;" + make_update(1) + ";" + make_read(2));
+  run_query(client, make_read(2) + " FOR UPDATE");
+  EXPECT_EQ(try_shared_lock(other), "40P01");
+}
+
+TEST_F(ContentionTest, ReadThatIsUsuallyUpgradedLocksExclusivelyUntilItIsNot) {
+  SqlClient& client = connect_client(1);
+  SqlClient& reader = connect_client(2);
+  run_query(reader, "SET lock_timeout = '100ms'");
+  for (const bool is_upgraded : {true, false}) {
+    for (int count = 0; count < 20; ++count) {
+      run_query(client, "BEGIN;" + make_read(2));
+      if (is_upgraded) run_query(client, make_update(2));
+      run_query(client, "COMMIT");
+    }
+    run_query(client, "BEGIN;" + make_read(2));
+    EXPECT_EQ(try_shared_lock(reader), is_upgraded ? "40P01" : "");
+    run_query(client, "ROLLBACK");
+  }
+}
+
+}  // namespace
+}  // namespace interlock::simulation
