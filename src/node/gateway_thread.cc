@@ -10,6 +10,8 @@ namespace {
 
 // A client whose requests are this far apart does not notice a paced loop.
 constexpr Duration min_delay_tolerant_gap = 20ms;
+// Of each gateway thread. Long statements take turns on them.
+constexpr std::size_t query_worker_count = 2;
 
 }  // namespace
 
@@ -24,6 +26,7 @@ class GatewayThread::Client final : private net::StreamHandler, private pgwire::
         connection_(owner.server_->accept_connection(*this, client.options)) {}
 
   ~Client() override {
+    owner_.forget_silent_client(id_);
     end_connection();
     --owner_.socket_count_;
   }
@@ -40,6 +43,7 @@ class GatewayThread::Client final : private net::StreamHandler, private pgwire::
 
   void receive_bytes(std::string_view bytes) override {
     const TimePoint now = net::read_clock();
+    if (last_read_time_ == TimePoint()) owner_.forget_silent_client(id_);
     owner_.pacer_.record_event(now - std::exchange(last_read_time_, now) >= min_delay_tolerant_gap);
     connection_->receive_bytes(bytes);
   }
@@ -83,8 +87,10 @@ GatewayThread::GatewayThread(ReplicaThread& replica, const NodeOptions& options,
                              std::function<void(pgwire::CancelKey)> broadcast_cancel)
     : tls_(std::move(tls)),
       broadcast_cancel_(std::move(broadcast_cancel)),
+      query_resources_(replica.get_query_resources()),
       pacer_(settings.batch_interval),
-      gateway_(loop_, replica, options, settings) {
+      gateway_(loop_, replica, options, settings),
+      workers_(query_worker_count) {
   server_ = pgwire::create_server({.database_name = options.config.database,
                                    .administrator_name = options.config.administrator_name,
                                    .administrator_verifier = options.config.administrator_verifier,
@@ -106,11 +112,32 @@ void GatewayThread::stop() {
 
 void GatewayThread::add_client(const AdmittedClient& client) {
   ++socket_count_;
-  if (!client.options.is_over_connection_limit) ++connection_count_;
-  loop_.post([this, client] {
-    const std::uint64_t id = next_client_id_++;
-    clients_.emplace(id, std::make_unique<Client>(*this, id, client));
-  });
+  const std::uint64_t id = next_client_id_++;
+  if (!client.options.is_over_connection_limit) {
+    ++connection_count_;
+    const std::lock_guard lock(silent_mutex_);
+    silent_clients_.emplace(id, net::read_clock());
+  }
+  loop_.post(
+      [this, id, client] { clients_.emplace(id, std::make_unique<Client>(*this, id, client)); });
+}
+
+TimePoint GatewayThread::get_oldest_silent_time() const {
+  const std::lock_guard lock(silent_mutex_);
+  return silent_clients_.empty() ? TimePoint::max() : silent_clients_.begin()->second;
+}
+
+bool GatewayThread::evict_silent_client(TimePoint time) {
+  const std::lock_guard lock(silent_mutex_);
+  if (silent_clients_.empty() || silent_clients_.begin()->second >= time) return false;
+  loop_.post([this, id = silent_clients_.begin()->first] { clients_.erase(id); });
+  silent_clients_.erase(silent_clients_.begin());
+  return true;
+}
+
+void GatewayThread::forget_silent_client(std::uint64_t id) {
+  const std::lock_guard lock(silent_mutex_);
+  silent_clients_.erase(id);
 }
 
 void GatewayThread::cancel_request(pgwire::CancelKey key) {
@@ -132,6 +159,16 @@ void GatewayThread::shut_down_clients() {
 
 void GatewayThread::fill_secure_random(std::span<char> bytes) {
   std::ranges::copy(net::generate_random_bytes(bytes.size()), bytes.begin());
+}
+
+void GatewayThread::run_on_worker(std::function<void()> work, std::function<void()> on_done) {
+  workers_.add_task([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
+    lower_thread_priority();
+    // What the work owns is usually freed by the gateway's thread, which then holds the last copy.
+    std::exchange(work, nullptr)();
+    loop_.post(std::move(on_done));
+  });
+  workers_.start_tasks();
 }
 
 TimePoint GatewayThread::finish_turn() {

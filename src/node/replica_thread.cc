@@ -56,6 +56,7 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
                              const net::TlsContext& tls)
     : address_(options.address),
       settings_(settings),
+      is_link_cut_(options.is_link_cut),
       pacer_(settings.batch_interval),
       directory_(options.data_directory, make_identity(options), options.is_recovery_forced),
       network_(loop_, tls, make_network_options(options, settings),
@@ -63,7 +64,8 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
       log_store_(storage::open_log_store(directory_.get_log_path(), {}, make_post_function(loop_))),
       row_store_(storage::open_row_store(directory_.get_rows_path(), settings.row_store,
                                          make_post_function(loop_))),
-      executor_(sql::create_operation_executor()),
+      query_resources_(settings.query_memory_bytes, options.data_directory),
+      executor_(sql::create_operation_executor(query_resources_)),
       workers_(settings.worker_thread_count),
       snapshot_workers_(settings.worker_thread_count),
       prefetch_workers_(prefetch_thread_count),
@@ -153,6 +155,7 @@ void ReplicaThread::run_in_background(txn::WorkKind kind, std::function<void()> 
 void ReplicaThread::log_event(std::string_view message) { spdlog::info("{}", message); }
 
 void ReplicaThread::receive_message(NodeAddress source, std::string_view payload) {
+  if (is_link_cut_ && is_link_cut_(source)) return;
   proto::PeerMessage message;
   if (!parse_message(payload, message)) {
     spdlog::error("dropped a malformed message of {} bytes from site {} node {}", payload.size(),

@@ -14,4 +14,7 @@ bool can_store_bindings(SchemaContext& context);
 // CASCADE, throws dependent_objects_still_exist.
 void update_dependents(SchemaContext& context, CatalogChange& change);
 
+// True if the statement `node` drops dependent objects too.
+bool has_cascade(const Node& node);
+
 }  // namespace interlock::sql

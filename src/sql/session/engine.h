@@ -12,6 +12,7 @@
 #include "sql/session/catalog_cache.h"
 #include "sql/session/identity_cache.h"
 #include "sql/session/row_count_cache.h"
+#include "sql/session/sequence_client.h"
 #include "sql/session/statement_cache.h"
 #include "sql/session/timer_queue.h"
 
@@ -37,7 +38,8 @@ struct Engine {
       : transactions(service),
         environment(engine_environment),
         catalog_cache(service),
-        row_count_cache(service) {}
+        row_count_cache(service),
+        sequence_client(service, engine_environment) {}
 
   [[nodiscard]] TimerQueue::Timer start_timer(Duration delay, std::function<void()> callback) {
     return timers.start_timer(environment.get_time() + delay, std::move(callback));
@@ -50,6 +52,7 @@ struct Engine {
   TimerQueue timers;
   CatalogCache catalog_cache;
   RowCountCache row_count_cache;
+  SequenceClient sequence_client;
   StatementCache statement_cache;
   IdentityCache identity_cache;
 };

@@ -68,8 +68,6 @@ class Scheduler {
   void abort();
   // As abort(), but the next attempt keeps the deadline.
   void restart();
-  // Sets the backoff of the next attempt, from how the transaction ended.
-  void record_ending(bool is_retryable_abort);
 
   // These require that no statement is pending.
   std::uint64_t add_savepoint() { return rollback_tracker_.add_savepoint(); }
@@ -87,6 +85,8 @@ class Scheduler {
   Task<TransactionId> reveal_transaction_id();
   Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations> rounds,
                                                       std::uint32_t retry_count);
+  // Throws Error at once if the statement is canceled.
+  Task<> wait_for_event(const Future<bool>& event);
   Task<> sleep_for(Duration duration);
   Task<> deliver_page(std::vector<Row> page);
   Task<> run_on_worker(std::function<void()> slice);
@@ -96,7 +96,6 @@ class Scheduler {
   bool is_commit_observable() const { return has_written_ || is_id_revealed_; }
   bool can_commit_with_round() const;
   Task<> wait_until_deadline(const Future<bool>& event);
-  Task<> wait_for_event(const Future<bool>& event);
   bool has_unfinished_statement() const;
   Task<> serve_request(bool withholds_last_result);
   Task<> run_merged_round(bool should_commit);
@@ -110,8 +109,7 @@ class Scheduler {
 
   Session& session_;
   std::unique_ptr<kv::Transaction> transaction_;
-  TimePoint start_time_;  // Of transaction_.
-  std::uint32_t retry_count_ = 0;
+  TimePoint start_time_;      // Of transaction_.
   bool has_written_ = false;  // In this attempt.
   bool has_sent_round_ = false;
   bool can_restart_ = true;
