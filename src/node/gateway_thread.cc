@@ -10,6 +10,8 @@ namespace {
 
 // A client whose requests are this far apart does not notice a paced loop.
 constexpr Duration min_delay_tolerant_gap = 20ms;
+// Of each gateway thread. Long statements take turns on them.
+constexpr std::size_t query_worker_count = 2;
 
 }  // namespace
 
@@ -85,8 +87,10 @@ GatewayThread::GatewayThread(ReplicaThread& replica, const NodeOptions& options,
                              std::function<void(pgwire::CancelKey)> broadcast_cancel)
     : tls_(std::move(tls)),
       broadcast_cancel_(std::move(broadcast_cancel)),
+      query_resources_(replica.get_query_resources()),
       pacer_(settings.batch_interval),
-      gateway_(loop_, replica, options, settings) {
+      gateway_(loop_, replica, options, settings),
+      workers_(query_worker_count) {
   server_ = pgwire::create_server({.database_name = options.config.database,
                                    .administrator_name = options.config.administrator_name,
                                    .administrator_verifier = options.config.administrator_verifier,
@@ -155,6 +159,16 @@ void GatewayThread::shut_down_clients() {
 
 void GatewayThread::fill_secure_random(std::span<char> bytes) {
   std::ranges::copy(net::generate_random_bytes(bytes.size()), bytes.begin());
+}
+
+void GatewayThread::run_on_worker(std::function<void()> work, std::function<void()> on_done) {
+  workers_.add_task([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
+    lower_thread_priority();
+    // What the work owns is usually freed by the gateway's thread, which then holds the last copy.
+    std::exchange(work, nullptr)();
+    loop_.post(std::move(on_done));
+  });
+  workers_.start_tasks();
 }
 
 TimePoint GatewayThread::finish_turn() {

@@ -12,6 +12,7 @@
 #include "net/listener.h"
 #include "net/tls.h"
 #include "node/local_gateway.h"
+#include "node/threads.h"
 #include "node/turn_pacer.h"
 #include "pgwire/connection.h"
 
@@ -62,11 +63,15 @@ class GatewayThread final : private pgwire::ServerEnvironment {
   void broadcast_cancel(pgwire::CancelKey key) override { broadcast_cancel_(key); }
 
   void forget_silent_client(std::uint64_t id);
+  kv::QueryResources& get_query_resources() override { return query_resources_; }
+  void run_on_worker(std::function<void()> work, std::function<void()> on_done) override;
+
   TimePoint finish_turn();
 
   net::EventLoop loop_;
   const net::TlsContext tls_;
   const std::function<void(pgwire::CancelKey)> broadcast_cancel_;
+  kv::QueryResources& query_resources_;
   TurnPacer pacer_;
   std::atomic<std::size_t> socket_count_ = 0;
   std::atomic<std::size_t> connection_count_ = 0;
@@ -77,6 +82,7 @@ class GatewayThread final : private pgwire::ServerEnvironment {
   // The admission times of counted clients that have sent nothing, by id. Guarded by silent_mutex_.
   absl::btree_map<std::uint64_t, TimePoint> silent_clients_;
   absl::flat_hash_map<std::uint64_t, std::unique_ptr<Client>> clients_;
+  WorkerPool workers_;  // Destroyed before the loop, to which its work posts.
   std::jthread thread_;
 };
 

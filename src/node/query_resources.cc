@@ -56,7 +56,7 @@ class UnlinkedFile final : public kv::TemporaryFile {
  private:
   void check_free_space() {
     next_space_check_ = size_ + space_check_interval_bytes;
-    struct statvfs status {};
+    struct statvfs status{};
     check_file_call(fstatvfs(descriptor_, &status), "examine");
     const std::uint64_t free_bytes = status.f_bavail * status.f_frsize;
     if (free_bytes >= std::min(reserved_disk_bytes, status.f_blocks * status.f_frsize / 10)) return;

@@ -9,6 +9,7 @@
 #include "net/peer_network.h"
 #include "node/batch_channel.h"
 #include "node/node.h"
+#include "node/query_resources.h"
 #include "node/threads.h"
 #include "node/turn_pacer.h"
 #include "site/replica.h"
@@ -42,6 +43,8 @@ class ReplicaThread final : private site::ReplicaEnvironment {
 
   // Thread-safe. Runs `read` on the replica thread, with rows that may be stale.
   void read_local_rows(std::function<void(const kv::RowReader&)> read);
+  // Thread-safe.
+  kv::QueryResources& get_query_resources() { return query_resources_; }
   // Thread-safe. The report is as of the last turn.
   ReplicaReport get_report() const;
 
@@ -69,6 +72,7 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   net::PeerNetwork network_;
   const std::unique_ptr<raft::LogStore> log_store_;
   const std::unique_ptr<kv::RowStore> row_store_;
+  DiskQueryResources query_resources_;
   const std::unique_ptr<kv::OperationExecutor> executor_;
   std::deque<BatchChannel<proto::GatewayReply>> reply_channels_;
   std::unique_ptr<site::Replica> replica_;

@@ -125,6 +125,10 @@ constexpr auto definitions = std::to_array<Definition>({
      [](Settings& settings, Value value) {
        settings.gateway_thread_count = value.parse_integer(0, 64);
      }},
+    {"node.query_memory_mib",
+     [](Settings& settings, Value value) {
+       settings.query_memory_bytes = value.parse_integer(16, 1 << 20) << 20;
+     }},
     {"node.worker_threads",
      [](Settings& settings, Value value) {
        settings.worker_thread_count = value.parse_integer(1, 64);

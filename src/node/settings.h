@@ -25,6 +25,7 @@ struct Settings {
   storage::RowStoreOptions row_store;
   std::size_t gateway_thread_count = 0;  // 0 derives it from the core count.
   std::size_t worker_thread_count = 8;
+  std::size_t query_memory_bytes = std::size_t{512} << 20;
   std::size_t max_connection_count = 5000;
   // These two apply under cross-site load (node/turn_pacer.h).
   Duration batch_interval = 500us;

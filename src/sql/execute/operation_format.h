@@ -22,7 +22,7 @@ enum class Opcode : char {
   read_catalog_unlocked = 6,
   get = 8,               // Since cluster version 2.
   sequence_counter = 7,  // Since cluster version 2.
-  run_fragment = 9,  // Since cluster version 2. See encode_fragment().
+  run_fragment = 9,      // Since cluster version 2. See encode_fragment().
   put = 16,              // Since cluster version 2.
   scan_unlocked = 17,    // Since cluster version 2.
 };

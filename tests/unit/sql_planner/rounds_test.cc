@@ -56,10 +56,11 @@ TEST_F(RoundsTest, IndependentReadsShareARound) {
 }
 
 TEST_F(RoundsTest, TablesAtOneSiteAreReadThereTogether) {
-  EXPECT_EQ(run("SELECT e.n FROM t a JOIN t b ON (b.site, b.id) = (2, a.n) "
-                "JOIN t c ON (c.site, c.id) = (b.site, b.n) LEFT JOIN t d ON (d.site, d.id) = "
-                "(2, c.n) JOIN t e ON (e.site, e.id) = (a.site, d.n) WHERE a.site = 2 AND a.id = 1"),
-            (Rounds{{{2}, cannot_fail}}));
+  EXPECT_EQ(
+      run("SELECT e.n FROM t a JOIN t b ON (b.site, b.id) = (2, a.n) "
+          "JOIN t c ON (c.site, c.id) = (b.site, b.n) LEFT JOIN t d ON (d.site, d.id) = "
+          "(2, c.n) JOIN t e ON (e.site, e.id) = (a.site, d.n) WHERE a.site = 2 AND a.id = 1"),
+      (Rounds{{{2}, cannot_fail}}));
   EXPECT_EQ(run("SELECT 1 FROM t WHERE site = 3 AND id = (SELECT max(n) FROM t WHERE site = 3)"),
             (Rounds{{{3}, cannot_fail}}));
   EXPECT_EQ(run("SELECT count(*) FROM t a JOIN t b ON (b.site, b.id) = (a.site, a.n)"),
