@@ -9,6 +9,7 @@
 #include "net/peer_network.h"
 #include "node/batch_channel.h"
 #include "node/node.h"
+#include "node/query_resources.h"
 #include "node/threads.h"
 #include "node/turn_pacer.h"
 #include "site/replica.h"
