@@ -28,6 +28,22 @@ layout is static, and stored with the sequence: `site_count` sites take blocks i
 Each change of options moves the sequence to a new counter key. A rollback then needs no undo, and `nextval()` in the
 altering transaction does not wait for its own locks.
 
+## Measurements
+
+On 2 sites 100 ms apart, upgraded from 0.2.0, a booking at both sites with an identity INSERT took a median of 107 ms of 15
+runs. With an implicit sequence at the other site it took 208 ms, and 108 ms after `ALTER SEQUENCE`.
+
+Order has a price where the INSERT is all the work. pgbench sent single-row inserts with a `bigserial` key to one site of 3
+nodes, alternately, for 2 s each, on a machine that other work saturated. The two builds differ in more than this change.
+
+| Clients | 0.2.0, inserts/s | Now |
+|---|---|---|
+| 1 | 720, 1,702, 1,684 | 991, 1,478, 987 |
+| 32 | 17,497, 42,539, 39,142 | 15,345, 23,449, 18,311 |
+
+Each INSERT now waits for a second exchange with the leader, and its confirmation of leadership. Taking the value inside the
+INSERT's operation, when the row is at the home site, would remove both.
+
 ## Left open
 
 - An identity column of 0.2.0 has an implicit sequence, whose stride is still the current site count. Whatever adds a site

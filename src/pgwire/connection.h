@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/time.h"
 #include "kv/query_resources.h"
@@ -41,8 +42,8 @@ class ServerEnvironment {
   virtual kv::QueryResources& get_query_resources() { return kv::get_unlimited_resources(); }
   // Runs `work` on another thread, and then `on_done` on this one. A simulation needs no thread.
   virtual void run_on_worker(std::function<void()> work, std::function<void()> on_done) {
-    work();
-    on_done();
+    std::exchange(work, nullptr)();
+    std::exchange(on_done, nullptr)();
   }
 };
 
