@@ -16,7 +16,7 @@ TimePoint read_clock();
 WallTime read_wall_clock();
 
 // A thread's event loop. It runs in turns: the handlers of all ready events, then one turn handler
-// that batches their consequences, then the deferred callbacks that write to sockets. Only post()
+// that combines their consequences, then the deferred callbacks that write to sockets. Only post()
 // and stop() are thread-safe.
 class EventLoop {
  public:

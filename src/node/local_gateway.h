@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "node/batch_channel.h"
+#include "node/message_channel.h"
 #include "node/node.h"
 #include "node/replica_thread.h"
 #include "txn/gateway/gateway.h"
@@ -29,7 +29,7 @@ class LocalGateway final : private txn::GatewayEnvironment {
   void send_request(proto::GatewayRequest request) override;
 
   const std::uint32_t index_;
-  BatchChannel<proto::GatewayRequest> requests_;
+  MessageChannel<proto::GatewayRequest> requests_;
   std::unique_ptr<txn::Gateway> gateway_;
 };
 

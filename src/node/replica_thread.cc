@@ -57,7 +57,7 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
     : address_(options.address),
       settings_(settings),
       is_link_cut_(options.is_link_cut),
-      pacer_(settings.batch_interval),
+      pacer_(settings.turn_interval),
       directory_(options.data_directory, make_identity(options), options.is_recovery_forced),
       network_(loop_, tls, make_network_options(options, settings),
                std::bind_front(&ReplicaThread::receive_message, this)),
@@ -81,7 +81,7 @@ std::uint32_t ReplicaThread::add_gateway(net::EventLoop& loop,
   return static_cast<std::uint32_t>(reply_channels_.size() - 1);
 }
 
-BatchChannel<proto::GatewayRequest> ReplicaThread::create_request_channel() {
+MessageChannel<proto::GatewayRequest> ReplicaThread::create_request_channel() {
   return {loop_, [this](proto::GatewayRequest request) {
             pacer_.record_event(false);
             replica_->receive_gateway_request(std::move(request));
@@ -132,7 +132,7 @@ LinkCounters ReplicaThread::read_link_counters(NodeAddress destination) {
 void ReplicaThread::send_gateway_reply(proto::GatewayReply reply) {
   // A late reply can name a gateway of an earlier start that had more threads.
   if (reply.gateway_index() >= reply_channels_.size()) return;
-  BatchChannel<proto::GatewayReply>& channel = reply_channels_[reply.gateway_index()];
+  MessageChannel<proto::GatewayReply>& channel = reply_channels_[reply.gateway_index()];
   channel.push_message(std::move(reply));
 }
 
@@ -176,8 +176,8 @@ TimePoint ReplicaThread::finish_turn() {
   const TimePoint network_deadline = network_.run_timers(now);
   const Duration turn_interval = pacer_.update_interval(now);
   loop_.set_turn_interval(turn_interval);
-  replica_->set_log_batch_interval(turn_interval > 0us ? settings_.loaded_log_batch_interval
-                                                       : settings_.raft.batch_interval);
+  replica_->set_log_flush_interval(turn_interval > 0us ? settings_.loaded_log_flush_interval
+                                                       : settings_.raft.flush_interval);
   {
     const std::lock_guard lock(report_mutex_);
     report_ = {replica_->get_status(), network_.get_counters()};

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "net/peer_network.h"
-#include "node/batch_channel.h"
+#include "node/message_channel.h"
 #include "node/node.h"
 #include "node/threads.h"
 #include "node/turn_pacer.h"
@@ -32,7 +32,7 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   std::uint32_t add_gateway(net::EventLoop& loop,
                             std::function<void(proto::GatewayReply)> receive_reply);
   // Returns a channel on which one gateway sends its requests.
-  BatchChannel<proto::GatewayRequest> create_request_channel();
+  MessageChannel<proto::GatewayRequest> create_request_channel();
 
   void start();
   // Thread-safe. `on_stopped` runs on the replica thread, which goes on until stop().
@@ -70,7 +70,7 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   const std::unique_ptr<raft::LogStore> log_store_;
   const std::unique_ptr<kv::RowStore> row_store_;
   const std::unique_ptr<kv::OperationExecutor> executor_;
-  std::deque<BatchChannel<proto::GatewayReply>> reply_channels_;
+  std::deque<MessageChannel<proto::GatewayReply>> reply_channels_;
   std::unique_ptr<site::Replica> replica_;
   WorkerPool workers_;  // Destroyed before the replica, whose state its work may use.
   WorkerPool snapshot_workers_;

@@ -100,11 +100,11 @@ constexpr auto definitions = std::to_array<Definition>({
      }},
     {"raft.batch_interval_us",
      [](Settings& settings, Value value) {
-       settings.raft.batch_interval = Duration(value.parse_integer(0, 20'000));
+       settings.raft.flush_interval = Duration(value.parse_integer(0, 20'000));
      }},
     {"raft.loaded_batch_interval_us",
      [](Settings& settings, Value value) {
-       settings.loaded_log_batch_interval = Duration(value.parse_integer(0, 20'000));
+       settings.loaded_log_flush_interval = Duration(value.parse_integer(0, 20'000));
      }},
     {"raft.checkpoint_entries",
      [](Settings& settings, Value value) {
@@ -123,7 +123,7 @@ constexpr auto definitions = std::to_array<Definition>({
      }},
     {"node.gateway_threads",
      [](Settings& settings, Value value) {
-       settings.gateway_thread_count = value.parse_integer(0, 64);
+       settings.sql_thread_count = value.parse_integer(0, 64);
      }},
     {"node.worker_threads",
      [](Settings& settings, Value value) {
@@ -131,7 +131,7 @@ constexpr auto definitions = std::to_array<Definition>({
      }},
     {"node.batch_interval_us",
      [](Settings& settings, Value value) {
-       settings.batch_interval = Duration(value.parse_integer(0, 10'000));
+       settings.turn_interval = Duration(value.parse_integer(0, 10'000));
      }},
     {"sql.max_connections",
      [](Settings& settings, Value value) {

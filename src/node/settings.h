@@ -21,14 +21,14 @@ using SettingValues = std::map<std::string, std::string>;
 struct Settings {
   tuner::TunerOptions tuner;
   txn::ContentionOptions contention;
-  raft::Options raft{.batch_interval = 100us};
+  raft::Options raft{.flush_interval = 100us};
   storage::RowStoreOptions row_store;
-  std::size_t gateway_thread_count = 0;  // 0 derives it from the core count.
+  std::size_t sql_thread_count = 0;  // 0 derives it from the core count.
   std::size_t worker_thread_count = 8;
   std::size_t max_connection_count = 5000;
   // These two apply under cross-site load (node/turn_pacer.h).
-  Duration batch_interval = 500us;
-  Duration loaded_log_batch_interval = 3ms;
+  Duration turn_interval = 500us;
+  Duration loaded_log_flush_interval = 3ms;
   std::string wan_congestion_control = "bbr";
   bool is_tls_required_on_loopback = false;
 };

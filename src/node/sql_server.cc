@@ -17,7 +17,7 @@ constexpr std::size_t max_default_thread_count = 8;
 
 // By default half of this node's share of the host's cores. The rest replicate and store.
 std::size_t get_thread_count(const NodeOptions& options, const Settings& settings) {
-  if (settings.gateway_thread_count > 0) return settings.gateway_thread_count;
+  if (settings.sql_thread_count > 0) return settings.sql_thread_count;
   const ClusterConfig& config = options.config;
   const auto colocated_node_count =
       std::ranges::count_if(config.list_nodes(), [&](NodeAddress node) {
@@ -69,7 +69,7 @@ SqlServer::SqlServer(net::EventLoop& loop, ReplicaThread& replica, const NodeOpt
   };
   threads_.resize(get_thread_count(options, settings));
   for (auto& thread : threads_) {
-    thread = std::make_unique<GatewayThread>(replica, options, settings, tls, broadcast_cancel);
+    thread = std::make_unique<SqlThread>(replica, options, settings, tls, broadcast_cancel);
   }
 }
 
@@ -104,7 +104,7 @@ void SqlServer::accept_client(const net::AcceptedSocket& socket) {
   const bool is_over_limit = get_counters().open_connections >= max_connection_count_;
   // Sockets that never send anything must not lock out clients that do.
   const auto& idle_thread =
-      *std::ranges::min_element(threads_, {}, &GatewayThread::get_oldest_silent_time);
+      *std::ranges::min_element(threads_, {}, &SqlThread::get_oldest_silent_time);
   const bool is_replacement =
       is_over_limit && idle_thread->evict_silent_client(net::read_clock() - silence_timeout);
   if (socket_count >= max_socket_count_ && !is_replacement) {
@@ -112,7 +112,7 @@ void SqlServer::accept_client(const net::AcceptedSocket& socket) {
     return net::close_socket(socket);
   }
   ++(is_over_limit && !is_replacement ? refused_count_ : accepted_count_);
-  const auto& thread = *std::ranges::min_element(threads_, {}, &GatewayThread::get_socket_count);
+  const auto& thread = *std::ranges::min_element(threads_, {}, &SqlThread::get_socket_count);
   thread->add_client({socket,
                       {.is_tls_available = true,
                        .is_tls_required = !socket.is_loopback || is_tls_required_on_loopback_,

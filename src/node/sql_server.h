@@ -6,18 +6,18 @@
 #include <vector>
 
 #include "net/listener.h"
-#include "node/gateway_thread.h"
+#include "node/sql_thread.h"
 
 namespace interlock::node {
 
 struct SqlCounters {
-  std::size_t gateway_thread_count = 0;
+  std::size_t sql_thread_count = 0;
   std::size_t open_connections = 0;
   std::uint64_t accepted_connections = 0;
   std::uint64_t refused_connections = 0;
 };
 
-// The SQL port: it enforces the connection limit and spreads clients over the gateway threads.
+// The SQL port: it enforces the connection limit and spreads clients over the SQL threads.
 // Belongs to the thread of `loop`.
 class SqlServer {
  public:
@@ -31,7 +31,7 @@ class SqlServer {
   void shut_down_clients();
   // See pgwire::Server::set_isolated().
   void set_isolated(bool is_isolated);
-  // Ends the gateway threads and waits for them.
+  // Ends the SQL threads and waits for them.
   void stop();
 
   SqlCounters get_counters() const;
@@ -42,7 +42,7 @@ class SqlServer {
   const std::size_t max_socket_count_;
   const std::size_t max_connection_count_;
   const bool is_tls_required_on_loopback_;
-  std::vector<std::unique_ptr<GatewayThread>> threads_;
+  std::vector<std::unique_ptr<SqlThread>> threads_;
   std::optional<net::Listener> listener_;
   std::uint64_t accepted_count_ = 0;
   std::uint64_t refused_count_ = 0;

@@ -14,7 +14,7 @@ Leader::Leader(NodeState& node, Applier& applier, Quorum quorum)
     : node_(node),
       applier_(applier),
       start_time_(node.now),
-      next_batch_time_(node.now),
+      next_flush_time_(node.now),
       disk_progress_time_(node.now) {
   first_index_ = append_entry("");
   for (NodeId member = 1; member <= node.membership.node_count; ++member) {
@@ -73,9 +73,9 @@ bool Leader::has_entries_to_flush() const {
   return node_.log.get_flushed_index() < node_.log.get_last_index() && !transfer_;
 }
 
-bool Leader::is_timed_batch_acknowledged() const {
-  return node_.commit_index >= timed_batch_.last_index &&
-         get_confirmed_sequence() >= timed_batch_.sequence;
+bool Leader::is_timed_flush_acknowledged() const {
+  return node_.commit_index >= timed_flush_.last_index &&
+         get_confirmed_sequence() >= timed_flush_.sequence;
 }
 
 // Prefers the followers that have acknowledged most, so one that is slow or down loses its rank.
@@ -94,11 +94,11 @@ bool Leader::is_needed_for_majority(const Replicator& replicator) const {
 TimePoint Leader::get_next_deadline() const {
   TimePoint deadline = TimePoint::max();
   if (has_entries_to_flush() || requested_sequence_ > required_sequence_) {
-    deadline = next_batch_time_;
+    deadline = next_flush_time_;
   }
   if (transfer_) deadline = std::min(deadline, transfer_->request_time);
-  if (node_.now < timed_batch_.deadline && !is_timed_batch_acknowledged()) {
-    deadline = std::min(deadline, timed_batch_.deadline);
+  if (node_.now < timed_flush_.deadline && !is_timed_flush_acknowledged()) {
+    deadline = std::min(deadline, timed_flush_.deadline);
   }
   for (const auto& replicator : replicators_) {
     deadline = std::min(deadline, replicator->get_next_deadline());
@@ -190,17 +190,17 @@ void Leader::advance_transfer() {
 void Leader::send_messages() {
   if (transfer_) advance_transfer();
   const bool is_confirmation_pending = requested_sequence_ > required_sequence_;
-  if (node_.now >= next_batch_time_ && (has_entries_to_flush() || is_confirmation_pending)) {
-    next_batch_time_ = node_.now + node_.options.batch_interval;
+  if (node_.now >= next_flush_time_ && (has_entries_to_flush() || is_confirmation_pending)) {
+    next_flush_time_ = node_.now + node_.options.flush_interval;
     if (has_entries_to_flush()) node_.log.flush();
     required_sequence_ = requested_sequence_;
     counters_.sequence = std::max(counters_.sequence, required_sequence_);
   }
-  if (is_timed_batch_acknowledged()) {
-    timed_batch_ = {node_.log.get_flushed_index(), required_sequence_,
+  if (is_timed_flush_acknowledged()) {
+    timed_flush_ = {node_.log.get_flushed_index(), required_sequence_,
                     node_.now + node_.options.acknowledgement_timeout};
   }
-  const bool needs_all = transfer_ || node_.now >= timed_batch_.deadline;
+  const bool needs_all = transfer_ || node_.now >= timed_flush_.deadline;
   for (const auto& replicator : replicators_) {
     replicator->send_messages(required_sequence_, needs_all || is_needed_for_majority(*replicator));
   }

@@ -14,8 +14,8 @@
 
 namespace interlock::raft {
 
-// One term of leadership: batches entries, commits them, confirms the leadership, admits restarted
-// followers and hands over.
+// One term of leadership: flushes entries in groups, commits them, confirms the leadership, admits
+// restarted followers and hands over.
 class Leader {
  public:
   // Appends the first entry of the term. `quorum` elected this node.
@@ -42,7 +42,7 @@ class Leader {
 
   void receive_response(NodeId source, const proto::RaftMessage& message);
   void advance_commit_index();
-  // Starts the log write and the messages for the next batch together.
+  // Starts the log write and the messages for the next flush together.
   void send_messages();
 
  private:
@@ -54,8 +54,8 @@ class Leader {
     bool waits_for_apply = true;
   };
 
-  // The batch whose acknowledgement by a majority is being timed.
-  struct TimedBatch {
+  // The flush whose acknowledgement by a majority is being timed.
+  struct TimedFlush {
     LogIndex last_index = 0;
     std::uint64_t sequence = 0;
     TimePoint deadline;
@@ -65,7 +65,7 @@ class Leader {
   template <typename Value>
   Value get_majority_value(Value own_value, Value (Replicator::*get_value)() const) const;
   bool has_entries_to_flush() const;
-  bool is_timed_batch_acknowledged() const;
+  bool is_timed_flush_acknowledged() const;
   bool is_needed_for_majority(const Replicator& replicator) const;
   void admit_incarnation(NodeId follower, Incarnation incarnation);
   void advance_transfer();
@@ -78,8 +78,8 @@ class Leader {
   std::uint64_t requested_sequence_ = 0;
   std::uint64_t required_sequence_ = 0;  // The latest requested sequence that has been started.
   TimePoint start_time_;
-  TimePoint next_batch_time_;
-  TimedBatch timed_batch_;
+  TimePoint next_flush_time_;
+  TimedFlush timed_flush_;
   LogIndex observed_durable_index_ = 0;
   TimePoint disk_progress_time_;  // When the disk last advanced, or held every committed entry.
   std::optional<Transfer> transfer_;

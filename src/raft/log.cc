@@ -148,22 +148,23 @@ const LogEntry* LogCursor::fetch_entry(LogIndex index) {
   CHECK(index <= log_.last_index_);
   const LogIndex first_cached_index = log_.get_first_cached_index();
   if (index >= first_cached_index) {
-    batch_.reset();
+    read_ahead_.reset();
     return &log_.cache_[index - first_cached_index];
   }
   if (is_reading()) return nullptr;
-  if (batch_ && batch_->generation == log_.generation_ && index >= batch_->first_index &&
-      index - batch_->first_index < batch_->entries->size()) {
-    return &(*batch_->entries)[index - batch_->first_index];
+  if (read_ahead_ && read_ahead_->generation == log_.generation_ &&
+      index >= read_ahead_->first_index &&
+      index - read_ahead_->first_index < read_ahead_->entries->size()) {
+    return &(*read_ahead_->entries)[index - read_ahead_->first_index];
   }
-  batch_ = std::make_shared<Batch>(Batch{log_.generation_, index, std::nullopt});
+  read_ahead_ = std::make_shared<ReadAhead>(ReadAhead{log_.generation_, index, std::nullopt});
   log_.store_.read_entries(
       index, first_cached_index - 1, max_read_bytes,
-      [weak_batch = std::weak_ptr(batch_), &log = log_](std::vector<LogEntry> entries) {
-        const auto batch = weak_batch.lock();
-        if (!batch) return;
-        if (batch->first_index <= log.get_base_index()) entries.clear();
-        batch->entries = std::move(entries);
+      [weak_read_ahead = std::weak_ptr(read_ahead_), &log = log_](std::vector<LogEntry> entries) {
+        const auto read_ahead = weak_read_ahead.lock();
+        if (!read_ahead) return;
+        if (read_ahead->first_index <= log.get_base_index()) entries.clear();
+        read_ahead->entries = std::move(entries);
       });
   return nullptr;
 }

@@ -94,17 +94,17 @@ class LogCursor {
   // Returns null while the store reads the entry. `index` must be above the base index and at most
   // the last index. The result is valid until the next call or change of the log.
   const LogEntry* fetch_entry(LogIndex index);
-  bool is_reading() const { return batch_ && !batch_->entries; }
+  bool is_reading() const { return read_ahead_ && !read_ahead_->entries; }
 
  private:
-  struct Batch {
+  struct ReadAhead {
     std::uint64_t generation = 0;
     LogIndex first_index = 0;
     std::optional<std::vector<LogEntry>> entries;
   };
 
   const Log& log_;
-  std::shared_ptr<Batch> batch_;
+  std::shared_ptr<ReadAhead> read_ahead_;
 };
 
 }  // namespace interlock::raft

@@ -19,10 +19,10 @@ struct Options {
   Duration retransmission_timeout = 100ms;
   Duration snapshot_retransmission_timeout = 2s;
   // A leader starts at most one round of log writes and messages in this interval.
-  Duration batch_interval = 1ms;
+  Duration flush_interval = 1ms;
   // A follower that the majority does not need gets its entries this often, which saves most of its
-  // syncs. It gets them at once while a batch is unacknowledged after `acknowledgement_timeout`.
-  Duration deferred_batch_interval = 40ms;
+  // syncs. It gets them at once while a flush is unacknowledged after `acknowledgement_timeout`.
+  Duration deferred_flush_interval = 40ms;
   Duration acknowledgement_timeout = 10ms;
 
   std::size_t max_message_bytes = std::size_t{1} << 20;   // A larger entry travels alone.

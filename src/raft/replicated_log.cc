@@ -77,7 +77,7 @@ class Driver final : public ReplicatedLog {
     return node_.log.get_cache_bytes() > get_max_log_memory_bytes();
   }
 
-  void set_batch_interval(Duration interval) override { node_.options.batch_interval = interval; }
+  void set_flush_interval(Duration interval) override { node_.options.flush_interval = interval; }
 
   bool transfer_leadership() override {
     Leader* leader = consensus_.get_leader();

@@ -35,7 +35,7 @@ class ReplicatedLog {
   virtual void receive(NodeId source, proto::RaftMessage message) = 0;
 
   // Handles messages and timers, calls the state machine, then writes and sends. Call it after
-  // each batch of other calls and store callbacks, and at get_next_deadline().
+  // each series of other calls and store callbacks, and at get_next_deadline().
   virtual void process_pending_work(TimePoint now) = 0;
   // A time in the past means that work is pending.
   virtual TimePoint get_next_deadline() const = 0;
@@ -64,8 +64,8 @@ class ReplicatedLog {
   // success. Returns false, and does nothing, if the node does not count or has heard no other.
   virtual bool record_stop() = 0;
 
-  // Replaces Options::batch_interval, from the next batch.
-  virtual void set_batch_interval(Duration interval) = 0;
+  // Replaces Options::flush_interval, from the next flush.
+  virtual void set_flush_interval(Duration interval) = 0;
 
   virtual Status get_status() const = 0;
 };

@@ -209,7 +209,7 @@ void Replicator::send_message(proto::RaftMessage message, bool is_bulk) {
     heartbeat_deadline_ = node_.now + node_.options.heartbeat_interval;
   }
   if (sent_index_ == node_.log.get_flushed_index()) {
-    deferral_deadline_ = node_.now + node_.options.deferred_batch_interval;
+    deferral_deadline_ = node_.now + node_.options.deferred_flush_interval;
   }
   node_.send_message(follower_, std::move(message), is_bulk);
 }

@@ -57,7 +57,7 @@ class Replicator {
   void receive_response(const proto::RaftMessage& message);
   // Sends flushed entries, snapshot chunks and a heartbeat, as far as each is due. The follower
   // gets a message if it has not had one with at least `required_sequence`. Unless `is_needed`, a
-  // follower that is up to date waits for Options::deferred_batch_interval.
+  // follower that is up to date waits for Options::deferred_flush_interval.
   void send_messages(std::uint64_t required_sequence, bool is_needed);
 
  private:
@@ -99,7 +99,7 @@ class Replicator {
   TimePoint response_time_;
   TimePoint heartbeat_deadline_;
   TimePoint probe_deadline_;
-  TimePoint deferral_deadline_;  // A deferred_batch_interval after it was sent every entry.
+  TimePoint deferral_deadline_;  // A deferred_flush_interval after it was sent every entry.
 };
 
 }  // namespace interlock::raft

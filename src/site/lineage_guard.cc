@@ -92,11 +92,12 @@ void LineageGuard::stamp_message(SiteId destination, proto::PeerMessage& message
   stamp.set_first_index(leadership_->first_index);
   stamp.set_forced_recovery_term(leadership_->forced_recovery_term);
   stamp.set_heard_term(peers_[destination - 1].heard_term);
+  stamp.set_heard_nonce(peers_[destination - 1].heard_nonce);
   stamp.set_conflict(peers_[destination - 1].conflict);
 }
 
 bool LineageGuard::admit_message(NodeAddress source, const proto::PeerMessage& message,
-                                 Term own_term, TimePoint now) {
+                                 const raft::Status& status, TimePoint now) {
   const bool is_own_site = source.site == options_.address.site;
   if (!message.has_lineage()) {
     if (!is_own_site) is_accepted_ = true;  // Release 0.2.0 gives no verdict.
@@ -105,7 +106,7 @@ bool LineageGuard::admit_message(NodeAddress source, const proto::PeerMessage& m
   const proto::LineageStamp& stamp = message.lineage();
   if (!is_own_site) {
     return source.site >= 1 && source.site <= options_.site_count &&
-           admit_site_message(source.site, stamp, own_term, now);
+           admit_site_message(source.site, stamp, status, now);
   }
   const proto::LineageConflict conflict = find_node_conflict(stamp);
   if (conflict == proto::CONFLICT_NONE) return true;
@@ -138,7 +139,7 @@ proto::LineageConflict LineageGuard::find_node_conflict(const proto::LineageStam
 }
 
 bool LineageGuard::admit_site_message(SiteId source, const proto::LineageStamp& stamp,
-                                      Term own_term, TimePoint now) {
+                                      const raft::Status& status, TimePoint now) {
   merge_logged_position(source);
   Peer& peer = peers_[source - 1];
   const proto::SitePosition& position = stamp.position();
@@ -149,8 +150,9 @@ bool LineageGuard::admit_site_message(SiteId source, const proto::LineageStamp& 
   const proto::LineageConflict conflict = find_site_conflict(peer, stamp, now);
   if (conflict == proto::CONFLICT_NONE && position.term() < peer.position.term()) return false;
   peer.heard_term = position.term();
+  peer.heard_nonce = position.leader_nonce();
   peer.conflict = conflict;
-  receive_verdict(source, stamp, own_term);
+  receive_verdict(source, stamp, status);
   if (peer.conflict != proto::CONFLICT_NONE) {
     report_conflict(describe_site_conflict(source, options_.address.site, peer.conflict), now);
     return false;
@@ -205,9 +207,13 @@ proto::LineageConflict LineageGuard::find_site_conflict(Peer& peer,
   return has_lost_entries ? proto::CONFLICT_OLD_DISKS : proto::CONFLICT_NONE;
 }
 
-// A verdict on another term may be about a late message, or about a site that this one replaced.
-void LineageGuard::receive_verdict(SiteId source, const proto::LineageStamp& stamp, Term own_term) {
-  if (stamp.heard_term() != own_term) return;
+// A verdict on another leader may be about a late message, or about a site that this one replaced.
+void LineageGuard::receive_verdict(SiteId source, const proto::LineageStamp& stamp,
+                                   const raft::Status& status) {
+  if (stamp.heard_term() != status.term) return;
+  const bool is_about_this_node = stamp.heard_nonce() == options_.seed;
+  const bool is_following = status.leader != 0 && status.leader != options_.address.node;
+  if (!is_about_this_node && !is_following) return;
   // Both sides of a conflict may refuse each other. The one that is known to be right goes on.
   const proto::LineageConflict own_verdict = peers_[source - 1].conflict;
   const bool is_source_wrong =

@@ -40,9 +40,9 @@ class LineageGuard {
   void record_applied_index(LogIndex index) { applied_index_ = index; }
 
   void stamp_message(SiteId destination, proto::PeerMessage& message) const;
-  // Returns false if `message` must be dropped. `own_term` is this node's Raft term.
-  bool admit_message(NodeAddress source, const proto::PeerMessage& message, Term own_term,
-                     TimePoint now);
+  // Returns false if `message` must be dropped. `status` is this node's.
+  bool admit_message(NodeAddress source, const proto::PeerMessage& message,
+                     const raft::Status& status, TimePoint now);
 
   // Returns what the leader must log now, if anything. Requires cluster version 2.
   std::optional<proto::SiteLineage> take_record(TimePoint now);
@@ -66,6 +66,7 @@ class LineageGuard {
   struct Peer {
     proto::SitePosition position;  // The furthest that this site knows of.
     Term heard_term;
+    std::uint64_t heard_nonce = 0;
     proto::LineageConflict conflict = proto::CONFLICT_NONE;
     // The first of an unbroken series of messages from a term before that of `position`.
     std::optional<TimePoint> old_term_time;
@@ -76,9 +77,9 @@ class LineageGuard {
   proto::LineageConflict find_node_conflict(const proto::LineageStamp& stamp) const;
   proto::LineageConflict find_site_conflict(Peer& peer, const proto::LineageStamp& stamp,
                                             TimePoint now) const;
-  bool admit_site_message(SiteId source, const proto::LineageStamp& stamp, Term own_term,
-                          TimePoint now);
-  void receive_verdict(SiteId source, const proto::LineageStamp& stamp, Term own_term);
+  bool admit_site_message(SiteId source, const proto::LineageStamp& stamp,
+                          const raft::Status& status, TimePoint now);
+  void receive_verdict(SiteId source, const proto::LineageStamp& stamp, const raft::Status& status);
   void merge_logged_position(SiteId site);
   void report_conflict(const std::string& message, TimePoint now);
 

@@ -76,7 +76,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   void receive_message(NodeAddress source, proto::PeerMessage message) override {
     node_monitor_.record_message(source);
     if ((message.has_raft() || message.has_site()) &&
-        !lineage_guard_.admit_message(source, message, raft_log_->get_status().term,
+        !lineage_guard_.admit_message(source, message, raft_log_->get_status(),
                                       environment_.get_time())) {
       return;
     }
@@ -134,8 +134,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                      leader_ ? leader_->get_next_deadline() : TimePoint::max()});
   }
 
-  void set_log_batch_interval(Duration interval) override {
-    raft_log_->set_batch_interval(interval);
+  void set_log_flush_interval(Duration interval) override {
+    raft_log_->set_flush_interval(interval);
   }
 
   void stop_gracefully(std::function<void()> on_stopped) override {

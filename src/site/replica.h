@@ -84,8 +84,8 @@ class Replica {
   virtual void process_pending_work() = 0;
   virtual TimePoint get_next_deadline() const = 0;
 
-  // Replaces raft::Options::batch_interval.
-  virtual void set_log_batch_interval(Duration interval) = 0;
+  // Replaces raft::Options::flush_interval.
+  virtual void set_log_flush_interval(Duration interval) = 0;
 
   // Finishes running transactions and hands over leadership, then calls `on_stopped`. Takes a few
   // seconds at most.

@@ -68,23 +68,17 @@ def test_build_finishes_after_its_node_is_lost(create_cluster):
 
 def test_repeated_statement_waits_for_the_build_of_a_lost_connection(create_cluster):
     cluster = create_tickets(create_cluster, nodes_per_site=1)
+    cluster.execute(f"UPDATE tickets SET code = 1 WHERE {LAST_ROW}")
     connection = cluster.connect()
     with start_blocked_build(cluster, connection):
         connection.close()
         with pytest.raises(psycopg.errors.SerializationFailure, match="still being built"):
             cluster.execute(f"BEGIN; {CREATE_INDEX}; COMMIT")
-    cluster.execute(CREATE_INDEX, site=2)
-    check_index_is_complete(cluster)
-
-
-def test_abandoned_build_is_removed_if_rows_violate_it(create_cluster):
-    cluster = create_tickets(create_cluster, nodes_per_site=1)
-    cluster.execute(f"UPDATE tickets SET code = 1 WHERE {LAST_ROW}")
-    connection = cluster.connect()
-    with start_blocked_build(cluster, connection):
-        connection.close()
-    wait_until(lambda: get_index_states(cluster) == [])
-    wait_until(lambda: "could not create unique index" in cluster.read_logs())
+    # The leader removes the first index, and this statement then fails by itself.
+    with pytest.raises(psycopg.errors.UniqueViolation):
+        cluster.execute(CREATE_INDEX, site=2)
+    assert get_index_states(cluster) == []
+    assert "could not create unique index" in cluster.read_logs()
 
 
 def test_build_that_failed_in_a_partition_is_never_published(create_cluster):

@@ -28,7 +28,7 @@ using Clock = std::chrono::steady_clock;
 
 // A busy thread handles events once per interval, which merges the segments of a connection into
 // fewer system calls. A single segment may then be this much early or late; the mean is exact.
-constexpr Duration batch_interval = 1ms;
+constexpr Duration flush_interval = 1ms;
 constexpr std::size_t min_batch_event_count = 8;
 constexpr Duration partition_poll_interval = 10ms;
 constexpr std::size_t read_buffer_bytes = 64 << 10;
@@ -127,7 +127,7 @@ class ProxyConnection : public std::enable_shared_from_this<ProxyConnection> {
 
   void enqueue_segment(Stream& stream, std::string data) const {
     // Subtracts the mean time that batching adds to the read and the write.
-    const Duration delay = route_.round_trip_time / 2 - (is_thread_batching ? batch_interval : 0us);
+    const Duration delay = route_.round_trip_time / 2 - (is_thread_batching ? flush_interval : 0us);
     stream.queued_bytes += data.size();
     stream.segments.push_back({Clock::now() + delay, std::move(data)});
     stream.segment_available.cancel();
@@ -224,7 +224,7 @@ tcp::acceptor open_acceptor(asio::io_context& context, const net::Endpoint& addr
 void run_in_batches(asio::io_context& context) {
   const auto work_guard = asio::make_work_guard(context);
   while (context.run_one() > 0) {
-    const auto next_batch_time = Clock::now() + batch_interval;
+    const auto next_batch_time = Clock::now() + flush_interval;
     is_thread_batching = context.poll() >= min_batch_event_count;
     if (is_thread_batching) std::this_thread::sleep_until(next_batch_time);
   }

@@ -74,7 +74,7 @@ std::string format_status(const NodeReport& report, const ViewCache& views,
                    {"commit_index", raft.commit_index},
                    {"applied_index", raft.applied_index},
                    {"sql_connections", report.sql.open_connections},
-                   {"gateway_threads", report.sql.gateway_thread_count}});
+                   {"gateway_threads", report.sql.sql_thread_count}});
 
   Json view_rows;
   for (const kv::SystemView& view : kv::get_system_views()) {

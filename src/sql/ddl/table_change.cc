@@ -124,7 +124,8 @@ class IndexAddition {
     bool may_have_committed = false;
     for (std::uint32_t attempt_count = 1;; ++attempt_count) {
       try {
-        co_await context_.run_transaction(operations, attempt_count - 1);
+        if (attempt_count > 1) co_await context_.sleep_for(poll_interval);
+        co_await context_.run_transaction(operations);
         break;
       } catch (const Error& error) {
         if (error.code == error_code::statement_completion_unknown) may_have_committed = true;

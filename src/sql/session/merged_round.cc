@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "kv/error_conversion.h"
+#include "sql/execute/operation_format.h"
 
 namespace interlock::sql {
 
@@ -20,6 +21,9 @@ MergedRound::Range MergedRound::add_operations(SiteOperations operations) {
     proto::Part& part = *round_.mutable_parts(part_index);
     positions_.push_back({part_index, part.operations_size()});
     is_paged_ = is_paged_ || operation.page_bytes() != 0;
+    if (operation.program().starts_with(static_cast<char>(Opcode::change_catalog))) {
+      round_.set_is_schema_change(true);
+    }
     *part.add_operations() = std::move(operation);
   }
   return {begin, positions_.size()};

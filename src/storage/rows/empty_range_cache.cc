@@ -1,6 +1,7 @@
 #include "storage/rows/empty_range_cache.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace interlock::storage {
 
@@ -11,6 +12,13 @@ EmptyRangeCache::Entry* EmptyRangeCache::find_entry(std::string_view key) {
     if (found == nullptr || entry.range.end > found->range.end) found = &entry;
   }
   return found;
+}
+
+void EmptyRangeCache::shorten_entry(Entry& entry, std::string_view end) {
+  entry.range.end = end;
+  for (auto& [first_batch_count, earlier_end] : entry.ends) {
+    if (earlier_end > end) earlier_end = end;
+  }
 }
 
 EmptyRangeCache::Scan EmptyRangeCache::begin_scan(const kv::KeyRange& range) {
@@ -25,9 +33,13 @@ EmptyRangeCache::Scan EmptyRangeCache::begin_scan(const kv::KeyRange& range) {
 
 std::string EmptyRangeCache::find_pinned_start(std::string_view begin, std::uint64_t batch_count) {
   Entry* entry = find_entry(begin);
-  if (entry == nullptr || entry->batch_count > batch_count) return std::string(begin);
+  if (entry == nullptr) return std::string(begin);
   entry->use_number = ++use_count_;
-  return entry->range.end;
+  for (const auto& [first_batch_count, end] : entry->ends | std::views::reverse) {
+    if (first_batch_count <= batch_count)
+      return std::string(std::max<std::string_view>(begin, end));
+  }
+  return std::string(begin);
 }
 
 void EmptyRangeCache::finish_scan(const Scan& scan, std::string_view first_key,
@@ -37,7 +49,8 @@ void EmptyRangeCache::finish_scan(const Scan& scan, std::string_view first_key,
     if (entry == entries_.end()) return;
     if (tombstone_count >= min_tombstone_count) {
       entry->range.end = std::min<std::string_view>(first_key, entry->watch_end);
-      entry->batch_count = batch_count_;
+      if (entry->ends.size() == max_end_count) entry->ends.pop_front();
+      entry->ends.emplace_back(batch_count_, entry->range.end);
     }
     entry->watch_end = entry->range.end;
     entry->watch_id = 0;

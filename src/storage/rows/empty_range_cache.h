@@ -2,8 +2,10 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "kv/key_range.h"
@@ -44,7 +46,7 @@ class EmptyRangeCache {
     for (Entry& entry : entries_) {
       if (key >= entry.watch_end || key < entry.range.begin) continue;
       entry.watch_end = key;
-      if (key < entry.range.end) entry.range.end = key;
+      if (key < entry.range.end) shorten_entry(entry, key);
     }
   }
   // For puts whose keys are not known.
@@ -52,6 +54,7 @@ class EmptyRangeCache {
 
  private:
   static constexpr std::size_t max_entry_count = 16;  // Every put is compared with each.
+  static constexpr std::size_t max_end_count = 256;
 
   struct Entry {
     kv::KeyRange range;  // It has no rows, and may be empty itself.
@@ -59,9 +62,12 @@ class EmptyRangeCache {
     std::string watch_end;
     std::uint64_t watch_id = 0;  // 0 if no scan watches.
     std::uint64_t use_number = 0;
-    std::uint64_t batch_count = 0;  // `range` has been empty since this many write batches.
+    // Earlier values of range.end, oldest first, each with the count of write batches since which
+    // it has held. The last is the current one.
+    std::deque<std::pair<std::uint64_t, std::string>> ends;
   };
 
+  static void shorten_entry(Entry& entry, std::string_view end);
   Entry* find_entry(std::string_view key);
 
   std::vector<Entry> entries_;

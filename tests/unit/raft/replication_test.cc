@@ -57,7 +57,7 @@ TEST(Replication, FollowerOutsideTheMajorityGetsFewerBatches) {
   std::map<NodeId, int> append_counts = count_appends_under_load(site);
   EXPECT_GE(append_counts[2] + append_counts[3], 200);
   EXPECT_LE(append_counts[2] + append_counts[3], 250);
-  site.run_for(site.options.deferred_batch_interval + 10ms);
+  site.run_for(site.options.deferred_flush_interval + 10ms);
   EXPECT_EQ(site.get_status(2).last_index, site.get_status(1).last_index);
   EXPECT_EQ(site.get_status(3).last_index, site.get_status(1).last_index);
 }

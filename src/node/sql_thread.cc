@@ -1,4 +1,4 @@
-#include "node/gateway_thread.h"
+#include "node/sql_thread.h"
 
 #include <algorithm>
 
@@ -14,9 +14,9 @@ constexpr Duration min_delay_tolerant_gap = 20ms;
 }  // namespace
 
 // Joins a socket to a pgwire::Connection.
-class GatewayThread::Client final : private net::StreamHandler, private pgwire::Transport {
+class SqlThread::Client final : private net::StreamHandler, private pgwire::Transport {
  public:
-  Client(GatewayThread& owner, std::uint64_t id, const AdmittedClient& client)
+  Client(SqlThread& owner, std::uint64_t id, const AdmittedClient& client)
       : owner_(owner),
         id_(id),
         is_counted_(!client.options.is_over_connection_limit),
@@ -72,7 +72,7 @@ class GatewayThread::Client final : private net::StreamHandler, private pgwire::
 
   static constexpr std::size_t min_notified_output_size = 4096;
 
-  GatewayThread& owner_;
+  SqlThread& owner_;
   const std::uint64_t id_;
   bool is_counted_;
   TimePoint last_read_time_;
@@ -80,12 +80,11 @@ class GatewayThread::Client final : private net::StreamHandler, private pgwire::
   std::unique_ptr<pgwire::Connection> connection_;  // Null once the stream is closing.
 };
 
-GatewayThread::GatewayThread(ReplicaThread& replica, const NodeOptions& options,
-                             const Settings& settings, net::TlsContext tls,
-                             std::function<void(pgwire::CancelKey)> broadcast_cancel)
+SqlThread::SqlThread(ReplicaThread& replica, const NodeOptions& options, const Settings& settings,
+                     net::TlsContext tls, std::function<void(pgwire::CancelKey)> broadcast_cancel)
     : tls_(std::move(tls)),
       broadcast_cancel_(std::move(broadcast_cancel)),
-      pacer_(settings.batch_interval),
+      pacer_(settings.turn_interval),
       gateway_(loop_, replica, options, settings) {
   server_ = pgwire::create_server({.database_name = options.config.database,
                                    .administrator_name = options.config.administrator_name,
@@ -94,19 +93,19 @@ GatewayThread::GatewayThread(ReplicaThread& replica, const NodeOptions& options,
                                   gateway_.get_service(), *this);
 }
 
-GatewayThread::~GatewayThread() { stop(); }
+SqlThread::~SqlThread() { stop(); }
 
-void GatewayThread::start() {
-  thread_ = start_thread("gateway", [this] { loop_.run([this] { return finish_turn(); }); });
+void SqlThread::start() {
+  thread_ = start_thread("sql", [this] { loop_.run([this] { return finish_turn(); }); });
 }
 
-void GatewayThread::stop() {
+void SqlThread::stop() {
   if (!thread_.joinable()) return;
   loop_.post([this] { loop_.stop(); });
   thread_.join();
 }
 
-void GatewayThread::add_client(const AdmittedClient& client) {
+void SqlThread::add_client(const AdmittedClient& client) {
   ++socket_count_;
   const std::uint64_t id = next_client_id_++;
   if (!client.options.is_over_connection_limit) {
@@ -118,12 +117,12 @@ void GatewayThread::add_client(const AdmittedClient& client) {
       [this, id, client] { clients_.emplace(id, std::make_unique<Client>(*this, id, client)); });
 }
 
-TimePoint GatewayThread::get_oldest_silent_time() const {
+TimePoint SqlThread::get_oldest_silent_time() const {
   const std::lock_guard lock(silent_mutex_);
   return silent_clients_.empty() ? TimePoint::max() : silent_clients_.begin()->second;
 }
 
-bool GatewayThread::evict_silent_client(TimePoint time) {
+bool SqlThread::evict_silent_client(TimePoint time) {
   const std::lock_guard lock(silent_mutex_);
   if (silent_clients_.empty() || silent_clients_.begin()->second >= time) return false;
   loop_.post([this, id = silent_clients_.begin()->first] { clients_.erase(id); });
@@ -131,33 +130,33 @@ bool GatewayThread::evict_silent_client(TimePoint time) {
   return true;
 }
 
-void GatewayThread::forget_silent_client(std::uint64_t id) {
+void SqlThread::forget_silent_client(std::uint64_t id) {
   const std::lock_guard lock(silent_mutex_);
   silent_clients_.erase(id);
 }
 
-void GatewayThread::cancel_request(pgwire::CancelKey key) {
+void SqlThread::cancel_request(pgwire::CancelKey key) {
   loop_.post([this, key] { server_->cancel_request(key); });
 }
 
-void GatewayThread::set_isolated(bool is_isolated) {
+void SqlThread::set_isolated(bool is_isolated) {
   loop_.post([this, is_isolated] {
     gateway_.set_isolated(is_isolated);
     server_->set_isolated(is_isolated);
   });
 }
 
-void GatewayThread::shut_down_clients() {
+void SqlThread::shut_down_clients() {
   loop_.post([this] {
     for (const auto& [id, client] : clients_) client->shut_down();
   });
 }
 
-void GatewayThread::fill_secure_random(std::span<char> bytes) {
+void SqlThread::fill_secure_random(std::span<char> bytes) {
   std::ranges::copy(net::generate_random_bytes(bytes.size()), bytes.begin());
 }
 
-TimePoint GatewayThread::finish_turn() {
+TimePoint SqlThread::finish_turn() {
   const TimePoint now = get_time();
   gateway_.run_timers(now);
   if (now >= server_->get_next_deadline()) server_->run_timers();

@@ -25,12 +25,12 @@ struct AdmittedClient {
 
 // A thread that serves a share of the node's SQL connections: TLS, protocol, planning and results.
 // Its methods are for the main thread.
-class GatewayThread final : private pgwire::ServerEnvironment {
+class SqlThread final : private pgwire::ServerEnvironment {
  public:
-  // `broadcast_cancel` runs on this thread, and must call cancel_request() on every gateway thread.
-  GatewayThread(ReplicaThread& replica, const NodeOptions& options, const Settings& settings,
-                net::TlsContext tls, std::function<void(pgwire::CancelKey)> broadcast_cancel);
-  ~GatewayThread() override;
+  // `broadcast_cancel` runs on this thread, and must call cancel_request() on every SQL thread.
+  SqlThread(ReplicaThread& replica, const NodeOptions& options, const Settings& settings,
+            net::TlsContext tls, std::function<void(pgwire::CancelKey)> broadcast_cancel);
+  ~SqlThread() override;
 
   void start();
   // Ends the thread, after it has handled what was posted to it, and waits for it.
