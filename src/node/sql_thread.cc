@@ -1,4 +1,4 @@
-#include "node/gateway_thread.h"
+#include "node/sql_thread.h"
 
 #include <algorithm>
 
@@ -16,9 +16,9 @@ constexpr std::size_t query_worker_count = 2;
 }  // namespace
 
 // Joins a socket to a pgwire::Connection.
-class GatewayThread::Client final : private net::StreamHandler, private pgwire::Transport {
+class SqlThread::Client final : private net::StreamHandler, private pgwire::Transport {
  public:
-  Client(GatewayThread& owner, std::uint64_t id, const AdmittedClient& client)
+  Client(SqlThread& owner, std::uint64_t id, const AdmittedClient& client)
       : owner_(owner),
         id_(id),
         is_counted_(!client.options.is_over_connection_limit),
@@ -74,7 +74,7 @@ class GatewayThread::Client final : private net::StreamHandler, private pgwire::
 
   static constexpr std::size_t min_notified_output_size = 4096;
 
-  GatewayThread& owner_;
+  SqlThread& owner_;
   const std::uint64_t id_;
   bool is_counted_;
   TimePoint last_read_time_;
@@ -82,13 +82,12 @@ class GatewayThread::Client final : private net::StreamHandler, private pgwire::
   std::unique_ptr<pgwire::Connection> connection_;  // Null once the stream is closing.
 };
 
-GatewayThread::GatewayThread(ReplicaThread& replica, const NodeOptions& options,
-                             const Settings& settings, net::TlsContext tls,
-                             std::function<void(pgwire::CancelKey)> broadcast_cancel)
+SqlThread::SqlThread(ReplicaThread& replica, const NodeOptions& options, const Settings& settings,
+                     net::TlsContext tls, std::function<void(pgwire::CancelKey)> broadcast_cancel)
     : tls_(std::move(tls)),
       broadcast_cancel_(std::move(broadcast_cancel)),
       query_resources_(replica.get_query_resources()),
-      pacer_(settings.batch_interval),
+      pacer_(settings.turn_interval),
       gateway_(loop_, replica, options, settings),
       workers_(query_worker_count) {
   server_ = pgwire::create_server({.database_name = options.config.database,
@@ -98,19 +97,19 @@ GatewayThread::GatewayThread(ReplicaThread& replica, const NodeOptions& options,
                                   gateway_.get_service(), *this);
 }
 
-GatewayThread::~GatewayThread() { stop(); }
+SqlThread::~SqlThread() { stop(); }
 
-void GatewayThread::start() {
-  thread_ = start_thread("gateway", [this] { loop_.run([this] { return finish_turn(); }); });
+void SqlThread::start() {
+  thread_ = start_thread("sql", [this] { loop_.run([this] { return finish_turn(); }); });
 }
 
-void GatewayThread::stop() {
+void SqlThread::stop() {
   if (!thread_.joinable()) return;
   loop_.post([this] { loop_.stop(); });
   thread_.join();
 }
 
-void GatewayThread::add_client(const AdmittedClient& client) {
+void SqlThread::add_client(const AdmittedClient& client) {
   ++socket_count_;
   const std::uint64_t id = next_client_id_++;
   if (!client.options.is_over_connection_limit) {
@@ -122,12 +121,12 @@ void GatewayThread::add_client(const AdmittedClient& client) {
       [this, id, client] { clients_.emplace(id, std::make_unique<Client>(*this, id, client)); });
 }
 
-TimePoint GatewayThread::get_oldest_silent_time() const {
+TimePoint SqlThread::get_oldest_silent_time() const {
   const std::lock_guard lock(silent_mutex_);
   return silent_clients_.empty() ? TimePoint::max() : silent_clients_.begin()->second;
 }
 
-bool GatewayThread::evict_silent_client(TimePoint time) {
+bool SqlThread::evict_silent_client(TimePoint time) {
   const std::lock_guard lock(silent_mutex_);
   if (silent_clients_.empty() || silent_clients_.begin()->second >= time) return false;
   loop_.post([this, id = silent_clients_.begin()->first] { clients_.erase(id); });
@@ -135,33 +134,33 @@ bool GatewayThread::evict_silent_client(TimePoint time) {
   return true;
 }
 
-void GatewayThread::forget_silent_client(std::uint64_t id) {
+void SqlThread::forget_silent_client(std::uint64_t id) {
   const std::lock_guard lock(silent_mutex_);
   silent_clients_.erase(id);
 }
 
-void GatewayThread::cancel_request(pgwire::CancelKey key) {
+void SqlThread::cancel_request(pgwire::CancelKey key) {
   loop_.post([this, key] { server_->cancel_request(key); });
 }
 
-void GatewayThread::set_isolated(bool is_isolated) {
+void SqlThread::set_isolated(bool is_isolated) {
   loop_.post([this, is_isolated] {
     gateway_.set_isolated(is_isolated);
     server_->set_isolated(is_isolated);
   });
 }
 
-void GatewayThread::shut_down_clients() {
+void SqlThread::shut_down_clients() {
   loop_.post([this] {
     for (const auto& [id, client] : clients_) client->shut_down();
   });
 }
 
-void GatewayThread::fill_secure_random(std::span<char> bytes) {
+void SqlThread::fill_secure_random(std::span<char> bytes) {
   std::ranges::copy(net::generate_random_bytes(bytes.size()), bytes.begin());
 }
 
-void GatewayThread::run_on_worker(std::function<void()> work, std::function<void()> on_done) {
+void SqlThread::run_on_worker(std::function<void()> work, std::function<void()> on_done) {
   workers_.add_task([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
     lower_thread_priority();
     // What the work owns is usually freed by the gateway's thread, which then holds the last copy.
@@ -171,7 +170,7 @@ void GatewayThread::run_on_worker(std::function<void()> work, std::function<void
   workers_.start_tasks();
 }
 
-TimePoint GatewayThread::finish_turn() {
+TimePoint SqlThread::finish_turn() {
   const TimePoint now = get_time();
   gateway_.run_timers(now);
   if (now >= server_->get_next_deadline()) server_->run_timers();
