@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <optional>
 #include <ranges>
 #include <utility>
 
@@ -66,31 +67,71 @@ void scan_map_partitions(const RowMap& rows, const kv::KeyRange& range, std::siz
   });
 }
 
-class PinnedMap final : public kv::PinnedRows {
+}  // namespace
+
+// The rows at one moment, as the differences from the next pin, or from the store if it is the
+// newest. A copy of all rows for each pin would dominate simulations with large tables.
+class MemoryRowStore::Pin final : public kv::PinnedRows {
  public:
-  explicit PinnedMap(RowMap rows) : rows_(std::move(rows)) {}
+  explicit Pin(const RowMap& store_rows) : base_rows_(&store_rows) {}
 
   bool read_row(std::string_view key, std::string& row) const override {
-    return read_map_row(rows_, key, row);
+    const auto entry = old_rows_.find(key);
+    if (entry == old_rows_.end()) {
+      return next_ ? next_->read_row(key, row) : read_map_row(*base_rows_, key, row);
+    }
+    const std::optional<std::string>& old_row = entry->second;
+    if (old_row) row = *old_row;
+    return old_row.has_value();
   }
   void scan_rows(const kv::KeyRange& range, kv::ScanOrder order,
                  kv::RowVisitor visitor) const override {
-    scan_map(rows_, range, order, visitor);
+    scan_map(copy_range(range), range, order, visitor);
   }
   void scan_partitions(const kv::KeyRange& range, std::size_t partition_count,
                        kv::PartitionVisitor visitor) const override {
-    scan_map_partitions(rows_, range, partition_count, visitor);
+    scan_map_partitions(copy_range(range), range, partition_count, visitor);
   }
   void visit_memory_blocks(
       absl::FunctionRef<void(const void*, std::size_t)> visitor) const override {
-    visitor(&rows_, rows_.size() * sizeof(RowMap::value_type));
+    visitor(&old_rows_, old_rows_.size() * sizeof(RowMap::value_type));
   }
 
- private:
-  const RowMap rows_;
-};
+  // The rest is only for the newest pin.
+  bool is_current() const { return old_rows_.empty(); }
+  void set_next(std::shared_ptr<const Pin> next) { next_ = std::move(next); }
+  // Call it before the store changes `key`.
+  void save_row(std::string_view key) {
+    const auto [entry, is_new] = old_rows_.try_emplace(std::string(key));
+    if (std::string row; is_new && read_map_row(*base_rows_, key, row)) {
+      entry->second = std::move(row);
+    }
+  }
+  // Call it before the store replaces or destroys its rows.
+  void detach_from_store() { base_rows_ = &(copied_rows_ = *base_rows_); }
 
-}  // namespace
+ private:
+  RowMap copy_range(const kv::KeyRange& range) const {
+    if (range.begin >= range.end) return {};
+    RowMap rows =
+        next_ ? next_->copy_range(range)
+              : RowMap(base_rows_->lower_bound(range.begin), base_rows_->lower_bound(range.end));
+    for (const auto& [key, old_row] : std::ranges::subrange(old_rows_.lower_bound(range.begin),
+                                                            old_rows_.lower_bound(range.end))) {
+      if (old_row) {
+        rows.insert_or_assign(key, *old_row);
+      } else {
+        rows.erase(key);
+      }
+    }
+    return rows;
+  }
+
+  std::map<std::string, std::optional<std::string>, std::less<>> old_rows_;
+  std::shared_ptr<const Pin> next_;
+  const RowMap* base_rows_;  // Unused once `next_` is set.
+  RowMap copied_rows_;
+};
 
 class MemoryRowStore::Reader final : public kv::SnapshotReader {
  public:
@@ -127,8 +168,8 @@ class MemoryRowStore::Writer final : public kv::SnapshotWriter {
     store_.queue_.add_operation(
         [&store = store_, contents = decode_contents(encoded_)] {
           store.write_tracker_.record_write_to_all_key_spaces();
+          store.detach_pins();
           store.current_ = store.disk_ = contents;
-          store.pinned_rows_.reset();
           store.write_tracker_.finish_batch();
           ++store.installed_snapshot_count_;
         },
@@ -156,20 +197,34 @@ void MemoryRowStore::scan_partitions(const kv::KeyRange& range, std::size_t part
 }
 
 std::shared_ptr<const kv::PinnedRows> MemoryRowStore::pin_rows() {
-  if (!pinned_rows_) pinned_rows_ = std::make_shared<PinnedMap>(current_.rows);
-  return pinned_rows_;
+  std::shared_ptr<Pin> previous = newest_pin_.lock();
+  if (previous && previous->is_current()) return previous;
+  auto pin = std::make_shared<Pin>(current_.rows);
+  if (previous) previous->set_next(pin);
+  newest_pin_ = pin;
+  return pin;
+}
+
+void MemoryRowStore::detach_pins() {
+  if (const std::shared_ptr<Pin> pin = std::exchange(newest_pin_, {}).lock())
+    pin->detach_from_store();
 }
 
 void MemoryRowStore::apply_writes(std::string batch) {
   RowMap& rows = current_.rows;
-  pinned_rows_.reset();
+  const std::shared_ptr<Pin> pin = newest_pin_.lock();
   kv::visit_writes(batch, [&](const kv::Write& write) {
     write_tracker_.record_write(write.key);
+    if (pin) pin->save_row(write.key);
     if (write.kind == kv::WriteKind::put) {
       rows.insert_or_assign(std::string(write.key), write.value);
     } else if (write.kind == kv::WriteKind::erase) {
       rows.erase(std::string(write.key));
     } else if (write.key < write.value) {
+      for (auto entry = rows.lower_bound(write.key);
+           pin && entry != rows.end() && entry->first < write.value; ++entry) {
+        pin->save_row(entry->first);
+      }
       rows.erase(rows.lower_bound(write.key), rows.lower_bound(write.value));
       write_tracker_.record_write_to_all_key_spaces();
     }

@@ -24,6 +24,7 @@ class MemoryRowStore final : public kv::RowStore {
   // `disk` and `environment` must outlive the store.
   MemoryRowStore(RowContents& disk, const DiskEnvironment& environment)
       : disk_(disk), environment_(environment), queue_(environment), current_(disk) {}
+  ~MemoryRowStore() override { detach_pins(); }
 
   bool read_row(std::string_view key, std::string& row) const override;
   // True for some calls, so that tests take both paths.
@@ -50,12 +51,15 @@ class MemoryRowStore final : public kv::RowStore {
  private:
   class Reader;
   class Writer;
+  class Pin;
+
+  void detach_pins();
 
   RowContents& disk_;
   const DiskEnvironment& environment_;
   DiskQueue queue_;
   RowContents current_;
-  std::shared_ptr<const kv::PinnedRows> pinned_rows_;  // Null unless it equals current_.rows.
+  std::weak_ptr<Pin> newest_pin_;
   kv::WriteTracker write_tracker_;
   std::size_t installed_snapshot_count_ = 0;
   mutable std::size_t prefetch_query_count_ = 0;
