@@ -2,64 +2,68 @@
 
 #include <algorithm>
 #include <ranges>
-#include <utility>
 
 namespace interlock::mvcc {
 namespace {
 
-// Merging one change costs about as much as this many searches of a small version.
-constexpr std::size_t searches_per_merged_change = 4;
+// Merging one change costs about as much as this many searches of a batch.
+constexpr std::size_t searches_per_merged_change = 2;
 
-// Returns the elements of `sorted` whose keys are in `span`.
-auto find_span(const auto& sorted, KeySpan span, auto get_key) {
-  const auto first = std::ranges::lower_bound(sorted, span.begin, {}, get_key);
-  return std::ranges::subrange(
-      first, span.end.empty()
-                 ? std::ranges::upper_bound(first, sorted.end(), span.begin, {}, get_key)
-                 : std::ranges::lower_bound(first, sorted.end(), span.end, {}, get_key));
+struct KeyOf {
+  std::string_view operator()(const Change& change) const { return change.write.key; }
+  std::string_view operator()(const Change* change) const { return change->write.key; }
+};
+
+// Visits the elements of `sorted` whose keys are in `span`.
+void visit_span(const auto& sorted, KeySpan span, auto visitor) {
+  for (auto change = std::ranges::lower_bound(sorted, span.begin, {}, KeyOf());
+       change != sorted.end() &&
+       (span.end.empty() ? KeyOf()(*change) == span.begin : KeyOf()(*change) < span.end);
+       ++change) {
+    visitor(*change);
+  }
 }
 
 }  // namespace
 
-bool overlaps(KeySpan range, KeySpan span) {
-  return span.begin < range.end && (range.begin <= span.begin || range.begin < span.end);
+bool is_overlapping(const Change& erasure, KeySpan span) {
+  const auto& [kind, begin, end] = erasure.write;
+  return span.begin < end && (begin <= span.begin || begin < span.end);
 }
 
-void ChangeIndex::add_version(const Version& version) {
-  const WriteSet::Contents& contents = version.writes->get_contents();
-  versions_.push_back(&version);
+void ChangeIndex::add_batch(const VersionBatch& batch) {
+  const VersionBatch::Contents& contents = batch.get_contents();
+  batches_.push_back(&contents.changes);
   change_count_ += contents.changes.size();
-  for (const kv::Write& write : contents.erased_ranges) {
-    erased_ranges_.push_back({{write.key, write.value}, &version});
+  for (const Change& erasure : contents.erased_ranges) {
+    if (is_included_(*erasure.version)) erased_ranges_.push_back(&erasure);
   }
 }
 
-std::vector<ChangeIndex::Match> ChangeIndex::find_changes(KeySpan span) {
-  if (versions_.empty()) {
-    const auto matches = find_span(merged_changes_, span, &Match::key);
-    return {matches.begin(), matches.end()};
+std::vector<const Change*> ChangeIndex::find_changes(KeySpan span) {
+  std::vector<const Change*> matches;
+  if (batches_.empty()) {
+    visit_span(merged_changes_, span, [&](const Change* change) { matches.push_back(change); });
+    return matches;
   }
-  std::vector<Match> matches;
-  for (const Version* version : versions_) {
-    for (const Change& change : find_span(version->writes->get_contents().changes, span,
-                                          [](const Change& other) { return other.write.key; })) {
-      matches.push_back({change.write.key, &change, version});
-    }
+  for (const std::vector<Change>* changes : batches_) {
+    visit_span(*changes, span, [&](const Change& change) {
+      if (is_included_(*change.version)) matches.push_back(&change);
+    });
   }
-  std::ranges::stable_sort(matches, {}, &Match::key);
-  searched_version_count_ += versions_.size();
-  if (searched_version_count_ > searches_per_merged_change * change_count_) merge_versions();
+  if (!std::ranges::is_sorted(matches, {}, KeyOf())) std::ranges::stable_sort(matches, {}, KeyOf());
+  searched_batch_count_ += batches_.size();
+  if (searched_batch_count_ > searches_per_merged_change * change_count_) merge_batches();
   return matches;
 }
 
-void ChangeIndex::merge_versions() {
-  merged_changes_.reserve(change_count_);
-  for (const Version* version : std::exchange(versions_, {})) {
-    for (const Change& change : version->writes->get_contents().changes) {
-      merged_changes_.push_back({change.write.key, &change, version});
+void ChangeIndex::merge_batches() {
+  for (const std::vector<Change>* changes : std::exchange(batches_, {})) {
+    for (const Change& change : *changes) {
+      if (is_included_(*change.version)) merged_changes_.push_back(&change);
     }
   }
-  std::ranges::stable_sort(merged_changes_, {}, &Match::key);
+  std::ranges::stable_sort(merged_changes_, {}, KeyOf());
 }
 
 }  // namespace interlock::mvcc

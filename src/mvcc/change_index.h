@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <string_view>
+#include <utility>
 #include <vector>
 
-#include "mvcc/write_set.h"
+#include "mvcc/version_batch.h"
 
 namespace interlock::mvcc {
 
@@ -14,38 +16,33 @@ struct KeySpan {
   std::string_view end;
 };
 
-// Finds the changes that a list of versions makes to a span of keys. Not thread-safe.
+// Finds the changes that some versions of a list of batches make to a span of keys. Not
+// thread-safe.
 class ChangeIndex {
  public:
-  struct Match {
-    std::string_view key;
-    const Change* change;
-    const Version* version;
-  };
-  struct ErasedRange {
-    KeySpan span;
-    const Version* version;
-  };
+  explicit ChangeIndex(std::function<bool(const Version&)> is_included)
+      : is_included_(std::move(is_included)) {}
 
-  // Versions are added in log order, before the first search, and outlive the index.
-  void add_version(const Version& version);
+  // Batches are added in log order, before the first search, and outlive the index.
+  void add_batch(const VersionBatch& batch);
 
   // Returns the changes in `span` by key, and those of one key in log order.
-  std::vector<Match> find_changes(KeySpan span);
-  const std::vector<ErasedRange>& get_erased_ranges() const { return erased_ranges_; }
+  std::vector<const Change*> find_changes(KeySpan span);
+  const std::vector<const Change*>& get_erased_ranges() const { return erased_ranges_; }
 
  private:
-  void merge_versions();
+  void merge_batches();
 
-  std::vector<const Version*> versions_;
-  std::vector<ErasedRange> erased_ranges_;
+  std::function<bool(const Version&)> is_included_;
+  std::vector<const std::vector<Change>*> batches_;
+  std::vector<const Change*> erased_ranges_;
   std::size_t change_count_ = 0;
-  // Searching each version costs less than sorting them all, until the searches add up.
-  std::size_t searched_version_count_ = 0;
-  std::vector<Match> merged_changes_;
+  // Searching each batch costs less than sorting them all, until the searches add up.
+  std::size_t searched_batch_count_ = 0;
+  std::vector<const Change*> merged_changes_;
 };
 
-// True if `range`, which has an end, contains a key of `span`.
-bool overlaps(KeySpan range, KeySpan span);
+// True if `erasure`, which erases a range, covers a key of `span`.
+bool is_overlapping(const Change& erasure, KeySpan span);
 
 }  // namespace interlock::mvcc

@@ -5,41 +5,41 @@
 namespace interlock::mvcc {
 namespace {
 
-std::string_view get_key(std::span<const ChangeIndex::Match> changes) {
-  return changes.front().key;
-}
+std::string_view get_key(std::span<const Change* const> changes) { return changes[0]->write.key; }
 
 }  // namespace
+
+bool Snapshot::is_conflict(const Version& version) const {
+  if (version.timestamp != 0) {
+    return version.timestamp > point_.timestamp && (is_live() || point_.is_uncertain(version));
+  }
+  return version.owner->decision_entry.load(std::memory_order_relaxed) > sources_.entry_count &&
+         (version.vote <= point_.timestamp || point_.is_uncertain(version));
+}
 
 void Snapshot::visit_conflicts(
     KeySpan span, absl::FunctionRef<void(const Version&, std::string_view key)> visitor) const {
   if (!conflicting_changes_) {
-    ChangeIndex& index = conflicting_changes_.emplace();
-    for (const Version& prepare : sources_.prepares) index.add_version(prepare);
-    for (const auto& batch : sources_.batches) {
-      if (batch->max_timestamp <= point_.timestamp) continue;
-      for (const Version& version : batch->versions) {
-        if (version.timestamp <= point_.timestamp) continue;
-        if (is_live() || point_.is_uncertain(*version.writes)) index.add_version(version);
-      }
+    ChangeIndex& index =
+        conflicting_changes_.emplace(std::bind_front(&Snapshot::is_conflict, this));
+    for (const auto& batch : sources_.prepares) index.add_batch(*batch);
+    for (const auto& batch : sources_.commits) {
+      if (batch->get_max_timestamp() > point_.timestamp) index.add_batch(*batch);
     }
   }
-  for (const ChangeIndex::Match& match : conflicting_changes_->find_changes(span)) {
-    visitor(*match.version, match.key);
+  for (const Change* change : conflicting_changes_->find_changes(span)) {
+    visitor(*change->version, change->write.key);
   }
-  for (const auto& [range, version] : conflicting_changes_->get_erased_ranges()) {
-    if (overlaps(range, span)) visitor(*version, range.begin);
+  for (const Change* erasure : conflicting_changes_->get_erased_ranges()) {
+    if (is_overlapping(*erasure, span)) visitor(*erasure->version, erasure->write.key);
   }
 }
 
 void Snapshot::visit_uncertain_versions(absl::FunctionRef<void(const Version&)> visitor) const {
-  for (const Version& prepare : sources_.prepares) {
-    if (point_.is_uncertain(*prepare.writes)) visitor(prepare);
-  }
-  for (const auto& batch : sources_.batches) {
-    for (const Version& version : batch->versions) {
-      if (version.timestamp > point_.timestamp && point_.is_uncertain(*version.writes)) {
-        visitor(version);
+  for (const BatchList* batches : {&sources_.prepares, &sources_.commits}) {
+    for (const auto& batch : *batches) {
+      for (const Version& version : batch->get_versions()) {
+        if (is_conflict(version) && point_.is_uncertain(version)) visitor(version);
       }
     }
   }
@@ -47,29 +47,26 @@ void Snapshot::visit_uncertain_versions(absl::FunctionRef<void(const Version&)> 
 
 ChangeIndex& Snapshot::get_visible_changes() const {
   if (visible_changes_) return *visible_changes_;
-  ChangeIndex& index = visible_changes_.emplace();
+  ChangeIndex& index = visible_changes_.emplace(
+      [this](const Version& version) { return version.timestamp <= point_.timestamp; });
   if (is_live()) return index;
-  for (const auto& batch : sources_.batches) {
-    for (const Version& version : batch->versions) {
-      if (version.timestamp <= point_.timestamp) index.add_version(version);
-    }
-  }
+  for (const auto& batch : sources_.commits) index.add_batch(*batch);
   return index;
 }
 
 // No transaction writes a range again once it is erased.
 bool Snapshot::is_erased(std::string_view key) const {
-  return std::ranges::any_of(
-      visible_changes_->get_erased_ranges(),
-      [&](const ChangeIndex::ErasedRange& erased) { return overlaps(erased.span, {key}); });
+  return std::ranges::any_of(visible_changes_->get_erased_ranges(), [&](const Change* erasure) {
+    return is_overlapping(*erasure, {key});
+  });
 }
 
 // Changes to one key are logged in timestamp order, except that deltas may swap with each other.
 std::optional<std::string_view> Snapshot::apply_changes(Changes changes,
                                                         std::optional<std::string_view> row,
                                                         std::string& buffer) const {
-  for (const ChangeIndex::Match& match : changes) {
-    const auto& [write, reservation] = *match.change;
+  for (const Change* row_change : changes) {
+    const auto& [write, reservation, version] = *row_change;
     if (reservation == nullptr) {
       row = write.kind == kv::WriteKind::put ? std::optional(write.value) : std::nullopt;
     } else if (row) {  // It is absent only if its range is erased.
@@ -102,12 +99,12 @@ void Snapshot::read_rows(std::span<const std::string_view> keys, kv::LookupVisit
   });
 }
 
-std::vector<Snapshot::Changes> Snapshot::group_changes(
-    const kv::KeyRange& range, std::vector<ChangeIndex::Match>& matches) const {
+std::vector<Snapshot::Changes> Snapshot::group_changes(const kv::KeyRange& range,
+                                                       std::vector<const Change*>& matches) const {
   matches = get_visible_changes().find_changes({range.begin, range.end});
   std::vector<Changes> groups;
-  for (const ChangeIndex::Match& match : matches) {
-    if (groups.empty() || get_key(groups.back()) != match.key) {
+  for (const Change* const& match : matches) {
+    if (groups.empty() || get_key(groups.back()) != match->write.key) {
       groups.emplace_back(&match, 1);
     } else {
       groups.back() = {groups.back().data(), groups.back().size() + 1};
@@ -120,7 +117,7 @@ void Snapshot::scan_rows(const kv::KeyRange& range, kv::ScanOrder order,
                          kv::RowVisitor visitor) const {
   if (range.begin >= range.end) return;
   const bool is_ascending = order == kv::ScanOrder::ascending;
-  std::vector<ChangeIndex::Match> matches;
+  std::vector<const Change*> matches;
   std::vector<Changes> groups = group_changes(range, matches);
   if (groups.empty() && visible_changes_->get_erased_ranges().empty()) {
     return sources_.base->scan_rows(range, order, visitor);
@@ -152,7 +149,7 @@ void Snapshot::scan_rows(const kv::KeyRange& range, kv::ScanOrder order,
 void Snapshot::scan_partitions(const kv::KeyRange& range, std::size_t partition_count,
                                kv::PartitionVisitor visitor) const {
   if (range.begin >= range.end) return;
-  std::vector<ChangeIndex::Match> matches;
+  std::vector<const Change*> matches;
   const std::vector<Changes> groups = group_changes(range, matches);
   if (groups.empty() && visible_changes_->get_erased_ranges().empty()) {
     return sources_.base->scan_partitions(range, partition_count, visitor);

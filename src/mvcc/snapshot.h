@@ -12,26 +12,18 @@
 #include "kv/operation_executor.h"
 #include "kv/row_store.h"
 #include "mvcc/change_index.h"
-#include "mvcc/write_set.h"
+#include "mvcc/version_batch.h"
 
 namespace interlock::mvcc {
-
-// The commits of one log entry, in log order.
-struct VersionBatch {
-  std::vector<Version> versions;
-  LogicalTime min_vote = UINT64_MAX;
-  LogicalTime max_timestamp = 0;
-  std::size_t byte_count = 0;
-};
-using BatchList = std::vector<std::shared_ptr<const VersionBatch>>;
 
 // What a read must see: every transaction with a timestamp up to `timestamp`.
 struct ReadPoint {
   // A transaction with a later timestamp is *uncertain* if it may have been acknowledged before the
   // read began. It was not if it voted here after that, or if its home site's clock, read after
   // that, is at most `timestamp`. The read must not miss an uncertain write.
-  bool is_uncertain(const WriteSet& writes) const {
-    return writes.vote <= observed_clock && (collected_sites >> get_home_site(writes.id) & 1) == 0;
+  bool is_uncertain(const Version& version) const {
+    return version.vote <= observed_clock &&
+           (collected_sites >> get_home_site(version.id) & 1) == 0;
   }
 
   LogicalTime timestamp = 0;
@@ -49,8 +41,9 @@ class Snapshot final : public kv::RowReader {
     // write. Every version above the timestamp is then a conflict.
     std::shared_ptr<const kv::PinnedRows> pinned_rows;
     const kv::RowReader* base;
-    BatchList batches;
-    std::vector<Version> prepares;  // The undecided ones that the read depends on.
+    BatchList commits;
+    BatchList prepares;
+    std::uint64_t entry_count = 0;  // Those that a later entry decides count as undecided.
   };
 
   Snapshot(const ReadPoint& point, Sources sources, const kv::OperationExecutor& executor)
@@ -74,12 +67,13 @@ class Snapshot final : public kv::RowReader {
                        kv::PartitionVisitor visitor) const override;
 
  private:
-  using Changes = std::span<const ChangeIndex::Match>;
+  using Changes = std::span<const Change* const>;
 
+  bool is_conflict(const Version& version) const;
   ChangeIndex& get_visible_changes() const;
   // Returns the changes in `range`, grouped by key. `matches` keeps them alive.
   std::vector<Changes> group_changes(const kv::KeyRange& range,
-                                     std::vector<ChangeIndex::Match>& matches) const;
+                                     std::vector<const Change*>& matches) const;
   // Returns `row` after `changes`, which have one key. The result may point into `buffer`.
   std::optional<std::string_view> apply_changes(Changes changes,
                                                 std::optional<std::string_view> row,

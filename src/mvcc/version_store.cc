@@ -13,42 +13,67 @@ namespace {
 
 // Decoding this much takes about a millisecond.
 constexpr std::size_t max_live_conflict_bytes = std::size_t{512} << 10;
+// Larger writes are shared with the row store instead of copied.
 constexpr std::size_t large_batch_bytes = std::size_t{1} << 20;
 
 }  // namespace
 
 void VersionStore::add_prepare(TransactionId id, LogicalTime vote, kv::SealedWrites sealed) {
-  prepares_[id] = std::make_shared<WriteSet>(id, vote, std::move(sealed));
+  const std::shared_ptr<const WriteSet>& writes = prepares_[id] =
+      std::make_shared<WriteSet>(id, vote, std::move(sealed), entry_count_ + 1);
+  PrepareBatch& prepared = prepare_batches_[entry_count_ + 1];
+  prepared.batch->add_shared(writes, 0);
+  ++prepared.undecided_count;
 }
 
-void VersionStore::abort_prepared(TransactionId id) { CHECK(prepares_.erase(id) == 1); }
+std::shared_ptr<const WriteSet> VersionStore::take_prepare(TransactionId id) {
+  auto prepare = prepares_.extract(id);
+  CHECK(!prepare.empty());
+  prepare.mapped()->decision_entry.store(entry_count_ + 1, std::memory_order_relaxed);
+  const auto prepared = prepare_batches_.find(prepare.mapped()->prepare_entry);
+  if (--prepared->second.undecided_count == 0) prepare_batches_.erase(prepared);
+  return std::move(prepare.mapped());
+}
+
+void VersionStore::abort_prepared(TransactionId id) { take_prepare(id); }
 
 void VersionStore::commit_prepared(TransactionId id, LogicalTime timestamp,
                                    std::string_view counter_writes) {
-  auto prepare = prepares_.extract(id);
-  CHECK(!prepare.empty());
+  std::shared_ptr<const WriteSet> writes = take_prepare(id);
   entry_writes_ += counter_writes;
-  add_version(std::move(prepare.mapped()), timestamp);
+  const kv::SealedWrites& sealed = writes->sealed;
+  if (sealed.writes.size() >= large_batch_bytes)
+    return add_large_commit(std::move(writes), timestamp);
+  add_small_commit({id, writes->vote, timestamp, sealed.writes,
+                    counter_writes.empty() ? std::string_view() : sealed.locks});
 }
 
 void VersionStore::commit_writes(TransactionId id, LogicalTime timestamp, kv::SealedWrites sealed) {
-  add_version(std::make_shared<WriteSet>(id, timestamp, std::move(sealed)), timestamp);
+  if (sealed.writes.size() < large_batch_bytes) {
+    return add_small_commit({id, timestamp, timestamp, sealed.writes, sealed.locks});
+  }
+  add_large_commit(std::make_shared<WriteSet>(id, timestamp, std::move(sealed)), timestamp);
 }
 
-void VersionStore::add_version(std::shared_ptr<const WriteSet> writes, LogicalTime timestamp) {
-  entry_writes_ += writes->sealed.writes;
-  entry_batch_.min_vote = std::min(entry_batch_.min_vote, writes->vote);
-  entry_batch_.max_timestamp = std::max(entry_batch_.max_timestamp, timestamp);
-  entry_batch_.byte_count += writes->get_byte_count();
-  entry_batch_.versions.push_back({std::move(writes), timestamp});
+void VersionStore::add_small_commit(const Version& version) {
+  entry_writes_ += version.writes;
+  entry_commits_->add_copy(version);
+}
+
+void VersionStore::add_large_commit(std::shared_ptr<const WriteSet> writes, LogicalTime timestamp) {
+  if (!entry_writes_.empty()) rows_.apply_writes(std::exchange(entry_writes_, {}));
+  rows_.apply_shared_writes({writes, &writes->sealed.writes});
+  entry_commits_->add_shared(std::move(writes), timestamp);
 }
 
 void VersionStore::finish_entry(LogicalTime closed_timestamp,
                                 std::span<const std::uint64_t> held_timestamps, TimePoint now) {
+  ++entry_count_;
   closed_timestamp_ = std::max(closed_timestamp_, closed_timestamp);
-  if (!entry_batch_.versions.empty()) {
-    rows_.apply_writes(std::exchange(entry_writes_, {}));
-    add_batch(std::make_shared<VersionBatch>(std::exchange(entry_batch_, {})));
+  if (!entry_writes_.empty()) rows_.apply_writes(std::exchange(entry_writes_, {}));
+  if (!entry_commits_->get_versions().empty()) {
+    entry_commits_->seal();
+    add_batch(std::exchange(entry_commits_, std::make_shared<VersionBatch>()));
   }
   if (!has_started_) return;
   if (epochs_.empty() || now - epochs_.back().start_time >= options_.base_interval ||
@@ -63,14 +88,14 @@ void VersionStore::finish_entry(LogicalTime closed_timestamp,
 }
 
 void VersionStore::add_batch(const std::shared_ptr<const VersionBatch>& batch) {
-  max_timestamp_ = std::max(max_timestamp_, batch->max_timestamp);
+  max_timestamp_ = std::max(max_timestamp_, batch->get_max_timestamp());
   if (epochs_.empty()) return;
   Epoch& epoch = epochs_.back();
   epoch.batches.push_back(batch);
-  epoch.min_vote = std::min(epoch.min_vote, batch->min_vote);
-  epoch.byte_count += batch->byte_count;
-  recent_bytes_ += batch->byte_count;
-  for (auto hold = holds_.lower_bound(batch->min_vote); hold != holds_.end(); ++hold) {
+  epoch.min_vote = std::min(epoch.min_vote, batch->get_min_vote());
+  epoch.byte_count += batch->get_byte_count();
+  recent_bytes_ += batch->get_byte_count();
+  for (auto hold = holds_.lower_bound(batch->get_min_vote()); hold != holds_.end(); ++hold) {
     hold->second.batches.push_back(batch);
   }
 }
@@ -88,7 +113,7 @@ void VersionStore::drop_oldest_epoch() {
 void VersionStore::discard(History history) {
   garbage_.push_back(std::move(history.base));
   for (auto& batch : history.batches) {
-    if (batch->byte_count >= large_batch_bytes) garbage_.push_back(std::move(batch));
+    if (batch->get_byte_count() >= large_batch_bytes) garbage_.push_back(std::move(batch));
   }
 }
 
@@ -104,12 +129,14 @@ void VersionStore::discard_history(LogicalTime timestamp) {
 
 void VersionStore::reset(LogicalTime timestamp) {
   prepares_.clear();
+  prepare_batches_.clear();
   closed_timestamp_ = max_timestamp_ = 0;
   discard_history(timestamp);
 }
 
 void VersionStore::start_history(TimePoint now) {
   has_started_ = true;
+  ++entry_count_;  // Seals the batch of the prepares that were restored.
   if (epochs_.empty()) start_epoch(now);
 }
 
@@ -134,7 +161,7 @@ void VersionStore::update_holds(std::span<const std::uint64_t> timestamps, TimeP
     if (!timestamps.empty() && hold.expiry > now) {
       if (counted_blocks.insert(hold.base.get()).second)
         hold.base->visit_memory_blocks(count_block);
-      for (const auto& batch : hold.batches) count_block(batch.get(), batch->byte_count);
+      for (const auto& batch : hold.batches) count_block(batch.get(), batch->get_byte_count());
     }
     if (hold.expiry <= now || byte_count > options_.max_held_bytes) {
       ended_timestamps.push_back(timestamp);
@@ -160,19 +187,21 @@ VersionStore::History VersionStore::find_history(LogicalTime timestamp,
   for (; epoch != epochs_.end(); ++epoch) {
     if (epoch->min_vote > max_vote) continue;
     for (const auto& batch : epoch->batches) {
-      if (batch->min_vote <= max_vote) history.batches.push_back(batch);
+      if (batch->get_min_vote() <= max_vote) history.batches.push_back(batch);
     }
   }
   return history;
 }
 
-std::vector<Version> VersionStore::list_prepares(const ReadPoint& point) const {
-  std::vector<Version> prepares;
-  for (const auto& [id, writes] : prepares_) {
-    if (writes->vote <= point.timestamp || point.is_uncertain(*writes))
-      prepares.push_back({writes});
+BatchList VersionStore::list_prepares(const ReadPoint& point) const {
+  BatchList batches;
+  batches.reserve(prepare_batches_.size());
+  for (const auto& [entry, prepared] : prepare_batches_) {
+    if (prepared.batch->get_min_vote() <= std::max(point.timestamp, point.observed_clock)) {
+      batches.push_back(prepared.batch);
+    }
   }
-  return prepares;
+  return batches;
 }
 
 std::unique_ptr<Snapshot> VersionStore::create_snapshot(
@@ -189,21 +218,22 @@ std::unique_ptr<Snapshot> VersionStore::create_snapshot(
   return std::make_unique<Snapshot>(
       point,
       Snapshot::Sources{std::move(history.base), base, std::move(history.batches),
-                        list_prepares(point)},
+                        list_prepares(point), entry_count_},
       executor);
 }
 
 std::unique_ptr<Snapshot> VersionStore::create_live_snapshot(
     const ReadPoint& point, const kv::OperationExecutor& executor) const {
   if (epochs_.empty() || point.timestamp < get_oldest_timestamp()) return nullptr;
-  Snapshot::Sources sources{.base = &rows_, .prepares = list_prepares(point)};
+  Snapshot::Sources sources{
+      .base = &rows_, .prepares = list_prepares(point), .entry_count = entry_count_};
   std::size_t byte_count = 0;
-  for (const Version& prepare : sources.prepares) byte_count += prepare.writes->get_byte_count();
+  for (const auto& batch : sources.prepares) byte_count += batch->get_byte_count();
   for (const Epoch& epoch : epochs_ | std::views::reverse) {
     for (const auto& batch : epoch.batches) {
-      if (batch->max_timestamp <= point.timestamp) continue;
-      sources.batches.push_back(batch);
-      byte_count += batch->byte_count;
+      if (batch->get_max_timestamp() <= point.timestamp) continue;
+      sources.commits.push_back(batch);
+      byte_count += batch->get_byte_count();
     }
     if (byte_count > max_live_conflict_bytes) return nullptr;
     if (epoch.max_timestamp <= point.timestamp) break;

@@ -24,7 +24,7 @@ struct VersionStoreOptions {
   Duration base_interval = 100ms;
   // Any timestamp of this age can be read, unless the versions since then exceed the bytes.
   Duration retention = 10s;
-  std::size_t max_recent_bytes = std::size_t{256} << 20;
+  std::size_t max_recent_bytes = std::size_t{128} << 20;
   // A held timestamp stays readable for this long after it was last named. The oldest holds end
   // early if all of them keep more bytes alive.
   Duration hold_duration = 15s;
@@ -109,26 +109,36 @@ class VersionStore {
     TimePoint expiry;
   };
 
-  void add_version(std::shared_ptr<const WriteSet> writes, LogicalTime timestamp);
+  struct PrepareBatch {
+    std::shared_ptr<VersionBatch> batch = std::make_shared<VersionBatch>();
+    std::size_t undecided_count = 0;
+  };
+
+  // Counts a prepare as decided by the current entry.
+  std::shared_ptr<const WriteSet> take_prepare(TransactionId id);
+  void add_small_commit(const Version& version);
+  void add_large_commit(std::shared_ptr<const WriteSet> writes, LogicalTime timestamp);
   void add_batch(const std::shared_ptr<const VersionBatch>& batch);
   void start_epoch(TimePoint now);
   void drop_oldest_epoch();
   // Returns the newest base without a commit above `timestamp`, and the later batches with a vote
   // up to `max_vote`. Requires timestamp >= get_oldest_timestamp().
   History find_history(LogicalTime timestamp, LogicalTime max_vote) const;
-  std::vector<Version> list_prepares(const ReadPoint& point) const;
+  BatchList list_prepares(const ReadPoint& point) const;
   void update_holds(std::span<const std::uint64_t> timestamps, TimePoint now);
   void discard(History history);
 
   kv::RowStore& rows_;
   const VersionStoreOptions options_;
   PrepareMap prepares_;
+  absl::btree_map<std::uint64_t, PrepareBatch> prepare_batches_;  // By entry.
+  std::uint64_t entry_count_ = 0;
   LogicalTime closed_timestamp_ = 0;
   LogicalTime max_timestamp_ = 0;
 
   // Of the current entry.
   std::string entry_writes_;
-  VersionBatch entry_batch_;
+  std::shared_ptr<VersionBatch> entry_commits_ = std::make_shared<VersionBatch>();
 
   bool has_started_ = false;
   std::deque<Epoch> epochs_;  // Oldest first.

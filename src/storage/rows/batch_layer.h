@@ -13,7 +13,8 @@ namespace interlock::storage {
 // parsed and sorted on first use, normally by the flush thread.
 class BatchLayer final : public Layer {
  public:
-  explicit BatchLayer(std::string batch) : batch_(std::move(batch)) {}
+  explicit BatchLayer(std::shared_ptr<const std::string> batch)
+      : owner_(std::move(batch)), batch_(*owner_) {}
 
   void find_rows(std::span<Lookup> lookups) override;
   void collect_runs(RunList& runs) override;
@@ -28,7 +29,8 @@ class BatchLayer final : public Layer {
  private:
   const std::shared_ptr<const SortedRun>& get_run();
 
-  const std::string batch_;
+  const std::shared_ptr<const std::string> owner_;
+  const std::string_view batch_;
   std::once_flag sort_flag_;
   std::shared_ptr<const SortedRun> run_;
   std::atomic<bool> is_sorted_ = false;

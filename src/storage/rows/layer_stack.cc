@@ -138,6 +138,18 @@ void LayerStack::cache_rows(const Version& version, std::span<const Lookup> look
   }
 }
 
+void LayerStack::apply_as_layer(std::shared_ptr<const std::string> batch, bool is_flush_urgent) {
+  const std::lock_guard lock(mutex_);
+  empty_ranges_.finish_batch();
+  if (is_flush_urgent) unscheduled_bytes_ += max_unscheduled_bytes;
+  // Its writes are not parsed here. It may delete any number of rows.
+  erase_count_ += min_compacted_tombstone_count;
+  empty_ranges_.clear();
+  write_tracker_.record_write_to_all_key_spaces();
+  push_layers(std::make_shared<BatchLayer>(std::move(batch)));
+  write_tracker_.finish_batch();
+}
+
 void LayerStack::apply_writes(std::string batch) {
   absl::InlinedVector<kv::Write, 32> writes;
   const bool is_large = batch.size() > max_hashed_batch_bytes;
@@ -148,19 +160,12 @@ void LayerStack::apply_writes(std::string batch) {
       erases_range = erases_range || write.kind == kv::WriteKind::erase_range;
     });
   }
-  const std::lock_guard lock(mutex_);
-  empty_ranges_.finish_batch();
   if (is_large || erases_range) {
     // A dropped table's disk space is freed by the flush, so that must not wait for more writes.
-    if (erases_range) unscheduled_bytes_ += max_unscheduled_bytes;
-    // Its writes are not parsed here. It may delete any number of rows.
-    erase_count_ += min_compacted_tombstone_count;
-    empty_ranges_.clear();
-    write_tracker_.record_write_to_all_key_spaces();
-    push_layers(std::make_shared<BatchLayer>(std::move(batch)));
-    write_tracker_.finish_batch();
-    return;
+    return apply_as_layer(std::make_shared<std::string>(std::move(batch)), erases_range);
   }
+  const std::lock_guard lock(mutex_);
+  empty_ranges_.finish_batch();
   if (batch.size() > active_buffer_->get_free_bytes()) push_layers(nullptr);
   for (const kv::Write& write : writes) {
     write_tracker_.record_write(write.key);

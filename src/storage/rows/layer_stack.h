@@ -52,6 +52,8 @@ class LayerStack {
   // Call it about once a second, on the thread of apply_writes(). Once deletions have ended, it
   // flushes their tombstones, which are too small to fill a buffer.
   void flush_idle_tombstones();
+  // As apply_writes(), in constant time.
+  void apply_as_layer(std::shared_ptr<const std::string> batch, bool is_flush_urgent = false);
   bool is_overloaded() const;
   const kv::WriteTracker& get_write_tracker() const { return write_tracker_; }
 

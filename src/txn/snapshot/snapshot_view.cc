@@ -168,9 +168,9 @@ class SnapshotView final : public kv::TransactionView {
       if (version.timestamp != 0) {
         require_timestamp(version.timestamp);
       } else if (!is_in_doubt(version)) {
-        blockers_.try_emplace(version.writes->id);
-      } else if (version.writes->vote > snapshot_.get_read_point().timestamp) {
-        require_timestamp(version.writes->vote);
+        blockers_.try_emplace(version.id);
+      } else if (version.vote > snapshot_.get_read_point().timestamp) {
+        require_timestamp(version.vote);
       }
     });
   }
@@ -178,8 +178,8 @@ class SnapshotView final : public kv::TransactionView {
   void note_conflicts(mvcc::KeySpan span) {
     snapshot_.visit_conflicts(span, [this](const mvcc::Version& version, std::string_view key) {
       if (version.timestamp == 0) {
-        if (!is_additive_change(version, key)) blockers_.try_emplace(version.writes->id, key);
-      } else if (snapshot_.get_read_point().is_uncertain(*version.writes)) {
+        if (!is_additive_change(version, key)) blockers_.try_emplace(version.id, key);
+      } else if (snapshot_.get_read_point().is_uncertain(version)) {
         require_timestamp(version.timestamp);
       } else {
         run_.needs_worker = true;
@@ -190,14 +190,13 @@ class SnapshotView final : public kv::TransactionView {
   // The old definition of a table still reads all of its rows here, whatever the decision is.
   bool is_additive_change(const mvcc::Version& prepare, std::string_view key) {
     if (!is_in_doubt(prepare)) return false;
-    const auto [entry, is_new] = additive_keys_.try_emplace(prepare.writes->id);
-    if (is_new)
-      entry->second = executor_.list_additive_keys(prepare.writes->sealed.writes, snapshot_);
+    const auto [entry, is_new] = additive_keys_.try_emplace(prepare.id);
+    if (is_new) entry->second = executor_.list_additive_keys(prepare.writes, snapshot_);
     return std::ranges::count(entry->second, key) != 0;
   }
 
   bool is_in_doubt(const mvcc::Version& prepare) const {
-    return (options_.silent_sites & get_site_bit(get_home_site(prepare.writes->id))) != 0;
+    return (options_.silent_sites & get_site_bit(get_home_site(prepare.id))) != 0;
   }
   void require_timestamp(LogicalTime timestamp) {
     run_.required_timestamp = std::max(run_.required_timestamp, timestamp);

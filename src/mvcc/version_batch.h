@@ -1,0 +1,85 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "kv/sealed_writes.h"
+#include "kv/write_batch.h"
+#include "proto/records.pb.h"
+
+namespace interlock::mvcc {
+
+// One transaction's writes at one site, as they were logged.
+struct WriteSet {
+  TransactionId id;
+  LogicalTime vote;  // The site's clock when it logged them: a lower bound of the commit timestamp.
+  kv::SealedWrites sealed;
+  // The log entries of its prepare and its decision, as the VersionStore counts them.
+  std::uint64_t prepare_entry = 0;
+  mutable std::atomic<std::uint64_t> decision_entry = UINT64_MAX;
+};
+
+// A commit or a prepare.
+struct Version {
+  TransactionId id;
+  LogicalTime vote;
+  LogicalTime timestamp;  // 0 for a prepare.
+  // As in kv::SealedWrites. A row for a reserved key is ignored: reservations commit in arrival
+  // order, so that row can include deltas with a later timestamp.
+  std::string_view writes;
+  std::string_view locks;
+  std::shared_ptr<const WriteSet> owner;  // Of the views. Null if the batch has a copy.
+};
+
+// What a version does to one key: a put, an erase, or the deltas of a reservation.
+struct Change {
+  kv::Write write;
+  const proto::Reservation* reservation;  // If set, only write.key applies.
+  const Version* version;
+};
+
+// The commits, or the prepares, of one log entry. Most are never read, so they are decoded on first
+// use. Immutable and thread-safe once it is sealed.
+class VersionBatch {
+ public:
+  struct Contents {
+    std::vector<Change> changes;  // By key, and those of one key in log order.
+    std::vector<Change> erased_ranges;
+    std::deque<proto::LoggedLocks> locks;
+  };
+
+  void add_shared(std::shared_ptr<const WriteSet> writes, LogicalTime timestamp);
+  // Copying small versions lets the caller free them while they are still in the CPU caches.
+  void add_copy(const Version& version);
+  // Call it after the last add_copy().
+  void seal();
+
+  const std::vector<Version>& get_versions() const { return versions_; }
+  LogicalTime get_min_vote() const { return min_vote_; }
+  LogicalTime get_max_timestamp() const { return max_timestamp_; }
+  std::size_t get_byte_count() const { return byte_count_; }
+  const Contents& get_contents() const;
+
+ private:
+  void add_version(Version version);
+
+  std::vector<Version> versions_;
+  std::string copies_;
+  LogicalTime min_vote_ = UINT64_MAX;
+  LogicalTime max_timestamp_ = 0;
+  std::size_t byte_count_ = 0;
+  mutable std::once_flag decode_flag_;
+  mutable std::unique_ptr<Contents> contents_;
+};
+
+using BatchList = std::vector<std::shared_ptr<const VersionBatch>>;
+
+}  // namespace interlock::mvcc

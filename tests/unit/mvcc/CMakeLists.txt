@@ -1,0 +1,1 @@
+interlock_add_test(mvcc interlock_mvcc interlock_support)
