@@ -127,7 +127,7 @@ Task<> IndexBuild::record_rollback() {
         {context_.get_home_site(),
          make_put_operation({{make_job_owner_key(key_space_), owner_id_},
                              {make_job_progress_key(key_space_), serialize_message(job)}})});
-    co_await context_.run_transaction(std::move(operations), failure_count_);
+    co_await context_.run_transaction(std::move(operations));
   }
   job_ = std::move(job);
 }
@@ -142,8 +142,7 @@ Task<> IndexBuild::validate_rows() {
     const std::size_t result_count = operations.size();
     // The checkpoint's lock keeps other drivers out for as long as the scan takes.
     if (is_recorded_) operations.push_back({context_.get_home_site(), make_checkpoint_operation()});
-    const OperationResults results =
-        co_await context_.run_transaction(std::move(operations), failure_count_);
+    const OperationResults results = co_await context_.run_transaction(std::move(operations));
     try {
       check_validation_results(validation, std::span(results).first(result_count));
     } catch (const Error&) {
@@ -187,8 +186,7 @@ Task<> IndexBuild::backfill_next_chunks() {
     round_spans.emplace_back();
   }
 
-  const RoundResults results =
-      co_await context_.run_transactions(std::move(rounds), failure_count_);
+  const RoundResults results = co_await context_.run_transactions(std::move(rounds));
   std::optional<Error> failure;
   for (std::size_t index = 0; index < results.size(); ++index) {
     const std::vector<SiteSpan>& spans = round_spans[index];
@@ -230,7 +228,7 @@ Task<> IndexBuild::finish_build() {
   for (SiteId site = 1; site <= context_.get_site_count(); ++site) {
     operations.push_back({site, operation});
   }
-  co_await context_.run_transaction(std::move(operations), failure_count_);
+  co_await context_.run_transaction(std::move(operations));
   catalog_ = catalog_.apply_change(change);
   table_ = find_indexed_table(catalog_, key_space_);
 }

@@ -6,11 +6,10 @@
 
 namespace interlock::sql {
 
-Task<OperationResults> JobContext::run_transaction(SiteOperations operations,
-                                                   std::uint32_t retry_count) {
+Task<OperationResults> JobContext::run_transaction(SiteOperations operations) {
   std::vector<SiteOperations> rounds;
   rounds.push_back(std::move(operations));
-  RoundResults results = co_await run_transactions(std::move(rounds), retry_count);
+  RoundResults results = co_await run_transactions(std::move(rounds));
   if (!results.front().has_value()) throw results.front().error();
   co_return std::move(*results.front());
 }
@@ -30,7 +29,7 @@ Task<std::vector<std::vector<KeyValue>>> JobContext::scan_each_site(kv::KeyRange
   for (SiteId site = 1; site <= get_site_count(); ++site) {
     rounds.emplace_back().push_back({site, scan});
   }
-  const RoundResults results = co_await run_transactions(std::move(rounds), 0);
+  const RoundResults results = co_await run_transactions(std::move(rounds));
   std::vector<std::vector<KeyValue>> rows;
   for (const Result<OperationResults>& result : results) {
     if (!result.has_value()) throw result.error();

@@ -25,12 +25,11 @@ class JobContext {
 
   // These two throw Error (57014) if the client cancels its statement.
   // Runs each of `rounds` as a transaction of its own, concurrently.
-  virtual Task<RoundResults> run_transactions(std::vector<SiteOperations> rounds,
-                                              std::uint32_t retry_count) = 0;
+  virtual Task<RoundResults> run_transactions(std::vector<SiteOperations> rounds) = 0;
   virtual Task<> sleep_for(Duration duration) = 0;
 
   // These throw Error.
-  Task<OperationResults> run_transaction(SiteOperations operations, std::uint32_t retry_count = 0);
+  Task<OperationResults> run_transaction(SiteOperations operations);
   Task<Catalog> read_home_catalog();
   // Returns the rows of `range` in site order. The sites are not read at one instant, because a
   // lock held across the WAN would abort clients' schema changes.

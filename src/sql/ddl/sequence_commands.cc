@@ -128,8 +128,7 @@ Task<proto::SequenceOrigin> read_last_value(SchemaContext& context, Sequence seq
   std::vector<SiteOperations> rounds(1);
   for (const SiteId site : sequence.get_counter_sites())
     rounds[0].push_back({site, make_counter_operation(command)});
-  const AutonomousResults results =
-      co_await session.run_autonomous_transactions(std::move(rounds), 0);
+  const AutonomousResults results = co_await session.run_autonomous_transactions(std::move(rounds));
   if (!results[0].has_value()) {
     throw_error(error_code::serialization_failure, "could not read the counters of sequence \"{}\"",
                 sequence.name);

@@ -24,9 +24,8 @@ class StatementJobContext final : public JobContext {
   SiteId get_site_count() const override { return session_.get_site_count(); }
   ClusterVersion get_cluster_version() const override { return session_.get_cluster_version(); }
   Environment& get_environment() override { return session_.get_environment(); }
-  Task<RoundResults> run_transactions(std::vector<SiteOperations> rounds,
-                                      std::uint32_t retry_count) override {
-    return session_.run_autonomous_transactions(std::move(rounds), retry_count);
+  Task<RoundResults> run_transactions(std::vector<SiteOperations> rounds) override {
+    return session_.run_autonomous_transactions(std::move(rounds));
   }
   Task<> sleep_for(Duration duration) override { return session_.sleep_for(duration); }
 

@@ -73,9 +73,9 @@ class StatementContext : public RoundRunner {
   virtual bool is_whole_transaction() const = 0;
   // As run_operations() for each of `rounds`, but concurrently, and each in a new transaction that
   // commits with that round. A failure leaves the statement's own transaction intact. Throws Error
-  // if the statement is canceled. `retry_count` selects the backoff.
-  virtual Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations> rounds,
-                                                              std::uint32_t retry_count) = 0;
+  // if the statement is canceled.
+  virtual Task<AutonomousResults> run_autonomous_transactions(
+      std::vector<SiteOperations> rounds) = 0;
 
   // Throws Error if the statement is canceled.
   virtual Task<> sleep_for(Duration duration) = 0;

@@ -34,7 +34,7 @@ Task<std::vector<std::int64_t>> IdentityCache::take_values(Session& session, con
       rounds.front().push_back(
           {site, make_increment_operation(make_sequence_key(table.id, column), size)});
       const AutonomousResults results =
-          co_await session.get_scheduler().run_autonomous_transactions(std::move(rounds), 0);
+          co_await session.get_scheduler().run_autonomous_transactions(std::move(rounds));
       if (!results.front().has_value()) {
         throw_error(error_code::serialization_failure, "could not allocate an identity value");
       }

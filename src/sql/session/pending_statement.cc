@@ -177,9 +177,8 @@ void PendingStatement::set_transaction_catalog(std::shared_ptr<const Catalog> ca
 }
 
 Task<AutonomousResults> PendingStatement::run_autonomous_transactions(
-    std::vector<SiteOperations> rounds, std::uint32_t retry_count) {
-  return request_task(
-      session_.get_scheduler().run_autonomous_transactions(std::move(rounds), retry_count));
+    std::vector<SiteOperations> rounds) {
+  return request_task(session_.get_scheduler().run_autonomous_transactions(std::move(rounds)));
 }
 
 Task<std::vector<std::int64_t>> PendingStatement::allocate_identity_values(const Table& table,

@@ -72,8 +72,7 @@ class PendingStatement final : public StatementContext {
   Task<std::vector<Row>> read_virtual_table(const VirtualTable& table) override;
   void set_transaction_catalog(std::shared_ptr<const Catalog> catalog) override;
   bool is_whole_transaction() const override { return is_whole_transaction_; }
-  Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations> rounds,
-                                                      std::uint32_t retry_count) override;
+  Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations> rounds) override;
   Task<std::vector<std::int64_t>> allocate_identity_values(const Table& table, std::uint32_t column,
                                                            std::size_t count) override;
 

@@ -359,8 +359,7 @@ Task<TransactionId> Scheduler::reveal_transaction_id() {
   co_return transaction_->get_id();
 }
 
-Task<AutonomousResults> Scheduler::run_autonomous_transactions(std::vector<SiteOperations> rounds,
-                                                               std::uint32_t /*retry_count*/) {
+Task<AutonomousResults> Scheduler::run_autonomous_transactions(std::vector<SiteOperations> rounds) {
   struct AutonomousTransaction {
     MergedRound merged;
     MergedRound::Range range;

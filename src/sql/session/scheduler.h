@@ -83,8 +83,7 @@ class Scheduler {
 
   // These are for the tasks of PendingStatement::request_task().
   Task<TransactionId> reveal_transaction_id();
-  Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations> rounds,
-                                                      std::uint32_t retry_count);
+  Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations> rounds);
   // Throws Error at once if the statement is canceled.
   Task<> wait_for_event(const Future<bool>& event);
   Task<> sleep_for(Duration duration);

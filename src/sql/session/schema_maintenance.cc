@@ -124,8 +124,7 @@ Task<> SchemaMaintenance::take_over_job(KeySpace key_space, std::string progress
   }
 }
 
-Task<RoundResults> SchemaMaintenance::run_transactions(std::vector<SiteOperations> rounds,
-                                                       std::uint32_t /*retry_count*/) {
+Task<RoundResults> SchemaMaintenance::run_transactions(std::vector<SiteOperations> rounds) {
   struct Attempt {
     MergedRound merged;
     MergedRound::Range range;

@@ -46,8 +46,7 @@ class SchemaMaintenance final : private JobContext {
   SiteId get_site_count() const override { return transactions_.get_site_count(); }
   ClusterVersion get_cluster_version() const override { return ClusterVersion::v0_3; }
   Environment& get_environment() override { return environment_; }
-  Task<RoundResults> run_transactions(std::vector<SiteOperations> rounds,
-                                      std::uint32_t retry_count) override;
+  Task<RoundResults> run_transactions(std::vector<SiteOperations> rounds) override;
   Task<> sleep_for(Duration duration) override;
 
   Task<> inspect_schema();

@@ -46,8 +46,7 @@ class RecordingContext final : public StatementContext, public SystemObjects {
     co_await suspension_;
     co_return OperationResults(operations.size());
   }
-  Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations> rounds,
-                                                      std::uint32_t) override {
+  Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations> rounds) override {
     check_may_continue();
     co_await suspension_;
     co_return AutonomousResults(rounds.size(), OperationResults(rounds.front().size()));
