@@ -58,8 +58,9 @@ void Session::check_not_failed(const CachedStatement& statement) const {
 
 const std::shared_ptr<const Statement>& Session::get_plan(CachedStatement& statement) {
   check_not_failed(statement);
-  if (!batch_catalog_) batch_catalog_ = get_catalog();
-  return statement.get_plan(get_catalog(), [this](const Table& table) {
+  const std::shared_ptr<const Catalog>& catalog = transaction_.pin_catalog(get_catalog());
+  if (!batch_catalog_) batch_catalog_ = catalog;
+  return statement.get_plan(catalog, [this](const Table& table) {
     return engine_.row_count_cache.get_row_count(table, engine_.environment.get_time());
   });
 }
@@ -206,6 +207,7 @@ Task<bool> Session::reload_after_failure(Error& error) {
   } else if (is_repeatable) {
     scheduler_.discard_statements();
     scheduler_.start_deadline();
+    transaction_.unpin_catalog();
   } else {
     co_return false;
   }

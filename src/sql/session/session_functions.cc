@@ -69,9 +69,12 @@ Task<Value> set_setting(Session& session, Row arguments) {
 Task<Value> sleep_seconds(Session& session, Row arguments) {
   if (has_null(arguments)) co_return Value();
   const double milliseconds = arguments[0].get_double() * 1000;
-  if (!(milliseconds <= to_milliseconds(kv::transaction_timeout))) {
-    throw Error(error_code::invalid_parameter_value,
-                "pg_sleep() cannot exceed the transaction deadline of 25 s");
+  const Duration remaining =
+      session.get_scheduler().get_deadline() - session.get_engine().environment.get_time();
+  const Duration limit = std::clamp<Duration>(remaining, kv::transaction_timeout, 24h);
+  if (!(milliseconds <= to_milliseconds(limit))) {
+    throw_error(error_code::invalid_parameter_value,
+                "pg_sleep() cannot exceed the transaction deadline of {} s", limit / 1s);
   }
   co_await session.get_scheduler().sleep_for(from_milliseconds(std::max(milliseconds, 0.0)));
   co_return make_void_value();

@@ -61,6 +61,17 @@ void TransactionState::end_transaction(bool is_committed) {
   ++number_;
   savepoints_.clear();
   catalog_.reset();
+  unpin_catalog();
+}
+
+const std::shared_ptr<const Catalog>& TransactionState::pin_catalog(
+    const std::shared_ptr<const Catalog>& current) {
+  const TransactionModes modes = settings_.get_transaction_modes();
+  const bool may_run_long =
+      modes.is_deferrable || settings_.get_transaction_timeout() > kv::transaction_timeout;
+  if (!may_run_long || catalog_) return current;
+  if (!pinned_catalog_ || scheduler_.can_restart()) pinned_catalog_ = current;
+  return pinned_catalog_;
 }
 
 void TransactionState::add_savepoint(std::string_view name) {

@@ -75,6 +75,10 @@ class TransactionState {
   // the catalog, so its own copy is current.
   const std::shared_ptr<const Catalog>& get_catalog() const { return catalog_; }
   void set_catalog(std::shared_ptr<const Catalog> catalog) { catalog_ = std::move(catalog); }
+  // Returns the catalog to plan with. A long read keeps the one of its first result, because its
+  // snapshot has no later definition of a table.
+  const std::shared_ptr<const Catalog>& pin_catalog(const std::shared_ptr<const Catalog>& current);
+  void unpin_catalog() { pinned_catalog_.reset(); }
   // A schema change that was planned with `catalog` is about to lock it.
   void begin_schema_change(const std::shared_ptr<const Catalog>& catalog);
 
@@ -106,6 +110,7 @@ class TransactionState {
   std::uint64_t statement_count_ = 0;
   std::vector<Savepoint> savepoints_;
   std::vector<OpenCursor> cursors_;
+  std::shared_ptr<const Catalog> pinned_catalog_;
   std::shared_ptr<const Catalog> catalog_;
 };
 
