@@ -12,7 +12,7 @@ constexpr std::size_t max_entry_bytes = std::size_t{256} << 10;
 std::size_t estimate_size(const proto::Record& record) {
   return record.prepare().writes().size() + record.prepare().locks().size() +
          record.decision().counter_writes().size() + record.commit().writes().size() +
-         record.commit().locks().size() + txn::estimate_size(record.commit().results());
+         txn::estimate_size(record.commit().results());
 }
 
 }  // namespace

@@ -548,9 +548,7 @@ void Coordinator::propose_commit(Transaction& transaction) {
   for (const SiteState& site : transaction.sites) {
     if (!site.has_writes) continue;
     if (site.site == context_.site) {
-      SealedWrites sealed = home_participant_.begin_home_commit(transaction.id);
-      commit.set_writes(std::move(sealed.writes));
-      commit.set_locks(std::move(sealed.locks));
+      commit.set_writes(home_participant_.begin_home_commit(transaction.id));
     } else {
       prepared_sites |= get_site_bit(site.site);
     }

@@ -327,17 +327,13 @@ std::string Participant::commit_reservations(const SealedWrites& sealed) {
   return batch;
 }
 
-SealedWrites Participant::begin_home_commit(TransactionId id) {
+std::string Participant::begin_home_commit(TransactionId id) {
   Branch* branch = find_branch(branches_, id);
   CHECK(branch != nullptr && branch->state == State::idle && !branch->workspace);
   branch->state = State::committing;
   SealedWrites sealed = std::move(branch->home_writes);
-  if (const std::string counter_writes = commit_reservations(sealed); !counter_writes.empty()) {
-    sealed.writes.insert(0, counter_writes);
-  } else {
-    sealed.locks.clear();
-  }
-  return sealed;
+  sealed.writes.insert(0, commit_reservations(sealed));
+  return std::move(sealed.writes);
 }
 
 void Participant::end_branch(Branch& branch, bool is_committed) {

@@ -41,7 +41,7 @@ class Participant final : private RoundExecutor::Listener {
   std::optional<proto::Decision> find_decision(TransactionId id) const;
 
   // Returns the writes of a transaction of this site, which must go into the next record.
-  SealedWrites begin_home_commit(TransactionId id);
+  std::string begin_home_commit(TransactionId id);
   // The row store now holds the writes of the records through `record_number`.
   void on_records_applied(std::uint64_t record_number) {
     rows_.remove_applied_writes(record_number);
