@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "simulation/scripted_races.h"
 #include "simulation/simulation.h"
 
 namespace interlock::simulation {
@@ -23,6 +24,7 @@ struct RunnerOptions : SimulationOptions {
   std::pair<std::uint64_t, std::uint64_t> seeds{1, 1000};
   unsigned job_count = std::thread::hardware_concurrency();
   std::uint64_t max_failure_count = 20;
+  bool runs_races = false;
 };
 
 // Each seed runs in its own process, so that a failed CHECK or an endless loop fails only that
@@ -64,7 +66,8 @@ class SeedRunner {
     const rlimit cpu_limit{max_cpu_seconds_per_seed, max_cpu_seconds_per_seed};
     setrlimit(RLIMIT_CPU, &cpu_limit);
     std::setvbuf(stdout, nullptr, _IOLBF, 0);
-    const SimulationResult result = run_simulation(seed, options_);
+    const SimulationResult result =
+        options_.runs_races ? run_scripted_race(seed) : run_simulation(seed, options_);
     std::string text = result.violation.value_or("");
     for (const auto& [name, count] : result.statistics) text += fmt::format("\n{} {}", count, name);
     std::_Exit(write(descriptor, text.data(), text.size()) == std::ssize(text) ? 0 : 1);
@@ -109,6 +112,8 @@ int main(int argument_count, char** arguments) {
                          "Start no more seeds after this many failures");
   application.add_flag("--limit-clients", options.has_limit_clients,
                        "Add clients that check scans with LIMIT");
+  application.add_flag("--races", options.runs_races,
+                       "Run scripted races instead of random faults");
   application.add_flag("--skip-invariants", options.skips_invariants,
                        "Do not check the leaders' invariants after each event");
   application.add_flag_callback(

@@ -1,0 +1,180 @@
+#include "simulation/scripted_races.h"
+
+#include <algorithm>
+#include <array>
+#include <optional>
+
+#include "simulation/scripted_cluster.h"
+#include "simulation/transaction_client.h"
+
+namespace interlock::simulation {
+namespace {
+
+constexpr LinkFault cut{.loss_probability = 1};
+// A node whose clock runs this slowly notices no failure.
+constexpr double stalled_clock_rate = 0.0001;
+
+// Three sites with one row each, all of which start at 0.
+class Race {
+ public:
+  explicit Race(std::uint64_t seed) : cluster_(seed, 3) {
+    cluster_.run_setup(
+        "CREATE TABLE items (site integer PRIMARY KEY, amount integer) WITH (site_column = "
+        "'site')");
+    cluster_.run_setup("INSERT INTO items VALUES (1, 0), (2, 0), (3, 0)");
+    run_for(1s);
+  }
+
+  Statistics& get_statistics() { return cluster_.get_context().statistics; }
+
+  // A leader that does not know of its successor must not answer from its own clock.
+  void read_at_deposed_leader() {
+    Node& leader = get_leader(1);
+    SqlClient& reader = connect(1, true);
+    SqlClient& writer = connect(1, false);
+    leader.machine.clock.set_rate(stalled_clock_rate);
+    cluster_.add_node_fault({&leader}, cluster_.list_nodes(3), cut, 6s);
+    write_rows(writer, "1");
+    const std::optional<Response>& response = cluster_.start_query(reader, make_query(1));
+    run_for(1s);
+    leader.machine.clock.set_rate(1);
+    while (!response) run_for(10ms);
+    if (get_amount(*response) == 0) throw Violation("stale read: a deposed leader answered");
+  }
+
+  // Site 1's next leader commits below a snapshot that is above the old leader's bound.
+  void read_above_bound() {
+    Node& leader = get_leader(1);
+    SqlClient& reader = connect(2, true);
+    SqlClient& writer = connect(1, false);
+    cluster_.run_query(reader, "BEGIN READ ONLY DEFERRABLE");
+    // Site 1 gives its clock first. Then it is split, and site 3's clock jumps before it answers.
+    cluster_.add_link_fault(2, 3, {.hold_until = get_time() + 150ms}, 150ms);
+    const std::optional<Response>& first = cluster_.start_query(reader, make_query(1));
+    run_for(100ms);
+    std::vector<Node*> followers = cluster_.get_cluster().get_site_nodes(1);
+    std::erase(followers, &leader);
+    std::vector<Node*> others = cluster_.list_nodes(3);
+    std::erase_if(others,
+                  [&](const Node* node) { return std::ranges::count(followers, node) != 0; });
+    cluster_.add_node_fault(followers, others, cut, 2s);
+    leader.machine.clock.set_rate(stalled_clock_rate);
+    get_leader(3).machine.clock.jump_forward(20s);
+    write_rows(writer, "1");
+    run_for(2s);
+    leader.machine.clock.set_rate(1);
+    while (!first) run_for(10ms);
+    check_equal(*first, cluster_.run_query(reader, make_query(1)));
+  }
+
+  // Site 1 loses a reader's lock, and the reader's home site does not hear of it.
+  void read_after_lost_lock(bool switches_to_snapshot) {
+    SqlClient& reader = connect(3, true);
+    SqlClient& writer = connect(2, true);
+    // Once the read is known to precede a write, its lock outlasts a short pause.
+    for (const std::string& text :
+         {std::string("BEGIN"), make_query(1), std::string("DELETE FROM items WHERE site = 4"),
+          std::string("ROLLBACK; BEGIN")}) {
+      cluster_.run_query(reader, text);
+    }
+    if (!switches_to_snapshot) cluster_.run_query(reader, "SELECT pg_current_xact_id()");
+    const Response first = cluster_.run_query(reader, make_query(1));
+    const TimePoint read_time = get_time();
+    cluster_.add_link_fault(1, 3, {.hold_until = read_time + 2500ms}, 2500ms);
+    get_leader(1).process.reset();
+    write_rows(writer, "1, 2");
+    run_for(std::max<Duration>(read_time + 1200ms - get_time(), 0s));
+    check_equal(first, cluster_.run_query(reader, make_query(2)));
+  }
+
+  // A commit below a long read's timestamp is decided at site 1 only after the read is held there.
+  void read_after_late_decision() {
+    SqlClient& reader = connect(2, true);
+    SqlClient& writer = connect(3, true);
+    Network& network = cluster_.get_cluster().get_network();
+    network.set_send_observer([this](Network::Link link, const proto::PeerMessage& message) {
+      if (link.first.site != 3 || message.site().decisions().empty()) return;
+      cluster_.add_link_fault(3, 1, cut, 5s);
+      cluster_.add_link_fault(1, 3, cut, 5s);
+    });
+    write_rows(writer, "1, 3");
+    run_for(10ms);
+    network.set_send_observer(nullptr);
+    cluster_.run_query(reader, "BEGIN READ ONLY DEFERRABLE");
+    const Response first = cluster_.run_query(reader, make_query(3));
+    cluster_.isolate_site(3, 5s);  // Otherwise site 2 would relay the decision.
+    run_for(10s);
+    cluster_.run_setup("UPDATE items SET amount = 2 WHERE site = 1");
+    run_for(30s);
+    const Response second = cluster_.run_query(reader, make_query(1));
+    if (!second.is_success()) throw Violation("unavailable: {}", second.error_message);
+    check_equal(first, second);
+  }
+
+ private:
+  static std::string make_query(SiteId site) {
+    return fmt::format("SELECT amount FROM items WHERE site = {}", site);
+  }
+
+  TimePoint get_time() { return cluster_.get_context().get_time(); }
+  void run_for(Duration duration) { cluster_.get_context().loop.run_for(duration); }
+  Node& get_leader(SiteId site) { return *cluster_.get_cluster().find_leader(site); }
+
+  // The client's node has loaded the catalog when this returns.
+  SqlClient& connect(SiteId site, bool is_at_leader) {
+    while (true) {
+      SqlClient& client = cluster_.add_client(site);
+      cluster_.run_query(client, make_query(site));
+      if ((client.get_node() == &get_leader(site)) == is_at_leader) return client;
+    }
+  }
+
+  void write_rows(SqlClient& writer, std::string_view sites) {
+    const std::string text = fmt::format("UPDATE items SET amount = 1 WHERE site IN ({})", sites);
+    const TimePoint deadline = get_time() + 30s;
+    while (!cluster_.run_query(writer, text).is_success()) {
+      if (get_time() > deadline) throw Violation("unavailable: \"{}\" does not commit", text);
+      run_for(10ms);
+    }
+  }
+
+  // Returns nullopt for a read that was aborted.
+  std::optional<int> get_amount(const Response& response) {
+    ++get_statistics()[response.is_success() ? "reads answered" : "reads aborted"];
+    if (!response.is_success()) return std::nullopt;
+    return std::stoi(response.results.at(0).rows.at(0).at(0));
+  }
+
+  void check_equal(const Response& first, const Response& second) {
+    const std::optional<int> first_amount = get_amount(first);
+    const std::optional<int> second_amount = get_amount(second);
+    if (first_amount && second_amount && first_amount != second_amount) {
+      throw Violation("torn snapshot: one transaction read {} and {}", *first_amount,
+                      *second_amount);
+    }
+  }
+
+  ScriptedCluster cluster_;
+};
+
+constexpr std::array<void (*)(Race&), 5> races = {
+    [](Race& race) { race.read_at_deposed_leader(); },
+    [](Race& race) { race.read_above_bound(); },
+    [](Race& race) { race.read_after_lost_lock(/*switches_to_snapshot=*/false); },
+    [](Race& race) { race.read_after_lost_lock(/*switches_to_snapshot=*/true); },
+    [](Race& race) { race.read_after_late_decision(); },
+};
+
+}  // namespace
+
+SimulationResult run_scripted_race(std::uint64_t seed) {
+  try {
+    Race race(seed);
+    races[seed % races.size()](race);
+    return {.statistics = race.get_statistics()};
+  } catch (const Violation& violation) {
+    return {.violation = violation.what()};
+  }
+}
+
+}  // namespace interlock::simulation
