@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "sql/types/cast.h"
+#include "sql/types/text_format.h"
 
 namespace interlock::sql {
 namespace {
@@ -17,8 +18,10 @@ using Candidates = std::vector<const BuiltinFunction*>;
 
 FunctionTable build_function_table() {
   FunctionTable table;
-  for (const auto get_functions : {get_datetime_functions, get_math_functions, get_regex_functions,
-                                   get_string_functions, get_utility_functions}) {
+  for (const auto get_functions :
+       {get_array_functions, get_binary_functions, get_datetime_functions, get_formatting_functions,
+        get_json_construction_functions, get_json_query_functions, get_math_functions,
+        get_regex_functions, get_string_functions, get_utility_functions}) {
     for (const BuiltinFunction& function : get_functions())
       table[function.name].push_back(function);
   }
@@ -52,7 +55,7 @@ std::size_t count_matches(const BuiltinFunction& function, std::span<const TypeI
                           Predicate is_match) {
   std::size_t count = 0;
   for (std::size_t index = 0; index < argument_types.size(); ++index) {
-    count += is_match(argument_types[index], function.parameter_types[index]) ? 1 : 0;
+    count += is_match(argument_types[index], function.get_parameter_type(index)) ? 1 : 0;
   }
   return count;
 }
@@ -73,7 +76,7 @@ void keep_most_matches(Candidates& candidates, std::span<const TypeId> argument_
 // it is that category's preferred type.
 void narrow_by_unknown_argument(Candidates& candidates, std::size_t index) {
   const auto get_type = [&](const BuiltinFunction* function) {
-    return function->parameter_types[index];
+    return function->get_parameter_type(index);
   };
   const auto keep_if_any = [&](auto predicate) {
     if (std::ranges::none_of(candidates, predicate, get_type)) return;
@@ -105,6 +108,25 @@ std::string BuiltinFunction::get_signature() const {
   return fmt::format("{}({})", name, fmt::join(names, ","));
 }
 
+std::string Call::format_argument(std::size_t index) const {
+  return format_text(get_value(index), get_type(index), environment.time_zone);
+}
+
+BuiltinFunction accept_nulls(BuiltinFunction function) {
+  function.is_strict = false;
+  return function;
+}
+
+BuiltinFunction accept_any_count(BuiltinFunction function) {
+  function.is_variadic = true;
+  return accept_nulls(std::move(function));
+}
+
+BuiltinFunction return_set(BuiltinFunction function, std::vector<SetColumn> columns) {
+  function.set_columns = std::move(columns);
+  return function;
+}
+
 std::span<const BuiltinFunction> get_overloads(std::string_view name) {
   static const FunctionTable table = build_function_table();
   const auto entry = table.find(name);
@@ -125,11 +147,14 @@ const BuiltinFunction& resolve_function(std::string_view name,
     return *match;
   }
   const auto is_convertible = [](TypeId argument, TypeId parameter) {
+    if (parameter == TypeId::any || parameter == TypeId::any_element) return true;
+    if (parameter == TypeId::any_array)
+      return argument == TypeId::unknown || Type(argument).is_array();
     return can_cast(argument, parameter, CastContext::implicit);
   };
   Candidates candidates;
   for (const BuiltinFunction& function : get_overloads(name)) {
-    if (function.parameter_types.size() == argument_types.size() &&
+    if (function.accepts_argument_count(argument_types.size()) &&
         count_matches(function, argument_types, is_convertible) == argument_types.size()) {
       candidates.push_back(&function);
     }
@@ -138,7 +163,8 @@ const BuiltinFunction& resolve_function(std::string_view name,
 
   keep_most_matches(candidates, argument_types, std::equal_to());
   keep_most_matches(candidates, argument_types, [](TypeId argument, TypeId parameter) {
-    return argument == parameter || (argument != TypeId::unknown && is_preferred(parameter));
+    return argument == parameter || (argument != TypeId::unknown && is_preferred(parameter) &&
+                                     get_category(argument) == get_category(parameter));
   });
   for (std::size_t index = 0; index < argument_types.size(); ++index) {
     if (argument_types[index] == TypeId::unknown) narrow_by_unknown_argument(candidates, index);

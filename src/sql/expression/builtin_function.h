@@ -1,12 +1,13 @@
 #pragma once
 
-#include <array>
+#include <algorithm>
 #include <cstddef>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "sql/expression/expression.h"
 #include "sql/types/environment.h"
 #include "sql/types/type.h"
 #include "sql/types/value.h"
@@ -19,6 +20,14 @@ inline constexpr kv::Work string_work_per_byte{4};
 // Converts a char without a length to text, with its trailing spaces.
 inline constexpr std::string_view padded_text_function_name = "padded_text";
 
+// The functions behind ARRAY[...], a[i] and a[i:j], and their assignment in UPDATE.
+inline constexpr std::string_view array_constructor_name = "array_construct";
+inline constexpr std::string_view array_subscript_name = "array_subscript";
+inline constexpr std::string_view array_slice_name = "array_slice";
+inline constexpr std::string_view array_assignment_name = "array_assign";
+// Converts a row, given as names and values in turn, as row_to_json() does.
+inline constexpr std::string_view json_row_function_name = "json_build_row";
+
 // The evaluated arguments of a call.
 struct Call {
   const Value& get_value(std::size_t index) const { return *arguments[index]; }
@@ -27,8 +36,18 @@ struct Call {
   const Numeric& get_numeric(std::size_t index) const { return arguments[index]->get_numeric(); }
   std::string_view get_string(std::size_t index) const { return arguments[index]->get_string(); }
   const Interval& get_interval(std::size_t index) const { return arguments[index]->get_interval(); }
+  const Array& get_array(std::size_t index) const { return arguments[index]->get_array(); }
+  Type get_type(std::size_t index) const { return argument_expressions[index].type; }
+  bool is_null(std::size_t index) const { return arguments[index]->is_null(); }
+  // Returns the argument in the output format of its type.
+  std::string format_argument(std::size_t index) const;
+  // Call it before a function produces far more bytes than its arguments have.
+  void charge_bytes(std::size_t byte_count) const {
+    environment.charge_work(string_work_per_byte * byte_count);
+  }
 
   std::span<const Value* const> arguments;
+  std::span<const Expression> argument_expressions;
   TypeId result_type;
   Environment& environment;
 };
@@ -39,18 +58,37 @@ enum class Volatility {
   per_call,  // Changes the Environment.
 };
 
+struct SetColumn {
+  std::string_view name;
+  TypeId type;
+};
+
 struct BuiltinFunction {
   // Identifies the function in stored expressions, such as "+(int4,int4)".
   std::string get_signature() const;
+  bool accepts_argument_count(std::size_t count) const {
+    return count == parameter_types.size() || (is_variadic && count > parameter_types.size());
+  }
+  TypeId get_parameter_type(std::size_t index) const {
+    return parameter_types[std::min(index, parameter_types.size() - 1)];
+  }
 
   std::string_view name;
-  // At most 4. `unknown` stands for the common type of the arguments, here and in `result_type`.
+  // `unknown` stands for the common type of the arguments, here and in `result_type`.
   std::vector<TypeId> parameter_types;
   TypeId result_type;
   Value (*implementation)(const Call&);
   Volatility volatility = Volatility::immutable;
-  bool is_strict = true;  // A NULL argument gives NULL, without a call.
+  bool is_strict = true;     // A NULL argument gives NULL, without a call.
+  bool is_variadic = false;  // The last parameter may be repeated.
+  // Not empty if the function returns a set. Its value is then an array of all cells, row by row.
+  std::vector<SetColumn> set_columns;
 };
+
+// Returns `function` with is_strict=false, and with is_variadic=true too.
+BuiltinFunction accept_nulls(BuiltinFunction function);
+BuiltinFunction accept_any_count(BuiltinFunction function);
+BuiltinFunction return_set(BuiltinFunction function, std::vector<SetColumn> columns);
 
 // Returns no overloads for an unknown name.
 std::span<const BuiltinFunction> get_overloads(std::string_view name);
@@ -66,7 +104,12 @@ const BuiltinFunction& resolve_function(std::string_view name,
 void check_string_size(std::size_t byte_count);
 
 // The parts of the table.
+std::vector<BuiltinFunction> get_array_functions();
+std::vector<BuiltinFunction> get_binary_functions();
 std::vector<BuiltinFunction> get_datetime_functions();
+std::vector<BuiltinFunction> get_formatting_functions();
+std::vector<BuiltinFunction> get_json_construction_functions();
+std::vector<BuiltinFunction> get_json_query_functions();
 std::vector<BuiltinFunction> get_math_functions();
 std::vector<BuiltinFunction> get_regex_functions();
 std::vector<BuiltinFunction> get_string_functions();

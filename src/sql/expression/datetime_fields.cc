@@ -138,6 +138,11 @@ Value extract_field(std::string_view field_name, const Value& value, TypeId type
                     const TimeZone& time_zone) {
   const std::string name = to_lower_case(field_name);
   if (type == TypeId::interval) return Value(extract_interval_field(name, value.get_interval()));
+  if (type == TypeId::time) {
+    const std::optional<TimeUnit> unit = find_time_unit(name);
+    if (name != "epoch" && (!unit || unit >= TimeUnit::day)) throw_invalid_field(name, type);
+    return Value(extract_interval_field(name, {.microseconds = value.get_integer()}));
+  }
   if (is_infinite(value.get_integer())) {
     // Only a field that rises with time has a value. Any other is NULL, if `type` has it.
     if (name == "epoch" || name == "isoyear" || is_julian_field(name) ||

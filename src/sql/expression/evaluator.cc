@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
 
 #include "base/check.h"
 #include "base/error.h"
@@ -25,8 +26,8 @@ const Value* find_leaf_value(const Expression& expression, const EvaluationConte
 kv::Work estimate_work(const Value& value) {
   constexpr kv::Work scalar_work{50};
   constexpr kv::Work wide_numeric_work{50'000};
-  if (value.get_kind() == ValueKind::string) {
-    return scalar_work + string_work_per_byte * value.get_string().size();
+  if (value.get_kind() >= ValueKind::string) {
+    return scalar_work + string_work_per_byte * value.get_heap_bytes();
   }
   const bool is_wide =
       value.get_kind() == ValueKind::numeric && !value.get_numeric().get_coefficient();
@@ -39,7 +40,18 @@ Value call_function(const Expression& call, const EvaluationContext& context) {
       Operand(call.arguments[indexes], context)...};
   if ((operands[indexes]->is_null() || ...) && call.function->is_strict) return {};
   const std::array<const Value*, sizeof...(indexes)> arguments = {&*operands[indexes]...};
-  return call.function->implementation({arguments, call.type.id, context.environment});
+  return call.function->implementation(
+      {arguments, call.arguments, call.type.id, context.environment});
+}
+
+Value call_with_many_arguments(const Expression& call, const EvaluationContext& context) {
+  std::deque<Operand> operands;
+  std::vector<const Value*> arguments;
+  for (const Expression& argument : call.arguments)
+    arguments.push_back(&*operands.emplace_back(argument, context));
+  if (call.function->is_strict && std::ranges::any_of(arguments, &Value::is_null)) return {};
+  return call.function->implementation(
+      {arguments, call.arguments, call.type.id, context.environment});
 }
 
 Value evaluate_call(const Expression& call, const EvaluationContext& context) {
@@ -53,8 +65,7 @@ Value evaluate_call(const Expression& call, const EvaluationContext& context) {
     case 3:
       return call_function<0, 1, 2>(call, context);
     default:
-      CHECK(call.arguments.size() == 4);
-      return call_function<0, 1, 2, 3>(call, context);
+      return call_with_many_arguments(call, context);
   }
 }
 

@@ -25,6 +25,8 @@ std::string encode_value(const Value& value) {
 
 // The time zone affects timestamptz, and text such as 'today' names the current time.
 bool cast_uses_environment(TypeId from, TypeId to) {
+  if (Type(from).is_array()) from = get_element_type(from);
+  if (Type(to).is_array()) to = get_element_type(to);
   return from != to && (from == TypeId::timestamptz || to == TypeId::timestamptz ||
                         (get_type_info(to).category == TypeCategory::datetime &&
                          get_type_info(from).category != TypeCategory::datetime));
@@ -43,7 +45,7 @@ bool has_valid_arity(const Expression& node) {
     case ExpressionKind::parameter:
       return count == 0;
     case ExpressionKind::call:
-      return count == node.function->parameter_types.size();
+      return node.function->accepts_argument_count(count);
     case ExpressionKind::cast:
     case ExpressionKind::logical_not:
     case ExpressionKind::is_null:

@@ -91,7 +91,11 @@ TypeId find_comparison_type(std::string_view operator_name, std::span<const Expr
       common = type;
     }
   }
-  return common == TypeId::unknown || common == TypeId::varchar ? TypeId::text : common;
+  if (common == TypeId::json || common == TypeId::json_array)
+    throw_undefined_function(
+        operator_name, get_type_ids(operands.first(std::min<std::size_t>(operands.size(), 2))));
+  const bool has_text = std::ranges::count(get_type_ids(operands), TypeId::text) > 0;
+  return common == TypeId::unknown || common == TypeId::varchar || has_text ? TypeId::text : common;
 }
 
 Expression make_comparison(ExpressionKind kind, std::string_view operator_name,
@@ -197,6 +201,42 @@ Expression make_concat(std::vector<Expression> arguments) {
   return make_call_tree(get_overloads("||").front(), TypeId::text, arguments);
 }
 
+// Returns the type that any_element stands for in a call of `function`.
+Type find_polymorphic_type(const BuiltinFunction& function, std::span<const Expression> arguments) {
+  std::vector<Type> types;
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    const Type type = arguments[index].type;
+    const TypeId parameter_type = function.get_parameter_type(index);
+    if (parameter_type == TypeId::any_element) types.push_back(type);
+    if (parameter_type == TypeId::any_array && type.is_array()) types.push_back(type.get_element());
+  }
+  return find_common_type(types, function.name);
+}
+
+Type substitute_type(TypeId type, Type element_type) {
+  if (type == TypeId::any_array) return {get_array_type(element_type.id), element_type.modifier};
+  return type == TypeId::any_element ? element_type : type;
+}
+
+// Returns the function that `left || right` stands for, after converting a value beside a string.
+std::string_view resolve_concatenation(Expression& left, Expression& right) {
+  const auto is_array_or_unknown = [](Type type) {
+    return type.is_array() || type.id == TypeId::unknown;
+  };
+  if (left.type.is_array()) return is_array_or_unknown(right.type) ? "array_cat" : "array_append";
+  if (right.type.is_array()) return is_array_or_unknown(left.type) ? "array_cat" : "array_prepend";
+  const TypeId other = (left.type.id == TypeId::unknown ? right : left).type.id;
+  const bool has_own_operator =
+      (other == TypeId::jsonb || other == TypeId::bytea) &&
+      (left.type.id == TypeId::unknown || right.type.id == TypeId::unknown);
+  if (!has_own_operator && (is_string_or_unknown(left.type) || is_string_or_unknown(right.type))) {
+    for (Expression* operand : {&left, &right}) {
+      *operand = make_cast(std::move(*operand), TypeId::text, CastContext::assignment);
+    }
+  }
+  return "||";
+}
+
 }  // namespace
 
 Expression make_constant(Value value, Type type) {
@@ -249,11 +289,10 @@ Expression make_call(std::string_view name, std::vector<Expression> arguments) {
     }
     if (name == "nullif") return make_nullif(std::move(arguments));
     if (is_pattern_operator(name)) arguments[0] = pad_character(std::move(arguments[0]));
-    if (name == "||" && std::ranges::any_of(arguments, is_string_or_unknown, &Expression::type)) {
-      for (Expression& argument : arguments) {
-        argument = make_cast(std::move(argument), TypeId::text, CastContext::assignment);
-      }
-    }
+    if (name == "||") name = resolve_concatenation(arguments[0], arguments[1]);
+  }
+  if (name == "pg_typeof" && arguments.size() == 1) {
+    return make_constant(Value(format_type(arguments[0].type.id)), TypeId::text);
   }
   if (name == "octet_length" && arguments.size() == 1)
     arguments[0] = pad_character(std::move(arguments[0]));
@@ -268,10 +307,42 @@ Expression make_call(std::string_view name, std::vector<Expression> arguments) {
     }
   }
   const BuiltinFunction& function = resolve_function(name, get_type_ids(arguments));
+  const Type element_type = find_polymorphic_type(function, arguments);
   for (std::size_t index = 0; index < arguments.size(); ++index) {
-    convert_operand(arguments[index], function.parameter_types[index]);
+    const TypeId parameter_type = function.get_parameter_type(index);
+    if (parameter_type != TypeId::any) {
+      convert_operand(arguments[index], substitute_type(parameter_type, element_type).id);
+    } else if (arguments[index].type.id == TypeId::unknown) {
+      convert_operand(arguments[index], TypeId::text);
+    }
   }
-  return make_call_node(function, function.result_type, std::move(arguments));
+  return make_call_node(function, substitute_type(function.result_type, element_type),
+                        std::move(arguments));
+}
+
+Expression make_array_constructor(std::vector<Expression> items) {
+  const Type item_type = convert_to_common_type(items, "ARRAY");
+  const BuiltinFunction& function = get_overloads(array_constructor_name).front();
+  return make_call_node(function, {get_array_type(item_type.id), item_type.modifier},
+                        std::move(items));
+}
+
+bool is_set_returning(const Expression& expression) {
+  return expression.kind == ExpressionKind::call && !expression.function->set_columns.empty();
+}
+
+std::vector<std::pair<std::string_view, Type>> list_set_columns(const Expression& call) {
+  std::vector<std::pair<std::string_view, Type>> columns;
+  for (const auto& [name, type] : call.function->set_columns) {
+    if (type == TypeId::any_element) {
+      // Each cell of a row comes from the argument at the same position.
+      for (const Expression& argument : call.arguments)
+        columns.emplace_back(name, argument.type.get_element());
+    } else {
+      columns.emplace_back(name, type);
+    }
+  }
+  return columns;
 }
 
 Expression make_call(std::string_view name, Expression left, Expression right) {
@@ -279,7 +350,7 @@ Expression make_call(std::string_view name, Expression left, Expression right) {
 }
 
 bool is_builtin_function(std::string_view name) {
-  return name == "concat" || name == "date" || !get_overloads(name).empty();
+  return name == "concat" || name == "date" || name == "pg_typeof" || !get_overloads(name).empty();
 }
 
 Expression make_and(std::vector<Expression> operands) {

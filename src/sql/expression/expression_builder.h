@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "sql/expression/expression.h"
@@ -41,6 +42,12 @@ Expression make_condition(Expression operand, std::string_view construct);
 Expression make_call(std::string_view name, std::vector<Expression> arguments);
 Expression make_call(std::string_view name, Expression left, Expression right);
 bool is_builtin_function(std::string_view name);
+// ARRAY[...] with at least one item. Items that are arrays add a dimension.
+Expression make_array_constructor(std::vector<Expression> items);
+
+// A call of a set-returning function gives an array of the cells of all its rows, or NULL for none.
+bool is_set_returning(const Expression& expression);
+std::vector<std::pair<std::string_view, Type>> list_set_columns(const Expression& call);
 
 Expression make_and(std::vector<Expression> operands);
 Expression make_or(std::vector<Expression> operands);

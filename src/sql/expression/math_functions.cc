@@ -1,6 +1,7 @@
 #include <cmath>
 #include <functional>
 #include <numbers>
+#include <numeric>
 
 #include "base/error.h"
 #include "sql/expression/builtin_function.h"
@@ -148,6 +149,84 @@ Value get_logarithm(const Call& call) {
   return Value(function(value));
 }
 
+// An infinite argument is outside the domain, unless the function has a limit there.
+template <double (*function)(double)>
+Value apply_trigonometric(const Call& call) {
+  const double result = function(call.get_double(0));
+  if (std::isnan(result) && !std::isnan(call.get_double(0)))
+    throw Error(error_code::numeric_value_out_of_range, "input is out of range");
+  return Value(result);
+}
+
+double convert_to_degrees(double radians) { return radians / (std::numbers::pi / 180); }
+double convert_to_radians(double degrees) { return degrees * (std::numbers::pi / 180); }
+
+template <bool is_multiple>
+Value compute_gcd_or_lcm(const Call& call) {
+  const auto get_magnitude = [&](std::size_t index) {
+    return call.get_integer(index) < 0 ? -static_cast<std::uint64_t>(call.get_integer(index))
+                                       : call.get_integer(index);
+  };
+  const std::uint64_t divisor = std::gcd(get_magnitude(0), get_magnitude(1));
+  return make_integer(call, is_multiple && divisor != 0
+                                ? __int128{get_magnitude(0) / divisor} * get_magnitude(1)
+                                : divisor);
+}
+
+Value divide_truncating(const Call& call) {
+  const Numeric& dividend = call.get_numeric(0);
+  const Numeric& divisor = call.get_numeric(1);
+  const bool is_finite = dividend.is_finite() && divisor.is_finite();
+  return Value(((is_finite ? dividend - dividend % divisor : dividend) / divisor).rescale(0));
+}
+
+Numeric trim_scale(const Numeric& number) {
+  if (!number.is_finite() || number.is_zero()) return number.rescale(0);
+  const std::string digits = number.get_digits();
+  const auto zero_count = static_cast<int>(digits.size() - 1 - digits.find_last_not_of('0'));
+  return number.rescale(std::max(number.get_scale() - zero_count, 0));
+}
+
+template <bool is_trimmed>
+Value get_numeric_scale(const Call& call) {
+  const Numeric& number = call.get_numeric(0);
+  return number.is_finite() ? Value((is_trimmed ? trim_scale(number) : number).get_scale())
+                            : Value();
+}
+
+Value compute_factorial(const Call& call) {
+  if (call.get_integer(0) < 0)
+    throw Error(error_code::numeric_value_out_of_range,
+                "factorial of a negative number is undefined");
+  Numeric product(1);
+  for (std::int64_t factor = 2; factor <= call.get_integer(0); ++factor)
+    product = product * Numeric(factor);
+  return charge_for_precision(call, product);
+}
+
+// Returns which of the equal buckets between two bounds holds a number, from 1, or 0 below them.
+Value find_bucket(const Call& call) {
+  const auto get_number = [&](std::size_t index) {
+    return cast_value(call.get_value(index), call.get_type(index), numeric, CastContext::assignment,
+                      call.environment)
+        .get_numeric();
+  };
+  const Numeric number = get_number(0);
+  const Numeric start = get_number(1);
+  const Numeric width = get_number(2) - start;
+  const std::int64_t bucket_count = call.get_integer(3);
+  if (bucket_count <= 0 || number.is_nan() || !width.is_finite() || width.is_zero()) {
+    throw Error(error_code::invalid_argument_for_width_bucket_function,
+                "width_bucket() needs a count above zero, and finite bounds that differ");
+  }
+  const Numeric sign(width.get_sign());
+  const Numeric offset = (number - start) * sign;
+  if (offset.get_sign() < 0) return Value(0);
+  if (offset.compare(width * sign) >= 0) return make_integer(call, bucket_count + 1);
+  const Numeric scaled = offset * Numeric(bucket_count);
+  return Value(*((scaled - scaled % width) / (width * sign)).rescale(0).get_coefficient() + 1);
+}
+
 std::vector<BuiltinFunction> get_integer_functions(TypeId type) {
   return {
       {"+", {type, type}, type, apply_to_integers<std::plus<>>},
@@ -156,6 +235,8 @@ std::vector<BuiltinFunction> get_integer_functions(TypeId type) {
       {"/", {type, type}, type, divide_integers},
       {"%", {type, type}, type, get_integer_remainder},
       {"mod", {type, type}, type, get_integer_remainder},
+      {"gcd", {type, type}, type, compute_gcd_or_lcm<false>},
+      {"lcm", {type, type}, type, compute_gcd_or_lcm<true>},
       {"&", {type, type}, type, apply_to_integers<std::bit_and<>>},
       {"|", {type, type}, type, apply_to_integers<std::bit_or<>>},
       {"#", {type, type}, type, apply_to_integers<std::bit_xor<>>},
@@ -201,6 +282,15 @@ std::vector<BuiltinFunction> get_numeric_functions() {
       {"^", {numeric, numeric}, numeric, apply_transcendental<compute_power>},
       {"pow", {numeric, numeric}, numeric, apply_transcendental<compute_power>},
       {"power", {numeric, numeric}, numeric, apply_transcendental<compute_power>},
+      {"div", {numeric, numeric}, numeric, divide_truncating},
+      {"scale", {numeric}, integer, get_numeric_scale<false>},
+      {"min_scale", {numeric}, integer, get_numeric_scale<true>},
+      {"trim_scale",
+       {numeric},
+       numeric,
+       [](const Call& call) { return Value(trim_scale(call.get_numeric(0))); }},
+      {"factorial", {bigint}, numeric, compute_factorial},
+      {"width_bucket", {numeric, numeric, numeric, integer}, integer, find_bucket},
       {"sqrt", {numeric}, numeric, apply_transcendental<compute_square_root>},
       {"exp", {numeric}, numeric, apply_transcendental<compute_exponential>},
       {"ln", {numeric}, numeric, apply_transcendental<compute_natural_logarithm>},
@@ -255,6 +345,25 @@ std::vector<BuiltinFunction> get_double_functions() {
       {"ln", {type}, type, get_logarithm<std::log>},
       {"log", {type}, type, get_logarithm<std::log10>},
       {"log10", {type}, type, get_logarithm<std::log10>},
+      {"sin", {type}, type, apply_trigonometric<std::sin>},
+      {"cos", {type}, type, apply_trigonometric<std::cos>},
+      {"tan", {type}, type, apply_trigonometric<std::tan>},
+      {"asin", {type}, type, apply_trigonometric<std::asin>},
+      {"acos", {type}, type, apply_trigonometric<std::acos>},
+      {"atan", {type}, type, apply_trigonometric<std::atan>},
+      {"sinh", {type}, type, apply_trigonometric<std::sinh>},
+      {"cosh", {type}, type, apply_trigonometric<std::cosh>},
+      {"tanh", {type}, type, apply_trigonometric<std::tanh>},
+      {"atan2",
+       {type, type},
+       type,
+       [](const Call& call) { return Value(std::atan2(call.get_double(0), call.get_double(1))); }},
+      {"degrees", {type}, type, apply_to_double<convert_to_degrees>},
+      {"radians", {type}, type, apply_to_double<convert_to_radians>},
+      {"cbrt", {type}, type, apply_to_double<std::cbrt>},
+      {"|/", {type}, type, get_square_root},
+      {"||/", {type}, type, apply_to_double<std::cbrt>},
+      {"width_bucket", {type, type, type, integer}, integer, find_bucket},
       {"pi", {}, type, [](const Call&) { return Value(std::numbers::pi); }},
   };
 }

@@ -28,12 +28,6 @@ constexpr kv::Work compile_work_per_byte{100};
               construct);
 }
 
-std::string_view consume_character(std::string_view& text) {
-  const std::string_view character = text.substr(0, get_prefix_size(text, 1));
-  text.remove_prefix(character.size());
-  return character;
-}
-
 // RE2's own classes of letters cover only ASCII.
 std::string_view translate_class(std::string_view name) {
   for (const auto& [class_name, members] : {std::pair{"[:alpha:]", R"(\pL)"},

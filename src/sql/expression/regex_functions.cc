@@ -1,7 +1,7 @@
 #include <re2/re2.h>
 
 #include <algorithm>
-#include <array>
+#include <utility>
 
 #include "sql/expression/builtin_function.h"
 #include "sql/expression/regex.h"
@@ -14,16 +14,14 @@ using enum TypeId;
 
 constexpr kv::Work search_work{300};
 
-// The whole match, then the groups that a replacement can name.
-using Groups = std::array<re2::StringPiece, 10>;
-
 // Finds the matches of the call's second argument in its first.
 class Matcher {
  public:
   Matcher(const Call& call, std::string_view flags)
       : input_(call.get_string(0)),
         environment_(call.environment),
-        regex_(compile_regex(call.get_string(1), flags, call.environment)) {}
+        regex_(compile_regex(call.get_string(1), flags, call.environment)),
+        groups_(1 + regex_->NumberOfCapturingGroups()) {}
 
   // Finds the next match. After an empty one, the search resumes one character later.
   bool find_next_match() {
@@ -31,9 +29,8 @@ class Matcher {
     // RE2's slowest method visits each instruction for each byte.
     if (position_ == 0) environment_.charge_work(kv::Work(input_.size() * regex_->ProgramSize()));
     environment_.charge_work(search_work);
-    const int group_count = std::min<int>(groups_.size(), 1 + regex_->NumberOfCapturingGroups());
     if (!regex_->Match({input_.data(), input_.size()}, position_, input_.size(), RE2::UNANCHORED,
-                       groups_.data(), group_count)) {
+                       groups_.data(), static_cast<int>(groups_.size()))) {
       return false;
     }
     position_ = groups_[0].end() - input_.data();
@@ -42,10 +39,20 @@ class Matcher {
     return true;
   }
 
-  bool has_groups() const { return regex_->NumberOfCapturingGroups() > 0; }
   // data() is null if the group took no part in the match.
   std::string_view get_group(std::size_t index) const {
-    return {groups_[index].data(), groups_[index].size()};
+    return index < groups_.size() ? std::string_view(groups_[index].data(), groups_[index].size())
+                                  : std::string_view();
+  }
+  // Returns the groups, or the whole match if there are none.
+  Row list_groups() const {
+    Row values;
+    for (std::size_t index = groups_.size() > 1 ? 1 : 0; index < groups_.size(); ++index) {
+      environment_.charge_work(string_work_per_byte * groups_[index].size());
+      values.push_back(groups_[index].data() == nullptr ? Value()
+                                                        : Value(std::string(get_group(index))));
+    }
+    return values;
   }
 
  private:
@@ -53,7 +60,7 @@ class Matcher {
   Environment& environment_;
   std::shared_ptr<const RE2> regex_;
   std::size_t position_ = 0;
-  Groups groups_;
+  std::vector<re2::StringPiece> groups_;  // The whole match comes first.
 };
 
 template <bool ignores_case, bool is_negated>
@@ -65,9 +72,42 @@ Value match_regex(const Call& call) {
 
 Value extract_match(const Call& call) {
   Matcher matcher(call, "");
-  if (!matcher.find_next_match()) return {};
-  const std::string_view match = matcher.get_group(matcher.has_groups() ? 1 : 0);
-  return match.data() == nullptr ? Value() : Value(std::string(match));
+  return matcher.find_next_match() ? matcher.list_groups().front() : Value();
+}
+
+std::string get_flags(const Call& call, std::size_t index) {
+  return std::string(call.arguments.size() > index ? call.get_string(index) : "");
+}
+
+Value get_match_groups(const Call& call) {
+  Matcher matcher(call, get_flags(call, 2));
+  return matcher.find_next_match() ? make_array(matcher.list_groups()) : Value();
+}
+
+Value list_matches(const Call& call) {
+  std::string flags = get_flags(call, 2);
+  const bool is_global = std::erase(flags, 'g') > 0;
+  Row matches;
+  for (Matcher matcher(call, flags); (is_global || matches.empty()) && matcher.find_next_match();) {
+    matches.push_back(make_array(matcher.list_groups()));
+    check_array_size(matches.size());
+  }
+  return make_array(std::move(matches));
+}
+
+// An empty match at either end, or directly after another match, separates nothing.
+Value split_at_matches(const Call& call) {
+  const std::string_view input = call.get_string(0);
+  Row parts;
+  const char* part_start = input.data();
+  for (Matcher matcher(call, get_flags(call, 2)); matcher.find_next_match();) {
+    const std::string_view match = matcher.get_group(0);
+    if (match.empty() && (match.begin() == part_start || match.end() == input.end())) continue;
+    parts.emplace_back(std::string(std::exchange(part_start, match.end()), match.begin()));
+    check_array_size(parts.size());
+  }
+  parts.emplace_back(std::string(part_start, input.end()));
+  return make_array(std::move(parts));
 }
 
 Value count_matches(const Call& call) {
@@ -93,7 +133,7 @@ void append_replacement(std::string& result, std::string_view replacement, const
 }
 
 Value replace_matches(const Call& call) {
-  std::string flags(call.arguments.size() > 3 ? call.get_string(3) : "");
+  std::string flags = get_flags(call, 3);
   const bool is_global = std::erase(flags, 'g') > 0;
   const std::string_view input = call.get_string(0);
   std::string result;
@@ -128,6 +168,18 @@ std::vector<BuiltinFunction> get_regex_functions() {
       {"regexp_count", {text, text}, integer, count_matches},
       {"regexp_replace", {text, text, text}, text, replace_matches},
       {"regexp_replace", {text, text, text, text}, text, replace_matches},
+      {"regexp_match", {text, text}, text_array, get_match_groups},
+      {"regexp_split_to_array", {text, text}, text_array, split_at_matches},
+      return_set({"regexp_matches", {text, text}, text_array, list_matches},
+                 {{"regexp_matches", text_array}}),
+      return_set({"regexp_split_to_table", {text, text}, text_array, split_at_matches},
+                 {{"regexp_split_to_table", text}}),
+      {"regexp_match", {text, text, text}, text_array, get_match_groups},
+      {"regexp_split_to_array", {text, text, text}, text_array, split_at_matches},
+      return_set({"regexp_matches", {text, text, text}, text_array, list_matches},
+                 {{"regexp_matches", text_array}}),
+      return_set({"regexp_split_to_table", {text, text, text}, text_array, split_at_matches},
+                 {{"regexp_split_to_table", text}}),
       {"substring", {text, text}, text, extract_match},
       {"similar_to_escape", {text}, text, convert_similar_pattern},
       {"similar_to_escape", {text, text}, text, convert_similar_pattern},

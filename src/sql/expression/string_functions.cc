@@ -1,3 +1,4 @@
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
@@ -18,11 +19,6 @@ using enum TypeId;
 constexpr char like_escape = '\\';
 constexpr std::uint64_t max_like_step_count = std::uint64_t{1} << 30;
 constexpr std::uint64_t like_steps_per_charge = 4096;
-
-// Call it before a function produces far more bytes than its arguments have.
-void charge_bytes(const Call& call, std::size_t byte_count) {
-  call.environment.charge_work(string_work_per_byte * byte_count);
-}
 
 // Unlike std::string_view::find(), it takes linear time.
 std::size_t find_substring(std::string_view string, std::string_view substring) {
@@ -70,7 +66,7 @@ bool matches_pattern(const Call& call, std::string_view string, std::string_view
   std::string_view retry_string;
   for (std::uint64_t step_count = 1; !string.empty(); ++step_count) {
     if (step_count % like_steps_per_charge == 0) {
-      charge_bytes(call, like_steps_per_charge);
+      call.charge_bytes(like_steps_per_charge);
       if (step_count >= max_like_step_count) {
         throw_error(error_code::program_limit_exceeded, "the LIKE match needs more than {} steps",
                     max_like_step_count);
@@ -114,8 +110,8 @@ Value match_like(const Call& call) {
 
 template <bool is_negated>
 Value match_ilike(const Call& call) {
-  return Value(matches_pattern(call, to_lower_case(call.get_string(0)),
-                               to_lower_case(call.get_string(1))) != is_negated);
+  return Value(matches_pattern(call, convert_to_lower_case(call.get_string(0)),
+                               convert_to_lower_case(call.get_string(1))) != is_negated);
 }
 
 // Rewrites a pattern with an ESCAPE clause to use like_escape.
@@ -198,7 +194,7 @@ Value pad_string(const Call& call) {
   std::string padding;
   for (std::int64_t count = call.get_integer(1) - get_length(string); count > 0 && !fill.empty();
        count -= fill_length) {
-    charge_bytes(call, fill.size());
+    call.charge_bytes(fill.size());
     padding += take_characters(fill, count);
     check_string_size(padding.size());
   }
@@ -209,7 +205,7 @@ Value repeat_string(const Call& call) {
   const std::string_view string = call.get_string(0);
   const std::size_t size = string.size() * std::max<std::int64_t>(call.get_integer(1), 0);
   check_string_size(size);
-  charge_bytes(call, size);
+  call.charge_bytes(size);
   std::string result;
   while (result.size() < size) result += string;
   return Value(std::move(result));
@@ -221,7 +217,7 @@ Value replace_substrings(const Call& call) {
   absl::string_view separator;
   for (const absl::string_view part :
        absl::StrSplit(to_absl(call.get_string(0)), Separator{call.get_string(1)})) {
-    charge_bytes(call, separator.size());
+    call.charge_bytes(separator.size());
     absl::StrAppend(&result, separator, part);
     check_string_size(result.size());
     separator = to_absl(call.get_string(2));
@@ -250,6 +246,72 @@ Value reverse_string(const Call& call) {
     std::ranges::copy(character, result.data() + string.size());
   }
   return Value(std::move(result));
+}
+
+Value translate_characters(const Call& call) {
+  absl::flat_hash_map<std::string_view, std::string_view> replacements;
+  for (std::string_view from = call.get_string(1), to = call.get_string(2); !from.empty();) {
+    const std::string_view character = consume_character(from);
+    replacements.try_emplace(character, to.empty() ? to : consume_character(to));
+  }
+  std::string result;
+  for (std::string_view string = call.get_string(0); !string.empty();) {
+    const std::string_view character = consume_character(string);
+    const auto found = replacements.find(character);
+    result += found == replacements.end() ? character : found->second;
+  }
+  return Value(std::move(result));
+}
+
+Value overlay_string(const Call& call) {
+  const std::int64_t start = call.get_integer(2) - 1;
+  if (start < 0) throw Error(error_code::substring_error, "negative substring length not allowed");
+  const std::int64_t length =
+      call.arguments.size() > 3 ? call.get_integer(3) : get_length(call.get_string(1));
+  std::string result(take_characters(call.get_string(0), start));
+  result.append(call.get_string(1)).append(drop_characters(call.get_string(0), start + length));
+  check_string_size(result.size());
+  return Value(std::move(result));
+}
+
+Value get_first_code_point(const Call& call) {
+  std::string_view string = call.get_string(0);
+  return Value(string.empty() ? 0 : consume_code_point(string));
+}
+
+Value make_character(const Call& call) {
+  const std::int64_t code_point = call.get_integer(0);
+  if (code_point <= 0 || code_point > 0x10ffff || (code_point >= 0xd800 && code_point <= 0xdfff)) {
+    throw_error(
+        code_point < 0 ? error_code::invalid_parameter_value : error_code::program_limit_exceeded,
+        "{} is not a valid character number", code_point);
+  }
+  std::string character;
+  append_code_point(character, code_point);
+  return Value(std::move(character));
+}
+
+// A NULL separator splits between all characters. A part that equals the third argument is NULL.
+Value split_string(const Call& call) {
+  if (call.is_null(0)) return {};
+  Row parts;
+  const auto add_part = [&](std::string_view part) {
+    const bool is_null =
+        call.arguments.size() > 2 && !call.is_null(2) && part == call.get_string(2);
+    parts.push_back(is_null ? Value() : make_string(part));
+    check_array_size(parts.size());
+  };
+  std::string_view string = call.get_string(0);
+  if (call.is_null(1) || string.empty()) {
+    while (!string.empty()) add_part(consume_character(string));
+  } else if (call.get_string(1).empty()) {
+    add_part(string);
+  } else {
+    for (const absl::string_view part :
+         absl::StrSplit(to_absl(string), Separator{call.get_string(1)}))
+      add_part({part.data(), part.size()});
+  }
+  return make_array(std::move(parts));
 }
 
 Value count_string_characters(const Call& call) { return Value(get_length(call.get_string(0))); }
@@ -284,11 +346,11 @@ std::vector<BuiltinFunction> get_string_functions() {
       {"lower",
        {text},
        text,
-       [](const Call& call) { return Value(to_lower_case(call.get_string(0))); }},
+       [](const Call& call) { return Value(convert_to_lower_case(call.get_string(0))); }},
       {"upper",
        {text},
        text,
-       [](const Call& call) { return Value(to_upper_case(call.get_string(0))); }},
+       [](const Call& call) { return Value(convert_to_upper_case(call.get_string(0))); }},
       {"substr", {text, integer}, text, get_substring},
       {"substr", {text, integer, integer}, text, get_substring},
       {"substring", {text, integer}, text, get_substring},
@@ -311,6 +373,23 @@ std::vector<BuiltinFunction> get_string_functions() {
       {"replace", {text, text, text}, text, replace_substrings},
       {"split_part", {text, text, integer}, text, get_split_part},
       {"reverse", {text}, text, reverse_string},
+      {"initcap",
+       {text},
+       text,
+       [](const Call& call) { return Value(capitalize_words(call.get_string(0))); }},
+      {"bit_length",
+       {text},
+       integer,
+       [](const Call& call) { return Value(8 * call.get_string(0).size()); }},
+      {"translate", {text, text, text}, text, translate_characters},
+      {"overlay", {text, text, integer}, text, overlay_string},
+      {"overlay", {text, text, integer, integer}, text, overlay_string},
+      {"ascii", {text}, integer, get_first_code_point},
+      {"chr", {integer}, text, make_character},
+      accept_nulls({"string_to_array", {text, text}, text_array, split_string}),
+      accept_nulls({"string_to_array", {text, text, text}, text_array, split_string}),
+      return_set(accept_nulls({"string_to_table", {text, text}, text_array, split_string}),
+                 {{"string_to_table", text}}),
   };
 }
 

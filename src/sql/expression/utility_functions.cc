@@ -21,6 +21,11 @@ Value replace_with_null_if_equal(const Call& call) {
   return compare_values(call.get_value(0), call.get_value(1)) == 0 ? Value() : call.get_value(0);
 }
 
+template <bool counts_nulls>
+Value count_arguments(const Call& call) {
+  return Value(std::ranges::count(call.arguments, counts_nulls, &Value::is_null));
+}
+
 Value draw_fraction(const Call& call) {
   return Value(static_cast<double>(call.environment.draw_random_bits() >> 11) * 0x1p-53);
 }
@@ -42,6 +47,8 @@ std::vector<BuiltinFunction> get_utility_functions() {
       {"greatest", {unknown, unknown}, unknown, choose_extreme<1>, {}, is_strict},
       {"least", {unknown, unknown}, unknown, choose_extreme<-1>, {}, is_strict},
       {"nullif", {unknown, unknown}, unknown, replace_with_null_if_equal, {}, is_strict},
+      accept_any_count({"num_nulls", {any}, integer, count_arguments<true>}),
+      accept_any_count({"num_nonnulls", {any}, integer, count_arguments<false>}),
       {"random", {}, double_precision, draw_fraction, Volatility::per_call},
       {"gen_random_uuid", {}, uuid, generate_random_uuid, Volatility::per_call},
       {row_id_function_name,

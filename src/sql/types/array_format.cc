@@ -1,7 +1,12 @@
 #include "sql/types/array_format.h"
 
-#include <string>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <limits>
+#include <optional>
 #include <utility>
+#include <vector>
 
 #include "base/ascii.h"
 #include "base/big_endian.h"
@@ -13,34 +18,74 @@
 namespace interlock::sql {
 namespace {
 
-constexpr std::int64_t oid_type_oid = 26;
-
-[[noreturn]] void throw_multidimensional() {
-  throw Error(error_code::feature_not_supported,
-              "an array with several dimensions or explicit bounds is not supported");
-}
-
 class TextArrayReader {
  public:
-  explicit TextArrayReader(std::string_view text) : text_(text), input_(text) {}
+  TextArrayReader(std::string_view text, Type element_type, const Environment& environment)
+      : text_(text), input_(text), element_type_(element_type), environment_(environment) {}
 
-  Value read_array(TypeId element_type, const Environment& environment) {
-    if (skip_symbol("[")) throw_multidimensional();
+  Array read_array() {
+    const std::vector<ArrayDimension> declared_dimensions = read_bounds();
     if (!skip_symbol("{")) throw_malformed();
-    std::string elements;
-    if (!skip_symbol("}")) {
-      do {
-        if (skip_symbol("{")) throw_multidimensional();
-        const std::optional<std::string> item = skip_symbol("\"") ? read_quoted() : read_unquoted();
-        append_value(elements, item ? parse_text(*item, element_type, environment) : Value());
-      } while (skip_symbol(","));
-      if (!skip_symbol("}")) throw_malformed();
-    }
+    if (!skip_symbol("}")) read_level(0);
     if (!trim_whitespace(input_).empty()) throw_malformed();
-    return Value(std::move(elements));
+    if (declared_dimensions.empty()) return std::move(array_);
+    if (!std::ranges::equal(declared_dimensions, array_.dimensions, {}, &ArrayDimension::size,
+                            &ArrayDimension::size))
+      throw_malformed();
+    return {declared_dimensions, std::move(array_.elements)};
   }
 
  private:
+  // Reads an optional prefix such as "[0:2][3]=".
+  std::vector<ArrayDimension> read_bounds() {
+    std::vector<ArrayDimension> dimensions;
+    while (skip_symbol("[")) {
+      const std::int64_t first = read_integer();
+      const bool has_lower_bound = skip_symbol(":");
+      const std::int64_t lower_bound = has_lower_bound ? first : 1;
+      const std::int64_t size = (has_lower_bound ? read_integer() : first) - lower_bound + 1;
+      if (!skip_symbol("]")) throw_malformed();
+      if (size < 1)
+        throw Error(error_code::array_subscript_error,
+                    "upper bound cannot be less than lower bound");
+      check_array_size(size, dimensions.size() + 1);
+      dimensions.push_back(
+          {static_cast<std::int32_t>(size), static_cast<std::int32_t>(lower_bound)});
+    }
+    if (!dimensions.empty() && !skip_symbol("=")) throw_malformed();
+    return dimensions;
+  }
+
+  std::int32_t read_integer() {
+    const std::string_view digits = input_.substr(0, input_.find_first_not_of("+-0123456789"));
+    input_.remove_prefix(digits.size());
+    std::int32_t value = 0;
+    if (!absl::SimpleAtoi(to_absl(digits), &value)) throw_malformed();
+    return value;
+  }
+
+  // Reads the items after a "{". The first list at each `depth` fixes that dimension's size.
+  void read_level(std::size_t depth) {
+    if (array_.elements.empty()) array_.dimensions.emplace_back();
+    check_array_size(0, array_.dimensions.size());
+    std::int32_t size = 0;
+    do {
+      ++size;
+      const bool is_list = skip_symbol("{");
+      if (!array_.elements.empty() && is_list != (depth + 1 < array_.dimensions.size()))
+        throw_malformed();
+      if (is_list) {
+        read_level(depth + 1);
+        continue;
+      }
+      const std::optional<std::string> item = skip_symbol("\"") ? read_quoted() : read_unquoted();
+      array_.elements.push_back(item ? parse_text(*item, element_type_, environment_) : Value());
+      check_array_size(array_.elements.size());
+    } while (skip_symbol(","));
+    const std::int32_t expected_size = std::exchange(array_.dimensions[depth].size, size);
+    if (!skip_symbol("}") || (expected_size != 0 && expected_size != size)) throw_malformed();
+  }
+
   [[noreturn]] void throw_malformed() const {
     throw_error(error_code::invalid_text_representation, "malformed array literal: \"{}\"", text_);
   }
@@ -84,50 +129,130 @@ class TextArrayReader {
 
   std::string_view text_;
   std::string_view input_;
+  Type element_type_;
+  const Environment& environment_;
+  Array array_;
 };
+
+void append_quoted_element(std::string& output, std::string_view text) {
+  if (!text.empty() && !equals_ignoring_case(text, "null") &&
+      text.find_first_of("\"\\{}, \t\n\r\v\f") == text.npos) {
+    output += text;
+    return;
+  }
+  output += '"';
+  for (const char byte : text) {
+    if (byte == '"' || byte == '\\') output += '\\';
+    output += byte;
+  }
+  output += '"';
+}
 
 }  // namespace
 
-Value parse_text_array(std::string_view text, TypeId type, const Environment& environment) {
-  return TextArrayReader(text).read_array(get_element_type(type), environment);
+Value parse_text_array(std::string_view text, Type type, const Environment& environment) {
+  return Value(TextArrayReader(text, type.get_element(), environment).read_array());
 }
 
 // The 32-bit fields are the dimension count, flags and the element type's OID, then each
 // dimension's size and lower bound, then each element's size (-1 for NULL) before its bytes.
-Value parse_binary_array(std::string_view bytes, TypeId type) {
+Value parse_binary_array(std::string_view bytes, Type type) {
   const auto read_bytes = [&](std::int64_t size) {
-    if (size < 0 || size > std::ssize(bytes)) throw_invalid_binary(type);
+    if (size < 0 || size > std::ssize(bytes)) throw_invalid_binary(type.id);
     return consume_prefix(bytes, size);
   };
-  const auto read_field = [&] { return load_signed_big_endian(read_bytes(4)); };
+  const auto read_field = [&] {
+    return static_cast<std::int32_t>(load_signed_big_endian(read_bytes(4)));
+  };
 
-  const Type element_type = get_element_type(type);
-  const std::int64_t dimension_count = read_field();
-  if (dimension_count > 1) throw_multidimensional();
+  const Type element_type = type.get_element();
+  const std::int32_t dimension_count = read_field();
+  if (dimension_count < 0) throw_invalid_binary(type.id);
   read_field();
-  const std::int64_t element_oid = read_field();
-  if (element_oid != (type == TypeId::oid_array ? oid_type_oid : element_type.get_oid())) {
+  if (const std::uint32_t element_oid = read_field(); element_oid != element_type.get_oid()) {
     throw_error(error_code::datatype_mismatch, "binary data of type {} has the element type OID {}",
                 format_type(type), element_oid);
   }
-  std::int64_t element_count = 0;
-  if (dimension_count == 1) {
-    element_count = read_field();
-    read_field();
+  Array array;
+  std::size_t element_count = dimension_count > 0 ? 1 : 0;
+  while (std::ssize(array.dimensions) < dimension_count) {
+    const ArrayDimension dimension{read_field(), read_field()};
+    if (dimension.size < 0 ||
+        dimension.lower_bound > std::numeric_limits<std::int32_t>::max() - dimension.size)
+      throw_invalid_binary(type.id);
+    array.dimensions.push_back(dimension);
+    check_array_size(element_count *= dimension.size, dimension_count);
   }
-  std::string elements;
-  for (std::int64_t index = 0; index < element_count; ++index) {
+  while (array.elements.size() < element_count) {
     const std::int64_t size = read_field();
-    append_value(elements, size == -1 ? Value() : parse_binary(read_bytes(size), element_type));
+    array.elements.push_back(size == -1 ? Value() : parse_binary(read_bytes(size), element_type));
   }
-  if (dimension_count < 0 || element_count < 0 || !bytes.empty()) throw_invalid_binary(type);
-  return Value(std::move(elements));
+  if (!bytes.empty()) throw_invalid_binary(type.id);
+  return Value(element_count == 0 ? Array() : std::move(array));
+}
+
+void append_text_array(std::string& output, const Array& array, Type type,
+                       const TimeZone& time_zone) {
+  if (std::ranges::any_of(array.dimensions,
+                          [](ArrayDimension each) { return each.lower_bound != 1; })) {
+    output += format_dimensions(array) + "=";
+  }
+  append_nested_elements(output, array, "{}", [&](const Value& element) {
+    if (element.is_null()) {
+      output += "NULL";
+    } else {
+      append_quoted_element(output, format_text(element, type.get_element(), time_zone));
+    }
+  });
+}
+
+void append_binary_array(std::string& output, const Array& array, Type type) {
+  append_big_endian(output, array.dimensions.size(), 4);
+  append_big_endian(output, std::ranges::any_of(array.elements, &Value::is_null) ? 1 : 0, 4);
+  append_big_endian(output, type.get_element().get_oid(), 4);
+  for (const ArrayDimension& dimension : array.dimensions) {
+    append_big_endian(output, dimension.size, 4);
+    append_big_endian(output, dimension.lower_bound, 4);
+  }
+  for (const Value& element : array.elements) {
+    std::string bytes;
+    if (!element.is_null()) append_binary(bytes, element, type.get_element());
+    append_big_endian(output, element.is_null() ? -1 : std::ssize(bytes), 4);
+    output += bytes;
+  }
+}
+
+std::string format_dimensions(const Array& array) {
+  std::string text;
+  for (const auto& [size, lower_bound] : array.dimensions) {
+    text += fmt::format("[{}:{}]", lower_bound, std::int64_t{lower_bound} + size - 1);
+  }
+  return text;
+}
+
+void append_nested_elements(std::string& output, const Array& array, std::string_view brackets,
+                            absl::FunctionRef<void(const Value&)> append_element) {
+  if (array.elements.empty()) output += brackets;
+  // Returns the number of dimensions in which a list begins at the element `index`.
+  const auto count_boundaries = [&](std::size_t index) {
+    std::size_t count = 0;
+    for (auto dimension = array.dimensions.rbegin();
+         dimension != array.dimensions.rend() && index % dimension->size == 0; ++dimension) {
+      index /= dimension->size;
+      ++count;
+    }
+    return count;
+  };
+  for (std::size_t index = 0; index < array.elements.size(); ++index) {
+    if (index > 0) output += ',';
+    output.append(count_boundaries(index), brackets.front());
+    append_element(array.elements[index]);
+    output.append(count_boundaries(index + 1), brackets.back());
+  }
 }
 
 void visit_elements(const Value& array, absl::FunctionRef<void(Value)> visitor) {
-  for (std::string_view elements = array.get_string(); !elements.empty();) {
-    visitor(consume_value(elements));
-  }
+  for (const Value& element : array.get_array().elements) visitor(element);
 }
 
 }  // namespace interlock::sql

@@ -2,19 +2,29 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <string>
 #include <string_view>
 
 #include "sql/types/environment.h"
 #include "sql/types/type.h"
 #include "sql/types/value.h"
 
-// Arrays have one dimension, and are only input: the right operand of = ANY and <> ALL. The Value
-// of an array is a string of its elements in the encoding of row_encoding.h. `type` is the array's.
+// PostgreSQL's text and binary formats of arrays. `type` is the array's.
 namespace interlock::sql {
 
-// These read PostgreSQL's formats, and throw Error.
-Value parse_text_array(std::string_view text, TypeId type, const Environment& environment);
-Value parse_binary_array(std::string_view bytes, TypeId type);
+// These throw Error.
+Value parse_text_array(std::string_view text, Type type, const Environment& environment);
+Value parse_binary_array(std::string_view bytes, Type type);
+
+void append_text_array(std::string& output, const Array& array, Type type,
+                       const TimeZone& time_zone);
+void append_binary_array(std::string& output, const Array& array, Type type);
+
+// Returns the bounds as in "[0:2][1:3]".
+std::string format_dimensions(const Array& array);
+// Appends the elements, separated by commas, with each dimension between the two `brackets`.
+void append_nested_elements(std::string& output, const Array& array, std::string_view brackets,
+                            absl::FunctionRef<void(const Value&)> append_element);
 
 // `array` must not be NULL.
 void visit_elements(const Value& array, absl::FunctionRef<void(Value)> visitor);

@@ -26,6 +26,8 @@ constexpr std::uint64_t numeric_infinity_sign = 0xd000;
 constexpr std::uint64_t numeric_negative_infinity_sign = 0xf000;
 constexpr std::uint64_t numeric_infinity_scale = 32;  // PostgreSQL sends it, and ignores it.
 
+constexpr char jsonb_format_version = 1;
+
 constexpr std::int64_t binary_infinite_future_date = std::numeric_limits<std::int32_t>::max();
 constexpr std::int64_t binary_infinite_past_date = std::numeric_limits<std::int32_t>::min();
 
@@ -110,8 +112,23 @@ Value parse_value(std::string_view bytes, TypeId type) {
       return Value(make_interval(load_signed_big_endian(bytes.substr(12, 4)),
                                  load_signed_big_endian(bytes.substr(8, 4)),
                                  load_signed_big_endian(bytes.substr(0, 8))));
+    case TypeId::oid:
+      return Value(load_big_endian(bytes));
+    case TypeId::time:
+      if (load_big_endian(bytes) > microseconds_per_day)
+        throw Error(error_code::datetime_field_overflow, "time out of range");
+      return Value(load_big_endian(bytes));
     case TypeId::uuid:
+    case TypeId::bytea:
       return Value(std::string(bytes));
+    case TypeId::jsonb:
+      if (!bytes.starts_with(jsonb_format_version)) throw_invalid_binary(type);
+      return parse_text(bytes.substr(1), type, {});
+    case TypeId::json:
+      return parse_text(bytes, type, {});
+    case TypeId::single_byte_char:
+      return parse_text(bytes.front() == 0 ? "" : bytes, type, {});
+    case TypeId::name:
     case TypeId::text:
     case TypeId::varchar:
     case TypeId::character:
@@ -132,7 +149,8 @@ void throw_invalid_binary(TypeId type) {
 
 Value parse_binary(std::string_view bytes, Type type) {
   const std::int16_t size = get_type_info(type.id).size;
-  if (size > 0 && std::ssize(bytes) != size) throw_invalid_binary(type.id);
+  if (size > 0 && type.id != TypeId::name && std::ssize(bytes) != size)
+    throw_invalid_binary(type.id);
   return apply_modifier(parse_value(bytes, type.id), type, CastContext::assignment);
 }
 
@@ -157,8 +175,14 @@ void append_binary(std::string& output, const Value& value, Type type) {
       append_big_endian(output, value.get_interval().microseconds, 8);
       append_big_endian(output, value.get_interval().days, 4);
       return append_big_endian(output, value.get_interval().months, 4);
+    case ValueKind::jsonb:
+      (output += jsonb_format_version) += value.get_jsonb();
+      return;
+    case ValueKind::array:
+      return append_binary_array(output, value.get_array(), type);
     default:
-      append_text(output, value, type.id == TypeId::uuid ? TypeId::text : type, TimeZone());
+      if (type.id == TypeId::single_byte_char) return output.push_back(value.get_string()[0]);
+      append_text(output, value, type.id == TypeId::character ? type : TypeId::text, TimeZone());
   }
 }
 

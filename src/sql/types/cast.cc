@@ -2,13 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <cmath>
 #include <limits>
 
 #include "base/error.h"
-#include "sql/types/array_format.h"
 #include "sql/types/datetime.h"
-#include "sql/types/row_encoding.h"
+#include "sql/types/json.h"
 #include "sql/types/text_format.h"
 #include "sql/types/time_unit.h"
 #include "sql/types/utf8.h"
@@ -16,11 +16,12 @@
 namespace interlock::sql {
 namespace {
 
+constexpr std::size_t max_name_bytes = 63;
+
 TypeCategory get_category(TypeId id) { return get_type_info(id).category; }
 
 bool is_string(TypeId id) {
-  return id == TypeId::text || id == TypeId::varchar || id == TypeId::character ||
-         id == TypeId::unknown;
+  return id == TypeId::unknown || get_category(id) == TypeCategory::string;
 }
 
 // Among numbers, and among dates and timestamps, the cast to a higher rank is implicit.
@@ -43,20 +44,54 @@ int get_rank(TypeId id) {
   }
 }
 
+struct CastRule {
+  TypeId from;
+  TypeId to;
+  CastContext context;
+};
+
+// The casts that follow neither from ranks nor from the text format.
+constexpr auto cast_rules = std::to_array<CastRule>({
+    {TypeId::boolean, TypeId::integer, CastContext::explicit_cast},
+    {TypeId::integer, TypeId::boolean, CastContext::explicit_cast},
+    {TypeId::smallint, TypeId::oid, CastContext::implicit},
+    {TypeId::integer, TypeId::oid, CastContext::implicit},
+    {TypeId::bigint, TypeId::oid, CastContext::implicit},
+    {TypeId::oid, TypeId::integer, CastContext::assignment},
+    {TypeId::oid, TypeId::bigint, CastContext::assignment},
+    {TypeId::time, TypeId::interval, CastContext::implicit},
+    {TypeId::interval, TypeId::time, CastContext::assignment},
+    {TypeId::timestamp, TypeId::time, CastContext::assignment},
+    {TypeId::timestamptz, TypeId::time, CastContext::assignment},
+    {TypeId::json, TypeId::jsonb, CastContext::assignment},
+    {TypeId::jsonb, TypeId::json, CastContext::assignment},
+    {TypeId::jsonb, TypeId::boolean, CastContext::explicit_cast},
+});
+
+bool has_rank(TypeId id) {
+  const TypeCategory category = get_category(id);
+  return (category == TypeCategory::number && id != TypeId::oid) ||
+         (category == TypeCategory::datetime && id != TypeId::time);
+}
+
 std::optional<CastContext> find_required_context(TypeId from, TypeId to) {
   if (from == to || from == TypeId::unknown) return CastContext::implicit;
   if (to == TypeId::unknown) return std::nullopt;
-  if (Type(from).is_array()) {
-    if (!Type(to).is_array()) return std::nullopt;
+  if (Type(from).is_array() && Type(to).is_array()) {
     return find_required_context(get_element_type(from), get_element_type(to));
   }
-  if (get_category(from) == get_category(to)) {
+  if (has_rank(from) && has_rank(to) && get_category(from) == get_category(to)) {
     return get_rank(from) <= get_rank(to) ? CastContext::implicit : CastContext::assignment;
   }
-  if (is_string(to)) return CastContext::assignment;
-  if (is_string(from) || (from == TypeId::boolean && to == TypeId::integer) ||
-      (from == TypeId::integer && to == TypeId::boolean)) {
+  if (is_string(to))
+    return is_string(from) && to != TypeId::single_byte_char ? CastContext::implicit
+                                                             : CastContext::assignment;
+  if (is_string(from) ||
+      (from == TypeId::jsonb && has_rank(to) && get_category(to) == TypeCategory::number)) {
     return CastContext::explicit_cast;
+  }
+  for (const CastRule& rule : cast_rules) {
+    if (rule.from == from && rule.to == to) return rule.context;
   }
   return std::nullopt;
 }
@@ -93,20 +128,52 @@ std::int64_t cast_datetime(std::int64_t value, TypeId from, TypeId to, const Tim
   return to == TypeId::timestamptz ? convert_to_utc(value, time_zone) : value;
 }
 
-Value cast_array(const Value& array, TypeId from, TypeId to, const Environment& environment) {
-  std::string elements;
-  visit_elements(array, [&](const Value& element) {
-    append_value(elements, cast_value(element, get_element_type(from), get_element_type(to),
-                                      CastContext::explicit_cast, environment));
-  });
-  return Value(std::move(elements));
+template <typename Function>
+Value map_elements(const Value& value, Function map_element) {
+  Array array = value.get_array();
+  for (Value& element : array.elements) element = map_element(std::move(element));
+  return Value(std::move(array));
+}
+
+Value cast_to_time(const Value& value, TypeId from, const TimeZone& time_zone) {
+  if (from == TypeId::interval)
+    return Value(
+        split_timestamp(value.get_interval().microseconds % microseconds_per_day).time_of_day);
+  if (is_infinite(value.get_integer())) return {};
+  return Value(
+      split_timestamp(cast_datetime(value.get_integer(), from, TypeId::timestamp, time_zone))
+          .time_of_day);
+}
+
+Value cast_jsonb_scalar(const Value& value, TypeId to, const Environment& environment) {
+  const JsonView json(value.get_jsonb());
+  if (json.get_kind() != (to == TypeId::boolean ? JsonKind::boolean : JsonKind::number)) {
+    throw_error(error_code::invalid_parameter_value, "cannot cast jsonb {} to type {}",
+                get_json_kind_name(json.get_kind()), format_type(to));
+  }
+  if (to == TypeId::boolean) return Value(json.get_text() == "true");
+  return cast_value(Value(*Numeric::parse(json.get_text())), TypeId::numeric, to,
+                    CastContext::explicit_cast, environment);
 }
 
 Value convert_value(const Value& value, TypeId from, TypeId to, const Environment& environment) {
   if (from == to) return value;
   if (is_string(from) && is_string(to)) return Value(value.get_string());  // Without padding.
   if (is_string(from)) return parse_text(value.get_string(), to, environment);
+  if (from == TypeId::jsonb && to != TypeId::json && !is_string(to))
+    return cast_jsonb_scalar(value, to, environment);
+  if (from == TypeId::oid && to == TypeId::integer)
+    return Value(static_cast<std::int32_t>(value.get_integer()));
   switch (to) {
+    case TypeId::oid:
+      if (from == TypeId::bigint && value.get_integer() < 0) throw_out_of_range(to);
+      return Value(static_cast<std::uint32_t>(cast_to_integer(value, to)));
+    case TypeId::time:
+      return cast_to_time(value, from, environment.time_zone);
+    case TypeId::interval:
+      return Value(Interval{.microseconds = value.get_integer()});
+    case TypeId::jsonb:
+      return Value(parse_jsonb(value.get_string()));
     case TypeId::boolean:
       return Value(value.is_true());
     case TypeId::smallint:
@@ -129,17 +196,24 @@ Value convert_value(const Value& value, TypeId from, TypeId to, const Environmen
     case TypeId::timestamptz:
       return Value(cast_datetime(value.get_integer(), from, to, environment.time_zone));
     default:
-      if (Type(to).is_array()) return cast_array(value, from, to, environment);
       if (from == TypeId::boolean) return Value(std::string(value.is_true() ? "true" : "false"));
       return Value(format_text(value, from, environment.time_zone));
   }
 }
 
-bool needs_fitting(Type type) { return type.has_modifier() || type.id == TypeId::character; }
+bool needs_fitting(Type type) {
+  return type.has_modifier() || type.id == TypeId::character || type.id == TypeId::name ||
+         type.id == TypeId::single_byte_char;
+}
 
 Value fit_string(const Value& value, Type type, CastContext context) {
   std::string_view text = value.get_string();
-  if (type.has_modifier()) {
+  if (type.id == TypeId::name || type.id == TypeId::single_byte_char) {
+    // The limit is in bytes, and no character is cut.
+    std::size_t size = type.id == TypeId::name ? max_name_bytes : 1;
+    while (size < text.size() && (text[size] & 0xc0) == 0x80) --size;
+    text = text.substr(0, size);
+  } else if (type.has_modifier()) {
     const std::size_t size = get_prefix_size(text, type.get_max_length());
     if (context != CastContext::explicit_cast && text.find_first_not_of(' ', size) != text.npos) {
       throw_error(error_code::string_data_right_truncation, "value too long for type {}",
@@ -185,6 +259,14 @@ bool can_cast(TypeId from, TypeId to, CastContext context) {
 Value cast_value(const Value& value, Type from, Type to, CastContext context,
                  const Environment& environment) {
   if (value.is_null()) return {};
+  if (value.get_kind() == ValueKind::array && to.is_array()) {
+    return map_elements(value, [&](const Value& element) {
+      return cast_value(element, from.get_element(), to.get_element(), context, environment);
+    });
+  }
+  // These print the padding of a char(n).
+  if (from.is_array() && from.has_modifier())
+    return apply_modifier(Value(format_text(value, from, environment.time_zone)), to, context);
   // The field of an interval literal is also the unit of its number.
   if (from.id == TypeId::unknown && to.id == TypeId::interval) {
     return parse_text(value.get_string(), to, environment);
@@ -200,6 +282,10 @@ Value cast_value(const Value& value, Type from, Type to, CastContext context,
 Value apply_modifier(Value value, Type type, CastContext context) {
   if (!needs_fitting(type) || value.is_null()) return value;
   switch (value.get_kind()) {
+    case ValueKind::array:
+      return map_elements(value, [&](Value element) {
+        return apply_modifier(std::move(element), type.get_element(), context);
+      });
     case ValueKind::string:
       return fit_string(value, type, context);
     case ValueKind::numeric:
@@ -224,13 +310,18 @@ Type find_common_type(std::span<const Type> types, std::string_view construct) {
       throw_error(error_code::datatype_mismatch, "{} types {} and {} cannot be matched", construct,
                   format_type(common.id), format_type(type.id));
     }
-    if (common.id == TypeId::unknown || get_rank(type.id) > get_rank(common.id)) common = type;
+    const bool is_wider = can_cast(common.id, type.id, CastContext::implicit) &&
+                          !can_cast(type.id, common.id, CastContext::implicit);
+    if (is_wider) common = type;
   }
   if (common.id == TypeId::unknown) return TypeId::text;
   return is_uniform ? common : common.id;
 }
 
 IntegerRange get_integer_range(TypeId id) {
+  // A negative number stands for the OID with the same bits.
+  if (id == TypeId::oid)
+    return {std::numeric_limits<std::int32_t>::min(), std::numeric_limits<std::uint32_t>::max()};
   const int bit_count = id == TypeId::smallint ? 16 : (id == TypeId::integer ? 32 : 64);
   const std::int64_t max = std::numeric_limits<std::int64_t>::max() >> (64 - bit_count);
   return {-max - 1, max};

@@ -77,10 +77,14 @@ std::int64_t convert_timestamp_to_date(std::int64_t timestamp) {
   return is_infinite(timestamp) ? timestamp : divide_floor(timestamp, microseconds_per_day);
 }
 
+absl::Time to_absl_time(std::int64_t timestamptz) {
+  return absl::FromUnixSeconds(divide_floor(timestamptz, microseconds_per_second) +
+                               unix_epoch_offset_seconds);
+}
+
 int get_utc_offset(std::int64_t timestamptz, const TimeZone& time_zone) {
   if (time_zone == TimeZone()) return 0;
-  const std::int64_t seconds = divide_floor(timestamptz, microseconds_per_second);
-  return time_zone.At(absl::FromUnixSeconds(seconds + unix_epoch_offset_seconds)).offset;
+  return time_zone.At(to_absl_time(timestamptz)).offset;
 }
 
 std::int64_t convert_to_local(std::int64_t timestamptz, const TimeZone& time_zone) {

@@ -52,6 +52,8 @@ absl::CivilDay make_civil_day(std::int64_t year, std::int64_t month, std::int64_
 std::int64_t convert_date_to_timestamp(std::int64_t date);
 std::int64_t convert_timestamp_to_date(std::int64_t timestamp);
 
+// Discards the fraction of a second.
+absl::Time to_absl_time(std::int64_t timestamptz);
 // Returns the seconds by which `time_zone` is ahead of UTC at the finite `timestamptz`.
 int get_utc_offset(std::int64_t timestamptz, const TimeZone& time_zone);
 std::int64_t convert_to_local(std::int64_t timestamptz, const TimeZone& time_zone);

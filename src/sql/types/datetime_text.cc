@@ -19,10 +19,6 @@ namespace {
 
 constexpr int max_utc_offset_seconds = 16 * 3600 - 1;
 
-constexpr auto month_names =
-    std::to_array<std::string_view>({"january", "february", "march", "april", "may", "june", "july",
-                                     "august", "september", "october", "november", "december"});
-
 [[noreturn]] void throw_field_overflow(std::string_view text) {
   throw_error(error_code::datetime_field_overflow, "date/time field value out of range: \"{}\"",
               text);
@@ -192,6 +188,21 @@ std::optional<std::int64_t> parse_datetime(std::string_view text, TypeId type,
   // The other types validate a zone and ignore it.
   if (!text.empty() && !convert_from_zone(0, text)) return std::nullopt;
   return type == TypeId::date ? check_date(*day - epoch_day) : join_timestamp({*day, time_of_day});
+}
+
+std::optional<std::int64_t> parse_time_of_day(std::string_view text,
+                                              const Environment& environment) {
+  if (equals_ignoring_case(text, "allballs")) return 0;
+  if (equals_ignoring_case(text, "now")) {
+    return split_timestamp(*find_special_value(text, TypeId::timestamp, environment)).time_of_day;
+  }
+  if (text.find_first_of("-/") < text.find(':') && !consume_day(text, environment))
+    return std::nullopt;
+  text = trim_whitespace(text);
+  const std::size_t size = text.size();
+  const std::int64_t time_of_day = consume_time_of_day(text);
+  if (text.size() == size || (!text.empty() && !convert_from_zone(0, text))) return std::nullopt;
+  return time_of_day;
 }
 
 void append_datetime(std::string& output, std::int64_t value, TypeId type,

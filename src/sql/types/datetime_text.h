@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -11,9 +12,16 @@
 // The text format of date, timestamp and timestamptz.
 namespace interlock::sql {
 
+inline constexpr auto month_names =
+    std::to_array<std::string_view>({"january", "february", "march", "april", "may", "june", "july",
+                                     "august", "september", "october", "november", "december"});
+
 // Returns nullopt for a syntax error. Throws Error for a field out of range or an unknown zone.
 std::optional<std::int64_t> parse_datetime(std::string_view text, TypeId type,
                                            const Environment& environment);
+// As parse_datetime(), for the type time. A date before it and a zone after it are ignored.
+std::optional<std::int64_t> parse_time_of_day(std::string_view text,
+                                              const Environment& environment);
 void append_datetime(std::string& output, std::int64_t value, TypeId type,
                      const TimeZone& time_zone);
 

@@ -12,6 +12,7 @@
 #include "base/big_endian.h"
 #include "sql/types/datetime.h"
 #include "sql/types/datetime_text.h"
+#include "sql/types/utf8.h"
 
 namespace interlock::sql {
 namespace {
@@ -25,16 +26,6 @@ bool is_zone_name(std::string_view name) {
   };
   return !name.empty() && name.size() <= max_zone_name_size && absl::ascii_isalpha(name.front()) &&
          std::ranges::all_of(name, is_allowed) && name != "localtime";
-}
-
-std::string capitalize_words(std::string_view name) {
-  std::string result = to_lower_case(name);
-  for (std::size_t index = 0; index < result.size(); ++index) {
-    if (index == 0 || !absl::ascii_isalpha(result[index - 1])) {
-      result[index] = absl::ascii_toupper(result[index]);
-    }
-  }
-  return result;
 }
 
 }  // namespace

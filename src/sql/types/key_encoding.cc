@@ -8,6 +8,7 @@
 
 #include "base/big_endian.h"
 #include "sql/types/datetime.h"
+#include "sql/types/json.h"
 #include "sql/types/row_encoding.h"
 
 namespace interlock::sql {
@@ -21,6 +22,8 @@ constexpr unsigned char numeric_zero_tag = 0xb1;  // Plus the sign, which an inf
 constexpr unsigned char numeric_nan_tag = 0xb4;
 constexpr unsigned char string_tag = 0xc0;
 constexpr unsigned char interval_tag = 0xd0;
+constexpr unsigned char array_tag = 0xe0;
+constexpr unsigned char jsonb_tag = 0xe1;  // Its sort value follows.
 
 constexpr std::uint64_t sign_bit = std::uint64_t{1} << 63;
 // Precedes the bytes 0 and 1 of a string, which are incremented. A plain 0 ends the string.
@@ -82,6 +85,18 @@ void append_interval(std::string& key, const Interval& value) {
   append_integer(key, static_cast<std::int64_t>(span - __int128{days} * microseconds_per_day));
 }
 
+// A 0, which precedes every tag, ends the elements.
+void append_array(std::string& key, const Array& array) {
+  key.push_back(static_cast<char>(array_tag));
+  for (const Value& element : array.elements) append_key_value(key, element);
+  key.push_back('\0');
+  append_integer(key, std::ssize(array.dimensions));
+  for (const ArrayDimension& dimension : array.dimensions) {
+    append_integer(key, dimension.size);
+    append_integer(key, dimension.lower_bound);
+  }
+}
+
 std::int64_t consume_integer(std::string_view& key, unsigned char tag) {
   if (tag < zero_tag - 8 || tag > max_inline_tag + 8) throw_malformed_encoding();
   if (tag >= zero_tag && tag <= max_inline_tag) return tag - zero_tag;
@@ -122,6 +137,17 @@ Interval consume_interval(std::string_view& key) {
           static_cast<std::int32_t>(days % days_per_month), consume_integer(key)};
 }
 
+Array consume_array(std::string_view& key) {
+  Array array;
+  while (!key.starts_with('\0')) array.elements.push_back(consume_key_value(key));
+  key.remove_prefix(1);
+  for (std::int64_t count = consume_integer(key); count > 0; --count) {
+    array.dimensions.push_back({static_cast<std::int32_t>(consume_integer(key)),
+                                static_cast<std::int32_t>(consume_integer(key))});
+  }
+  return array;
+}
+
 }  // namespace
 
 void append_key_value(std::string& key, const Value& value) {
@@ -138,6 +164,11 @@ void append_key_value(std::string& key, const Value& value) {
       return append_string(key, value.get_string());
     case ValueKind::interval:
       return append_interval(key, value.get_interval());
+    case ValueKind::jsonb:
+      key.push_back(static_cast<char>(jsonb_tag));
+      return append_key_value(key, make_json_sort_value(value.get_jsonb()));
+    case ValueKind::array:
+      return append_array(key, value.get_array());
   }
 }
 
@@ -183,6 +214,10 @@ Value consume_key_value(std::string_view& key) {
       return Value(Numeric::make_nan());
     case string_tag:
       return Value(consume_string(key));
+    case jsonb_tag:
+      return Value(Jsonb{format_json_sort_value(consume_key_value(key))});
+    case array_tag:
+      return Value(consume_array(key));
     case interval_tag:
       return Value(consume_interval(key));
     default:

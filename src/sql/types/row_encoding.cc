@@ -1,5 +1,7 @@
 #include "sql/types/row_encoding.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <bit>
 
 #include "base/big_endian.h"
@@ -16,8 +18,10 @@ constexpr unsigned char numeric_tag = 10;       // The scale and the coefficient
 constexpr unsigned char wide_numeric_tag = 11;  // The text follows.
 constexpr unsigned char interval_tag = 12;
 constexpr unsigned char long_string_tag = 13;
-constexpr unsigned char padded_string_tag = 14;   // The count of trailing spaces precedes the rest.
-constexpr unsigned char short_string_tag = 0x40;  // Plus the size.
+constexpr unsigned char padded_string_tag = 14;  // The count of trailing spaces precedes the rest.
+constexpr unsigned char jsonb_tag = 15;
+constexpr unsigned char array_tag = 16;
+constexpr unsigned char short_string_tag = 0x40;   // Plus the size.
 constexpr unsigned char small_integer_tag = 0x80;  // Plus the value.
 
 void append_tag(std::string& output, std::size_t tag) { output.push_back(static_cast<char>(tag)); }
@@ -53,6 +57,19 @@ void append_string(std::string& output, std::string_view value) {
   }
 }
 
+// The size precedes the content, so that a reader can skip it.
+void append_array(std::string& output, const Array& array) {
+  std::string content;
+  append_varint(content, array.dimensions.size());
+  for (const ArrayDimension& dimension : array.dimensions) {
+    append_varint(content, dimension.size);
+    append_integer(content, dimension.lower_bound);
+  }
+  for (const Value& element : array.elements) append_value(content, element);
+  append_tag(output, array_tag);
+  append_bytes(output, content);
+}
+
 bool is_integer_tag(unsigned char tag) {
   return tag >= small_integer_tag || (tag != null_tag && tag <= max_integer_tag);
 }
@@ -66,6 +83,28 @@ std::int64_t consume_integer(std::string_view& input) {
   const unsigned char tag = consume_byte(input);
   if (!is_integer_tag(tag)) throw_malformed_encoding();
   return consume_integer(input, tag);
+}
+
+Value parse_array(std::string_view content) {
+  // Arrays nest only as the rows that an aggregate collects.
+  constexpr int max_depth = 4;
+  thread_local int depth = 0;
+  ++depth;
+  const absl::Cleanup leave_level = [] { --depth; };
+  const std::uint64_t dimension_count = consume_varint(content);
+  if (depth > max_depth || dimension_count > max_array_dimension_count) throw_malformed_encoding();
+  Array array{std::vector<ArrayDimension>(dimension_count)};
+  std::uint64_t element_count = dimension_count > 0 ? 1 : 0;
+  for (ArrayDimension& dimension : array.dimensions) {
+    const std::uint64_t size = consume_varint(content);
+    if (size == 0 || size > content.size() / element_count) throw_malformed_encoding();
+    element_count *= size;
+    dimension = {static_cast<std::int32_t>(size),
+                 static_cast<std::int32_t>(consume_integer(content))};
+  }
+  array.elements.resize(element_count);
+  for (Value& element : array.elements) consume_value(content, element);
+  return Value(std::move(array));
 }
 
 Value consume_non_integer(std::string_view& input, unsigned char tag) {
@@ -91,6 +130,10 @@ Value consume_non_integer(std::string_view& input, unsigned char tag) {
                             consume_integer(input)});
     case long_string_tag:
       return Value(std::string(consume_bytes(input)));
+    case jsonb_tag:
+      return Value(Jsonb{std::string(consume_bytes(input))});
+    case array_tag:
+      return parse_array(consume_bytes(input));
     case padded_string_tag: {
       const auto padding = static_cast<std::uint32_t>(consume_varint(input));
       return Value(std::string(consume_bytes(input)), padding);
@@ -148,6 +191,11 @@ void append_value(std::string& output, const Value& value) {
       append_tag(output, padded_string_tag);
       append_varint(output, value.get_padding());
       return append_bytes(output, value.get_string());
+    case ValueKind::jsonb:
+      append_tag(output, jsonb_tag);
+      return append_bytes(output, value.get_jsonb());
+    case ValueKind::array:
+      return append_array(output, value.get_array());
     case ValueKind::interval:
       append_tag(output, interval_tag);
       append_integer(output, value.get_interval().months);
@@ -178,7 +226,7 @@ void skip_value(std::string_view& input) {
     consume_prefix(input, tag);
   } else if (tag >= short_string_tag) {
     consume_prefix(input, tag - short_string_tag);
-  } else if (tag == long_string_tag) {
+  } else if (tag == long_string_tag || tag == jsonb_tag || tag == array_tag) {
     consume_bytes(input);
   } else {
     consume_non_integer(input, tag);

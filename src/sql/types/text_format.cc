@@ -12,9 +12,11 @@
 #include "base/ascii.h"
 #include "base/error.h"
 #include "sql/types/array_format.h"
+#include "sql/types/bytea_text.h"
 #include "sql/types/cast.h"
 #include "sql/types/datetime_text.h"
 #include "sql/types/interval_text.h"
+#include "sql/types/json.h"
 #include "sql/types/utf8.h"
 
 namespace interlock::sql {
@@ -74,6 +76,17 @@ std::optional<Value> parse_value(std::string_view text, Type full_type,
     case TypeId::integer:
     case TypeId::bigint:
       return to_value(parse_integer(trimmed, type));
+    case TypeId::oid:
+      return to_value<std::uint32_t>(parse_integer(trimmed, type));
+    case TypeId::time:
+      return to_value(parse_time_of_day(trimmed, environment));
+    case TypeId::bytea:
+      return Value(parse_bytea(text));
+    case TypeId::json:
+      validate_json(text);
+      return Value(std::string(text));
+    case TypeId::jsonb:
+      return Value(parse_jsonb(text));
     case TypeId::real:
       return to_value<double>(parse_number<float>(trimmed, type));
     case TypeId::double_precision:
@@ -95,11 +108,13 @@ std::optional<Value> parse_value(std::string_view text, Type full_type,
         text = text.substr(0, text.find_last_not_of(' ') + 1);
       [[fallthrough]];
     case TypeId::text:
+    case TypeId::name:
+    case TypeId::single_byte_char:
     case TypeId::varchar:
     case TypeId::unknown:
       return Value(std::string(text));
     default:
-      return parse_text_array(text, type, environment);
+      return parse_text_array(text, full_type, environment);
   }
 }
 
@@ -146,7 +161,10 @@ Value parse_text(std::string_view text, Type type, const Environment& environmen
     throw_error(
         is_time ? error_code::invalid_datetime_format : error_code::invalid_text_representation,
         "invalid input syntax for type {}: \"{}\"",
-        type.id == TypeId::timestamp ? "timestamp" : format_type(type.id), text);
+        type.id == TypeId::timestamp || type.id == TypeId::time
+            ? std::string(get_type_info(type.id).catalog_name)
+            : format_type(type.id),
+        text);
   }
   return apply_modifier(std::move(*value), type, CastContext::assignment);
 }
@@ -157,6 +175,7 @@ void append_text(std::string& output, const Value& value, Type type, const TimeZ
       return output.push_back(value.is_true() ? 't' : 'f');
     case TypeId::smallint:
     case TypeId::integer:
+    case TypeId::oid:
     case TypeId::bigint: {
       const fmt::format_int digits(value.get_integer());
       output.append(digits.data(), digits.size());
@@ -177,7 +196,17 @@ void append_text(std::string& output, const Value& value, Type type, const TimeZ
       return append_interval(output, value.get_interval());
     case TypeId::uuid:
       return append_uuid(output, value.get_string());
+    case TypeId::time:
+      return append_clock_time(output, value.get_integer());
+    case TypeId::bytea:
+      output.append("\\x").append(format_hex(value.get_string()));
+      return;
+    case TypeId::jsonb:
+      output += value.get_jsonb();
+      return;
     default:
+      if (value.get_kind() == ValueKind::array)
+        return append_text_array(output, value.get_array(), type, time_zone);
       output += value.get_string();
       output.append(value.get_padding(), ' ');
       if (type.id == TypeId::character && type.has_modifier()) {

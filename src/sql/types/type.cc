@@ -12,6 +12,7 @@
 namespace interlock::sql {
 namespace {
 
+constexpr std::uint32_t max_builtin_oid = 4095;
 constexpr int max_string_length = 10485760;
 constexpr int max_numeric_precision = 1000;
 constexpr int max_timestamp_precision = 6;
@@ -23,32 +24,48 @@ constexpr TypeInfo describe_array(TypeId id, std::string_view name, std::string_
 
 constexpr auto type_infos = std::to_array<TypeInfo>({
     {TypeId::boolean, "boolean", "bool", 1, TypeCategory::boolean},
+    {TypeId::bytea, "bytea", "bytea", -1, TypeCategory::user_defined},
+    {TypeId::single_byte_char, "\"char\"", "char", 1, TypeCategory::string},
+    {TypeId::name, "name", "name", 64, TypeCategory::string},
     {TypeId::bigint, "bigint", "int8", 8, TypeCategory::number},
     {TypeId::smallint, "smallint", "int2", 2, TypeCategory::number},
     {TypeId::integer, "integer", "int4", 4, TypeCategory::number},
     {TypeId::text, "text", "text", -1, TypeCategory::string},
+    {TypeId::oid, "oid", "oid", 4, TypeCategory::number},
+    {TypeId::json, "json", "json", -1, TypeCategory::user_defined},
     {TypeId::real, "real", "float4", 4, TypeCategory::number},
     {TypeId::double_precision, "double precision", "float8", 8, TypeCategory::number},
-    {TypeId::unknown, "unknown", "unknown", -2, TypeCategory::unknown},
     {TypeId::character, "character", "bpchar", -1, TypeCategory::string},
     {TypeId::varchar, "character varying", "varchar", -1, TypeCategory::string},
     {TypeId::date, "date", "date", 4, TypeCategory::datetime},
+    {TypeId::time, "time without time zone", "time", 8, TypeCategory::datetime},
     {TypeId::timestamp, "timestamp without time zone", "timestamp", 8, TypeCategory::datetime},
     {TypeId::timestamptz, "timestamp with time zone", "timestamptz", 8, TypeCategory::datetime},
     {TypeId::interval, "interval", "interval", 16, TypeCategory::timespan},
     {TypeId::numeric, "numeric", "numeric", -1, TypeCategory::number},
     {TypeId::uuid, "uuid", "uuid", 16, TypeCategory::user_defined},
+    {TypeId::jsonb, "jsonb", "jsonb", -1, TypeCategory::user_defined},
+    {TypeId::unknown, "unknown", "unknown", -2, TypeCategory::unknown},
+    {TypeId::any, "\"any\"", "any", 4, TypeCategory::pseudo},
+    {TypeId::any_array, "anyarray", "anyarray", -1, TypeCategory::pseudo},
+    {TypeId::any_element, "anyelement", "anyelement", 4, TypeCategory::pseudo},
     describe_array(TypeId::boolean_array, "boolean[]", "_bool", TypeId::boolean),
+    describe_array(TypeId::bytea_array, "bytea[]", "_bytea", TypeId::bytea),
+    describe_array(TypeId::single_byte_char_array, "\"char\"[]", "_char", TypeId::single_byte_char),
+    describe_array(TypeId::name_array, "name[]", "_name", TypeId::name),
     describe_array(TypeId::bigint_array, "bigint[]", "_int8", TypeId::bigint),
     describe_array(TypeId::smallint_array, "smallint[]", "_int2", TypeId::smallint),
     describe_array(TypeId::integer_array, "integer[]", "_int4", TypeId::integer),
     describe_array(TypeId::text_array, "text[]", "_text", TypeId::text),
+    describe_array(TypeId::oid_array, "oid[]", "_oid", TypeId::oid),
+    describe_array(TypeId::json_array, "json[]", "_json", TypeId::json),
     describe_array(TypeId::real_array, "real[]", "_float4", TypeId::real),
     describe_array(TypeId::double_precision_array, "double precision[]", "_float8",
                    TypeId::double_precision),
     describe_array(TypeId::character_array, "character[]", "_bpchar", TypeId::character),
     describe_array(TypeId::varchar_array, "character varying[]", "_varchar", TypeId::varchar),
     describe_array(TypeId::date_array, "date[]", "_date", TypeId::date),
+    describe_array(TypeId::time_array, "time without time zone[]", "_time", TypeId::time),
     describe_array(TypeId::timestamp_array, "timestamp without time zone[]", "_timestamp",
                    TypeId::timestamp),
     describe_array(TypeId::timestamptz_array, "timestamp with time zone[]", "_timestamptz",
@@ -56,7 +73,7 @@ constexpr auto type_infos = std::to_array<TypeInfo>({
     describe_array(TypeId::interval_array, "interval[]", "_interval", TypeId::interval),
     describe_array(TypeId::numeric_array, "numeric[]", "_numeric", TypeId::numeric),
     describe_array(TypeId::uuid_array, "uuid[]", "_uuid", TypeId::uuid),
-    describe_array(TypeId::oid_array, "oid[]", "_oid", TypeId::integer),
+    describe_array(TypeId::jsonb_array, "jsonb[]", "_jsonb", TypeId::jsonb),
 });
 
 void check_modifier(std::string_view description, int value, int min, int max) {
@@ -70,31 +87,45 @@ void check_modifier(std::string_view description, int value, int min, int max) {
 
 bool Type::is_array() const { return get_type_info(id).category == TypeCategory::array; }
 
+Type Type::get_element() const { return {get_element_type(id), modifier}; }
+
 std::span<const TypeInfo> get_type_infos() { return type_infos; }
 
 const TypeInfo& get_type_info(TypeId id) {
-  const auto* info = std::ranges::find(type_infos, id, &TypeInfo::id);
-  CHECK(info != type_infos.end());
-  return *info;
+  static constexpr auto indexes_by_oid = [] {
+    std::array<std::uint8_t, max_builtin_oid + 1> indexes{};
+    for (std::size_t index = 0; index < type_infos.size(); ++index) {
+      indexes[static_cast<std::uint32_t>(type_infos[index].id)] = index;
+    }
+    return indexes;
+  }();
+  const TypeInfo& info = type_infos[indexes_by_oid.at(static_cast<std::uint32_t>(id))];
+  CHECK(info.id == id);
+  return info;
 }
 
 TypeId get_element_type(TypeId array) { return get_type_info(array).element; }
 
 TypeId get_array_type(TypeId element) {
+  if (Type(element).is_array()) return element;
   const auto* info = std::ranges::find(type_infos, element, &TypeInfo::element);
-  CHECK(info != type_infos.end() && info->category == TypeCategory::array);
+  if (info == type_infos.end() || info->category != TypeCategory::array) {
+    throw_error(error_code::undefined_object, "could not find array type for data type {}",
+                format_type(element));
+  }
   return info->id;
 }
 
 std::optional<TypeId> find_type_by_oid(std::uint32_t oid) {
   const auto* info = std::ranges::find(type_infos, TypeId{oid}, &TypeInfo::id);
-  return info == type_infos.end() ? std::nullopt : std::optional(info->id);
+  if (info == type_infos.end() || info->category == TypeCategory::pseudo) return std::nullopt;
+  return info->id;
 }
 
 std::optional<TypeId> find_type_by_name(std::string_view name) {
   if (name == "xid" || name == "xid8") return TypeId::bigint;
   for (const TypeInfo& info : type_infos) {
-    if (info.category == TypeCategory::array) continue;
+    if (info.category == TypeCategory::pseudo) continue;
     if (info.name == name || info.catalog_name == name) return info.id;
   }
   return std::nullopt;
@@ -116,6 +147,7 @@ Type make_type(TypeId id, std::span<const int> modifiers) {
       check_modifier("NUMERIC scale", scale, -max_numeric_precision, max_numeric_precision);
       return {id, ((modifiers[0] << 16) | (scale & 0x7ff)) + 4};
     }
+    case TypeId::time:
     case TypeId::timestamp:
     case TypeId::timestamptz: {
       const int precision = std::min(modifiers[0], max_timestamp_precision);
@@ -137,12 +169,14 @@ Type make_type(TypeId id, std::span<const int> modifiers) {
 std::string format_type(Type type) {
   const std::string_view name = get_type_info(type.id).name;
   if (!type.has_modifier()) return std::string(name);
+  if (type.is_array()) return format_type(type.get_element()) + "[]";
   switch (type.id) {
     case TypeId::numeric:
       return fmt::format("numeric({},{})", type.get_precision(), type.get_scale());
+    case TypeId::time:
     case TypeId::timestamp:
     case TypeId::timestamptz:
-      return fmt::format("timestamp({}){}", type.modifier, name.substr(name.find(' ')));
+      return std::string(name).insert(name.find(' '), fmt::format("({})", type.modifier));
     case TypeId::interval:
       return fmt::format("interval {}", get_unit_name(*find_interval_field(type.get_field_mask())));
     default:

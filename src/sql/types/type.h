@@ -11,39 +11,57 @@ namespace interlock::sql {
 // The values are PostgreSQL's type OIDs, and are part of the disk format.
 enum class TypeId : std::uint32_t {
   boolean = 16,
+  bytea = 17,
+  single_byte_char = 18,
+  name = 19,
   bigint = 20,
   smallint = 21,
   integer = 23,
   text = 25,
+  oid = 26,
+  json = 114,
   real = 700,
   double_precision = 701,
-  unknown = 705,  // A string literal, NULL or parameter whose type the context has yet to decide.
   character = 1042,
   varchar = 1043,
   date = 1082,
+  time = 1083,
   timestamp = 1114,
   timestamptz = 1184,
   interval = 1186,
   numeric = 1700,
   uuid = 2950,
+  jsonb = 3802,
 
-  // See array_format.h.
+  unknown = 705,  // A string literal, NULL or parameter whose type the context has yet to decide.
+  // Only for the parameters and results of built-in functions. In one call, any_element and the
+  // elements of any_array are converted to one type.
+  any = 2276,
+  any_array = 2277,
+  any_element = 2283,
+
   boolean_array = 1000,
+  bytea_array = 1001,
+  single_byte_char_array = 1002,
+  name_array = 1003,
+  bigint_array = 1016,
   smallint_array = 1005,
   integer_array = 1007,
   text_array = 1009,
-  character_array = 1014,
-  varchar_array = 1015,
-  bigint_array = 1016,
+  oid_array = 1028,
+  json_array = 199,
   real_array = 1021,
   double_precision_array = 1022,
-  timestamp_array = 1115,
+  character_array = 1014,
+  varchar_array = 1015,
   date_array = 1182,
+  time_array = 1183,
+  timestamp_array = 1115,
   timestamptz_array = 1185,
   interval_array = 1187,
   numeric_array = 1231,
   uuid_array = 2951,
-  oid_array = 1028,  // For the catalog queries of drivers. Its elements are integers.
+  jsonb_array = 3807,
 };
 
 // PostgreSQL's typcategory.
@@ -52,6 +70,7 @@ enum class TypeCategory : char {
   boolean = 'B',
   datetime = 'D',
   number = 'N',
+  pseudo = 'P',
   string = 'S',
   timespan = 'T',
   user_defined = 'U',
@@ -70,6 +89,8 @@ struct Type {
     return id == TypeId::smallint || id == TypeId::integer || id == TypeId::bigint;
   }
   bool is_array() const;
+  // Requires is_array(). The modifier of an array is that of its elements.
+  Type get_element() const;
 
   // These require has_modifier().
   int get_max_length() const { return modifier - 4; }         // varchar(n), char(n)
@@ -95,10 +116,10 @@ struct TypeInfo {
 std::span<const TypeInfo> get_type_infos();
 const TypeInfo& get_type_info(TypeId id);
 TypeId get_element_type(TypeId array);
-// `element` is neither unknown nor an array.
+// Returns an array type itself. Throws Error if `element` has no array type.
 TypeId get_array_type(TypeId element);
 std::optional<TypeId> find_type_by_oid(std::uint32_t oid);
-// Accepts the SQL names and catalog names of scalar types. xid and xid8 stand for bigint.
+// Accepts the SQL names and catalog names of types. xid and xid8 stand for bigint.
 std::optional<TypeId> find_type_by_name(std::string_view name);
 
 // Returns `id` with the `modifiers` written in parentheses after its name. Throws Error.

@@ -1,9 +1,13 @@
 #include "sql/types/utf8.h"
 
 #include <fmt/format.h>
+#include <unicode/uchar.h>
+#include <unicode/utf8.h>
 
 #include <algorithm>
+#include <array>
 #include <span>
+#include <utility>
 
 #include "base/error.h"
 
@@ -25,6 +29,15 @@ bool is_valid_sequence(std::span<const unsigned char> bytes) {
   const unsigned char max_second = first == 0xed ? 0x9f : (first == 0xf4 ? 0x8f : 0xbf);
   return bytes[1] >= min_second && bytes[1] <= max_second &&
          std::ranges::all_of(bytes.subspan(2), is_continuation);
+}
+
+template <typename Function>
+std::string map_code_points(std::string_view text, Function map_code_point) {
+  std::string result;
+  result.reserve(text.size());
+  while (!text.empty())
+    append_code_point(result, map_code_point(static_cast<UChar32>(consume_code_point(text))));
+  return result;
 }
 
 }  // namespace
@@ -56,6 +69,42 @@ std::size_t get_prefix_size(std::string_view text, std::size_t character_count) 
     size += get_sequence_size(text[size]);
   }
   return std::min(size, text.size());
+}
+
+std::string_view consume_character(std::string_view& text) {
+  const std::string_view character = text.substr(0, get_prefix_size(text, 1));
+  text.remove_prefix(character.size());
+  return character;
+}
+
+char32_t consume_code_point(std::string_view& text) {
+  std::size_t size = 0;
+  UChar32 code_point = 0;
+  U8_NEXT_UNSAFE(text, size, code_point);
+  text.remove_prefix(size);
+  return code_point;
+}
+
+void append_code_point(std::string& output, char32_t code_point) {
+  std::array<char, U8_MAX_LENGTH> bytes{};
+  std::size_t size = 0;
+  U8_APPEND_UNSAFE(bytes, size, code_point);
+  output.append(bytes.data(), size);
+}
+
+std::string convert_to_lower_case(std::string_view text) {
+  return map_code_points(text, u_tolower);
+}
+
+std::string convert_to_upper_case(std::string_view text) {
+  return map_code_points(text, u_toupper);
+}
+
+std::string capitalize_words(std::string_view text) {
+  return map_code_points(text, [is_in_word = false](UChar32 code_point) mutable {
+    return std::exchange(is_in_word, u_isalnum(code_point) != 0) ? u_tolower(code_point)
+                                                                 : u_toupper(code_point);
+  });
 }
 
 }  // namespace interlock::sql

@@ -1,8 +1,13 @@
 #include "sql/types/value.h"
 
+#include <algorithm>
 #include <cmath>
+#include <limits>
+#include <tuple>
 
+#include "base/error.h"
 #include "sql/types/datetime.h"
+#include "sql/types/json.h"
 
 namespace interlock::sql {
 
@@ -11,7 +16,7 @@ static_assert(sizeof(Value) == sizeof(std::string) + 8);
 namespace {
 
 template <typename T>
-int compare_scalars(T left, T right) {
+int compare_scalars(const T& left, const T& right) {
   return (left > right) - (left < right);
 }
 
@@ -23,14 +28,87 @@ int compare_doubles(double left, double right) {
   return compare_scalars(left, right);
 }
 
+// Elements decide before the shape does.
+int compare_arrays(const Array& left, const Array& right) {
+  for (std::size_t index = 0; index < std::min(left.elements.size(), right.elements.size());
+       ++index) {
+    if (const int order = compare_values(left.elements[index], right.elements[index])) return order;
+  }
+  return compare_scalars(
+      std::tuple(left.elements.size(), left.dimensions.size(), left.dimensions),
+      std::tuple(right.elements.size(), right.dimensions.size(), right.dimensions));
+}
+
 }  // namespace
 
 std::size_t estimate_row_bytes(std::span<const Value> row) {
   std::size_t byte_count = sizeof(Row) + row.size_bytes();
-  for (const Value& value : row) {
-    if (value.get_kind() == ValueKind::string) byte_count += value.get_string().size();
-  }
+  for (const Value& value : row) byte_count += value.get_heap_bytes();
   return byte_count;
+}
+
+Value::Value(Array value) : data_(std::make_shared<const Array>(std::move(value))) {}
+
+std::size_t Value::get_heap_bytes() const {
+  switch (get_kind()) {
+    case ValueKind::string:
+      return get_string().size();
+    case ValueKind::jsonb:
+      return get_jsonb().size();
+    case ValueKind::numeric:
+      return get_numeric().get_coefficient() ? 0 : Numeric::max_digit_count / 2;
+    case ValueKind::array: {
+      std::size_t byte_count = sizeof(Array);
+      for (const Value& element : get_array().elements)
+        byte_count += sizeof(Value) + element.get_heap_bytes();
+      return byte_count;
+    }
+    default:
+      return 0;
+  }
+}
+
+Value make_array(Row elements, std::int32_t lower_bound) {
+  if (elements.empty()) return Value(Array());
+  check_array_size(elements.size());
+  const auto size = static_cast<std::int32_t>(elements.size());
+  if (lower_bound > std::numeric_limits<std::int32_t>::max() - size) {
+    throw_error(error_code::program_limit_exceeded, "array lower bound is too large: {}",
+                lower_bound);
+  }
+  return Value(Array{{{size, lower_bound}}, std::move(elements)});
+}
+
+Value stack_arrays(std::span<const Value> arrays) {
+  const auto get_dimensions = [](const Value& item) {
+    return item.is_null() ? std::vector<ArrayDimension>() : item.get_array().dimensions;
+  };
+  Array result{get_dimensions(arrays.front())};
+  for (const Value& item : arrays) {
+    if (get_dimensions(item) != result.dimensions) {
+      throw Error(error_code::array_subscript_error,
+                  "multidimensional arrays must have array expressions with matching dimensions");
+    }
+    if (item.is_null()) continue;
+    const Row& elements = item.get_array().elements;
+    check_array_size(result.elements.size() + elements.size(), result.dimensions.size() + 1);
+    result.elements.insert(result.elements.end(), elements.begin(), elements.end());
+  }
+  if (!result.elements.empty())
+    result.dimensions.insert(result.dimensions.begin(), {static_cast<std::int32_t>(arrays.size())});
+  return Value(std::move(result));
+}
+
+void check_array_size(std::size_t element_count, std::size_t dimension_count) {
+  if (dimension_count > max_array_dimension_count) {
+    throw_error(error_code::program_limit_exceeded,
+                "number of array dimensions ({}) exceeds the maximum allowed ({})", dimension_count,
+                max_array_dimension_count);
+  }
+  if (element_count > max_array_element_count) {
+    throw_error(error_code::program_limit_exceeded, "array size exceeds the maximum allowed ({})",
+                max_array_element_count);
+  }
 }
 
 int compare_values(const Value& left, const Value& right) {
@@ -47,6 +125,12 @@ int compare_values(const Value& left, const Value& right) {
     case ValueKind::interval:
       return compare_scalars(get_interval_span(left.get_interval()),
                              get_interval_span(right.get_interval()));
+    case ValueKind::jsonb:
+      if (left.get_jsonb() == right.get_jsonb()) return 0;
+      return compare_values(make_json_sort_value(left.get_jsonb()),
+                            make_json_sort_value(right.get_jsonb()));
+    case ValueKind::array:
+      return compare_arrays(left.get_array(), right.get_array());
     case ValueKind::null:
       break;
   }

@@ -2,6 +2,7 @@
 
 #include <concepts>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string>
 #include <utility>
@@ -18,13 +19,21 @@ struct Interval {
   std::int64_t microseconds = 0;
 };
 
-enum class ValueKind { null, integer, floating, numeric, string, interval };
+// The text that PostgreSQL prints for a jsonb: sorted, unique keys and fixed spacing. See json.h.
+struct Jsonb {
+  std::string text;
+};
+
+struct Array;
+
+enum class ValueKind { null, integer, floating, numeric, string, interval, jsonb, array };
 
 // A SQL value without its type. The kinds represent these types:
 //   integer   boolean (0 or 1), smallint, integer, bigint, date (days from 2000-01-01), timestamp
-//             and timestamptz (microseconds from 2000-01-01 00:00 UTC)
+//             and timestamptz (microseconds from 2000-01-01 00:00 UTC), time (from midnight), oid
 //   floating  real, double precision
-//   string    text, varchar, unknown, char (without trailing spaces), uuid (16 bytes)
+//   string    text, varchar, unknown, char (without trailing spaces), uuid (16 bytes),
+//             name, "char", bytea, json
 //
 // The trailing spaces of a char take no part in comparisons and keys. A char(n) has them from its
 // type. A char without a length, such as the result of CASE, keeps their count in get_padding().
@@ -38,6 +47,8 @@ class Value {
   explicit Value(std::string value, std::uint32_t padding = 0)
       : data_(std::move(value)), padding_(padding) {}
   explicit Value(Interval value) : data_(value) {}
+  explicit Value(Jsonb value) : data_(std::move(value)) {}
+  explicit Value(Array value);
 
   ValueKind get_kind() const { return static_cast<ValueKind>(data_.index()); }
   bool is_null() const { return data_.index() == 0; }
@@ -50,13 +61,17 @@ class Value {
   const std::string& get_string() const { return std::get<std::string>(data_); }
   std::uint32_t get_padding() const { return padding_; }  // Of a string.
   const Interval& get_interval() const { return std::get<Interval>(data_); }
+  const std::string& get_jsonb() const { return std::get<Jsonb>(data_).text; }
+  const Array& get_array() const { return *std::get<std::shared_ptr<const Array>>(data_); }
+  // Estimates the memory that the value uses besides sizeof(Value).
+  std::size_t get_heap_bytes() const;
 
   void set_integer(std::int64_t value) { data_ = value; }
 
  private:
   // The attribute lets padding_ use the unused bytes at the end of the variant.
   [[no_unique_address]] std::variant<std::monostate, std::int64_t, double, Numeric, std::string,
-                                     Interval> data_;
+                                     Interval, Jsonb, std::shared_ptr<const Array>> data_;
   std::uint32_t padding_ = 0;
 };
 
@@ -64,6 +79,29 @@ using Row = std::vector<Value>;
 
 // Returns an estimate of the memory that a Row with these values uses.
 std::size_t estimate_row_bytes(std::span<const Value> row);
+
+struct ArrayDimension {
+  auto operator<=>(const ArrayDimension&) const = default;
+
+  std::int32_t size = 0;
+  std::int32_t lower_bound = 1;
+};
+
+inline constexpr std::size_t max_array_dimension_count = 6;
+inline constexpr std::size_t max_array_element_count = std::size_t{1} << 22;
+
+struct Array {
+  std::vector<ArrayDimension> dimensions;  // Empty if `elements` is.
+  Row elements;                            // The last dimension varies fastest.
+};
+
+// Returns an array of one dimension, or an empty one. Throws Error if it is too large.
+Value make_array(Row elements, std::int32_t lower_bound = 1);
+// Returns the array whose items are `arrays`, each of which is an array or NULL. Throws Error
+// unless they have equal dimensions.
+Value stack_arrays(std::span<const Value> arrays);
+// Throws Error if an array with these counts would be too large.
+void check_array_size(std::size_t element_count, std::size_t dimension_count = 1);
 
 // Returns a negative number, zero or a positive number. The values must be of one kind or NULL.
 // NULL equals NULL and follows every other value. Strings compare as bytes (the C collation).

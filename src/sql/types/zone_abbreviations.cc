@@ -44,9 +44,7 @@ std::optional<TimeZone> find_abbreviated_zone(std::string_view abbreviation,
   const std::optional<TimeZone> zone =
       equals_ignoring_case(abbreviation, "msk") ? find_time_zone("Europe/Moscow") : std::nullopt;
   if (!zone) return std::nullopt;
-  const absl::Time time =
-      absl::FromUnixSeconds(timestamp / microseconds_per_second + unix_epoch_offset_seconds);
-  return absl::FixedTimeZone(find_historical_offset(*zone, abbreviation, time));
+  return absl::FixedTimeZone(find_historical_offset(*zone, abbreviation, to_absl_time(timestamp)));
 }
 
 }  // namespace interlock::sql

@@ -1,0 +1,214 @@
+// The functions and operators that read parts of JSON values.
+
+#include <algorithm>
+#include <optional>
+
+#include "base/ascii.h"
+#include "base/error.h"
+#include "sql/expression/json_conversion.h"
+
+namespace interlock::sql {
+namespace {
+
+using enum TypeId;
+
+// Of equal keys, which only json can have, the last counts.
+std::optional<JsonView> find_by_key(JsonView object, std::string_view key) {
+  std::optional<JsonView> found;
+  if (object.get_kind() != JsonKind::object) return found;
+  for (const JsonMember& member : object.list_members()) {
+    if (member.key == key) found = member.value;
+  }
+  return found;
+}
+
+// A negative `index` counts from the end.
+std::optional<JsonView> find_by_index(JsonView array, std::int64_t index) {
+  if (array.get_kind() != JsonKind::array) return std::nullopt;
+  const std::vector<JsonMember> members = array.list_members();
+  if (index < 0) index += std::ssize(members);
+  if (index < 0 || index >= std::ssize(members)) return std::nullopt;
+  return members[index].value;
+}
+
+// `type` is json, jsonb or text. As text, a JSON null is NULL and a string has no quotes.
+Value convert_part(std::optional<JsonView> part, TypeId type) {
+  if (!part || (type == text && part->get_kind() == JsonKind::null)) return {};
+  if (type == jsonb) return Value(Jsonb{std::string(part->get_text())});
+  return Value(type == text ? part->get_content() : std::string(part->get_text()));
+}
+
+Value get_field(const Call& call) {
+  return convert_part(find_by_key(get_json_argument(call, 0), call.get_string(1)),
+                      call.result_type);
+}
+
+Value get_element(const Call& call) {
+  const JsonView document = get_json_argument(call, 0);
+  // A jsonb scalar is an array of one element here.
+  if (call.get_type(0).id == jsonb && !document.is_container() &&
+      (call.get_integer(1) == 0 || call.get_integer(1) == -1)) {
+    return convert_part(document, call.result_type);
+  }
+  return convert_part(find_by_index(document, call.get_integer(1)), call.result_type);
+}
+
+// The path is one array, or all further arguments.
+Value follow_path(const Call& call) {
+  if (call.is_null(0)) return {};
+  Row path;
+  for (const Value* argument : call.arguments.subspan(1)) path.push_back(*argument);
+  if (call.get_type(1).is_array()) path = call.get_array(1).elements;
+  std::optional<JsonView> part = get_json_argument(call, 0);
+  for (const Value& step : path) {
+    if (!part || step.is_null()) return {};
+    call.charge_bytes(part->get_text().size());
+    std::int32_t index = 0;
+    const bool is_index =
+        part->get_kind() == JsonKind::array && absl::SimpleAtoi(step.get_string(), &index);
+    part = is_index ? find_by_index(*part, index) : find_by_key(*part, step.get_string());
+  }
+  return convert_part(part, call.result_type);
+}
+
+bool contains_json(const Call& call, JsonView document, JsonView pattern) {
+  call.charge_bytes(document.get_text().size() + pattern.get_text().size());
+  if (document.get_kind() != pattern.get_kind()) return false;
+  if (!pattern.is_container())
+    return compare_values(convert_part(document, jsonb), convert_part(pattern, jsonb)) == 0;
+  const std::vector<JsonMember> members = document.list_members();
+  // The elements of arrays all have an empty key, so each is tried.
+  return std::ranges::all_of(pattern.list_members(), [&](const JsonMember& expected) {
+    call.charge_bytes(members.size());
+    return std::ranges::any_of(members, [&](const JsonMember& member) {
+      return member.key == expected.key && contains_json(call, member.value, expected.value);
+    });
+  });
+}
+
+template <std::size_t document_index>
+Value test_containment(const Call& call) {
+  const JsonView document = get_json_argument(call, document_index);
+  const JsonView pattern = get_json_argument(call, 1 - document_index);
+  if (document.get_kind() != JsonKind::array || pattern.is_container())
+    return Value(contains_json(call, document, pattern));
+  // At the top level, an array also contains each of its scalars.
+  const std::string list = "[" + std::string(pattern.get_text()) + "]";
+  return Value(contains_json(call, document, JsonView(list)));
+}
+
+// The keys of an object, or the strings of an array, or one string.
+bool has_key(const Call& call, std::string_view key) {
+  const JsonView document = get_json_argument(call, 0);
+  call.charge_bytes(document.get_text().size());
+  const auto is_key = [&](JsonView part) {
+    return part.get_kind() == JsonKind::string && part.get_content() == key;
+  };
+  return is_key(document) || find_by_key(document, key) ||
+         (document.get_kind() == JsonKind::array &&
+          std::ranges::any_of(document.list_members(), is_key, &JsonMember::value));
+}
+
+template <bool needs_all>
+Value test_keys(const Call& call) {
+  for (const Value& key : call.get_array(1).elements) {
+    if (!key.is_null() && has_key(call, key.get_string()) != needs_all) return Value(!needs_all);
+  }
+  return Value(needs_all);
+}
+
+std::vector<JsonMember> list_members_of(const Call& call, JsonKind expected_kind) {
+  const JsonView document = get_json_argument(call, 0);
+  if (document.get_kind() != expected_kind) {
+    throw_error(error_code::invalid_parameter_value, "expected a JSON {}, not a JSON {}",
+                get_json_kind_name(expected_kind), get_json_kind_name(document.get_kind()));
+  }
+  return document.list_members();
+}
+
+// Returns the keys if `kind` is object, and the values as `value_type` unless that is unknown.
+template <JsonKind kind, TypeId value_type>
+Value list_cells(const Call& call) {
+  Row cells;
+  for (JsonMember& member : list_members_of(call, kind)) {
+    if (kind == JsonKind::object) cells.emplace_back(std::move(member.key));
+    if (value_type != unknown) cells.push_back(convert_part(member.value, value_type));
+  }
+  return make_array(std::move(cells));
+}
+
+Value count_elements(const Call& call) {
+  return Value(list_members_of(call, JsonKind::array).size());
+}
+
+Value get_kind_name(const Call& call) {
+  return Value(std::string(get_json_kind_name(get_json_argument(call, 0).get_kind())));
+}
+
+template <TypeId type>
+void add_functions(std::vector<BuiltinFunction>& functions) {
+  const auto choose = [](std::string_view json_name, std::string_view jsonb_name) {
+    return type == json ? json_name : jsonb_name;
+  };
+  constexpr JsonKind object = JsonKind::object;
+  constexpr JsonKind array = JsonKind::array;
+  const std::string_view keys_name = choose("json_object_keys", "jsonb_object_keys");
+  functions.insert(
+      functions.end(),
+      {
+          {"->", {type, text}, type, get_field},
+          {"->", {type, integer}, type, get_element},
+          {"->>", {type, text}, text, get_field},
+          {"->>", {type, integer}, text, get_element},
+          {"#>", {type, text_array}, type, follow_path},
+          {"#>>", {type, text_array}, text, follow_path},
+          accept_any_count(
+              {choose("json_extract_path", "jsonb_extract_path"), {type, text}, type, follow_path}),
+          accept_any_count({choose("json_extract_path_text", "jsonb_extract_path_text"),
+                            {type, text},
+                            text,
+                            follow_path}),
+          {choose("json_typeof", "jsonb_typeof"), {type}, text, get_kind_name},
+          {choose("json_array_length", "jsonb_array_length"), {type}, integer, count_elements},
+          return_set({keys_name, {type}, text_array, list_cells<object, unknown>},
+                     {{keys_name, text}}),
+          return_set(
+              {choose("json_each", "jsonb_each"), {type}, text_array, list_cells<object, type>},
+              {{"key", text}, {"value", type}}),
+          return_set({choose("json_each_text", "jsonb_each_text"),
+                      {type},
+                      text_array,
+                      list_cells<object, text>},
+                     {{"key", text}, {"value", text}}),
+          return_set({choose("json_array_elements", "jsonb_array_elements"),
+                      {type},
+                      text_array,
+                      list_cells<array, type>},
+                     {{"value", type}}),
+          return_set({choose("json_array_elements_text", "jsonb_array_elements_text"),
+                      {type},
+                      text_array,
+                      list_cells<array, text>},
+                     {{"value", text}}),
+      });
+}
+
+}  // namespace
+
+std::vector<BuiltinFunction> get_json_query_functions() {
+  std::vector<BuiltinFunction> functions = {
+      {"@>", {jsonb, jsonb}, boolean, test_containment<0>},
+      {"<@", {jsonb, jsonb}, boolean, test_containment<1>},
+      {"?",
+       {jsonb, text},
+       boolean,
+       [](const Call& call) { return Value(has_key(call, call.get_string(1))); }},
+      {"?|", {jsonb, text_array}, boolean, test_keys<false>},
+      {"?&", {jsonb, text_array}, boolean, test_keys<true>},
+  };
+  add_functions<json>(functions);
+  add_functions<jsonb>(functions);
+  return functions;
+}
+
+}  // namespace interlock::sql

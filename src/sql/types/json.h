@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/types/value.h"
+
+// JSON as text. A json value keeps its text as written, and its operators return parts of that
+// text, so there is no tree: JsonView finds the parts on demand. A jsonb value is normalized text.
+namespace interlock::sql {
+
+// In the order in which jsonb sorts.
+enum class JsonKind { null, string, number, boolean, array, object };
+
+// Returns the name that jsonb_typeof() gives.
+std::string_view get_json_kind_name(JsonKind kind);
+
+struct JsonMember;
+
+// A view of one valid JSON value.
+class JsonView {
+ public:
+  explicit JsonView(std::string_view text);
+
+  std::string_view get_text() const { return text_; }
+  JsonKind get_kind() const;
+  bool is_container() const { return get_kind() >= JsonKind::array; }
+  // Returns the content of a string, and the text of any other value. Throws Error for \u0000.
+  std::string get_content() const;
+  // Returns the members of an object, or the elements of an array without keys, or nothing.
+  std::vector<JsonMember> list_members() const;
+
+ private:
+  std::string_view text_;
+};
+
+struct JsonMember {
+  std::string key;
+  JsonView value;
+};
+
+// These throw Error unless `text` is JSON.
+void validate_json(std::string_view text);
+Jsonb parse_jsonb(std::string_view text);
+
+void append_json_string(std::string& output, std::string_view content);
+
+// Returns nested arrays that compare as the jsonb `text` does, and the text of such a value.
+Value make_json_sort_value(std::string_view text);
+std::string format_json_sort_value(const Value& sort_value);
+
+}  // namespace interlock::sql
