@@ -86,6 +86,7 @@ inline constexpr std::string_view invalid_column_reference = "42P10";
 inline constexpr std::string_view invalid_cursor_definition = "42P11";
 inline constexpr std::string_view invalid_function_definition = "42P13";
 inline constexpr std::string_view invalid_table_definition = "42P16";
+inline constexpr std::string_view indeterminate_datatype = "42P18";
 inline constexpr std::string_view invalid_recursion = "42P19";
 inline constexpr std::string_view windowing_error = "42P20";
 inline constexpr std::string_view disk_full = "53100";

@@ -10,9 +10,10 @@ namespace interlock::sql {
 
 Expression ExpressionBinder::bind_aggregate(std::string_view name, const PgQuery__FuncCall& call) {
   // An argument may contain an aggregate of an enclosing query, but none of its own.
-  Aggregate aggregate =
+  AggregatePlan plan =
       ExpressionBinder(context_, scope_, {"an aggregate's argument", clause_.allows_subqueries})
           .bind_aggregate_call(name, call);
+  const Aggregate& aggregate = plan.aggregate;
   Aggregation& aggregation = find_aggregation({&aggregate.argument, 1}, "aggregate functions");
   if (aggregation.is_used_by(aggregate.argument)) {
     throw_error(error_code::grouping_error, "aggregate function calls cannot be nested");
@@ -23,31 +24,34 @@ Expression ExpressionBinder::bind_aggregate(std::string_view name, const PgQuery
                                 ? aggregates.size()
                                 : std::ranges::find(aggregates, aggregate) - aggregates.begin();
   if (index == aggregates.size()) {
-    aggregates.push_back(std::move(aggregate));
+    aggregates.push_back(aggregate);
     aggregation.results.push_back(context_.get_plan().allocate_columns());
   }
-  return make_column(aggregation.results[index], aggregates[index].type);
+  return plan.make_result(make_column(aggregation.results[index], aggregate.type));
 }
 
-Aggregate ExpressionBinder::bind_aggregate_call(std::string_view name,
-                                                const PgQuery__FuncCall& call) {
-  refuse_if(call.agg_within_group != 0 || call.func_variadic != 0,
-            "WITHIN GROUP or VARIADIC in an aggregate");
-  if (call.n_args == 0 && call.agg_star == 0) {
+AggregatePlan ExpressionBinder::bind_aggregate_call(std::string_view name,
+                                                    const PgQuery__FuncCall& call) {
+  refuse_if(call.func_variadic != 0, "VARIADIC in an aggregate");
+  if (call.n_args == 0 && call.agg_star == 0 && call.agg_within_group == 0) {
     throw_error(error_code::wrong_object_type, "{}() needs an argument or *", name);
   }
-  Aggregate aggregate =
-      make_aggregate(name, bind_list({call.args, call.n_args}), call.agg_distinct != 0);
-  aggregate.argument = infer_parameters(std::move(aggregate.argument));
-  // No aggregate depends on the order of its input, so ORDER BY only has to be valid.
+  AggregateCall bound_call{.name = name,
+                           .arguments = bind_call_arguments(name, call),
+                           .is_within_group = call.agg_within_group != 0,
+                           .is_distinct = call.agg_distinct != 0};
   for (const Node* item : NodeList(call.agg_order, call.n_agg_order)) {
-    bind_value(*item->sort_by->node);
+    bound_call.order.push_back(bind_sort_direction(*item->sort_by, bound_call.order.size()));
+    bound_call.order_values.push_back(bind_value(*item->sort_by->node));
   }
+  AggregatePlan plan = plan_aggregate(std::move(bound_call));
+  Aggregate& aggregate = plan.aggregate;
+  aggregate.argument = infer_parameters(std::move(aggregate.argument));
   if (call.agg_filter != nullptr) {
     const Expression null = make_constant({}, aggregate.argument.type);
     aggregate.argument = make_case({bind_condition(*call.agg_filter), aggregate.argument, null});
   }
-  return aggregate;
+  return plan;
 }
 
 Expression ExpressionBinder::bind_grouping_function(const PgQuery__GroupingFunc& function) {

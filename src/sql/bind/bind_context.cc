@@ -9,9 +9,9 @@
 namespace interlock::sql {
 namespace {
 
-constexpr auto unsupported_type_names = std::to_array<std::string_view>(
-    {"bit", "bytea", "char", "cidr", "inet", "json", "jsonb", "money", "name", "oid", "point",
-     "record", "regclass", "regtype", "time", "timetz", "tsvector", "varbit", "xml"});
+constexpr auto unsupported_type_names =
+    std::to_array<std::string_view>({"bit", "cidr", "inet", "money", "point", "record", "regclass",
+                                     "regtype", "timetz", "tsvector", "varbit", "xml"});
 
 // Returns the name that `relation` has in the catalog.
 std::string resolve_relation_name(const BindContext& context, const PgQuery__RangeVar& relation) {
@@ -173,7 +173,6 @@ bool BindContext::are_equivalent(const Expression& left, const Expression& right
 }
 
 Type bind_type(const PgQuery__TypeName& type_name) {
-  refuse_if(type_name.n_array_bounds != 0, "an array type");
   refuse_if(type_name.pct_type != 0, "%TYPE");
   const std::string_view name = get_object_name({type_name.names, type_name.n_names});
   if (std::ranges::count(unsupported_type_names, name) != 0) {
@@ -191,15 +190,8 @@ Type bind_type(const PgQuery__TypeName& type_name) {
     }
     modifiers.push_back(modifier->a_const->ival->ival);
   }
-  return make_type(*id, modifiers);
-}
-
-TypeId bind_array_type(const PgQuery__TypeName& type_name) {
-  if (get_object_name({type_name.names, type_name.n_names}) == "oid") return TypeId::oid_array;
-  refuse_if(type_name.n_typmods != 0, "an array type with a length or precision");
-  PgQuery__TypeName element_name = type_name;
-  element_name.n_array_bounds = 0;
-  return get_array_type(bind_type(element_name).id);
+  const Type type = make_type(*id, modifiers);
+  return type_name.n_array_bounds == 0 ? type : Type(get_array_type(type.id), type.modifier);
 }
 
 }  // namespace interlock::sql

@@ -140,7 +140,5 @@ struct BindContext {
 
 // Throws Error for an unknown or unsupported type.
 Type bind_type(const PgQuery__TypeName& type_name);
-// `type_name` has array bounds.
-TypeId bind_array_type(const PgQuery__TypeName& type_name);
 
 }  // namespace interlock::sql

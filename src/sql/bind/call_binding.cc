@@ -3,11 +3,13 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
 
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/query_binder.h"
 #include "sql/bind/routine_binder.h"
 #include "sql/bind/window.h"
+#include "sql/expression/builtin_function.h"
 #include "sql/expression/expression_builder.h"
 
 namespace interlock::sql {
@@ -41,7 +43,11 @@ Expression ExpressionBinder::bind_call(const PgQuery__FuncCall& call) {
     return add_session_call(*function, bind_arguments(call, "function", &function->argument_types));
   }
   std::optional<BoundQuery> source = bind_row_source(call);
-  if (!source) return make_call(name, bind_list({call.args, call.n_args}));
+  if (!source) {
+    std::vector<Expression> arguments = bind_call_arguments(name, call);
+    const bool is_row_conversion = name == "row_to_json" && arguments.size() == 1;
+    return make_call(is_row_conversion ? "to_json" : name, std::move(arguments));
+  }
 
   refuse_if(source->outputs.size() > 1,
             "calling a function that returns several columns outside FROM");
@@ -54,6 +60,68 @@ Expression ExpressionBinder::bind_call(const PgQuery__FuncCall& call) {
   compute_outputs(context_, *source);
   clause_.set_returning_calls->push_back(std::move(source->node));
   return source->outputs.front();
+}
+
+std::vector<Expression> ExpressionBinder::bind_call_arguments(std::string_view name,
+                                                              const PgQuery__FuncCall& call) {
+  const NodeList nodes(call.args, call.n_args);
+  if (name == "make_interval") return bind_interval_fields(nodes);
+  // There are no composite values, but these functions need only their JSON.
+  const bool accepts_rows =
+      name.starts_with("to_json") || name == "row_to_json" ||
+      (name.starts_with("json") && (name.ends_with("_agg") || name.find("_build_") != name.npos));
+  std::vector<Expression> arguments;
+  for (const Node* node : nodes) {
+    std::optional<Expression> row = accepts_rows ? bind_row_as_json(*node) : std::nullopt;
+    arguments.push_back(row ? std::move(*row) : bind_expression(*node));
+  }
+  return arguments;
+}
+
+std::vector<Expression> ExpressionBinder::bind_interval_fields(NodeList arguments) {
+  constexpr auto names = std::to_array<std::string_view>(
+      {"years", "months", "weeks", "days", "hours", "mins", "secs"});
+  std::vector<Expression> fields(std::max(names.size(), arguments.size()),
+                                 make_constant(Value(0), TypeId::integer));
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    if (arguments[index]->node_case != PG_QUERY__NODE__NODE_NAMED_ARG_EXPR) {
+      fields[index] = bind_expression(*arguments[index]);
+      continue;
+    }
+    const PgQuery__NamedArgExpr& argument = *arguments[index]->named_arg_expr;
+    const auto* name = std::ranges::find(names, argument.name);
+    if (name == names.end())
+      throw_error(error_code::undefined_function, "make_interval() has no parameter \"{}\"",
+                  argument.name);
+    fields[name - names.begin()] = bind_expression(*argument.arg);
+  }
+  return fields;
+}
+
+std::optional<Expression> ExpressionBinder::bind_row_as_json(const Node& node) {
+  std::vector<Expression> arguments;
+  const auto add_field = [&](std::string name, Expression value) {
+    arguments.push_back(make_constant(Value(std::move(name)), TypeId::text));
+    arguments.push_back(std::move(value));
+  };
+  const std::vector<ScopeColumn>* columns = find_star_columns(node);
+  if (columns == nullptr && node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF &&
+      node.column_ref->n_fields == 1) {
+    const std::string_view name = get_string(*node.column_ref->fields[0]);
+    for (const Scope* scope : list_scopes()) {
+      if (scope->find_column("", name) != nullptr) return std::nullopt;
+      const ScopeRange* range = scope->find_range(name);
+      if (columns == nullptr && range != nullptr) columns = &range->columns;
+    }
+  }
+  if (columns != nullptr) {
+    for (const ScopeColumn& column : *columns) add_field(column.name, use_column(column));
+  } else if (node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR) {
+    for (const Node* field : NodeList(node.row_expr->args, node.row_expr->n_args))
+      add_field(fmt::format("f{}", arguments.size() / 2 + 1), bind_expression(*field));
+  }
+  if (arguments.empty()) return std::nullopt;
+  return make_call(json_row_function_name, std::move(arguments));
 }
 
 BoundQuery ExpressionBinder::bind_table_function(const Node& node) {
@@ -74,12 +142,15 @@ BoundQuery ExpressionBinder::bind_procedure_call(const PgQuery__FuncCall& call) 
 std::optional<BoundQuery> ExpressionBinder::bind_row_source(const PgQuery__FuncCall& call) {
   const std::string_view name = get_function_name(call);
   if (name == "generate_series") return bind_series(call);
+  if (const auto overloads = get_overloads(name);
+      !overloads.empty() && !overloads.front().set_columns.empty()) {
+    return make_set_query(make_call(name, bind_list({call.args, call.n_args})));
+  }
   if (is_builtin_function(name) ||
       context_.system_objects.find_function(name, call.n_args) != nullptr) {
     return std::nullopt;
   }
   if (context_.catalog.find_routine(name) != nullptr) return bind_routine_call(call, false);
-  if (name == "unnest" && call.n_args == 1) return bind_unnest(call);
   return std::nullopt;
 }
 
@@ -144,14 +215,25 @@ std::vector<Expression> ExpressionBinder::bind_arguments(const PgQuery__FuncCall
 }
 
 Expression ExpressionBinder::bind_value_function(const PgQuery__SQLValueFunction& function) {
+  const auto call_with_precision = [&](std::string_view function_name) {
+    Expression call = make_call(function_name, {});
+    const Type type =
+        function.typmod < 0 ? call.type : make_type(call.type.id, std::array{function.typmod});
+    return make_cast(std::move(call), type, CastContext::assignment);
+  };
   std::string_view name;
   switch (function.op) {
     case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_DATE:
       return make_call("current_date", {});
     case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_TIMESTAMP:
-      return make_call("now", {});
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_TIMESTAMP_N:
+      return call_with_precision("now");
     case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_LOCALTIMESTAMP:
-      return make_call("localtimestamp", {});
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_LOCALTIMESTAMP_N:
+      return call_with_precision("localtimestamp");
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_LOCALTIME:
+    case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_LOCALTIME_N:
+      return call_with_precision("localtime");
     case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_ROLE:
     case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_USER:
     case PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_USER:
@@ -167,7 +249,7 @@ Expression ExpressionBinder::bind_value_function(const PgQuery__SQLValueFunction
       name = "current_schema";
       break;
     default:
-      throw_unsupported("CURRENT_TIME, LOCALTIME or a precision on CURRENT_TIMESTAMP");
+      throw_unsupported("CURRENT_TIME");
   }
   const SessionFunction* session_function = context_.system_objects.find_function(name, 0);
   refuse_if(session_function == nullptr, name);

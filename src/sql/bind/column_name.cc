@@ -22,6 +22,7 @@ ColumnName find_name(const Node& node);
 
 ColumnName find_subquery_name(const PgQuery__SubLink& link) {
   if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) return {"exists", true};
+  if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ARRAY_SUBLINK) return {"array", true};
   const PgQuery__SelectStmt* first_term = link.subselect->select_stmt;
   while (first_term->larg != nullptr) first_term = first_term->larg;
   const PgQuery__SelectStmt& select = *first_term;
@@ -53,6 +54,12 @@ ColumnName find_name(const Node& node) {
       const ColumnName name = default_result != nullptr ? find_name(*default_result) : ColumnName{};
       return name.is_strong ? name : ColumnName{"case"};
     }
+    case PG_QUERY__NODE__NODE_A_ARRAY_EXPR:
+      return {"array", true};
+    case PG_QUERY__NODE__NODE_A_INDIRECTION:
+      return find_name(*node.a_indirection->arg);
+    case PG_QUERY__NODE__NODE_COLLATE_CLAUSE:
+      return find_name(*node.collate_clause->arg);
     case PG_QUERY__NODE__NODE_GROUPING_FUNC:
       return {"grouping", true};
     case PG_QUERY__NODE__NODE_COALESCE_EXPR:

@@ -177,10 +177,18 @@ Expression ExpressionBinder::bind_node(const Node& node) {
       return bind_constant(*node.a_const);
     case PG_QUERY__NODE__NODE_COLUMN_REF:
       return bind_column(*node.column_ref);
-    case PG_QUERY__NODE__NODE_PARAM_REF: {
-      Expression parameter = bind_array_or_scalar(node);
-      refuse_if(parameter.type.is_array(), "an array outside = ANY, <> ALL and IS NULL");
-      return parameter;
+    case PG_QUERY__NODE__NODE_PARAM_REF:
+      return bind_parameter(std::int64_t{node.param_ref->number} - 1);
+    case PG_QUERY__NODE__NODE_A_ARRAY_EXPR:
+      return bind_array_constructor(node, TypeId::unknown);
+    case PG_QUERY__NODE__NODE_A_INDIRECTION:
+      return bind_subscripts(*node.a_indirection);
+    case PG_QUERY__NODE__NODE_COLLATE_CLAUSE: {
+      const std::string_view name =
+          get_object_name({node.collate_clause->collname, node.collate_clause->n_collname});
+      refuse_if(name != "C" && name != "POSIX" && name != "default" && name != "ucs_basic",
+                fmt::format("collation \"{}\"", name));
+      return bind_expression(*node.collate_clause->arg);
     }
     case PG_QUERY__NODE__NODE_A_EXPR:
       return bind_operator(*node.a_expr);
@@ -221,7 +229,9 @@ Expression ExpressionBinder::bind_cast(const PgQuery__TypeCast& cast) {
   // The functions for sequences take their names as text.
   const bool is_relation_name = get_string(*name.names[name.n_names - 1]) == "regclass";
   const Type type = is_relation_name ? TypeId::text : bind_type(name);
-  Expression operand = bind_expression(*cast.arg);
+  Expression operand = cast.arg->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR
+                           ? bind_array_constructor(*cast.arg, type)
+                           : bind_expression(*cast.arg);
   refuse_if(is_relation_name && operand.type.id != TypeId::unknown && operand.type != type,
             "type regclass");
   return make_cast(std::move(operand), type, CastContext::explicit_cast);
@@ -230,7 +240,7 @@ Expression ExpressionBinder::bind_cast(const PgQuery__TypeCast& cast) {
 Expression ExpressionBinder::bind_null_test(const PgQuery__NullTest& test) {
   const bool is_row = test.arg->node_case == PG_QUERY__NODE__NODE_ROW_EXPR;
   std::vector<Expression> tests =
-      is_row ? bind_fields(*test.arg) : make_list(bind_array_or_scalar(*test.arg));
+      is_row ? bind_fields(*test.arg) : make_list(bind_expression(*test.arg));
   for (Expression& field : tests) {
     field = make_is_null(std::move(field));
     if (test.nulltesttype != PG_QUERY__NULL_TEST_TYPE__IS_NULL) field = make_not(std::move(field));

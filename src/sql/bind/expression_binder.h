@@ -7,6 +7,7 @@
 
 #include "sql/bind/bind_context.h"
 #include "sql/bind/scope.h"
+#include "sql/expression/compound_aggregate.h"
 #include "sql/parse/nodes.h"
 #include "sql/types/cast.h"
 
@@ -54,6 +55,9 @@ class ExpressionBinder {
   // Returns the value of `result` in the only row of `query`.
   Expression make_scalar_subquery(LogicalNode query, Expression result);
 
+  // In array_binding.cc. Returns `array` with `value` as the element at `subscripts`.
+  Expression bind_element_assignment(Expression array, NodeList subscripts, Expression value);
+
  private:
   // Returns the scopes in which a name is looked up, the innermost first.
   std::vector<const Scope*> list_scopes() const;
@@ -80,15 +84,24 @@ class ExpressionBinder {
                           std::vector<Expression> right);
 
   // In array_binding.cc.
-  Expression bind_array_test(const Node& operand, const Node& array);
-  // `array` is ARRAY[...], or a cast of it.
-  std::vector<Expression> bind_array_items(const Node& array);
-  // Unlike bind_expression(), accepts an array parameter and a cast to an array type.
-  Expression bind_array_or_scalar(const Node& node);
-  BoundQuery bind_unnest(const PgQuery__FuncCall& call);
+  // `operand` op ANY (`array`), or ALL.
+  Expression bind_quantified_array(std::string_view name, bool is_all, const Node& operand,
+                                   const Node& array);
+  // `array_type` is that of an enclosing cast, or unknown.
+  Expression bind_array_constructor(const Node& node, Type array_type);
+  Expression bind_subscripts(const PgQuery__AIndirection& indirection);
+  Expression bind_subscript(const Node& node);
+  Expression make_array_subquery(BoundQuery query);
+  // Returns the rows of a call for which is_set_returning() holds.
+  BoundQuery make_set_query(Expression call);
 
   // In call_binding.cc.
   Expression bind_call(const PgQuery__FuncCall& call);
+  // Binds the arguments of the built-in function or aggregate `name`.
+  std::vector<Expression> bind_call_arguments(std::string_view name, const PgQuery__FuncCall& call);
+  std::vector<Expression> bind_interval_fields(NodeList arguments);
+  // Returns nullopt unless `node` is ROW(...) or refers to a whole row.
+  std::optional<Expression> bind_row_as_json(const Node& node);
   Expression bind_value_function(const PgQuery__SQLValueFunction& function);
   // Returns nullopt unless `call` is of a SQL routine, or of a built-in function that returns rows.
   std::optional<BoundQuery> bind_row_source(const PgQuery__FuncCall& call);
@@ -102,7 +115,7 @@ class ExpressionBinder {
   Expression bind_aggregate(std::string_view name, const PgQuery__FuncCall& call);
   Expression bind_grouping_function(const PgQuery__GroupingFunc& function);
   // Binds the arguments and the FILTER clause.
-  Aggregate bind_aggregate_call(std::string_view name, const PgQuery__FuncCall& call);
+  AggregatePlan bind_aggregate_call(std::string_view name, const PgQuery__FuncCall& call);
   // Returns the aggregation of the innermost query whose columns `arguments` use.
   Aggregation& find_aggregation(std::span<const Expression> arguments, std::string_view construct);
 

@@ -45,8 +45,7 @@ Expression ExpressionBinder::bind_operator(const PgQuery__AExpr& expression) {
     case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY:
     case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ALL: {
       const bool is_all = expression.kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP_ALL;
-      refuse_if(name != (is_all ? "<>" : "="), "ANY or ALL, other than = ANY and <> ALL,");
-      return negate_if(is_all, bind_array_test(left, right));
+      return bind_quantified_array(name, is_all, left, right);
     }
     default:
       return negate_if(name.starts_with("NOT"),

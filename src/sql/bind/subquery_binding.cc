@@ -35,7 +35,7 @@ Expression ExpressionBinder::bind_sublink(const PgQuery__SubLink& link) {
       result = bind_quantified_subquery(link, std::move(query));
       break;
     default:
-      throw_unsupported("an ARRAY subquery");
+      result = make_array_subquery(std::move(query));
   }
   // Only these clauses match expressions with those of GROUP BY, ORDER BY and DISTINCT.
   if (clause_.aggregation != nullptr || clause_.name == "GROUP BY") {

@@ -114,8 +114,10 @@ Expression ExpressionBinder::bind_window_call(std::string_view name,
                            .named_windows = clause_.named_windows});
   WindowCall window_call;
   logical::WindowFunction& function = window_call.function;
+  AggregatePlan plan;
   if (is_aggregate_function(name)) {
-    function.aggregate = binder.bind_aggregate_call(name, call);
+    plan = binder.bind_aggregate_call(name, call);
+    function.aggregate = plan.aggregate;
     window_call.type = function.aggregate->type;
   } else if (const WindowFunctionInfo* info = find_window_function(name)) {
     refuse_if(call.agg_filter != nullptr, "FILTER for a window function that is no aggregate");
@@ -141,12 +143,12 @@ Expression ExpressionBinder::bind_window_call(std::string_view name,
   });
   if (equal_call != calls.end() && std::ranges::none_of(function.arguments, is_volatile) &&
       !(function.aggregate && is_volatile(function.aggregate->argument))) {
-    return make_column(function.result, window_call.type);
+    return plan.make_result(make_column(function.result, window_call.type));
   }
   Expression result = context_.allocate_column(window_call.type);
   function.result = result.index;
   calls.push_back(std::move(window_call));
-  return result;
+  return plan.make_result(std::move(result));
 }
 
 void ExpressionBinder::bind_window_definition(const PgQuery__WindowDef& definition,

@@ -151,9 +151,25 @@ class WriteBinder {
     ExpressionBinder binder = make_binder(scope, "UPDATE");
     std::vector<Assignment> assignments;
     for (const Node* node : targets) {
-      const std::uint32_t position = resolve_target(*node->res_target);
+      const std::uint32_t position = resolve_name(node->res_target->name);
       const Column& column = table_->columns[position];
-      if (std::ranges::count(assignments, position, &Assignment::column) != 0) {
+      const NodeList subscripts(node->res_target->indirection, node->res_target->n_indirection);
+      const auto earlier = std::ranges::find(assignments, position, &Assignment::column);
+      if (!subscripts.empty()) {
+        Expression& array =
+            earlier != assignments.end()
+                ? earlier->value
+                : assignments
+                      .emplace_back(position,
+                                    make_column(target_.first_column + position, column.type))
+                      .value;
+        array = binder.cast_for_column(
+            binder.bind_element_assignment(array, subscripts,
+                                           binder.bind_expression(*node->res_target->val)),
+            column);
+        continue;
+      }
+      if (earlier != assignments.end()) {
         throw_error(error_code::syntax_error, "multiple assignments to same column \"{}\"",
                     column.name);
       }

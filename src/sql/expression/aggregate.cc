@@ -14,6 +14,8 @@
 namespace interlock::sql {
 namespace {
 
+constexpr std::size_t max_collected_bytes = std::size_t{32} << 20;
+
 constexpr auto aggregate_kinds = std::to_array<std::pair<std::string_view, AggregateKind>>({
     {"count", AggregateKind::count},
     {"sum", AggregateKind::sum},
@@ -36,7 +38,9 @@ std::optional<Type> find_result_type(std::string_view name, AggregateKind kind, 
   if (kind == AggregateKind::count) return TypeId::bigint;
   if (kind == AggregateKind::min || kind == AggregateKind::max) {
     const bool expects_boolean = name != "min" && name != "max";
-    if (expects_boolean != (argument.id == TypeId::boolean)) return std::nullopt;
+    if (expects_boolean != (argument.id == TypeId::boolean) || argument.id == TypeId::json ||
+        argument.id == TypeId::jsonb)
+      return std::nullopt;
     if (argument.id == TypeId::varchar) return TypeId::text;
     // The modifier of a char(n) restores its trailing spaces.
     return argument.id == TypeId::character ? argument : argument.id;
@@ -59,6 +63,12 @@ Value add_to_sum(const Value& sum, const Value& addend) {
       return Value(sum.get_numeric() + addend.get_numeric());
     case ValueKind::interval:
       return Value(add_intervals(sum.get_interval(), addend.get_interval()));
+    case ValueKind::array: {
+      Row sums = sum.get_array().elements;
+      for (std::size_t index = 0; index < sums.size(); ++index)
+        sums[index] = add_to_sum(sums[index], addend.get_array().elements.at(index));
+      return make_array(std::move(sums));
+    }
     case ValueKind::floating: {
       const double result = sum.get_double() + addend.get_double();
       if (std::isinf(result) && std::isfinite(sum.get_double()) &&
@@ -85,7 +95,7 @@ Value divide_sum(const Value& sum, std::int64_t count) {
 
 }  // namespace
 
-bool is_aggregate_function(std::string_view name) { return find_aggregate_kind(name).has_value(); }
+bool is_primitive_aggregate(std::string_view name) { return find_aggregate_kind(name).has_value(); }
 
 Aggregate make_aggregate(std::string_view name, std::vector<Expression> arguments,
                          bool is_distinct) {
@@ -113,6 +123,12 @@ void AggregateState::add_value(AggregateKind kind, const Value& input) {
   if (kind == AggregateKind::min || kind == AggregateKind::max) {
     const int order = compare_values(input, value_);
     if (value_.is_null() || (kind == AggregateKind::min ? order <= 0 : order >= 0)) value_ = input;
+  } else if (value_.get_kind() == ValueKind::string) {
+    if (value_.get_string().size() + input.get_string().size() > max_collected_bytes) {
+      throw_error(error_code::program_limit_exceeded,
+                  "the inputs of an aggregate exceed the limit of {} bytes", max_collected_bytes);
+    }
+    value_.append_string(input.get_string());
   } else if (input.get_kind() != ValueKind::integer) {
     value_ = add_to_sum(value_, input);
   } else if (std::int64_t sum = 0;

@@ -12,6 +12,8 @@
 
 namespace interlock::sql {
 
+// The primitives. compound_aggregate.h builds the other aggregate functions from `sum`, which also
+// adds arrays element by element and concatenates binary strings.
 enum class AggregateKind : std::uint8_t { count = 0, sum = 1, min = 2, max = 3, avg = 4 };
 
 struct Aggregate {
@@ -23,7 +25,7 @@ struct Aggregate {
   bool is_distinct = false;  // It then has no partial state, so it cannot run at a site.
 };
 
-bool is_aggregate_function(std::string_view name);
+bool is_primitive_aggregate(std::string_view name);
 // Resolves count, sum, min, max, avg, bool_and, bool_or or every. `arguments` is empty for
 // count(*). Throws Error.
 Aggregate make_aggregate(std::string_view name, std::vector<Expression> arguments,
@@ -46,9 +48,7 @@ class AggregateState {
   Value get_result(const Aggregate& aggregate) const;
 
   // Returns the memory that it holds outside itself.
-  std::size_t get_value_bytes() const {
-    return value_.get_kind() == ValueKind::string ? value_.get_string().size() : 0;
-  }
+  std::size_t get_value_bytes() const { return value_.get_heap_bytes(); }
 
  private:
   void add_value(AggregateKind kind, const Value& input);

@@ -1,7 +1,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 #include "base/error.h"
@@ -273,8 +272,6 @@ Value fill_array(const Call& call) {
 Value zip_arrays(const Call& call) {
   Row cells;
   for (std::size_t column = 0; column < call.arguments.size(); ++column) {
-    if (!call.get_type(column).is_array())
-      throw_undefined_function("unnest", std::array{call.get_type(column).id});
     const Row& elements = get_array_or_empty(call, column).elements;
     cells.resize(std::max(cells.size(), elements.size() * call.arguments.size()));
     for (std::size_t row = 0; row < elements.size(); ++row)

@@ -27,6 +27,9 @@ inline constexpr std::string_view array_slice_name = "array_slice";
 inline constexpr std::string_view array_assignment_name = "array_assign";
 // Converts a row, given as names and values in turn, as row_to_json() does.
 inline constexpr std::string_view json_row_function_name = "json_build_row";
+// These compute the inputs of compound aggregates; see aggregate_functions.cc.
+inline constexpr std::string_view collect_function_name = "aggregate_record";
+inline constexpr std::string_view moments_function_name = "aggregate_moments";
 
 // The evaluated arguments of a call.
 struct Call {
@@ -104,6 +107,7 @@ const BuiltinFunction& resolve_function(std::string_view name,
 void check_string_size(std::size_t byte_count);
 
 // The parts of the table.
+std::vector<BuiltinFunction> get_aggregate_functions();
 std::vector<BuiltinFunction> get_array_functions();
 std::vector<BuiltinFunction> get_binary_functions();
 std::vector<BuiltinFunction> get_datetime_functions();

@@ -279,7 +279,7 @@ Expression make_condition(Expression operand, std::string_view construct) {
 }
 
 Expression make_call(std::string_view name, std::vector<Expression> arguments) {
-  if (arguments.size() > max_argument_count) {
+  if (arguments.size() > max_argument_count && name != json_row_function_name) {
     throw_error(error_code::too_many_arguments, "cannot pass more than {} arguments to a function",
                 max_argument_count);
   }
@@ -336,8 +336,10 @@ std::vector<std::pair<std::string_view, Type>> list_set_columns(const Expression
   for (const auto& [name, type] : call.function->set_columns) {
     if (type == TypeId::any_element) {
       // Each cell of a row comes from the argument at the same position.
-      for (const Expression& argument : call.arguments)
+      for (const Expression& argument : call.arguments) {
+        if (!argument.type.is_array()) throw_undefined_function(name, get_type_ids(call.arguments));
         columns.emplace_back(name, argument.type.get_element());
+      }
     } else {
       columns.emplace_back(name, type);
     }

@@ -112,7 +112,7 @@ void visit_defined_columns(const LogicalNode& node, ColumnVisitor visitor) {
           },
           [&](const logical::Values& values) { visit_list(values.columns); },
           [&](const logical::Series& series) { visitor(series.column); },
-          [&](const logical::Unnest& unnest) { visitor(unnest.column); },
+          [&](const logical::Unnest& unnest) { std::ranges::for_each(unnest.columns, visitor); },
           [&](const logical::ExternalScan& scan) { visit_list(scan.columns); },
           [&](const logical::Project& project) { visit_computed(project.columns); },
           [&](const logical::Group& group) {

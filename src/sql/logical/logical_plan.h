@@ -76,9 +76,9 @@ struct Series {
   Expression step;
 };
 
-// No input. One row for each element of `array`; none if it is NULL.
+// No input. The elements of `array`, as many in each row as it has `columns`; none if it is NULL.
 struct Unnest {
-  ColumnId column = 0;
+  ColumnIds columns;
   Expression array;
 };
 

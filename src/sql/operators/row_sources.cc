@@ -98,15 +98,14 @@ class Unnest final : public Source {
  private:
   bool produce_rows(Frame& frame, RowConsumer consumer) const override {
     const Value array = frame.evaluate(unnest_.array);
-    bool should_continue = true;
     if (array.is_null()) return true;
-    visit_elements(array, [&](Value element) {
+    const Row& cells = array.get_array().elements;
+    for (std::size_t index = 0; index < cells.size();) {
       frame.charge_row();
-      if (!should_continue) return;
-      frame.values[unnest_.column] = std::move(element);
-      should_continue = consumer();
-    });
-    return should_continue;
+      for (const ColumnId column : unnest_.columns) frame.values[column] = cells.at(index++);
+      if (!consumer()) return false;
+    }
+    return true;
   }
 
   logical::Unnest unnest_;

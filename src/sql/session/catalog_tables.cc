@@ -230,7 +230,6 @@ Task<Rows> read_settings(Session& session, const VirtualTable&) {
 
 std::vector<VirtualTableDefinition> define_catalog_tables() {
   using enum TypeId;
-  constexpr TypeId oid = bigint;
   constexpr std::string_view pg_catalog = "pg_catalog";
   constexpr std::string_view information_schema = "information_schema";
   // clang-format off

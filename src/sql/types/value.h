@@ -5,6 +5,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <string_view>
 #include <utility>
 #include <variant>
 #include <vector>
@@ -66,6 +67,7 @@ class Value {
   // Estimates the memory that the value uses besides sizeof(Value).
   std::size_t get_heap_bytes() const;
 
+  void append_string(std::string_view suffix) { std::get<std::string>(data_) += suffix; }
   void set_integer(std::int64_t value) { data_ = value; }
 
  private:
