@@ -141,9 +141,12 @@ bool is_aggregate_function(std::string_view name) {
 
 AggregatePlan plan_aggregate(AggregateCall call) {
   const CompoundAggregate* compound = find_compound_aggregate(call.name);
-  if (call.is_within_group != (compound != nullptr && compound->form == Form::ordered_set)) {
-    throw_error(error_code::wrong_object_type, "{}() {} WITHIN GROUP", call.name,
-                call.is_within_group ? "cannot have" : "requires");
+  if (compound != nullptr && !call.is_within_group && compound->form == Form::ordered_set) {
+    throw_error(error_code::undefined_function, "function {}() without WITHIN GROUP does not exist",
+                call.name);
+  }
+  if (call.is_within_group && (compound == nullptr || compound->form != Form::ordered_set)) {
+    throw_error(error_code::wrong_object_type, "{}() cannot have WITHIN GROUP", call.name);
   }
   if (compound == nullptr)
     return {make_aggregate(call.name, std::move(call.arguments), call.is_distinct)};

@@ -110,7 +110,9 @@ class PathEditor {
   Value edit_document(std::span<const Value> path) const {
     const JsonView document = get_json_argument(call_, 0);
     if (!document.is_container()) throw_invalid_argument("cannot change a path in a scalar");
-    return path.empty() ? call_.get_value(0) : make_json_value(edit_part(document, path), jsonb);
+    const bool is_unchanged =
+        path.empty() || (document.get_text() == "[]" && edit_ <= Edit::replace);
+    return is_unchanged ? call_.get_value(0) : make_json_value(edit_part(document, path), jsonb);
   }
 
  private:
@@ -175,6 +177,7 @@ Value remove_element(const Call& call) {
 }
 
 std::string strip_nulls(const Call& call, JsonView part) {
+  if (part.get_kind() == JsonKind::string) return parse_jsonb(part.get_text()).text;
   if (!part.is_container()) return std::string(part.get_text());
   call.charge_bytes(part.get_text().size());
   std::vector<JsonMember> members = part.list_members();

@@ -113,7 +113,8 @@ class NumberFormatter {
     const std::size_t width = integer_width_ + scale;
     digits_ = rounded_.is_finite() ? rounded_.get_digits() : "";
     if (rounded_.is_zero() && scale > 0) digits_.clear();
-    if (!rounded_.is_finite() || digits_.size() > width) {
+    // As in PostgreSQL, the zero before the point needs a digit of the template.
+    if (!rounded_.is_finite() || digits_.size() > width || integer_width_ == 0) {
       digits_.assign(width, '#');
       return;
     }

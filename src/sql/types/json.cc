@@ -261,7 +261,9 @@ void append_json_string(std::string& output, std::string_view content) {
 }
 
 // The kind comes first. A container's size follows it, then its keys and values.
-Value make_json_sort_value(std::string_view text) {
+Value make_json_sort_value(std::string_view text, bool is_nested) {
+  // As in PostgreSQL, an empty array at the top level precedes every other value.
+  if (text == "[]" && !is_nested) return make_array({});
   const JsonView json(text);
   Row fields = {Value(static_cast<int>(json.get_kind()))};
   if (json.get_kind() == JsonKind::number) {
@@ -273,7 +275,7 @@ Value make_json_sort_value(std::string_view text) {
     fields.emplace_back(members.size());
     for (JsonMember& member : members) {
       fields.emplace_back(std::move(member.key));
-      fields.push_back(make_json_sort_value(member.value.get_text()));
+      fields.push_back(make_json_sort_value(member.value.get_text(), true));
     }
   }
   return make_array(std::move(fields));
@@ -281,6 +283,7 @@ Value make_json_sort_value(std::string_view text) {
 
 std::string format_json_sort_value(const Value& sort_value) {
   const Row& fields = sort_value.get_array().elements;
+  if (fields.empty()) return "[]";
   const auto kind = static_cast<JsonKind>(fields.at(0).get_integer());
   if (kind == JsonKind::number) return fields.at(1).get_numeric().to_string();
   if (kind == JsonKind::null || kind == JsonKind::boolean) return fields.at(1).get_string();

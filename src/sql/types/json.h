@@ -48,7 +48,7 @@ Jsonb parse_jsonb(std::string_view text);
 void append_json_string(std::string& output, std::string_view content);
 
 // Returns nested arrays that compare as the jsonb `text` does, and the text of such a value.
-Value make_json_sort_value(std::string_view text);
+Value make_json_sort_value(std::string_view text, bool is_nested = false);
 std::string format_json_sort_value(const Value& sort_value);
 
 }  // namespace interlock::sql
