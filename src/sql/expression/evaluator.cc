@@ -47,6 +47,7 @@ Value call_function(const Expression& call, const EvaluationContext& context) {
 Value call_with_many_arguments(const Expression& call, const EvaluationContext& context) {
   std::deque<Operand> operands;
   std::vector<const Value*> arguments;
+  arguments.reserve(call.arguments.size());
   for (const Expression& argument : call.arguments)
     arguments.push_back(&*operands.emplace_back(argument, context));
   if (call.function->is_strict && std::ranges::any_of(arguments, &Value::is_null)) return {};

@@ -47,7 +47,7 @@ class JsonReader {
                   max_json_depth);
     }
     skip_white_space();
-    const char* start = input_.data();
+    const char* start = input_.begin();
     if (input_.starts_with('{')) {
       read_object(output, depth);
     } else if (input_.starts_with('[')) {
@@ -56,12 +56,12 @@ class JsonReader {
       const std::string content = read_string(output != nullptr);
       if (output != nullptr) append_json_string(*output, content);
     } else if (skip_word("null") || skip_word("true") || skip_word("false")) {
-      if (output != nullptr) output->append(start, input_.data());
+      if (output != nullptr) output->append(start, input_.begin());
     } else {
       read_number();
-      if (output != nullptr) *output += Numeric::parse({start, input_.data()})->to_string();
+      if (output != nullptr) *output += Numeric::parse({start, input_.begin()})->to_string();
     }
-    return {start, input_.data()};
+    return {start, input_.begin()};
   }
 
   // Calls `read_member(key)` before each value of the container at the front of the input.
