@@ -8,6 +8,7 @@
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/sequence_options.h"
 #include "sql/execute/sequence_counters.h"
+#include "sql/parse/quoting.h"
 #include "sql/parse/relation_name.h"
 #include "sql/types/cast.h"
 

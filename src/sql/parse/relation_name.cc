@@ -1,8 +1,5 @@
 #include "sql/parse/relation_name.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
-
 #include <algorithm>
 
 #include "base/ascii.h"
@@ -45,16 +42,6 @@ std::string parse_relation_name(std::string_view text) {
   }
   if (name.empty() || !text.empty()) throw Error(error_code::invalid_name, "invalid name syntax");
   return name;
-}
-
-std::string quote_identifier(std::string_view name) {
-  const bool is_plain =
-      !name.empty() && !absl::ascii_isdigit(name.front()) &&
-      std::ranges::all_of(name, [](char character) {
-        return absl::ascii_islower(character) || absl::ascii_isdigit(character) || character == '_';
-      });
-  return is_plain ? std::string(name)
-                  : '"' + absl::StrReplaceAll(to_absl(name), {{"\"", "\"\""}}) + '"';
 }
 
 }  // namespace interlock::sql

@@ -7,7 +7,5 @@ namespace interlock::sql {
 
 // Returns the name in `text`, a function's argument such as 'public."Orders"'. Throws Error.
 std::string parse_relation_name(std::string_view text);
-// Returns `name`, in double quotes unless it has only lower-case letters, digits and underscores.
-std::string quote_identifier(std::string_view name);
 
 }  // namespace interlock::sql

@@ -209,6 +209,7 @@ Task<Rows> read_databases(Session& session, const VirtualTable&) {
 Task<Rows> read_types(Session&, const VirtualTable&) {
   Rows rows;
   for (const TypeInfo& type : get_type_infos()) {
+    if (type.category == TypeCategory::pseudo) continue;
     const bool is_array = type.category == TypeCategory::array;
     const bool has_array = !is_array && type.id != TypeId::unknown;
     add_row(rows, Type(type.id).get_oid(), type.catalog_name, catalog_namespace_oid, type.size, "b",

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "sql/parse/nodes.h"
+#include "sql/parse/quoting.h"
 #include "sql/parse/relation_name.h"
 #include "sql/session/future.h"
 #include "sql/session/session.h"
