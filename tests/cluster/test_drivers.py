@@ -75,9 +75,8 @@ def test_psycopg_array_parameters(cluster, table, placeholder):
         select = f"SELECT site FROM {table} WHERE site = ANY({placeholder}) ORDER BY 1"
         for sites, expected in ([3, 1, 3, 9], [(1,), (3,)]), ([], []), (None, []):
             assert connection.execute(select, [sites]).fetchall() == expected
-        for sql, array in (select, [[1], [2]]), (f"SELECT {placeholder}", [1]):
-            with pytest.raises(psycopg.errors.FeatureNotSupported):
-                connection.execute(sql, [array])
+        assert connection.execute(select, [[[1], [3]]]).fetchall() == [(1,), (3,)]
+        assert connection.execute(f"SELECT {placeholder}", [[1, None]]).fetchone() == ([1, None],)
 
 
 def test_array_parameter_locks_only_its_keys_in_one_round(cluster, table):
