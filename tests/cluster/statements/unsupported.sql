@@ -4,7 +4,6 @@ SELECT id FROM slots FOR UPDATE NOWAIT => NOWAIT;
 SELECT id FROM slots FOR UPDATE SKIP LOCKED => SKIP LOCKED;
 SELECT id FROM slots TABLESAMPLE SYSTEM (1) => TABLESAMPLE;
 SELECT '1'::inet => inet;
-SELECT 1 < ANY('{1}') => ANY or ALL;
 SELECT 'a' COLLATE "de-x-icu" => collation;
 SELECT B'01' => bit string;
 UPDATE slots SET site = 2 => site column;
