@@ -20,7 +20,8 @@ VALUES = ["1", "2.50", "'NaN'::float8", "true", "'a\"b'::text", "NULL::integer",
           "'[1,  2]'::json", "'\\x00ff'::bytea"]
 TIMESTAMPS = ["timestamp '2027-01-03 00:05:06.789012'", "timestamptz '1999-12-31 13:59:59+00'",
               "date '0044-03-15 BC'", "timestamp 'infinity'"]
-DATE_TEMPLATES = ["YYYY-MM-DD HH24:MI:SS.MS US", "FMDay, FMDDth FMMonth YYYY BC", "Dy DY dy Mon MON",
+DATE_TEMPLATES = ["YYYY-MM-DD HH24:MI:SS.MS US", "FMDay, FMDDth FMMonth YYYY BC",
+                  "Dy DY dy Mon MON",
                   "Day|month|HH12 HH am P.M.", "IYYY-IW-ID IDDD DDD WW W D Q CC J SSSS",
                   'YY "Year" Y,YYY FF3 RM rm', "TZ OF TZH:TZM", "", "ü\\\"x"]
 NUMBER_TEMPLATES = ["999", "0999", "9999.99", "FM9999.99", "FM9990.00", "FM0.0999", "9,999.9",
@@ -43,7 +44,8 @@ QUERIES = {
        for name in ("each", "each_text", "array_elements", "array_elements_text", "object_keys")],
     "json_changes": expand("{} - {}", JSONBS, ["'a'", "0", "-9", "'{a,b}'::text[]"])
     + expand("{} #- {}", JSONBS, PATHS)
-    + expand("jsonb_{}({}, {}, '[7]'{})", ["set", "insert"], JSONBS, PATHS, ["", ", false", ", true"])
+    + expand("jsonb_{}({}, {}, '[7]'{})", ["set", "insert"], JSONBS, PATHS, ["", ", false",
+                                                                             ", true"])
     + expand("jsonb_pretty({})", JSONBS)
     + expand("{}({})", ["to_json", "to_jsonb", "json_build_array", "jsonb_build_array"], VALUES)
     + expand("{}_build_object('a', {}, 2, 'b')", ["json", "jsonb"], VALUES)
@@ -72,9 +74,11 @@ QUERIES = {
     + ["md5('ü')", "'a'::bytea || 'b'", "substr('abc'::bytea, 0, 3)", "get_byte('a', 1)",
        "convert_from('\\xc3bc', 'UTF8')", "convert_from('\\xc3', 'UTF8')", "to_hex(-1)"],
     "strings": expand("{}('{}')", ["upper", "lower", "initcap", "ascii", "quote_ident",
-                                   "quote_literal"], ["café CRÈME-1a", "", "user", "name", "a\\''b"])
+                                   "quote_literal"], ["café CRÈME-1a", "", "user", "name",
+                                                      "a\\''b"])
     + expand("format('{}', 'ü b', NULL, 3)",
-             ["%s|%s|%s", "%I %L %L", "%3$s %1$s %s", "%5s|%-5s|", "%*3$s|", "%%", "%", "%d", "%2$I",
+             ["%s|%s|%s", "%I %L %L", "%3$s %1$s %s", "%5s|%-5s|", "%*3$s|", "%%", "%", "%d",
+              "%2$I",
               "%4$s", "%0$s"])
     + expand("{}({})", ["quote_nullable", "pg_typeof(1)::text || concat_ws"], ["'a'"])
     + expand("concat_ws(',', {}, 'x')", VALUES)
@@ -107,7 +111,8 @@ QUERIES = {
              NUMBER_TEMPLATES)
     + [f"{name}('{text}', '{template}')" for name in ("to_date", "to_timestamp")
        for text, template in [
-           ("08.01.2027", "DD.MM.YYYY"), ("20270108 0405", "YYYYMMDD HH24MI"), ("1/8/27", "MM/DD/YY"),
+           ("08.01.2027", "DD.MM.YYYY"), ("20270108 0405", "YYYYMMDD HH24MI"), ("1/8/27",
+                                                                                "MM/DD/YY"),
            ("8 jan 2027 4:05 pm", "DD Mon YYYY HH:MI AM"), ("2027-02-30", "YYYY-MM-DD"),
            ("2027", "YYYY-MM-DD"), ("x", "YYYY"), ("2027 366", "YYYY DDD"), ("44 BC", "YYYY BC"),
            ("2027-01-08T04:05:06.7 -05:30", 'YYYY-MM-DD"T"HH24:MI:SS.MS TZH:TZM'),
@@ -124,12 +129,16 @@ AGGREGATES = [
     "array_agg(DISTINCT name)", "array_agg(ARRAY[id, n] ORDER BY id)",
     "array_agg(DISTINCT n ORDER BY id)", "string_agg(name, ',' ORDER BY n DESC, id)",
     "string_agg(DISTINCT name, '')", "string_agg(name, id::text ORDER BY id) FILTER (WHERE n > 2)",
-    "json_agg(n ORDER BY id)", "json_agg(t ORDER BY id)", "jsonb_agg(document ORDER BY document, id)",
-    "json_object_agg(id, name ORDER BY id)", "jsonb_object_agg(id, tags)", "bit_or(n)", "bit_and(n)",
+    "json_agg(n ORDER BY id)", "json_agg(t ORDER BY id)",
+    "jsonb_agg(document ORDER BY document, id)",
+    "json_object_agg(id, name ORDER BY id)", "jsonb_object_agg(id, tags)", "bit_or(n)",
+    "bit_and(n)",
     "max(tags)", "count(DISTINCT document)", "mode() WITHIN GROUP (ORDER BY name)",
-    "percentile_cont(0.3) WITHIN GROUP (ORDER BY n)", "percentile_cont(2) WITHIN GROUP (ORDER BY n)",
+    "percentile_cont(0.3) WITHIN GROUP (ORDER BY n)",
+    "percentile_cont(2) WITHIN GROUP (ORDER BY n)",
     "percentile_disc(ARRAY[0, 0.5, 1]) WITHIN GROUP (ORDER BY name DESC)", "percentile_cont(0.5)",
-    "stddev(n)", "var_pop(n * 1.5)", "variance(DISTINCT n)", "round(stddev_pop(n::float8)::numeric, 9)",
+    "stddev(n)", "var_pop(n * 1.5)", "variance(DISTINCT n)",
+    "round(stddev_pop(n::float8)::numeric, 9)",
     "round(corr(n, id)::numeric, 9)", "round(regr_intercept(n, id)::numeric, 9)", "stddev(name)",
     "round(covar_samp(n, id)::numeric, 9)"]
 
