@@ -7,7 +7,7 @@
 
 namespace interlock {
 
-using SiteId = std::uint32_t;  // From 1.
+using SiteId = TaggedInteger<struct SiteIdTag, std::uint32_t>;  // From 1.
 // From 1, within a site. 0 means none.
 using NodeId = TaggedInteger<struct NodeIdTag, std::uint32_t>;
 using Term = TaggedInteger<struct TermTag, std::uint64_t>;

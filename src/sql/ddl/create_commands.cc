@@ -58,9 +58,10 @@ void check_site_column(const Table& table, std::string_view name) {
 Table build_table(SchemaContext& context, const PgQuery__CreateStmt& node) {
   const std::string site_column = read_table_options(context, {node.options, node.n_options});
   TableEditor editor(
-      context, {.id = context.draw_id(),
-                .name = node.relation->relname,
-                .fixed_site = site_column.empty() ? context.get_session().get_home_site() : 0});
+      context,
+      {.id = context.draw_id(),
+       .name = node.relation->relname,
+       .fixed_site = site_column.empty() ? context.get_session().get_home_site() : SiteId{}});
   std::vector<DeclaredConstraint> constraints;
   for (const Node* element : NodeList(node.table_elts, node.n_table_elts)) {
     if (element->node_case == PG_QUERY__NODE__NODE_CONSTRAINT) {
