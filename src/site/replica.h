@@ -13,6 +13,7 @@
 #include "base/time.h"
 #include "kv/operation_executor.h"
 #include "kv/row_store.h"
+#include "mirror/mirror_set.h"
 #include "mvcc/version_store.h"
 #include "proto/peer.pb.h"
 #include "raft/log_store.h"
@@ -33,6 +34,7 @@ struct ReplicaOptions {
   tuner::TunerOptions tuner;
   txn::ContentionOptions contention;
   mvcc::VersionStoreOptions versions;
+  const mirror::MirrorSet* mirrors = nullptr;  // If set, it outlives the replica.
   std::size_t worker_thread_count = 8;
   // The simulation lowers it to model the nodes of an earlier release.
   ClusterVersion supported_version = latest_cluster_version;

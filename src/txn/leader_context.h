@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "base/random.h"
 #include "base/time.h"
+#include "mirror/mirror_set.h"
 #include "txn/contention_options.h"
 #include "txn/failure_detector.h"
 #include "txn/logical_clock.h"
@@ -29,6 +30,7 @@ struct LeaderContext {
   // True while large messages for the clients of `home_site` wait for the network.
   std::function<bool(SiteId home_site)> is_congested = [](SiteId) { return false; };
   ContentionOptions contention;
+  const mirror::MirrorSet* mirrors = nullptr;  // Null if this node can keep none.
   Random random;
   Outbox outbox;
   RoundTripTimes round_trip_times;

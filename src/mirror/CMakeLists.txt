@@ -1,0 +1,1 @@
+interlock_add_library(mirror interlock_mvcc)

@@ -1,0 +1,54 @@
+#include "mirror/stream_reader.h"
+
+#include <algorithm>
+
+namespace interlock::mirror {
+namespace {
+
+constexpr std::uint64_t acknowledgement_bytes = std::uint64_t{1} << 20;
+
+}  // namespace
+
+StreamReader::StreamReader(std::uint64_t subscription_id, const proto::StreamPosition& position,
+                           const kv::KeySpaceSet& key_spaces) {
+  subscription_.set_subscription_id(subscription_id);
+  *subscription_.mutable_position() = position;
+  subscription_.mutable_key_spaces()->Add(key_spaces.begin(), key_spaces.end());
+}
+
+StreamReader::Verdict StreamReader::check_batch(const proto::ChangeBatch& batch, TimePoint now) {
+  if (batch.subscription_id() != subscription_.subscription_id()) return Verdict::ignored;
+  if (batch.kind() == proto::ChangeBatch::UNKNOWN_SUBSCRIPTION) return Verdict::broken;
+  if (subscription_.received_count() == 0) stream_id_ = batch.stream_id();
+  if (batch.stream_id() != stream_id_) return Verdict::broken;
+  if (batch.sequence() <= subscription_.received_count()) return Verdict::ignored;
+  if (batch.sequence() != subscription_.received_count() + 1) return Verdict::broken;
+
+  subscription_.set_received_count(batch.sequence());
+  subscription_.clear_position();
+  subscription_.clear_key_spaces();
+  received_bytes_ += batch.entry().size();
+  min_round_trip_time_ = std::clamp(now - TimePoint(Duration(batch.echoed_time_us())), Duration(0),
+                                    min_round_trip_time_);
+  return Verdict::accepted;
+}
+
+bool StreamReader::needs_acknowledgement() const {
+  return received_bytes_ >= subscription_.consumed_bytes() + acknowledgement_bytes;
+}
+
+proto::StreamMessage StreamReader::make_subscription(TimePoint now, bool has_consumed) {
+  if (has_consumed) subscription_.set_consumed_bytes(received_bytes_);
+  subscription_.set_reader_time_us(now.time_since_epoch().count());
+  proto::StreamMessage message;
+  *message.mutable_subscription() = subscription_;
+  return message;
+}
+
+// The echoed time is one one-way delay behind this node's clock when the batch is sent.
+TimePoint StreamReader::get_closed_time(const proto::ChangeBatch& batch) const {
+  return TimePoint(Duration(batch.echoed_time_us())) + get_one_way_delay() -
+         Duration(batch.closed_age_us());
+}
+
+}  // namespace interlock::mirror

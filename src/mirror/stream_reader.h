@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "kv/key_space_set.h"
+#include "proto/changes.pb.h"
+
+namespace interlock::mirror {
+
+// The reading end of one subscription to a change stream. It accepts batches only in order, and
+// measures their age. After any loss, its owner starts another subscription. Not thread-safe.
+class StreamReader {
+ public:
+  enum class Verdict { accepted, ignored, broken };
+
+  StreamReader(std::uint64_t subscription_id, const proto::StreamPosition& position,
+               const kv::KeySpaceSet& key_spaces);
+
+  Verdict check_batch(const proto::ChangeBatch& batch, TimePoint now);
+  // True if the publisher may soon run out of credit.
+  bool needs_acknowledgement() const;
+  // Returns the message that starts the stream or keeps it alive. Unless `has_consumed`, it gives
+  // the publisher no new credit.
+  proto::StreamMessage make_subscription(TimePoint now, bool has_consumed);
+
+  // Both are valid once a batch is accepted.
+  Duration get_one_way_delay() const { return min_round_trip_time_ / 2; }
+  // Returns the time, by this node's clock, at which the source closed the timestamp of `batch`.
+  TimePoint get_closed_time(const proto::ChangeBatch& batch) const;
+
+ private:
+  proto::Subscription subscription_;
+  std::uint64_t stream_id_ = 0;
+  std::uint64_t received_bytes_ = 0;
+  Duration min_round_trip_time_ = Duration::max();
+};
+
+}  // namespace interlock::mirror
