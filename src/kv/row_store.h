@@ -9,6 +9,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/ids.h"
 #include "kv/key_range.h"
@@ -68,6 +69,12 @@ struct Checkpoint {
   LogIndex index = 0;
   Term term = 0;
   std::string state;
+  // If set, it returns the state. A store calls encode_state(), on any thread, before it saves one.
+  std::function<std::string()> state_encoder;
+
+  void encode_state() {
+    if (state_encoder) state = std::exchange(state_encoder, nullptr)();
+  }
 };
 
 // An immutable copy of a store, as a sequence of opaque chunks of about 1 MiB at most.

@@ -48,7 +48,7 @@ void Applier::apply_entries() {
 }
 
 kv::Checkpoint Applier::create_checkpoint() {
-  return {applied_index_, node_.log.get_term(applied_index_), state_machine_.serialize_state()};
+  return {applied_index_, node_.log.get_term(applied_index_), {}, state_machine_.capture_state()};
 }
 
 void Applier::start_checkpoint_if_due() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -17,8 +18,9 @@ class StateMachine {
   // Applies a committed entry. Indexes ascend with gaps: Raft's own entries are not passed.
   virtual void apply_entry(LogIndex index, std::string_view payload) = 0;
 
-  // Returns the memory state after the last applied entry, for kv::Checkpoint::state.
-  virtual std::string serialize_state() = 0;
+  // Captures the memory state after the last applied entry. The result encodes it on any thread,
+  // for kv::Checkpoint::state.
+  virtual std::function<std::string()> capture_state() = 0;
   // Replaces the memory state, at the start if there is a checkpoint and after a snapshot. The
   // row store already holds the matching rows. Never called while this node leads.
   virtual void restore_state(std::string_view state) = 0;

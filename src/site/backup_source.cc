@@ -33,7 +33,7 @@ void BackupSource::mark_log(std::uint64_t backup_id) {
   log_.append_record(std::move(record), [this, backup_id] {
     if (!session_ || backup_id != marked_id_) return;
     session_->reader = row_store_.create_snapshot(
-        {log_.get_applied_index(), context_.term, state_.serialize_state()});
+        {log_.get_applied_index(), context_.term, {}, state_.capture_state()});
     fill_page();
   });
   log_.propose_records();

@@ -192,7 +192,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
         [garbage = versions.take_garbage()]() mutable { garbage.clear(); }, [] {});
   }
 
-  std::string serialize_state() override { return state_.serialize_state(); }
+  std::function<std::string()> capture_state() override { return state_.capture_state(); }
   void restore_state(std::string_view state) override { state_.restore_state(state); }
 
   void on_leadership_acquired(Term term) override {

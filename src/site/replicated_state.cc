@@ -131,17 +131,12 @@ proto::TransactionStatus ReplicatedState::get_logged_status(TransactionId id) co
                                               : outcomes_.get_status(id);
 }
 
-std::string ReplicatedState::serialize_state() const {
+std::function<std::string()> ReplicatedState::capture_state() const {
   proto::SiteState state;
   state.set_format_version(to_integer(cluster_version_));
-  for (const TransactionId id : list_prepared_ids()) {
-    proto::PrepareRecord& record = *state.add_prepared();
-    record.set_transaction_id(to_integer(id));
-    const mvcc::WriteSet& prepared = *versions_.get_prepares().at(id);
-    record.set_writes(prepared.sealed.writes);
-    record.set_locks(prepared.sealed.locks);
-    record.set_vote_time(prepared.vote);
-  }
+  std::vector<std::shared_ptr<const mvcc::WriteSet>> prepares;
+  for (const TransactionId id : list_prepared_ids())
+    prepares.push_back(versions_.get_prepares().at(id));
   for (const auto& [id, unacknowledged] : unacknowledged_commits_) {
     proto::UnacknowledgedCommit& commit = *state.add_unacknowledged_commits();
     commit.set_transaction_id(to_integer(id));
@@ -153,7 +148,17 @@ std::string ReplicatedState::serialize_state() const {
   *state.mutable_lineage() = lineage_;
   state.set_backup_id(backup_id_);
   outcomes_.save_state(state);
-  return serialize_message(state);
+  return [base = std::move(state), prepares = std::move(prepares)] {
+    proto::SiteState complete = base;
+    for (const auto& prepared : prepares) {
+      proto::PrepareRecord& record = *complete.add_prepared();
+      record.set_transaction_id(to_integer(prepared->id));
+      record.set_writes(prepared->sealed.writes);
+      record.set_locks(prepared->sealed.locks);
+      record.set_vote_time(prepared->vote);
+    }
+    return serialize_message(complete);
+  };
 }
 
 void ReplicatedState::restore_state(std::string_view serialized) {

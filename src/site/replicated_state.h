@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -35,7 +36,8 @@ class ReplicatedState {
   // Moves from the prepare records and the writes of `entry`.
   void apply_entry(proto::EntryPayload& entry, TimePoint now);
 
-  std::string serialize_state() const;
+  // The result encodes the current state later, on any thread: prepared writes can be large.
+  std::function<std::string()> capture_state() const;
   void restore_state(std::string_view serialized);
 
   // Returns the ids of the prepared transactions, in ascending order.

@@ -233,6 +233,7 @@ void MemoryRowStore::apply_writes(std::string batch) {
 }
 
 void MemoryRowStore::save_checkpoint(kv::Checkpoint checkpoint, std::function<void()> on_durable) {
+  checkpoint.encode_state();
   queue_.add_operation(
       [this, contents = RowContents{std::move(checkpoint), current_.rows},
        snapshot_count = installed_snapshot_count_]() mutable {
@@ -244,6 +245,7 @@ void MemoryRowStore::save_checkpoint(kv::Checkpoint checkpoint, std::function<vo
 }
 
 std::unique_ptr<kv::SnapshotReader> MemoryRowStore::create_snapshot(kv::Checkpoint checkpoint) {
+  checkpoint.encode_state();
   return std::make_unique<Reader>(*this, encode_contents(checkpoint, current_.rows));
 }
 

@@ -141,6 +141,7 @@ class RocksdbRowStore final : public kv::RowStore {
       const bool is_current = number == installed_number_;
       if (is_current) {
         layers_.flush_version(*version);
+        saved->encode_state();
         write_manifest(directory_, number, *saved, version->database->get_sequence_number());
       }
       scope_.create_post_function()([this, is_current, saved, on_durable = std::move(on_durable)] {
@@ -152,12 +153,13 @@ class RocksdbRowStore final : public kv::RowStore {
 
   std::unique_ptr<kv::SnapshotReader> create_snapshot(kv::Checkpoint checkpoint) override {
     const fs::path path = directory_ / fmt::format("snapshot-{}", next_directory_number_++);
-    flush_thread_.add_task(
-        [this, path, version = layers_.seal_version(), checkpoint = std::move(checkpoint)] {
-          layers_.flush_version(*version);
-          version->database->create_copy(path);
-          write_manifest(path, 0, checkpoint, version->database->get_sequence_number());
-        });
+    flush_thread_.add_task([this, path, version = layers_.seal_version(),
+                            checkpoint = std::move(checkpoint)]() mutable {
+      checkpoint.encode_state();
+      layers_.flush_version(*version);
+      version->database->create_copy(path);
+      write_manifest(path, 0, checkpoint, version->database->get_sequence_number());
+    });
     return create_directory_reader(path, flush_thread_, post_);
   }
 

@@ -132,6 +132,7 @@ void TestDisk::apply_writes(std::string batch) {
 }
 
 void TestDisk::save_checkpoint(kv::Checkpoint checkpoint, std::function<void()> on_durable) {
+  checkpoint.encode_state();
   CHECK(!is_installing_);
   row_operations_.emplace_back(
       [this, checkpoint = std::move(checkpoint), rows = rows_, on_durable = std::move(on_durable)] {
@@ -142,6 +143,7 @@ void TestDisk::save_checkpoint(kv::Checkpoint checkpoint, std::function<void()> 
 }
 
 std::unique_ptr<kv::SnapshotReader> TestDisk::create_snapshot(kv::Checkpoint checkpoint) {
+  checkpoint.encode_state();
   return std::make_unique<Reader>(*this, checkpoint);
 }
 

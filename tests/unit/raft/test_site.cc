@@ -37,7 +37,9 @@ void TestProcess::apply_entry(LogIndex index, std::string_view payload) {
   }
 }
 
-std::string TestProcess::serialize_state() { return fmt::format("{} {}", digest_, applied_count_); }
+std::function<std::string()> TestProcess::capture_state() {
+  return [state = fmt::format("{} {}", digest_, applied_count_)] { return state; };
+}
 
 void TestProcess::restore_state(std::string_view state) {
   EXPECT_FALSE(is_leading());

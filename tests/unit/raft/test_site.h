@@ -39,7 +39,7 @@ class TestProcess final : public StateMachine {
 
  private:
   void apply_entry(LogIndex index, std::string_view payload) override;
-  std::string serialize_state() override;
+  std::function<std::string()> capture_state() override;
   void restore_state(std::string_view state) override;
   void on_leadership_acquired(Term term) override;
   void on_leadership_lost() override;
