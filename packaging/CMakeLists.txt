@@ -2,7 +2,7 @@ include(GNUInstallDirs)
 install(TARGETS interlock)
 install(FILES interlock.service DESTINATION lib/systemd/system)
 install(FILES interlock.sysusers DESTINATION lib/sysusers.d RENAME interlock.conf)
-install(FILES ${PROJECT_SOURCE_DIR}/README.md TYPE DOC)
+install(FILES ${PROJECT_SOURCE_DIR}/README.md alerts.yml TYPE DOC)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples TYPE DOC
         USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
 

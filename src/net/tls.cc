@@ -3,7 +3,9 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include <algorithm>
 #include <array>
+#include <ctime>
 
 #include "base/check.h"
 #include "base/error.h"
@@ -25,9 +27,10 @@ std::string get_common_name(const X509* certificate) {
   throw_error(error_code::connection_failure, "{}{}", tls_failure_prefix, take_openssl_error());
 }
 
-// Reports at start-up what peers would otherwise report as failed handshakes.
-void verify_own_certificate(SSL_CTX* context, const std::filesystem::path& path,
-                            const std::string& expected_identity) {
+// Reports at start-up what peers would otherwise report as failed handshakes. Returns the
+// earliest expiry in the chain.
+WallTime verify_own_certificate(SSL_CTX* context, const std::filesystem::path& path,
+                                const std::string& expected_identity) {
   X509* certificate = SSL_CTX_get0_certificate(context);
   if (const std::string identity = get_common_name(certificate); identity != expected_identity) {
     throw_error(error_code::invalid_parameter_value, "{} has common name \"{}\", expected \"{}\"",
@@ -41,6 +44,14 @@ void verify_own_certificate(SSL_CTX* context, const std::filesystem::path& path,
     throw_error(error_code::invalid_parameter_value, "{} is not valid: {}", path.string(),
                 X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get())));
   }
+  WallTime expiry_time = WallTime::max();
+  const STACK_OF(X509)* verified = X509_STORE_CTX_get0_chain(verifier.get());
+  for (int index = 0; index < sk_X509_num(verified); ++index) {
+    std::tm fields{};
+    ASN1_TIME_to_tm(X509_get0_notAfter(sk_X509_value(verified, index)), &fields);
+    expiry_time = std::min(expiry_time, WallTime(std::chrono::seconds(timegm(&fields))));
+  }
+  return expiry_time;
 }
 
 }  // namespace
@@ -59,7 +70,8 @@ TlsContext::TlsContext(const std::filesystem::path& certificate_directory,
       "load " + paths.private_key.string());
   check_openssl(SSL_CTX_load_verify_file(context, authority.c_str()) == 1,
                 "load " + authority.string());
-  verify_own_certificate(context, paths.certificate, format_node_identity(cluster_id, address));
+  expiry_time_ =
+      verify_own_certificate(context, paths.certificate, format_node_identity(cluster_id, address));
 
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
   SSL_CTX_set_options(context,

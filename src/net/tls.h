@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "base/time.h"
 
 namespace interlock::net {
 
@@ -28,9 +29,13 @@ class TlsContext {
   TlsContext(const std::filesystem::path& certificate_directory, std::string_view cluster_id,
              NodeAddress address);
 
+  // Returns when the first of its certificate and its authority's expires.
+  WallTime get_expiry_time() const { return expiry_time_; }
+
  private:
   friend class TlsSession;
   std::shared_ptr<SSL_CTX> context_;
+  WallTime expiry_time_;
 };
 
 // One TLS connection, as a transformation of bytes. Performs no I/O. Not thread-safe.

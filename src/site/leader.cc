@@ -58,6 +58,7 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
                  resources.send_to_gateway),
       backup_(context_, log_, resources.state, resources.row_store),
       call_handler_{resources.options.address.node,
+                    resources.node_monitor,
                     context_,
                     coordinator_,
                     participant_,

@@ -58,6 +58,18 @@ NodeMask NodeMonitor::get_heard_nodes(SiteId site) const {
   return nodes;
 }
 
+std::vector<NodeId> NodeMonitor::list_unavailable_nodes() const {
+  const NodeMask heard_nodes = get_heard_nodes(address_.site);
+  std::vector<NodeId> nodes;
+  for (NodeId node = 1; node <= members_.size(); ++node) {
+    if (node == address_.node) continue;
+    const proto::NodeReport* report = find_report(node);
+    const bool is_recovering = report != nullptr && report->commit_index() == 0;
+    if ((heard_nodes & get_node_bit(node)) == 0 || is_recovering) nodes.push_back(node);
+  }
+  return nodes;
+}
+
 const proto::NodeReport* NodeMonitor::find_report(NodeId node) const {
   if (node == address_.node) return &report_;
   const Member& member = members_[node - 1];

@@ -53,6 +53,8 @@ class NodeMonitor {
 
   // Returns the nodes of `site` that this node hears.
   NodeMask get_heard_nodes(SiteId site) const;
+  // Returns the nodes of this site that are silent, or have not caught up.
+  std::vector<NodeId> list_unavailable_nodes() const;
   // True if this node cannot reach its site's leader, and other nodes presumably can.
   bool is_isolated() const { return is_isolated_; }
 

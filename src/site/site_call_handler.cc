@@ -23,13 +23,9 @@ proto::TextTable make_value_table(const Value& value) {
 proto::TextTable get_site_rows(const SiteCallHandler& handler) {
   const txn::LeaderContext& context = handler.context;
   const txn::CoordinatorStatistics& statistics = handler.coordinator.get_statistics();
-  std::vector latencies(statistics.recent_commit_latencies.begin(),
-                        statistics.recent_commit_latencies.end());
-  std::ranges::sort(latencies);
-  const auto format_percentile = [&](std::size_t percent) {
-    return latencies.empty()
-               ? std::string()
-               : fmt::to_string(to_milliseconds(latencies[(latencies.size() - 1) * percent / 100]));
+  const auto format_percentile = [&](const txn::LatencyWindow& window, std::size_t percent) {
+    const std::optional<Duration> latency = window.compute_percentile(context.now, percent);
+    return latency ? fmt::to_string(to_milliseconds(*latency)) : std::string();
   };
   std::vector<SiteId> unreachable_sites;
   for (SiteId site = 1; context.is_valid_site(site); ++site) {
@@ -37,17 +33,28 @@ proto::TextTable get_site_rows(const SiteCallHandler& handler) {
   }
   const txn::RetrySummary retries = handler.coordinator.get_retry_summary();
   proto::TextTable table;
-  kv::add_text_row(table, context.site, handler.node, context.term, statistics.commit_count,
-                   statistics.lock_timeout_count, statistics.other_abort_count,
-                   handler.coordinator.get_running_count(),
-                   handler.participant.get_prepared_count(), handler.participant.get_lock_count(),
-                   format_percentile(50), format_percentile(99),
-                   fmt::format("{}", fmt::join(unreachable_sites, ",")), retries.retrying_count,
-                   to_milliseconds(retries.oldest_age));
+  kv::add_text_row(
+      table, context.site, handler.node, context.term, statistics.commit_count,
+      statistics.lock_timeout_count, statistics.other_abort_count,
+      handler.coordinator.get_running_count(), handler.participant.get_prepared_count(),
+      handler.participant.get_lock_count(), format_percentile(statistics.write_latencies, 50),
+      format_percentile(statistics.write_latencies, 99),
+      fmt::format("{}", fmt::join(unreachable_sites, ",")), retries.retrying_count,
+      to_milliseconds(retries.oldest_age),
+      fmt::format("{}", fmt::join(handler.node_monitor.list_unavailable_nodes(), ",")),
+      statistics.read_only_commit_count, format_percentile(statistics.read_latencies, 50),
+      format_percentile(statistics.read_latencies, 99));
   return table;
 }
 
-std::optional<proto::TextTable> read_view(const SiteCallHandler& handler, std::string_view name) {
+std::optional<proto::TextTable> read_view(const SiteCallHandler& handler,
+                                          const proto::SiteCall& call) {
+  const std::string_view name = call.name();
+  std::optional<TimePoint> start_time;
+  if (std::uint32_t seconds = 0;
+      !call.arguments().empty() && absl::SimpleAtoi(call.arguments(0), &seconds)) {
+    start_time = handler.context.now - std::chrono::seconds(seconds);
+  }
   const txn::RoundExecutor& rounds = handler.participant.get_round_executor();
   const txn::ContentionStatistics& statistics = rounds.get_waits().get_statistics();
   const auto describe_key = [&](std::string_view key) { return rounds.describe_key(key); };
@@ -56,8 +63,8 @@ std::optional<proto::TextTable> read_view(const SiteCallHandler& handler, std::s
   if (name == "interlock_recent_timeouts") {
     return statistics.get_recent_timeout_rows(handler.context.now, describe_key);
   }
-  if (name == "interlock_hot_rows") return statistics.get_hot_row_rows(describe_key);
-  if (name == "interlock_abort_causes") return statistics.get_abort_cause_rows();
+  if (name == "interlock_hot_rows") return statistics.get_hot_row_rows(start_time, describe_key);
+  if (name == "interlock_abort_causes") return statistics.get_abort_cause_rows(start_time);
   if (name == "interlock_in_doubt") return handler.participant.get_in_doubt_rows();
   if (name == "interlock_timeouts") return handler.tuner.get_timeout_rows();
   if (name == "interlock_trials") return handler.tuner.get_trial_rows();
@@ -135,7 +142,7 @@ std::optional<Error> run_tuner_command(tuner::Tuner& tuner, const proto::SiteCal
 }  // namespace
 
 void SiteCallHandler::run_call(const proto::SiteCall& call, const Callback& on_result) const {
-  if (std::optional<proto::TextTable> rows = read_view(*this, call.name())) {
+  if (std::optional<proto::TextTable> rows = read_view(*this, call)) {
     return on_result(std::move(*rows));
   }
   if (call.name() == kv::site_call::get_transaction_status) {

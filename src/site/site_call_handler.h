@@ -6,6 +6,7 @@
 #include "kv/row_store.h"
 #include "proto/operation.pb.h"
 #include "site/backup_source.h"
+#include "site/node_monitor.h"
 #include "tuner/tuner.h"
 #include "txn/coordinator/coordinator.h"
 #include "txn/leader_context.h"
@@ -21,6 +22,7 @@ struct SiteCallHandler {
   void run_call(const proto::SiteCall& call, const Callback& on_result) const;
 
   NodeId node;
+  const NodeMonitor& node_monitor;
   txn::LeaderContext& context;
   txn::Coordinator& coordinator;
   const txn::Participant& participant;

@@ -1,12 +1,14 @@
 """The HTTP port and the log."""
 import json
+import re
 import socket
+import time
 
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from http_client import fetch_path, fetch_status, get_credentials
-from local_cluster import wait_until
+from local_cluster import REPOSITORY, wait_until
 
 
 def fetch_metrics(cluster, node):
@@ -53,6 +55,13 @@ def test_only_the_leader_reports_the_metrics_of_its_site(cluster, table_name):
     follower_metrics = fetch_metrics(cluster, cluster.get_nodes(1)[1])
     assert follower_metrics["interlock_leader"].value == 0
     assert "interlock_commits_total" not in follower_metrics
+
+
+def test_alert_rules_use_only_metrics_that_exist(cluster):
+    metrics = fetch_metrics(cluster, cluster.wait_for_leader(1))
+    rules = (REPOSITORY / "packaging" / "alerts.yml").read_text()
+    assert set(re.findall(r"interlock_\w+", rules)) <= set(metrics)
+    assert metrics["interlock_certificate_expiry_timestamp_seconds"].value > time.time() + 86400
 
 
 def test_status_covers_every_site_from_a_follower(cluster):

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <ctime>
 #include <fstream>
@@ -13,6 +14,7 @@ namespace interlock::node {
 namespace {
 
 constexpr std::string_view abort_causes_view = "interlock_abort_causes";
+constexpr std::string_view in_doubt_view = "interlock_in_doubt";
 
 // A metric with one sample for each row of a view.
 struct ViewMetric {
@@ -28,6 +30,8 @@ struct ViewMetric {
 constexpr auto view_metrics = std::to_array<ViewMetric>({
     {"interlock_commits_total", "Committed transactions of this site's clients.",
      sites_view, "commits"},
+    {"interlock_read_only_commits_total", "Those of them that wrote nothing.",
+     sites_view, "read_only_commits"},
     {"interlock_lock_timeouts_total", "Transactions aborted by a lock timeout.",
      sites_view, "lock_timeouts"},
     {"interlock_other_aborts_total", "Transactions aborted for another reason.",
@@ -140,6 +144,17 @@ void add_view_metric(MetricWriter& writer, const ViewMetric& metric,
   }
 }
 
+void add_in_doubt_metrics(MetricWriter& writer, const proto::TextTable& table) {
+  double max_age_ms = 0;
+  for (const proto::TextRow& row : table.rows()) {
+    max_age_ms = std::max(max_age_ms, get_column_number(in_doubt_view, row, "age_ms").value_or(0));
+  }
+  writer.add_metric("interlock_in_doubt_transactions",
+                    "Prepared transactions whose decision is overdue.", table.rows_size());
+  writer.add_metric("interlock_oldest_in_doubt_seconds", "The age of the oldest of them.",
+                    max_age_ms / 1000);
+}
+
 bool is_leader(const NodeReport& report) {
   return report.replica.status.raft.role == raft::Role::leader;
 }
@@ -149,17 +164,24 @@ bool is_leader(const NodeReport& report) {
 std::vector<ViewKey> list_metric_views(const NodeReport& report) {
   if (!is_leader(report)) return {};
   const SiteId site = report.address.site;
-  return {{site, sites_view}, {site, timeouts_view}, {site, abort_causes_view}};
+  return {
+      {site, sites_view}, {site, timeouts_view}, {site, abort_causes_view}, {site, in_doubt_view}};
 }
 
-std::string format_metrics(const NodeReport& report, const ViewCache& views) {
+std::string format_metrics(const NodeReport& report, const ViewCache& views,
+                           WallTime certificate_expiry_time) {
   MetricWriter writer(report.address);
   add_node_metrics(writer, report);
   add_process_metrics(writer);
+  writer.add_metric("interlock_certificate_expiry_timestamp_seconds",
+                    "When this node's certificate or its authority's expires.",
+                    certificate_expiry_time.time_since_epoch() / 1s);
   for (const ViewMetric& metric : view_metrics) {
     const auto table = views.get_view({report.address.site, metric.view});
     if (is_leader(report) && table.has_value()) add_view_metric(writer, metric, **table);
   }
+  const auto in_doubt = views.get_view({report.address.site, in_doubt_view});
+  if (is_leader(report) && in_doubt.has_value()) add_in_doubt_metrics(writer, **in_doubt);
   return writer.take_text();
 }
 

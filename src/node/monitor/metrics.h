@@ -13,6 +13,7 @@ namespace interlock::node {
 std::vector<ViewKey> list_metric_views(const NodeReport& report);
 
 // Returns the node's metrics in Prometheus's text format. See docs/monitoring.md.
-std::string format_metrics(const NodeReport& report, const ViewCache& views);
+std::string format_metrics(const NodeReport& report, const ViewCache& views,
+                           WallTime certificate_expiry_time);
 
 }  // namespace interlock::node

@@ -4,6 +4,7 @@
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "kv/site_calls.h"
@@ -32,6 +33,30 @@ net::HttpResponse make_page_response() {
                                    nonce)}}};
 }
 
+struct StatusQuery {
+  std::int64_t since_ms = 0;
+  std::uint32_t range_seconds = 0;
+};
+
+// Each range has its own entries in the ViewCache, so there are few.
+std::optional<StatusQuery> parse_status_query(const std::string& text) {
+  StatusQuery query;
+  for (const auto parameter : absl::StrSplit(text, '&', absl::SkipEmpty())) {
+    const std::pair<std::string, std::string> parts =
+        absl::StrSplit(parameter, absl::MaxSplits('=', 1));
+    const bool is_valid =
+        parts.first == "since_ms"
+            ? absl::SimpleAtoi(parts.second, &query.since_ms)
+            : parts.first == "range_s" && absl::SimpleAtoi(parts.second, &query.range_seconds);
+    if (!is_valid) return std::nullopt;
+  }
+  if (query.since_ms < 0 || query.since_ms > Duration::max() / 1ms || query.range_seconds > 1800 ||
+      query.range_seconds % 30 != 0) {
+    return std::nullopt;
+  }
+  return query;
+}
+
 net::Endpoint get_http_endpoint(const NodeOptions& options) {
   const NodeConfig& self = options.config.get_node(options.address);
   return {self.get_listen_host(), self.http_port};
@@ -45,6 +70,7 @@ Monitor::Monitor(net::EventLoop& loop, ReplicaThread& replica, const NodeOptions
     : administrator_name_(options.config.administrator_name),
       administrator_verifier_(options.config.administrator_verifier),
       is_tls_required_on_loopback_(settings.is_tls_required_on_loopback),
+      certificate_expiry_time_(tls.get_expiry_time()),
       get_report_(std::move(get_report)),
       gateway_(loop, replica, options, settings),
       views_(gateway_.get_service(), std::bind_front(&Monitor::record_view, this)),
@@ -83,7 +109,7 @@ void Monitor::handle_request(const net::HttpRequest& request, Responder respond)
   if (request.path == "/metrics") {
     return views_.refresh_views(list_metric_views(get_report_()), [this, respond] {
       respond({.content_type = "text/plain; version=0.0.4; charset=utf-8",
-               .body = format_metrics(get_report_(), views_)});
+               .body = format_metrics(get_report_(), views_, certificate_expiry_time_)});
     });
   }
   respond({.status = 404, .body = "the paths are /, /health, /metrics and /status\n"});
@@ -103,36 +129,45 @@ bool Monitor::is_authenticated(const net::HttpRequest& request) const {
 }
 
 void Monitor::serve_status(const net::HttpRequest& request, Responder respond) {
-  constexpr std::string_view parameter = "since_ms=";
-  std::int64_t since_ms = 0;
-  if (!request.query.empty() &&
-      !(request.query.starts_with(parameter) &&
-        absl::SimpleAtoi(request.query.substr(parameter.size()), &since_ms) && since_ms >= 0 &&
-        since_ms <= Duration::max() / 1ms)) {
-    return respond({.status = 400, .body = "the only parameter is since_ms, a Unix time\n"});
+  const std::optional<StatusQuery> query = parse_status_query(request.query);
+  if (!query) {
+    return respond({.status = 400,
+                    .body = "the parameters are since_ms, a Unix time, and range_s, a multiple of "
+                            "30 up to 1800\n"});
   }
   std::vector<ViewKey> keys;
   for (SiteId site = 1; site <= histories_.size(); ++site) {
-    for (const kv::SystemView& view : kv::get_system_views()) keys.push_back({site, view.name});
+    for (const kv::SystemView& view : kv::get_system_views()) {
+      keys.push_back(make_status_view_key(site, view.name, query->range_seconds));
+    }
   }
-  views_.refresh_views(std::move(keys), [this, since_ms, respond = std::move(respond)] {
+  views_.refresh_views(std::move(keys), [this, query = *query, respond = std::move(respond)] {
     respond({.content_type = json_type,
-             .body = format_status(get_report_(), views_, histories_, WallTime(since_ms * 1ms))});
+             .body = format_status(get_report_(), views_, histories_,
+                                   WallTime(query.since_ms * 1ms), query.range_seconds)});
   });
 }
 
-void Monitor::record_view(const ViewKey& key, const proto::TextTable& table) {
+void Monitor::record_view(const ViewKey& key, const Result<proto::TextTable>& table) {
   SiteHistory& history = histories_[key.site - 1];
-  if (key.name == timeouts_view) history.record_timeouts(table);
-  if (key.name == sites_view && table.rows_size() == 1) {
-    history.record_counters(table.rows(0), net::read_clock(), net::read_wall_clock());
+  if (!table.has_value()) {
+    if (key.name == sites_view) history.record_gap(net::read_wall_clock());
+    return;
+  }
+  if (key.name == timeouts_view) history.record_timeouts(*table);
+  if (key.name == sites_view && table->rows_size() == 1) {
+    history.record_counters(table->rows(0), net::read_clock(), net::read_wall_clock());
   }
 }
 
 void Monitor::sample_sites() {
-  if (!get_report_().is_serving()) return;
+  const bool is_serving = get_report_().is_serving();
   for (SiteId site = 1; site <= histories_.size(); ++site) {
-    views_.refresh_views({{site, timeouts_view}, {site, sites_view}}, nullptr);
+    if (is_serving) {
+      views_.refresh_views({{site, timeouts_view}, {site, sites_view}}, nullptr);
+    } else {
+      histories_[site - 1].record_gap(net::read_wall_clock());
+    }
   }
 }
 

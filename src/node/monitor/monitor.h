@@ -30,12 +30,13 @@ class Monitor {
   void handle_request(const net::HttpRequest& request, Responder respond);
   bool is_authenticated(const net::HttpRequest& request) const;
   void serve_status(const net::HttpRequest& request, Responder respond);
-  void record_view(const ViewKey& key, const proto::TextTable& table);
+  void record_view(const ViewKey& key, const Result<proto::TextTable>& table);
   void sample_sites();
 
   const std::string administrator_name_;
   const std::string administrator_verifier_;
   const bool is_tls_required_on_loopback_;
+  const WallTime certificate_expiry_time_;
   const std::function<NodeReport()> get_report_;
   LocalGateway gateway_;
   ViewCache views_;

@@ -20,13 +20,20 @@ void SiteHistory::record_counters(const proto::TextRow& row, TimePoint now, Wall
               get_column_number(sites_view, previous_row_, column).value_or(0)) /
              seconds;
     };
-    samples_.push_back({wall_time, get_rate("commits"), get_rate("lock_timeouts"),
+    samples_.push_back({wall_time, false, get_rate("commits"), get_rate("lock_timeouts"),
                         get_rate("other_aborts"), get_column_number(sites_view, row, "p50_ms"),
-                        get_column_number(sites_view, row, "p99_ms"), timeouts_ms_});
+                        get_column_number(sites_view, row, "p99_ms"), get_rate("read_only_commits"),
+                        get_column_number(sites_view, row, "read_p50_ms"),
+                        get_column_number(sites_view, row, "read_p99_ms"), timeouts_ms_});
     while (samples_.front().time < wall_time - retention) samples_.pop_front();
   }
   previous_row_ = row;
   previous_time_ = now;
+}
+
+void SiteHistory::record_gap(WallTime wall_time) {
+  previous_time_.reset();
+  if (!samples_.empty() && !samples_.back().is_gap) samples_.push_back({wall_time, true});
 }
 
 void SiteHistory::record_timeouts(const proto::TextTable& table) {

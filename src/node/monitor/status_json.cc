@@ -41,12 +41,19 @@ Json convert_history(const SiteHistory& history, WallTime since) {
   Json samples = Json::array();
   for (const SiteSample& sample : history.get_samples()) {
     if (to_unix_milliseconds(sample.time) <= to_unix_milliseconds(since)) continue;
+    if (sample.is_gap) {
+      samples.push_back({{"time_ms", to_unix_milliseconds(sample.time)}});
+      continue;
+    }
     samples.push_back({{"time_ms", to_unix_milliseconds(sample.time)},
                        {"commit_rate", sample.commit_rate},
                        {"lock_timeout_rate", sample.lock_timeout_rate},
                        {"other_abort_rate", sample.other_abort_rate},
                        {"p50_ms", convert_optional(sample.p50_ms)},
                        {"p99_ms", convert_optional(sample.p99_ms)},
+                       {"read_only_commit_rate", sample.read_only_commit_rate},
+                       {"read_p50_ms", convert_optional(sample.read_p50_ms)},
+                       {"read_p99_ms", convert_optional(sample.read_p99_ms)},
                        {"timeouts_ms", sample.timeouts_ms}});
   }
   return samples;
@@ -63,10 +70,16 @@ Json make_health(const NodeReport& report) {
 
 }  // namespace
 
+ViewKey make_status_view_key(SiteId site, std::string_view view, std::uint32_t range_seconds) {
+  const bool has_range = view == "interlock_hot_rows" || view == "interlock_abort_causes";
+  return {site, view, has_range ? range_seconds : 0};
+}
+
 std::string format_health(const NodeReport& report) { return serialize_json(make_health(report)); }
 
 std::string format_status(const NodeReport& report, const ViewCache& views,
-                          std::span<const SiteHistory> histories, WallTime since) {
+                          std::span<const SiteHistory> histories, WallTime since,
+                          std::uint32_t range_seconds) {
   const raft::Status& raft = report.replica.status.raft;
   Json node = make_health(report);
   node.update(Json{{"term", raft.term},
@@ -84,9 +97,10 @@ std::string format_status(const NodeReport& report, const ViewCache& views,
   for (SiteId site = 1; site <= histories.size(); ++site) {
     Json error;
     for (const kv::SystemView& view : kv::get_system_views()) {
-      if (const auto table = views.get_view({site, view.name}); table.has_value()) {
+      if (const auto table = views.get_view(make_status_view_key(site, view.name, range_seconds));
+          table.has_value()) {
         append_rows(view_rows[std::string(view.name)], view, **table);
-      } else {
+      } else if (view.name == sites_view) {  // A site of an older release lacks some others.
         error = table.error().message;
       }
     }

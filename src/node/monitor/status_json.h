@@ -9,12 +9,16 @@
 
 namespace interlock::node {
 
+// Returns the key under which /status reads `view`.
+ViewKey make_status_view_key(SiteId site, std::string_view view, std::uint32_t range_seconds);
+
 // The JSON documents of the HTTP port. See docs/monitoring.md.
 
 std::string format_health(const NodeReport& report);
 
 // `histories` has one element for each site. The document holds their samples after `since`.
 std::string format_status(const NodeReport& report, const ViewCache& views,
-                          std::span<const SiteHistory> histories, WallTime since);
+                          std::span<const SiteHistory> histories, WallTime since,
+                          std::uint32_t range_seconds);
 
 }  // namespace interlock::node

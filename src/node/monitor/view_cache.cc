@@ -48,8 +48,9 @@ void ViewCache::refresh_views(std::vector<ViewKey> keys, std::function<void()> o
     proto::SiteCall call;
     call.set_site(key.site);
     call.set_name(std::string(key.name));
+    if (key.range_seconds != 0) call.add_arguments(std::to_string(key.range_seconds));
     transactions_.call_site(std::move(call), [this, key, &entry](Result<proto::TextTable> result) {
-      if (result.has_value()) on_result_(key, *result);
+      on_result_(key, result);
       entry = {std::move(result), net::read_clock()};
     });
   }

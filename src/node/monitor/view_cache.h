@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <map>
 #include <optional>
@@ -15,6 +16,7 @@ namespace interlock::node {
 struct ViewKey {
   SiteId site = 0;
   std::string_view name;
+  std::uint32_t range_seconds = 0;  // If not 0, a view of counts covers only this time.
   auto operator<=>(const ViewKey&) const = default;
 };
 
@@ -28,7 +30,7 @@ std::optional<double> get_column_number(std::string_view view, const proto::Text
 // in flight, and two a second. Not thread-safe.
 class ViewCache {
  public:
-  using ResultObserver = std::function<void(const ViewKey&, const proto::TextTable&)>;
+  using ResultObserver = std::function<void(const ViewKey&, const Result<proto::TextTable>&)>;
 
   // `transactions` must run no callback after the cache is destroyed.
   ViewCache(kv::TransactionService& transactions, ResultObserver on_result);

@@ -21,7 +21,6 @@ constexpr Duration home_part_granularity = 2ms;
 // A round waits for its farthest site, so a request to a nearer one can wait this long to share a
 // message. Under load each site gets one with every Raft batch.
 constexpr Duration max_request_delay = 4ms;
-constexpr std::size_t latency_sample_count = 2048;
 
 auto get_gateway_key(const proto::GatewayAddress& gateway) {
   return std::tuple(gateway.node(), gateway.index(), gateway.incarnation());
@@ -641,9 +640,10 @@ void Coordinator::end_transaction(Transaction& transaction, AttemptOutcome outco
   }
   if (is_committed) {
     ++statistics_.commit_count;
-    auto& latencies = statistics_.recent_commit_latencies;
-    if (latencies.size() == latency_sample_count) latencies.pop_front();
-    latencies.push_back(context_.now - transaction.attempt.first_start_time);
+    const bool has_writes = std::ranges::any_of(transaction.sites, &SiteState::has_writes);
+    if (!has_writes) ++statistics_.read_only_commit_count;
+    (has_writes ? statistics_.write_latencies : statistics_.read_latencies)
+        .add_sample(context_.now, context_.now - transaction.attempt.first_start_time);
   } else if (outcome == AttemptOutcome::lock_timeout) {
     ++statistics_.lock_timeout_count;
   } else {

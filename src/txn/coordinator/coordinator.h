@@ -20,6 +20,7 @@
 #include "tuner/tuner.h"
 #include "txn/coordinator/commit_delivery.h"
 #include "txn/coordinator/id_allocator.h"
+#include "txn/coordinator/latency_window.h"
 #include "txn/coordinator/retry_tracker.h"
 #include "txn/coordinator/row_cache.h"
 #include "txn/leader_context.h"
@@ -35,7 +36,10 @@ struct CoordinatorStatistics {
   std::uint64_t commit_count = 0;
   std::uint64_t lock_timeout_count = 0;
   std::uint64_t other_abort_count = 0;
-  std::deque<Duration> recent_commit_latencies;  // From the first attempt.
+  std::uint64_t read_only_commit_count = 0;  // Part of commit_count.
+  // From the first attempt to the commit.
+  LatencyWindow write_latencies;
+  LatencyWindow read_latencies;
 };
 
 // Runs the rounds of the transactions whose home is this site, and decides their outcome. See

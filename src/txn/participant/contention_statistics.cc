@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <tuple>
 #include <vector>
 
 #include "base/ascii.h"
@@ -13,23 +14,48 @@ namespace {
 constexpr std::size_t recent_timeout_count = 100;
 constexpr std::size_t hot_row_count = 20;
 constexpr std::size_t max_tracked_key_count = 8192;
+constexpr Duration interval_duration = 5s;
+constexpr Duration retention = 30min;
 
 }  // namespace
 
-ContentionStatistics::KeyCounts& ContentionStatistics::get_key_counts(std::string_view key) {
-  // Halving evicts the keys that were waited for once, and lets old contention fade.
-  while (key_counts_.size() >= max_tracked_key_count) {
-    for (auto& [tracked_key, counts] : key_counts_) {
+std::vector<std::pair<std::string, ContentionStatistics::KeyCounts>>
+ContentionStatistics::find_hottest_keys(const CountsByKey& counts) {
+  std::vector<std::pair<std::string, KeyCounts>> keys(std::min(counts.size(), hot_row_count));
+  std::partial_sort_copy(counts.begin(), counts.end(), keys.begin(), keys.end(),
+                         [](const auto& left, const auto& right) {
+                           return std::tie(right.second.wait_count, left.first) <
+                                  std::tie(left.second.wait_count, right.first);
+                         });
+  return keys;
+}
+
+ContentionStatistics::KeyCounts& ContentionStatistics::get_key_counts(std::string_view key,
+                                                                      TimePoint now) {
+  if (intervals_.empty() || now >= intervals_.back().end_time) {
+    if (!intervals_.empty()) {
+      const auto hottest = find_hottest_keys(intervals_.back().key_counts);
+      intervals_.back().key_counts = CountsByKey(hottest.begin(), hottest.end());
+    }
+    intervals_.push_back({now + interval_duration});
+    while (intervals_.front().end_time + retention < now) intervals_.pop_front();
+  }
+  CountsByKey& key_counts = intervals_.back().key_counts;
+  // Halving evicts the keys that were waited for once.
+  while (key_counts.size() >= max_tracked_key_count) {
+    for (auto& [tracked_key, counts] : key_counts) {
       counts = {counts.wait_count / 2, counts.timeout_count / 2};
     }
-    absl::erase_if(key_counts_, [](const auto& entry) { return entry.second.wait_count == 0; });
+    absl::erase_if(key_counts, [](const auto& entry) { return entry.second.wait_count == 0; });
   }
-  return key_counts_[to_absl(key)];
+  return key_counts[to_absl(key)];
 }
 
 void ContentionStatistics::record_timeout(LockTimeout timeout) {
-  ++get_key_counts(timeout.key).timeout_count;
-  ++abort_counts_[{get_home_site(timeout.holder), get_home_site(timeout.waiter)}];
+  ++get_key_counts(timeout.key, timeout.time).timeout_count;
+  const std::pair sites(get_home_site(timeout.holder), get_home_site(timeout.waiter));
+  ++intervals_.back().abort_counts[sites];
+  ++abort_counts_[sites];
   if (recent_timeouts_.size() == recent_timeout_count) recent_timeouts_.pop_front();
   recent_timeouts_.push_back(std::move(timeout));
 }
@@ -47,16 +73,19 @@ proto::TextTable ContentionStatistics::get_recent_timeout_rows(TimePoint now,
   return table;
 }
 
-proto::TextTable ContentionStatistics::get_hot_row_rows(KeyDescriber describe_key) const {
-  std::vector<std::pair<std::string_view, KeyCounts>> keys(key_counts_.begin(), key_counts_.end());
-  const auto hot_end = keys.begin() + std::min(keys.size(), hot_row_count);
-  std::partial_sort(keys.begin(), hot_end, keys.end(), [](const auto& left, const auto& right) {
-    return std::pair(right.second.wait_count, left.first) <
-           std::pair(left.second.wait_count, right.first);
-  });
-  keys.erase(hot_end, keys.end());
+proto::TextTable ContentionStatistics::get_hot_row_rows(std::optional<TimePoint> start_time,
+                                                        KeyDescriber describe_key) const {
+  CountsByKey totals;
+  for (const Interval& interval : intervals_) {
+    if (interval.end_time <= start_time) continue;
+    for (const auto& [key, counts] : interval.key_counts) {
+      KeyCounts& total = totals[key];
+      total.wait_count += counts.wait_count;
+      total.timeout_count += counts.timeout_count;
+    }
+  }
   proto::TextTable table;
-  for (const auto& [key, counts] : keys) {
+  for (const auto& [key, counts] : find_hottest_keys(totals)) {
     const kv::KeyDescription description = describe_key(key);
     kv::add_text_row(table, site_, description.table_name, description.key_text, counts.wait_count,
                      counts.timeout_count);
@@ -64,9 +93,15 @@ proto::TextTable ContentionStatistics::get_hot_row_rows(KeyDescriber describe_ke
   return table;
 }
 
-proto::TextTable ContentionStatistics::get_abort_cause_rows() const {
+proto::TextTable ContentionStatistics::get_abort_cause_rows(
+    std::optional<TimePoint> start_time) const {
+  AbortCounts totals;
+  for (const Interval& interval : intervals_) {
+    if (!start_time || interval.end_time <= *start_time) continue;
+    for (const auto& [sites, abort_count] : interval.abort_counts) totals[sites] += abort_count;
+  }
   proto::TextTable table;
-  for (const auto& [sites, abort_count] : abort_counts_) {
+  for (const auto& [sites, abort_count] : start_time ? totals : abort_counts_) {
     kv::add_text_row(table, site_, sites.first, sites.second, abort_count);
   }
   return table;

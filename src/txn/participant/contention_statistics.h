@@ -7,9 +7,11 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -34,12 +36,15 @@ class ContentionStatistics {
 
   explicit ContentionStatistics(SiteId site) : site_(site) {}
 
-  void record_wait(std::string_view key) { ++get_key_counts(key).wait_count; }
+  void record_wait(std::string_view key, TimePoint now) { ++get_key_counts(key, now).wait_count; }
   void record_timeout(LockTimeout timeout);
 
   proto::TextTable get_recent_timeout_rows(TimePoint now, KeyDescriber describe_key) const;
-  proto::TextTable get_hot_row_rows(KeyDescriber describe_key) const;
-  proto::TextTable get_abort_cause_rows() const;
+  // These count from `start_time`, to within 5 s, and at most the last 30 minutes that had waits.
+  // Without it, the second counts since this object was made.
+  proto::TextTable get_hot_row_rows(std::optional<TimePoint> start_time,
+                                    KeyDescriber describe_key) const;
+  proto::TextTable get_abort_cause_rows(std::optional<TimePoint> start_time) const;
 
  private:
   struct KeyCounts {
@@ -47,13 +52,24 @@ class ContentionStatistics {
     std::uint64_t timeout_count = 0;
   };
 
-  KeyCounts& get_key_counts(std::string_view key);
+  using CountsByKey = absl::flat_hash_map<std::string, KeyCounts>;
+  // By the holder's home site, then the victim's.
+  using AbortCounts = absl::btree_map<std::pair<SiteId, SiteId>, std::uint64_t>;
+
+  struct Interval {
+    TimePoint end_time;
+    CountsByKey key_counts;  // Only the hottest, once the interval has ended.
+    AbortCounts abort_counts;
+  };
+
+  static std::vector<std::pair<std::string, KeyCounts>> find_hottest_keys(
+      const CountsByKey& counts);
+  KeyCounts& get_key_counts(std::string_view key, TimePoint now);
 
   SiteId site_;
   std::deque<LockTimeout> recent_timeouts_;
-  absl::flat_hash_map<std::string, KeyCounts> key_counts_;
-  // By the holder's home site, then the victim's.
-  absl::btree_map<std::pair<SiteId, SiteId>, std::uint64_t> abort_counts_;
+  std::deque<Interval> intervals_;  // Oldest first.
+  AbortCounts abort_counts_;
 };
 
 }  // namespace interlock::txn

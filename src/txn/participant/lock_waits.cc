@@ -59,7 +59,7 @@ void LockWaits::begin_wait(Branch& branch, std::size_t held_lock_count) {
   const Duration notice_lead = get_notice_lead(branch);
   wait.is_notice_pending = notice_lead > 0us;
   set_timer(branch, context_.now + std::max(wait.timeout - notice_lead, Duration{}));
-  statistics_.record_wait(get_request(branch).key);
+  statistics_.record_wait(get_request(branch).key, context_.now);
   if (break_local_deadlocks(branch.id) && has_unhealthy_site()) handle_stalled_holders(branch);
 }
 

@@ -22,6 +22,17 @@ TEST(SiteHistory, ComputesNoRateAcrossAChangeOfLeader) {
   EXPECT_EQ(history.get_samples()[1].commit_rate, 10);
 }
 
+TEST(SiteHistory, ComputesNoRateAcrossAGap) {
+  SiteHistory history;
+  record_commits(history, 0s, 1, 1000);
+  record_commits(history, 2s, 1, 1100);
+  history.record_gap(WallTime(4s));
+  history.record_gap(WallTime(6s));
+  record_commits(history, 20s, 1, 1200);
+  ASSERT_EQ(history.get_samples().size(), 2U);
+  EXPECT_TRUE(history.get_samples()[1].is_gap);
+}
+
 TEST(SiteHistory, StaysBoundedUnderFrequentRequests) {
   SiteHistory history;
   for (Duration time = 0s; time < 2h; time += 500ms) record_commits(history, time, 1, 0);

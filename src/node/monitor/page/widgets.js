@@ -1,5 +1,6 @@
 // Tables and charts. Text from the server enters the document only as text nodes, never as markup.
 
+const maxTableRows = 100;
 const siteColors = ["#3b76e8", "#ef8a2b", "#23a566", "#e0485a", "#9163dc", "#14a6bd", "#d35fb0", "#a39a1e"];
 
 function getSiteColor(site) {
@@ -26,8 +27,22 @@ function createSiteLabel(site) {
   return createElement("span", "", swatch, `Site ${site}`);
 }
 
+function formatDuration(milliseconds) {
+  if (milliseconds < 1000) return `${formatNumber(milliseconds)} ms`;
+  return milliseconds < 120000 ? `${formatNumber(milliseconds / 1000)} s` : `${formatNumber(milliseconds / 60000)} min`;
+}
+
+// Replacing a table would discard the text that the user has selected in it.
+function hasSelection(container) {
+  const selection = getSelection();
+  return !selection.isCollapsed && container.contains(selection.anchorNode);
+}
+
 // A column is {title, render(row), isNumber}. render() returns a string, a number or an element.
+// Shows the first maxTableRows of `rows`.
 function renderTable(container, columns, rows, emptyMessage) {
+  container.classList.toggle("paused", hasSelection(container));
+  if (hasSelection(container)) return;
   if (rows.length === 0) return container.replaceChildren(createElement("p", "empty", emptyMessage));
   const createCell = (tag, column, value) => {
     const content = typeof value === "number" ? formatNumber(value) : value ?? "–";
@@ -36,10 +51,11 @@ function renderTable(container, columns, rows, emptyMessage) {
     return cell;
   };
   const header = createElement("tr", "", ...columns.map(column => createCell("th", column, column.title)));
-  const body = rows.map(row =>
+  const body = rows.slice(0, maxTableRows).map(row =>
     createElement("tr", "", ...columns.map(column => createCell("td", column, column.render(row)))));
+  const caption = rows.length > body.length ? [createElement("caption", "", `${body.length} of ${rows.length}`)] : [];
   container.replaceChildren(
-    createElement("table", "", createElement("thead", "", header), createElement("tbody", "", ...body)));
+    createElement("table", "", ...caption, createElement("thead", "", header), createElement("tbody", "", ...body)));
 }
 
 function createShape(tag, attributes, ...children) {

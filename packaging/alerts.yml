@@ -1,0 +1,43 @@
+# Prometheus alert rules for Interlock. They expect the scrape job of docs/monitoring.md.
+groups:
+  - name: interlock
+    rules:
+      - alert: InterlockNodeDown
+        expr: up{job="interlock"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Its site stops if a second node fails."
+
+      - alert: InterlockNodeNotServing
+        expr: interlock_serving == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Site {{ $labels.site }} node {{ $labels.node }} runs, but does not serve. See its /health."
+
+      - alert: InterlockSiteHasNoLeader
+        expr: max by (site) (interlock_leader) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Site {{ $labels.site }} has no leader."
+
+      - alert: InterlockOldInDoubtTransaction
+        expr: max by (site) (interlock_oldest_in_doubt_seconds) > 30
+        labels: {severity: critical}
+        annotations:
+          summary: "A transaction at site {{ $labels.site }} has been in doubt for {{ $value | humanizeDuration }}, and blocks its rows."
+
+      - alert: InterlockOldRetry
+        expr: max by (site) (interlock_oldest_retry_seconds) > 30
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A client of site {{ $labels.site }} has retried one transaction for {{ $value | humanizeDuration }}."
+
+      - alert: InterlockCertificateExpires
+        expr: interlock_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of site {{ $labels.site }} node {{ $labels.node }}, or its authority's, expires in {{ $value | humanizeDuration }}."
