@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <utility>
 
 #include "base/time.h"
@@ -12,15 +13,20 @@ namespace interlock::tuner {
 class LoadMeter {
  public:
   // `retry_delay` is the time since the previous attempt aborted, in which the user also waited.
-  void record_start(TimePoint now, Duration retry_delay) {
+  // It is set only for a retry.
+  void record_start(TimePoint now, std::optional<Duration> retry_delay) {
     advance_time(now);
     ++running_count_;
-    in_flight_time_ += retry_delay;
+    if (!retry_delay) return;
+    ++retrying_count_;
+    in_flight_time_ += *retry_delay;
+    retry_time_ += *retry_delay;
   }
 
-  void record_end(TimePoint now) {
+  void record_end(TimePoint now, bool is_retry) {
     advance_time(now);
     --running_count_;
+    retrying_count_ -= is_retry;
   }
 
   // `latency` counts from the first attempt.
@@ -38,17 +44,22 @@ class LoadMeter {
   proto::WindowCounts take_counts(TimePoint now) {
     advance_time(now);
     counts_.set_in_flight_seconds(to_milliseconds(std::exchange(in_flight_time_, {})) / 1000);
+    counts_.set_retry_seconds(to_milliseconds(std::exchange(retry_time_, {})) / 1000);
     return std::exchange(counts_, {});
   }
 
  private:
   void advance_time(TimePoint now) {
-    in_flight_time_ += running_count_ * (now - std::exchange(last_time_, now));
+    const Duration elapsed = now - std::exchange(last_time_, now);
+    in_flight_time_ += running_count_ * elapsed;
+    retry_time_ += retrying_count_ * elapsed;
   }
 
   proto::WindowCounts counts_;
   Duration in_flight_time_{};
+  Duration retry_time_{};
   std::int64_t running_count_ = 0;
+  std::int64_t retrying_count_ = 0;
   TimePoint last_time_;
 };
 

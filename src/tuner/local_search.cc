@@ -22,10 +22,11 @@ constexpr double long_table_distance = 1;
 constexpr double balancing_distance = 0.25;
 
 // A gain's strength is its size in standard errors. Noise alone has a mean strength of 0.8.
+constexpr double noise_strength = 0.8;  // Only what exceeds it moves the table.
 constexpr double target_strength = 1;
 constexpr double clear_strength = 2;
 constexpr double max_strength = 4;
-constexpr double step_per_strength = 0.35;
+constexpr double step_per_strength = 0.5;
 constexpr double balancing_step_per_strength = 0.11;
 
 // The largest multiples of a change to apply.
@@ -95,7 +96,7 @@ double LocalSearch::record_gain(const Change& change, Gain gain) {
   if (change.shape() != Change::LEVEL || winning_distance > 0) {
     max_step = std::min(max_step, max_lengthening_distance / distance);
   }
-  return sign * std::min(step_per_strength * strength, max_step);
+  return sign * std::min(step_per_strength * std::max(strength - noise_strength, 0.0), max_step);
 }
 
 Change draw_balancing_change(Random& random) {

@@ -25,6 +25,7 @@ struct ReportTotals {
     committed_rounds += static_cast<double>(window.committed_rounds()) +
                         home_round_count * static_cast<double>(window.commits());
     in_flight_seconds += window.in_flight_seconds();
+    retry_seconds += window.retry_seconds();
     latency_seconds += window.latency_seconds();
     squared_latency_seconds += window.squared_latency_seconds();
   }
@@ -44,6 +45,7 @@ struct ReportTotals {
   double lock_timeouts = 0;
   double committed_rounds = 0;
   double in_flight_seconds = 0;
+  double retry_seconds = 0;
   double latency_seconds = 0;
   double squared_latency_seconds = 0;
 };

@@ -20,10 +20,9 @@ constexpr double long_timeout_ms = 800;
 constexpr double solo_trial_share = 0.25;
 // With fewer timeouts, neither window's table can have mattered.
 constexpr double min_timeouts_per_commit = 0.001;
-// With fewer, most tables do equally well, and the search would drift to one that fails at the next
-// peak. So changes are halved, and each trial also moves the table towards the default.
+// With fewer, most tables do equally well, so changes are halved to make them cheaper.
 constexpr double light_timeouts_per_commit = 0.05;
-constexpr double default_table_weight = 0.25;
+constexpr double initial_table_weight = 0.25;
 constexpr double peer_table_weight = 0.04;
 // Solo trials alone are too rare and too noisy to keep a hub's table above its peers', so each
 // trial also raises a site's level by this share of its disadvantage.
@@ -77,6 +76,7 @@ Tuner::Tuner(const TunerOptions& options, SiteId site, SiteId site_count,
       table_(make_initial_table(options)),
       is_pinned_(state.is_pinned()),
       last_applied_trial_(state.last_applied_trial()),
+      prior_(!state.timeouts_ms().empty()),
       schedule_(site, site_count, last_applied_trial_, now) {
   // With the tuner off, the setting takes precedence over what was learned before.
   if (!state.timeouts_ms().empty() && (is_pinned_ || options.mode != TunerMode::off)) {
@@ -86,12 +86,13 @@ Tuner::Tuner(const TunerOptions& options, SiteId site, SiteId site_count,
 }
 
 void Tuner::record_attempt_start(TimePoint now, const Attempt& attempt) {
-  meter_.record_start(now, now - attempt.previous_end_time.value_or(now));
+  const std::optional<TimePoint>& abort_time = attempt.previous_end_time;
+  meter_.record_start(now, abort_time ? std::optional(now - *abort_time) : std::nullopt);
 }
 
 void Tuner::record_attempt_end(TimePoint now, const Attempt& attempt, AttemptOutcome outcome,
                                std::uint32_t round_count, std::uint32_t lock_count) {
-  meter_.record_end(now);
+  meter_.record_end(now, attempt.previous_end_time.has_value());
   if (outcome == AttemptOutcome::committed) {
     meter_.record_commit(now - attempt.first_start_time, round_count);
   } else if (outcome == AttemptOutcome::lock_timeout) {
@@ -286,6 +287,9 @@ void Tuner::finish_trial(TimePoint now) {
     history_.push_back(*trial_);
     if (history_.size() > max_history_size) history_.pop_front();
   }
+  if (is_learning() && schedule_.is_trial_valid() && !is_comparison(plan.joint_change())) {
+    approach_prior();
+  }
   trial_.reset();
   schedule_.finish_trial(now, get_message_timeout());
 }
@@ -300,14 +304,6 @@ void Tuner::learn_from_trial() {
   if (!trial.is_applied || trial.score.total.noise == 0) {
     trial.verdict = "no effect";
     search_ = {};
-    const TimeoutsMs initial_table = make_initial_table(options_);
-    if (!has_contention() &&
-        ReportTotals(schedule_.get_reports().at(site_)).commits >= min_uncontended_commit_count &&
-        get_search_space().compute_distance(table_, initial_table) > 0.01) {
-      table_ =
-          get_search_space().approach_median(table_, {&initial_table, 1}, default_table_weight);
-      is_state_dirty_ = true;
-    }
     return;
   }
 
@@ -343,6 +339,27 @@ void Tuner::learn_from_comparison() {
   window_length_factor_ = std::min(1.5 * window_length_factor_, max_window_length_factor);
 }
 
+void Tuner::approach_prior() {
+  const SearchSpace space = get_search_space();
+  if (has_contention()) {
+    ReportTotals totals;
+    for (const auto& [source, report] : schedule_.get_reports()) {
+      if (profile_.is_similar(report.rounds_per_commit())) totals.add_report(report);
+    }
+    table_ = prior_.update_table(table_, totals, space);
+    is_state_dirty_ = true;
+    return;
+  }
+  // What an earlier load taught is forgotten once another runs without contention.
+  const TimeoutsMs initial_table = make_initial_table(options_);
+  if (ReportTotals(schedule_.get_reports().at(site_)).commits >= min_uncontended_commit_count &&
+      space.compute_distance(table_, initial_table) > 0.01) {
+    table_ = space.approach_median(table_, {&initial_table, 1}, initial_table_weight);
+    prior_ = TablePrior(false);
+    is_state_dirty_ = true;
+  }
+}
+
 void Tuner::take_step(const TrialRecord& trial, Gain gain) {
   const SearchSpace space = get_search_space();
   const double multiple = uses_joint_trials() && !trial.is_joint
@@ -357,9 +374,6 @@ void Tuner::take_step(const TrialRecord& trial, Gain gain) {
   if (is_cooperating()) {
     const double disadvantage = compute_disadvantage(schedule_.get_reports(), site_);
     table_ = space.apply_change(table_, make_level_change(disadvantage), disadvantage_weight);
-  }
-  if (is_contention_light_) {
-    table_ = space.approach_median(table_, {&default_timeouts_ms, 1}, default_table_weight);
   }
   window_length_factor_ = std::pow(window_length_factor_, window_length_decay);
 }

@@ -21,6 +21,7 @@
 #include "tuner/load_profile.h"
 #include "tuner/local_search.h"
 #include "tuner/search_space.h"
+#include "tuner/table_prior.h"
 #include "tuner/timeout_table.h"
 #include "tuner/trial_schedule.h"
 #include "tuner/trial_score.h"
@@ -122,6 +123,7 @@ class Tuner {
   void finish_trial(TimePoint now);
   void learn_from_trial();
   void learn_from_comparison();
+  void approach_prior();
   void take_step(const TrialRecord& trial, Gain gain);
   std::vector<TimeoutsMs> get_peer_tables(std::uint64_t min_applied_trial) const;
   void catch_up_with_peers();
@@ -146,6 +148,7 @@ class Tuner {
   LoadProfile profile_;
   LocalSearch search_;
   BaselineMonitor baselines_;
+  TablePrior prior_;
   // Lengthens the windows once a comparison has shown that shorter trials led the table astray.
   double window_length_factor_ = 1;
   bool is_contention_light_ = false;  // In the last valid trial.

@@ -60,6 +60,8 @@ class Simulation {
         observer_(cluster_.add_client(1)) {}
 
   SimulationResult run_phases() {
+    Random seeds(scenario_.seed);
+    for (Site& site : sites_) site.random = Random(seeds.draw_bits());
     create_tables();
     start_time_ = context_.get_time();
     cluster_.start_task(observe_views());
@@ -93,6 +95,8 @@ class Simulation {
 
   struct Site {
     Workload workload;
+    // Only for bookings, so that runs with one seed and different tables draw the same ones.
+    Random random{0};
     std::deque<Client> clients;
     std::deque<SqlClient*> idle_connections;
     TimePoint next_arrival_time;
@@ -181,7 +185,7 @@ class Simulation {
         co_await context_.sleep_for(client.first_attempt_time - context_.get_time());
       }
       const Booking booking = site.workload.draw_booking(
-          site_index + 1, context_.get_time() - start_time_, context_.random);
+          site_index + 1, context_.get_time() - start_time_, site.random);
       for (; !is_stopping_; ++client.retry_count) {
         ++running_count_;
         const Response response = co_await run_attempt(*connection, booking);
