@@ -22,11 +22,10 @@ constexpr double long_table_distance = 1;
 constexpr double balancing_distance = 0.25;
 
 // A gain's strength is its size in standard errors. Noise alone has a mean strength of 0.8.
-constexpr double noise_strength = 0.8;  // Only what exceeds it moves the table.
 constexpr double target_strength = 1;
 constexpr double clear_strength = 2;
 constexpr double max_strength = 4;
-constexpr double step_per_strength = 0.5;
+constexpr double step_per_strength = 0.35;
 constexpr double balancing_step_per_strength = 0.11;
 
 // The largest multiples of a change to apply.
@@ -40,6 +39,11 @@ constexpr double max_lengthening_distance = 0.45;
 double draw_sign(Random& random) { return random.draw_chance(0.5) ? 1 : -1; }
 
 }  // namespace
+
+double compute_signal_share(double noise) {
+  constexpr double typical_gain = 0.06;
+  return 1 / (1 + std::pow(noise / typical_gain, 2));
+}
 
 Change make_level_change(double distance) {
   Change change;
@@ -96,7 +100,8 @@ double LocalSearch::record_gain(const Change& change, Gain gain) {
   if (change.shape() != Change::LEVEL || winning_distance > 0) {
     max_step = std::min(max_step, max_lengthening_distance / distance);
   }
-  return sign * std::min(step_per_strength * std::max(strength - noise_strength, 0.0), max_step);
+  const double confidence = is_clear ? 1 : compute_signal_share(gain.noise);
+  return sign * std::min(confidence * step_per_strength * strength, max_step);
 }
 
 Change draw_balancing_change(Random& random) {

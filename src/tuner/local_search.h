@@ -16,6 +16,9 @@ struct Gain {
   double noise = 0;  // The standard error of `value`.
 };
 
+// Returns the share of the variance of a typical gain with this `noise` that is due to the change.
+double compute_signal_share(double noise);
+
 proto::TableChange make_level_change(double distance);
 
 // Chooses the changes to try, and how far to follow each. It cycles through the shapes, and stays

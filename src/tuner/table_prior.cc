@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
+
+#include "tuner/trial_score.h"
 
 namespace interlock::tuner {
 namespace {
@@ -15,9 +16,8 @@ constexpr double heavy_retry_share = 0.12;
 // A few clients that conflict are no congestion.
 constexpr double prior_in_flight_seconds = 30;
 
-// The share of the distance to the prior that the table moves after each trial.
-constexpr double light_weight = 0.25;
-constexpr double heavy_weight = 0.08;
+// The largest share of the distance to the prior that the table moves under a steady load.
+constexpr double max_weight = 0.25;
 
 }  // namespace
 
@@ -26,7 +26,7 @@ TablePrior::TablePrior(bool is_table_learned) {
 }
 
 TimeoutsMs TablePrior::update_table(const TimeoutsMs& table, const ReportTotals& totals,
-                                    const SearchSpace& space) {
+                                    bool has_clear_gain, const SearchSpace& space) {
   const double retry_share =
       std::clamp(totals.retry_seconds / (totals.in_flight_seconds + prior_in_flight_seconds),
                  light_retry_share, heavy_retry_share);
@@ -36,8 +36,12 @@ TimeoutsMs TablePrior::update_table(const TimeoutsMs& table, const ReportTotals&
   congestion_ = congestion;
   const TimeoutsMs prior =
       space.approach_median(default_timeouts_ms, {&congested_timeouts_ms, 1}, congestion);
-  return space.approach_median(table, {&prior, 1},
-                               std::max(std::lerp(light_weight, heavy_weight, congestion), change));
+  const bool is_light =
+      congestion == 0 && totals.get_timeouts_per_commit() < light_timeouts_per_commit;
+  // A gain is the difference of two windows, each with half of the counts.
+  const double signal_share = compute_signal_share(2 * compute_window_score(totals).noise);
+  const double weight = has_clear_gain ? 0 : max_weight * (is_light ? 1 : 1 - signal_share);
+  return space.approach_median(table, {&prior, 1}, std::max(weight, change));
 }
 
 }  // namespace interlock::tuner

@@ -7,6 +7,9 @@
 
 namespace interlock::tuner {
 
+// With fewer, most tables do equally well.
+inline constexpr double light_timeouts_per_commit = 0.05;
+
 // The table to use where trials give no evidence. Without it the search would drift, both when most
 // tables do equally well and when a few saturated rows make every trial noise.
 //
@@ -18,9 +21,10 @@ class TablePrior {
   // If `is_table_learned`, the table already suits the load that the first trial will show.
   explicit TablePrior(bool is_table_learned);
 
-  // Takes the counts of a trial, and returns `table` moved towards the prior: a little, or as far
-  // as the load has changed since the last trial.
-  TimeoutsMs update_table(const TimeoutsMs& table, const ReportTotals& totals,
+  // Takes the counts of a trial, and returns `table` moved towards the prior: as far as the load
+  // has changed since the last trial, and otherwise the further the noisier the trial was, unless
+  // the trial had a clear gain.
+  TimeoutsMs update_table(const TimeoutsMs& table, const ReportTotals& totals, bool has_clear_gain,
                           const SearchSpace& space);
 
  private:

@@ -20,8 +20,6 @@ constexpr double long_timeout_ms = 800;
 constexpr double solo_trial_share = 0.25;
 // With fewer timeouts, neither window's table can have mattered.
 constexpr double min_timeouts_per_commit = 0.001;
-// With fewer, most tables do equally well, so changes are halved to make them cheaper.
-constexpr double light_timeouts_per_commit = 0.05;
 constexpr double initial_table_weight = 0.25;
 constexpr double peer_table_weight = 0.04;
 // Solo trials alone are too rare and too noisy to keep a hub's table above its peers', so each
@@ -198,6 +196,7 @@ bool Tuner::has_contention() const {
   return profile_.get_timeouts_per_commit() >= min_timeouts_per_commit;
 }
 
+// Where most tables do equally well, exploration can only cost.
 double Tuner::get_change_scale() const {
   return is_contention_light_ && !has_long_table() ? 0.5 : 1;
 }
@@ -346,7 +345,7 @@ void Tuner::approach_prior() {
     for (const auto& [source, report] : schedule_.get_reports()) {
       if (profile_.is_similar(report.rounds_per_commit())) totals.add_report(report);
     }
-    table_ = prior_.update_table(table_, totals, space);
+    table_ = prior_.update_table(table_, totals, search_.is_following_direction(), space);
     is_state_dirty_ = true;
     return;
   }

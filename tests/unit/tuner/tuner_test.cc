@@ -155,11 +155,11 @@ TEST_F(TunerTest, LearnsTheFirstEntry) {
 TEST_F(TunerTest, ContentionAtOneSiteLeavesTheOtherTables) {
   contended_site_count = 1;
   get_commits_per_step = [this](int site) {
-    return site == 0 ? 200 * std::exp(-0.3 * get_level(site)) : 50;
+    return site == 0 ? 200 * std::exp(-0.3 * get_level(site)) : 400;
   };
   start_sites({});
   run_for(120s);
-  EXPECT_LT(get_learned_timeout_ms(0), 20);
+  EXPECT_LT(get_learned_timeout_ms(0), 50);
   for (int site = 1; site < site_count; ++site) {
     EXPECT_EQ(tuners[site]->get_timeouts()[5], from_milliseconds(default_timeouts_ms[5]));
     EXPECT_EQ(get_learned_timeout_ms(site), default_timeouts_ms[5]);
