@@ -190,9 +190,15 @@ void Leader::advance_transfer() {
 void Leader::send_messages() {
   if (transfer_) advance_transfer();
   const bool is_confirmation_pending = requested_sequence_ > required_sequence_;
-  if (node_.now >= next_flush_time_ && (has_entries_to_flush() || is_confirmation_pending)) {
+  const bool is_flush_due =
+      node_.now >= next_flush_time_ && (has_entries_to_flush() || is_confirmation_pending);
+  if (is_flush_due) {
     next_flush_time_ = node_.now + node_.options.flush_interval;
     if (has_entries_to_flush()) node_.log.flush();
+  }
+  // A confirmation costs no sync, and a client waits for one at every statement. So it waits for
+  // the next flush only while another is in flight.
+  if (is_flush_due || (is_confirmation_pending && get_confirmed_sequence() == required_sequence_)) {
     required_sequence_ = requested_sequence_;
     counters_.sequence = std::max(counters_.sequence, required_sequence_);
   }

@@ -229,7 +229,11 @@ void Coordinator::start_round(Transaction& transaction) {
   }
   // A last round requests all that it needs anyway.
   if (!transaction.request.commit()) {
-    if (const RememberedLocks* locks = retries_.take_remembered_locks(transaction.attempt)) {
+    const RememberedLocks* locks = retries_.take_remembered_locks(transaction.attempt);
+    // Locks at the home site alone would save no round trip.
+    if (locks != nullptr && std::ranges::any_of(locks->get_parts(), [this](const auto& part) {
+          return part.site() != context_.site;
+        })) {
       for (const proto::EncodedPart& part : locks->get_parts()) request_locks(transaction, part);
     }
     run_cached_parts(transaction);

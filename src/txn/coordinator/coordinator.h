@@ -123,7 +123,6 @@ class Coordinator {
     Attempt attempt;
     tuner::Attempt tuner_attempt;  // As it was known at the start.
     Rank rank = lowest_rank;
-    bool needs_remembered_locks = false;
     // The running round is not `request`, but one that must precede it and has no results.
     bool is_preliminary_round = false;
     TimePoint deadline;

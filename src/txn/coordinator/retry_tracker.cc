@@ -16,8 +16,11 @@ constexpr Duration partial_match_timeout = 2s;
 constexpr Duration own_session_lead = 25ms;
 // A retry on another session is recognized within this many rounds.
 constexpr std::size_t max_indexed_round_count = 3;
-// From this retry on, the remembered locks are requested in the first round instead of the second.
+// The remembered locks are requested in the first round instead of the second from this retry on,
+// or if they are at few sites and several transactions are being retried.
 constexpr std::uint32_t min_urgent_retry_count = 3;
+constexpr std::size_t max_urgent_site_count = 2;
+constexpr std::size_t min_urgent_transaction_count = 4;
 constexpr std::size_t max_compared_round_count = 32;
 constexpr std::size_t max_transaction_count = 65536;
 // Bounds a lookup when very many transactions are identical.
@@ -130,9 +133,12 @@ RememberedLocks* RetryTracker::find_remembered_locks(const Attempt& attempt) {
 const RememberedLocks* RetryTracker::take_remembered_locks(Attempt& attempt) {
   const Transaction* transaction = find_claimed_transaction(attempt);
   if (transaction == nullptr || attempt.has_diverged || attempt.has_requested_locks) return nullptr;
-  // The first statement is often common to many transactions, and guards the others' lock order.
+  // A first statement that is common to many transactions says little about the rest, and locks at
+  // many sites are rarely all free at once. See journal/progress.md.
   const bool is_urgent = transaction->match == Match::session_and_keys &&
-                         attempt.retry_count >= min_urgent_retry_count;
+                         (attempt.retry_count >= min_urgent_retry_count ||
+                          (transaction->locks.get_parts().size() <= max_urgent_site_count &&
+                           transactions_.size() >= min_urgent_transaction_count));
   if (attempt.signature.round_hashes.size() == 1 && !is_urgent) return nullptr;
   attempt.has_requested_locks = true;
   return &transaction->locks;
