@@ -21,6 +21,8 @@ constexpr std::size_t max_indexed_round_count = 3;
 constexpr std::uint32_t min_urgent_retry_count = 3;
 constexpr std::size_t max_urgent_site_count = 2;
 constexpr std::size_t min_urgent_transaction_count = 4;
+constexpr std::uint32_t min_common_count = 3;
+constexpr std::uint32_t max_common_count = 64;
 constexpr std::size_t max_compared_round_count = 32;
 constexpr std::size_t max_transaction_count = 65536;
 // Bounds a lookup when very many transactions are identical.
@@ -76,7 +78,7 @@ void RetryTracker::record_round(Attempt& attempt, const proto::RoundRequest& rou
     const bool is_expected = hashes.size() > expected_hashes.size() ||
                              hashes.back() == expected_hashes[hashes.size() - 1];
     if (is_expected && !attempt.has_diverged) return;
-    attempt.has_diverged = true;
+    if (!std::exchange(attempt.has_diverged, true)) transaction->min_round_count = hashes.size();
     transaction->match = Match::partial;
   }
   if (hashes.size() <= max_indexed_round_count) claim_by_keys(attempt);
@@ -90,6 +92,12 @@ void RetryTracker::verify_claim(Attempt& attempt) {
   attempt.has_diverged = false;
 }
 
+bool RetryTracker::has_common_first_round(const Attempt& attempt) const {
+  const std::uint64_t hash = attempt.signature.round_hashes.front();
+  const HashCount& entry = first_round_counts_[hash % first_round_counts_.size()];
+  return entry.hash == hash && entry.count >= min_common_count;
+}
+
 bool RetryTracker::claim_by_keys(Attempt& attempt) {
   return claim_transaction(attempt, attempt.signature.round_hashes.back(), Match::keys, {});
 }
@@ -101,6 +109,14 @@ bool RetryTracker::claim_transaction(Attempt& attempt, std::uint64_t hash, Match
        ++count, ++entry) {
     Transaction& transaction = transactions_.at(entry->second);
     if (transaction.match >= match || transaction.abort_time < min_abort_time) continue;
+    const std::size_t round_count = attempt.signature.round_hashes.size();
+    // A first statement that many transactions share, such as the read of a tariff, identifies
+    // none.
+    const bool is_ambiguous =
+        round_count == 1 && transaction.signature.round_hashes.size() > 1 &&
+        transaction.signature.session_hash != attempt.signature.session_hash &&
+        has_common_first_round(attempt);
+    if (is_ambiguous || round_count < transaction.min_round_count) continue;
     if (Transaction* mistaken = find_claimed_transaction(attempt)) {
       mistaken->match = Match::none;
       mistaken->running_attempt = {};
@@ -174,6 +190,7 @@ RememberedLocks* RetryTracker::record_abort(const Attempt& attempt, TimePoint no
   transaction->abort_time = now;
   transaction->backoff = backoff;
   ++transaction->abort_count;
+  transaction->min_round_count = 1;
   transaction->match = Match::none;
   transaction->running_attempt = {};
   if (!transaction->is_unpredictable) return &transaction->locks;
@@ -183,6 +200,13 @@ RememberedLocks* RetryTracker::record_abort(const Attempt& attempt, TimePoint no
 
 // After an uncertain match the transaction stays for a while, in case its real retry follows.
 void RetryTracker::record_completion(const Attempt& attempt) {
+  if (attempt.retry_count == 0 && attempt.signature.round_hashes.size() > 1) {
+    const std::uint64_t hash = attempt.signature.round_hashes.front();
+    HashCount& entry = first_round_counts_[hash % first_round_counts_.size()];
+    if (entry.count == 0) entry.hash = hash;
+    entry.count =
+        entry.hash == hash ? std::min(entry.count + 1, max_common_count) : entry.count - 1;
+  }
   Transaction* transaction = find_claimed_transaction(attempt);
   if (transaction == nullptr) return;
   transaction->running_attempt = {};

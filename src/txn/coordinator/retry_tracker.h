@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <utility>
@@ -93,9 +94,17 @@ class RetryTracker {
     bool is_unpredictable = false;  // Its attempts lock different rows.
     Match match = Match::none;      // Of the attempt that has claimed it since the last abort.
     LogicalTime running_attempt{};  // Attempt::serial_time of that attempt, until it ends.
+    // Once an attempt has diverged from it, the next must match in this many rounds.
+    std::size_t min_round_count = 1;
+  };
+
+  struct HashCount {
+    std::uint64_t hash = 0;
+    std::uint32_t count = 0;
   };
 
   Transaction* find_claimed_transaction(const Attempt& attempt);
+  bool has_common_first_round(const Attempt& attempt) const;
   bool claim_by_keys(Attempt& attempt);
   // Claims the oldest transaction that is indexed under `hash`, has no claim as good as `match`,
   // and was aborted after `min_abort_time`.
@@ -106,6 +115,8 @@ class RetryTracker {
 
   absl::btree_map<LogicalTime, Transaction> transactions_;  // By Attempt::first_serial_time.
   absl::btree_set<std::pair<std::uint64_t, LogicalTime>> index_;
+  // The most frequent first rounds of first attempts. The hash selects the element.
+  std::array<HashCount, 256> first_round_counts_;
   LogicalTime last_serial_time_{};
 };
 

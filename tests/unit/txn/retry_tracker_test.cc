@@ -90,6 +90,28 @@ TEST_F(RetryTrackerTest, SecondRoundIdentifiesARetryWhoseFirstStatementIsCommon)
   EXPECT_EQ(retry.first_start_time, first.start_time);
 }
 
+TEST_F(RetryTrackerTest, FirstStatementThatIsKnownToBeCommonClaimsNothing) {
+  for (std::uint64_t key = 20; key < 24; ++key) {
+    Attempt attempt = begin_attempt(key, booking, 7);
+    add_round(attempt, key);
+    key < 23 ? tracker.record_completion(attempt) : abort_attempt(attempt);
+  }
+  Attempt retry = begin_attempt(1, booking, 7);
+  EXPECT_EQ(retry.retry_count, 0);
+  add_round(retry, 23);
+  EXPECT_EQ(retry.retry_count, 1);
+}
+
+TEST_F(RetryTrackerTest, RankIsNotPassedOnAmongTransactionsThatOnlyResembleTheRetry) {
+  Attempt first = begin_attempt(1, booking, 7);
+  add_round(first, 20);
+  abort_attempt(first);
+  Attempt unrelated = begin_attempt(2, booking, 7);
+  add_round(unrelated, 21);
+  tracker.record_completion(unrelated);
+  EXPECT_EQ(begin_attempt(3, booking, 7).retry_count, 0);
+}
+
 TEST_F(RetryTrackerTest, OwnSessionWinsAmongIdenticalTransactions) {
   const Attempt first = begin_attempt(1, booking, 7);
   abort_attempt(first);
