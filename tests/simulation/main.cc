@@ -112,6 +112,8 @@ int main(int argument_count, char** arguments) {
                          "Start no more seeds after this many failures");
   application.add_flag("--limit-clients", options.has_limit_clients,
                        "Add clients that check scans with LIMIT");
+  application.add_flag("--progress-clients", options.has_progress_clients,
+                       "Add clients that check that every retried transaction commits");
   application.add_flag("--races", options.runs_races,
                        "Run scripted races instead of random faults");
   application.add_flag("--skip-invariants", options.skips_invariants,

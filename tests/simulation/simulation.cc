@@ -10,6 +10,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/generation_client.h"
 #include "simulation/limit_client.h"
+#include "simulation/progress_clients.h"
 #include "simulation/schema_client.h"
 #include "simulation/transaction_client.h"
 
@@ -20,7 +21,7 @@ constexpr std::size_t limit_clients_per_site = 2;
 
 class Simulation {
  public:
-  Simulation(Context& context, bool has_limit_clients)
+  Simulation(Context& context, const SimulationOptions& options)
       : context_(context),
         scenario_(draw_scenario(context.random)),
         cluster_(context, scenario_),
@@ -34,6 +35,7 @@ class Simulation {
         schema_client_(context, scenario_, cluster_),
         generation_client_(context, scenario_, cluster_) {
     context.trace_event("{}", format_scenario(scenario_));
+    if (options.has_progress_clients) progress_clients_.emplace(context, scenario_, cluster_);
     for (SiteId site = 1; site <= scenario_.get_site_count(); ++site) {
       probe_clients_.emplace_back(context, cluster_, site, fmt::format("probe {}", site));
       commit_probes_.emplace_back(context, scenario_, cluster_, workload_, site,
@@ -42,7 +44,8 @@ class Simulation {
         clients_.emplace_back(context, scenario_, cluster_, workload_, site,
                               fmt::format("client {}.{}", site, index));
       }
-      for (std::size_t index = 1; has_limit_clients && index <= limit_clients_per_site; ++index) {
+      for (std::size_t index = 1; options.has_limit_clients && index <= limit_clients_per_site;
+           ++index) {
         limit_clients_.emplace_back(context, scenario_, cluster_, site,
                                     fmt::format("limit client {}.{}", site, index));
       }
@@ -67,6 +70,9 @@ class Simulation {
       start_task(generation_client_.read_rows(site, end_time));
     }
     for (LimitClient& client : limit_clients_) start_task(client.run_transactions(end_time));
+    if (progress_clients_) {
+      for (Task<>& task : progress_clients_->create_tasks(end_time)) start_task(std::move(task));
+    }
     for (SqlClient& client : probe_clients_) {
       start_task(probe_availability(context_, scenario_, cluster_, client, end_time));
     }
@@ -119,6 +125,9 @@ class Simulation {
   Task<> create_schema() {
     std::vector<std::string> statements = workload_.get_setup_statements();
     std::ranges::move(generation_client_.get_setup_statements(), std::back_inserter(statements));
+    if (progress_clients_) {
+      std::ranges::move(progress_clients_->get_setup_statements(), std::back_inserter(statements));
+    }
     if (!limit_clients_.empty()) {
       std::ranges::move(LimitClient::get_setup_statements(scenario_.get_site_count()),
                         std::back_inserter(statements));
@@ -162,6 +171,7 @@ class Simulation {
   std::deque<SqlClient> probe_clients_;
   std::deque<TransactionClient> clients_;
   std::deque<LimitClient> limit_clients_;
+  std::optional<ProgressClients> progress_clients_;
   std::vector<Task<>> tasks_;
 };
 
@@ -172,7 +182,7 @@ SimulationResult run_simulation(std::uint64_t seed, const SimulationOptions& opt
   context.checks_replica_invariants = !options.skips_invariants;
   SimulationResult result;
   try {
-    Simulation(context, options.has_limit_clients).run_phases();
+    Simulation(context, options).run_phases();
   } catch (const Violation& violation) {
     result.violation = violation.what();
   } catch (const std::exception& failure) {

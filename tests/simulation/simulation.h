@@ -10,8 +10,9 @@ namespace interlock::simulation {
 
 struct SimulationOptions {
   TraceLevel trace_level = TraceLevel::none;
-  bool has_limit_clients = false;  // Adds LimitClients, which makes it a different run.
-  bool skips_invariants = false;   // Lets a defect reach the checks of the clients' history.
+  bool has_limit_clients = false;     // Adds LimitClients, which makes it a different run.
+  bool has_progress_clients = false;  // Likewise for ProgressClients.
+  bool skips_invariants = false;      // Lets a defect reach the checks of the clients' history.
 };
 
 struct SimulationResult {

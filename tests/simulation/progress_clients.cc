@@ -1,0 +1,158 @@
+#include "simulation/progress_clients.h"
+
+#include <algorithm>
+#include <array>
+#include <numeric>
+#include <optional>
+#include <utility>
+
+#include "simulation/transaction_client.h"
+
+namespace interlock::simulation {
+namespace {
+
+constexpr std::size_t rows_per_site = 2;
+constexpr std::size_t short_clients_per_site = 3;
+
+// Returns nullopt after a retryable abort or a lost connection.
+Task<std::optional<StatementResult>> run_statement(SqlClient& client, std::string text) {
+  std::vector<Statement> statements = {{text}};
+  Response response = co_await client.execute_batch(std::move(statements));
+  if (response.is_success()) co_return std::move(response.results.at(0));
+  if (!is_retryable_abort(response) && !is_unknown_outcome(response)) {
+    throw Violation("unexpected error: \"{}\" received {} {}", text, response.error_code,
+                    response.error_message);
+  }
+  if (is_unknown_outcome(response)) {
+    client.disconnect();
+  } else if (response.is_in_transaction) {
+    std::vector<Statement> rollback = {{"ROLLBACK"}};
+    response = co_await client.execute_batch(std::move(rollback));
+    if (!response.is_success()) client.disconnect();
+  }
+  co_return std::nullopt;
+}
+
+}  // namespace
+
+std::vector<std::string> ProgressClients::get_setup_statements() const {
+  return {
+      "CREATE TABLE ledgers (site integer, id integer, amount bigint NOT NULL, PRIMARY KEY (site, "
+      "id)) WITH (site_column = 'site')",
+      fmt::format("INSERT INTO ledgers SELECT n / {0} + 1, n % {0}, 0 FROM generate_series(0, {1}) "
+                  "AS n",
+                  rows_per_site, scenario_.node_counts.size() * rows_per_site - 1)};
+}
+
+std::vector<Task<>> ProgressClients::create_tasks(TimePoint end_time) {
+  std::vector<Task<>> tasks;
+  for (SiteId site = 1; site <= scenario_.get_site_count(); ++site) {
+    for (std::size_t index = 0; index <= short_clients_per_site; ++index) {
+      tasks.push_back(run_client(site, /*needs_all_rows=*/index == 0, end_time));
+    }
+  }
+  client_count_ = tasks.size();
+  return tasks;
+}
+
+Task<> ProgressClients::run_client(SiteId site, bool needs_all_rows, TimePoint end_time) {
+  const std::string name = fmt::format("progress client {}", connections_.size() / 2 + 1);
+  std::array pool = {&connections_.emplace_back(context_, cluster_, site, name + "a"),
+                     &connections_.emplace_back(context_, cluster_, site, name + "b")};
+  while (context_.get_time() < end_time || awaited_transfer_count_ > 0) {
+    const Transfer transfer = draw_transfer(needs_all_rows);
+    const TimePoint first_start_time = context_.get_time();
+    const std::size_t awaited_count = first_start_time < end_time ? 1 : 0;
+    awaited_transfer_count_ += awaited_count;
+    while (true) {
+      const bool is_committed = co_await run_attempt(*pool[0], transfer);
+      check_progress(site, first_start_time);
+      if (is_committed) break;
+      ++context_.statistics["transfers retried"];
+      if (transfer.retries_on_another_connection) std::swap(pool[0], pool[1]);
+    }
+    ++context_.statistics["transfers committed"];
+    awaited_transfer_count_ -= awaited_count;
+    co_await context_.sleep_for(context_.draw_exponential(needs_all_rows ? 2s : 50ms));
+  }
+}
+
+ProgressClients::Transfer ProgressClients::draw_transfer(bool needs_all_rows) {
+  Random& random = context_.random;
+  Transfer transfer{.is_for_update = random.draw_chance(0.5),
+                    .has_search = random.draw_chance(0.3),
+                    .retries_on_another_connection = random.draw_chance(0.3)};
+  std::vector<std::string>& conditions = transfer.row_conditions;
+  for (std::size_t index = 0; index < scenario_.node_counts.size() * rows_per_site; ++index) {
+    conditions.insert(
+        conditions.begin() + static_cast<std::ptrdiff_t>(random.draw_below(index + 1)),
+        fmt::format("site = {} AND id = {}", index / rows_per_site + 1, index % rows_per_site));
+  }
+  if (!needs_all_rows) conditions.resize(2);
+  return transfer;
+}
+
+Task<bool> ProgressClients::run_attempt(SqlClient& client, const Transfer& transfer) {
+  co_await client.connect();
+  std::vector<std::string> statements;
+  if (transfer.has_search) {
+    statements.push_back(
+        fmt::format("SELECT count(*) FROM ledgers WHERE site = {} AND id = -1", client.get_site()));
+  }
+  statements.emplace_back("BEGIN");
+  for (const std::string& statement : statements) {
+    const auto result = co_await run_statement(client, statement);
+    if (!result) co_return false;
+  }
+  std::vector<std::int64_t> amounts;
+  for (const std::string& condition : transfer.row_conditions) {
+    std::string query = "SELECT amount FROM ledgers WHERE " + condition;
+    if (transfer.is_for_update) query += " FOR UPDATE";
+    const auto result = co_await run_statement(client, query);
+    if (!result) co_return false;
+    amounts.push_back(std::stoll(result->rows.at(0).at(0)));
+  }
+  const std::int64_t sum = std::reduce(amounts.begin(), amounts.end());
+  if (amounts.size() == scenario_.node_counts.size() * rows_per_site && sum != 0) {
+    throw Violation("wrong sum: {} read ledgers that sum to {}", client.get_name(), sum);
+  }
+  for (const std::size_t index : {0, 1}) {
+    const std::string& condition = transfer.row_conditions[index];
+    const std::string expected = std::to_string(amounts[index] + (index == 0 ? 1 : -1));
+    std::string update =
+        fmt::format("UPDATE ledgers SET amount = {} WHERE {}", expected, condition);
+    auto result = co_await run_statement(client, update);
+    if (!result) co_return false;
+    std::string query = "SELECT amount FROM ledgers WHERE " + condition;
+    result = co_await run_statement(client, query);
+    if (!result) co_return false;
+    if (result->rows.at(0).at(0) != expected) {
+      throw Violation("own write: {} read {} after \"{}\"", client.get_name(),
+                      result->rows.at(0).at(0), update);
+    }
+  }
+  std::string commit = "COMMIT";
+  const auto result = co_await run_statement(client, commit);
+  co_return result.has_value();
+}
+
+// At worst every other client has an older transfer, which needs a round for each row, and first
+// waits out a deadlock.
+void ProgressClients::check_progress(SiteId site, TimePoint first_start_time) const {
+  const Duration round_time = scenario_.max_round_trip + 2 * scenario_.max_disk_latency;
+  const Duration transfer_time =
+      round_time * static_cast<int>(scenario_.node_counts.size() * rows_per_site) +
+      from_milliseconds(scenario_.tuner.initial_timeout_ms.value_or(400));
+  const Duration max_wait = 5s + transfer_time * static_cast<int>(client_count_);
+  const TimePoint start_time = context_.get_time() - max_wait;
+  if (first_start_time > start_time) return;
+  for (SiteId first = 1; first <= scenario_.get_site_count(); ++first) {
+    for (SiteId second = first; second <= scenario_.get_site_count(); ++second) {
+      if (!cluster_.is_undisturbed_since(first, second, start_time)) return;
+    }
+  }
+  throw Violation("starvation: a transfer of site {} was retried for {} ms without a fault", site,
+                  to_milliseconds(max_wait));
+}
+
+}  // namespace interlock::simulation
