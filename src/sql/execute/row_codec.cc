@@ -95,6 +95,14 @@ void RowCodec::decode_row(std::string_view key, std::string_view encoded,
 }
 
 std::optional<std::int64_t> get_row_counter(std::string_view row, std::uint32_t column) {
+  if (is_difference_counter(column)) {
+    const std::optional<std::int64_t> minuend = get_row_counter(row, column & 0xffff);
+    const std::optional<std::int64_t> subtrahend = get_row_counter(row, column >> 16);
+    std::int64_t difference = 0;
+    if (!minuend || !subtrahend || __builtin_sub_overflow(*minuend, *subtrahend, &difference))
+      return std::nullopt;
+    return difference;
+  }
   row = seek_column(row, column);
   if (row.empty()) return std::nullopt;
   const Value value = consume_value(row);
@@ -104,6 +112,7 @@ std::optional<std::int64_t> get_row_counter(std::string_view row, std::uint32_t 
 }
 
 void add_to_row_counter(std::string& row, std::uint32_t column, std::int64_t delta) {
+  if (is_difference_counter(column)) return;
   std::string_view rest = seek_column(row, column);
   const std::size_t begin = row.size() - rest.size();
   const Value value = consume_value(rest);

@@ -74,7 +74,8 @@ TEST_F(ReservationTest, OtherUpdatesTakeAnExclusiveLock) {
   definition.assignments.push_back(make_assignment(1, make_literal("a")));
   EXPECT_TRUE(is_exclusive(definition));
 
-  table.checks.push_back({"capacity", make_call("<=", get_column(2), get_column(0))});
+  table.checks.push_back(
+      {"capacity", make_call("<=", get_column(2), make_call("+", get_column(0), get_column(0)))});
   EXPECT_TRUE(is_exclusive(eligible));
   table.checks.pop_back();
   table.columns.push_back({"expires", TypeId::timestamptz});
