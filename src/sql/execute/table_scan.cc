@@ -134,7 +134,8 @@ class GroupingScan final : public Operator {
       if (!scan_->load_row(partition->frame, partition->tester, key, row)) return;
       GroupTable& table = partition->table;
       table.add_row();
-      if (has_keys && (table.get_byte_count() > max_bytes || table.has_spilled())) {
+      if (has_keys && (table.get_byte_count() > max_bytes || table.has_spilled() ||
+ (frame.page_bytes != 0 && table.is_ineffective()))) {
         throw TooManyGroups();
       }
     };

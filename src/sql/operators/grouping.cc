@@ -12,6 +12,9 @@ constexpr std::size_t max_ordered_group_count = 10'000;
 // aggregate, that aggregate's index and the value follow.
 constexpr std::size_t aggregate_index_bytes = 4;
 
+// If fewer than 1 in 20 of this many rows repeat a key, there are probably over 300,000 groups.
+constexpr std::size_t min_sampled_row_count = 32'768;
+
 Continuation classify_group(const GroupPlan& plan) {
   Continuation work = Continuation::may_fail;
   if (plan.partial_inputs) return work;
@@ -31,13 +34,14 @@ class Grouping final : public UnaryOperator {
     GroupTable table(frame, plan_);
     // A group takes several times as much memory in the table as in the result.
     const std::size_t max_bytes = plan_.partial_outputs ? 8 * frame.page_bytes : 0;
-    input_->run(frame, [&] {
+    const bool should_continue = input_->run(frame, [&] {
+      if (max_bytes != 0 && table.is_ineffective()) return table.pass_row(consumer);
       table.add_row();
       frame.is_page_full |=
           max_bytes != 0 && (table.get_byte_count() > max_bytes || table.has_spilled());
       return true;
     });
-    return table.produce_groups(consumer);
+    return should_continue && table.produce_groups(consumer);
   }
 
   GroupPlan plan_;
@@ -58,7 +62,7 @@ GroupTable::GroupTable(Frame& frame, const GroupPlan& plan)
       plan_(plan),
       aggregates_(plan.group.aggregates),
       grant_(frame),
-      sorter_(frame) {
+      sorter_(frame), row_states_(aggregates_.size()) {
   for (const ComputedColumn& key : plan.group.keys) key_columns_.push_back(key.id);
   if (key_columns_.empty()) find_group("", [] { return std::string_view(); });
 }
@@ -73,22 +77,50 @@ GroupTable::States GroupTable::find_group(std::string_view key,
   return states_.begin() + static_cast<std::ptrdiff_t>(number * aggregates_.size());
 }
 
-void GroupTable::add_row() {
-  auto state = states_.begin();
-  if (!key_columns_.empty()) {
-    if (!grant_.try_grow(get_byte_count())) spill_groups();
-    if (!plan_.partial_inputs) {
-      for (const auto& [id, value] : plan_.group.keys) frame_.values[id] = frame_.evaluate(value);
-    }
-    key_.clear();
-    frame_.append_key(key_columns_, key_);
-    frame_.charge_row(key_.size());
-    state = find_group(key_, [&]() -> std::string_view {
-      payload_.clear();
-      frame_.save_columns(key_columns_, payload_);
-      return payload_;
-    });
+bool GroupTable::is_ineffective() const {
+  return row_count_ >= min_sampled_row_count && 20 * keys_.size() > 19 * row_count_;
+}
+
+void GroupTable::compute_key() {
+  if (!plan_.partial_inputs) {
+    for (const auto& [id, value] : plan_.group.keys) frame_.values[id] = frame_.evaluate(value);
   }
+  key_.clear();
+  frame_.append_key(key_columns_, key_);
+  frame_.charge_row(key_.size());
+}
+
+void GroupTable::add_row() {
+  if (key_columns_.empty()) return add_inputs(states_.begin());
+  if (!is_bypassed_ && !grant_.try_grow(get_byte_count())) {
+    // A sorter record costs less than a cache miss in the table and most of a record later.
+    is_bypassed_ = 3 * keys_.size() > 2 * row_count_;
+    spill_groups();
+  }
+  compute_key();
+  const auto get_key_row = [&]() -> std::string_view {
+    key_row_.clear();
+    frame_.save_columns(key_columns_, key_row_);
+    return key_row_;
+  };
+  if (!is_bypassed_) {
+    ++row_count_;
+    return add_inputs(find_group(key_, get_key_row));
+  }
+  std::ranges::fill(row_states_, AggregateState());
+  add_inputs(row_states_.begin());
+  spill_group(key_, get_key_row(), row_states_.begin());
+}
+
+bool GroupTable::pass_row(RowConsumer consumer) {
+  compute_key();
+  std::ranges::fill(row_states_, AggregateState());
+  const ScopedValue unchanged_bytes(value_bytes_, value_bytes_);
+  add_inputs(row_states_.begin());
+  return produce_results(row_states_.begin(), consumer);
+}
+
+void GroupTable::add_inputs(States state) {
   for (std::size_t index = 0; index < aggregates_.size(); ++index, ++state) {
     const Aggregate& aggregate = aggregates_[index];
     value_bytes_ -= state->get_value_bytes();
@@ -106,10 +138,11 @@ void GroupTable::add_row() {
 }
 
 void GroupTable::merge_table(const GroupTable& other) {
-  for (const auto& [key, number] : other.keys_.get_entries()) {
+  const std::vector<std::string_view> keys = other.keys_.list_keys();
+  for (std::size_t number = 0; number < keys.size(); ++number) {
     frame_.charge_row();
     const std::string_view key_row = other.key_rows_[number];
-    auto state = find_group(key, [&] { return key_row; });
+    auto state = find_group(keys[number], [&] { return key_row; });
     for (std::size_t index = 0; index < aggregates_.size(); ++index, ++state) {
       const AggregateState& source = other.states_[number * aggregates_.size() + index];
       state->merge_partial(aggregates_[index], source.get_count(), source.get_partial_value());
@@ -135,16 +168,23 @@ void GroupTable::add_distinct_input(std::size_t aggregate_index, const Value& in
   key_.resize(key_size);
 }
 
-void GroupTable::spill_groups() {
-  for (const auto& [key, number] : keys_.get_entries()) {
-    begin_payload(key, key_rows_[number]);
-    for (std::size_t index = 0; index < aggregates_.size(); ++index) {
-      const AggregateState& state = states_[number * aggregates_.size() + index];
-      append_value(payload_, state.get_count());
-      append_value(payload_, state.get_partial_value());
-    }
-    sorter_.add_record(key, payload_);
+void GroupTable::spill_group(std::string_view key, std::string_view key_row, States states) {
+  begin_payload(key, key_row);
+  for (std::size_t index = 0; index < aggregates_.size(); ++index, ++states) {
+    append_value(payload_, states->get_count());
+    append_value(payload_, states->get_partial_value());
   }
+  sorter_.add_record(key, payload_);
+}
+
+void GroupTable::spill_groups() {
+  // In the order of their numbers, the keys, rows and states are all read sequentially.
+  const std::vector<std::string_view> keys = keys_.list_keys();
+  auto states = states_.begin();
+  for (std::size_t number = 0; number < keys.size(); ++number, states += std::ssize(aggregates_)) {
+    spill_group(keys[number], key_rows_[number], states);
+  }
+  row_count_ = 0;
   keys_ = {};
   arena_ = {};
   key_rows_.clear();
@@ -205,6 +245,10 @@ bool GroupTable::produce_sorted_groups(RowConsumer consumer) {
 
 bool GroupTable::produce_group(std::string_view key_row, States states, RowConsumer consumer) {
   frame_.load_columns(key_columns_, key_row);
+  return produce_results(states, consumer);
+}
+
+bool GroupTable::produce_results(States states, RowConsumer consumer) {
   for (std::size_t index = 0; index < aggregates_.size(); ++index, ++states) {
     if (plan_.partial_outputs) {
       frame_.values[(*plan_.partial_outputs)[2 * index]] = states->get_count();

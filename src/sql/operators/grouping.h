@@ -36,11 +36,15 @@ class GroupTable {
 
   // Adds the row that is in the frame.
   void add_row();
+  // Returns the row that is in the frame as a partial row of its own. Requires `partial_outputs`.
+  bool pass_row(RowConsumer consumer);
   // Adds the groups of `other`, which has not spilled.
   void merge_table(const GroupTable& other);
   // Call it once, after the last row. Returns false if `consumer` did.
   bool produce_groups(RowConsumer consumer);
 
+  // True if nearly every row so far has been a new group, so that hashing gains nothing.
+  bool is_ineffective() const;
   bool has_spilled() const { return !sorter_.is_empty(); }
   std::size_t get_byte_count() const {
     return keys_.get_byte_count() + arena_.get_byte_count() + value_bytes_ +
@@ -51,11 +55,15 @@ class GroupTable {
   using States = std::deque<AggregateState>::iterator;
 
   States find_group(std::string_view key, absl::FunctionRef<std::string_view()> get_key_row);
+  void compute_key();
+  void add_inputs(States state);
+  void spill_group(std::string_view key, std::string_view key_row, States states);
   void add_distinct_input(std::size_t aggregate_index, const Value& input);
   void begin_payload(std::string_view key, std::string_view key_row);
   void spill_groups();
   bool produce_sorted_groups(RowConsumer consumer);
   bool produce_group(std::string_view key_row, States states, RowConsumer consumer);
+  bool produce_results(States states, RowConsumer consumer);
 
   Frame& frame_;
   const GroupPlan& plan_;
@@ -69,7 +77,11 @@ class GroupTable {
   std::deque<AggregateState> states_;
   std::size_t value_bytes_ = 0;  // Of the strings that the states hold.
   ExternalSorter sorter_;
+  std::size_t row_count_ = 0;  // Since the table was last empty.
+  bool is_bypassed_ = false;   // Every row goes to the sorter.
+  std::deque<AggregateState> row_states_;  // Of a group of one row.
   std::string key_;
+  std::string key_row_;
   std::string payload_;
 };
 

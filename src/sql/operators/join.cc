@@ -170,8 +170,7 @@ class JoinTable {
 
   void spill_rows() {
     while (partitions_.size() < partition_count) partitions_.emplace_back(frame_);
-    std::vector<std::string_view> keys(keys_.size());
-    for (const auto& [key, number] : keys_.get_entries()) keys[number] = key;
+    const std::vector<std::string_view> keys = keys_.list_keys();
     for (std::size_t number = 0; number < keys.size(); ++number) {
       Spool& spool = get_partition(keys[number]).right;
       for (auto index = chains_[number].first; index != no_entry; index = rows_[index].next) {

@@ -60,6 +60,12 @@ class KeyTable {
     return entry == numbers_.end() ? std::nullopt : std::optional(entry->second);
   }
 
+  // Returns the keys by number.
+  std::vector<std::string_view> list_keys() const {
+    std::vector<std::string_view> keys(size());
+    for (const auto& [key, number] : numbers_) keys[number] = key;
+    return keys;
+  }
   // Pairs of a key and its number, in no particular order.
   const auto& get_entries() const { return numbers_; }
   std::size_t size() const { return numbers_.size(); }
