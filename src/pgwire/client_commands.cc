@@ -49,8 +49,8 @@ Movement plan_movement(const PgQuery__FetchStmt& fetch, const sql::Cursor& curso
 }
 
 // Returns the next rows of a move over `count` rows, and brings `count` closer to 0.
-Task<std::vector<sql::Row>> move_cursor(sql::Cursor& cursor, std::int64_t& count) {
-  std::vector<sql::Row> rows;
+Task<sql::RowPage> move_cursor(sql::Cursor& cursor, std::int64_t& count) {
+  sql::RowPage rows;
   if (count > 0) {
     rows = co_await cursor.read_forward(count);
   } else {
@@ -195,7 +195,7 @@ Task<> CommandProcessor::fetch_rows(const PgQuery__FetchStmt& fetch, ResultHandl
   co_await skip_rows(cursor, movement.skipped_count);
   expect_result(std::move(write_result));
   while (movement.returned_count != 0) {
-    std::vector<sql::Row> rows = co_await move_cursor(cursor, movement.returned_count);
+    sql::RowPage rows = co_await move_cursor(cursor, movement.returned_count);
     result.row_count += rows.size();
     if (fetch.ismove) continue;
     deliver_page(description, std::move(rows));

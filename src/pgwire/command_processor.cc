@@ -97,7 +97,7 @@ void CommandProcessor::deliver_result(const sql::StatementDescription& descripti
 }
 
 void CommandProcessor::deliver_page(const sql::StatementDescription& description,
-                                    std::vector<sql::Row> rows) {
+                                    sql::RowPage rows) {
   write_page(
       {description, {.rows = std::move(rows)}, !pending_results_.front().has_started, false});
 }

@@ -91,7 +91,7 @@ class CommandProcessor final : private sql::SessionClient {
   void deliver_result(const sql::StatementDescription& description,
                       sql::StatementResult result) override;
   void deliver_page(const sql::StatementDescription& description,
-                    std::vector<sql::Row> rows) override;
+                    sql::RowPage rows) override;
   void notify_when_drained(std::function<void()> callback) override {
     stream_.notify_when_drained(std::move(callback));
   }
@@ -124,7 +124,7 @@ class CommandProcessor final : private sql::SessionClient {
   Task<> start_portal(Portal& portal, std::size_t row_limit);
   Task<> open_portal_cursor(Portal& portal, std::string_view name);
   void write_portal_page(Portal& portal, ResultPage& page);
-  void write_portal_rows(const Portal& portal, std::vector<sql::Row> rows);
+  void write_portal_rows(const Portal& portal, sql::RowPage rows);
   void end_portal_execution(const Portal& portal, const sql::StatementDescription& description,
                             std::uint64_t row_count);
   bool is_open(const Portal& portal) const;

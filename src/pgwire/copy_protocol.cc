@@ -116,7 +116,7 @@ Task<> CommandProcessor::copy_to_client(const sql::ParsedStatement& parsed) {
                                                                       RowSlice slice) {
                   write_copy_rows(
                       slice_output, options, columns,
-                      {slice.rows, slice.is_first && is_first, slice.is_last && is_last},
+                      {slice.unread, slice.is_first && is_first}, is_last,
                       time_zone);
                 });
     if (!page.is_last) return;

@@ -9,6 +9,13 @@ namespace interlock::pgwire {
 namespace {
 
 void write_text_field(MessageWriter& writer, std::string_view field, const CopyOptions& options) {
+  const auto may_need_escape = [delimiter = options.delimiter](char character) {
+    return static_cast<unsigned char>(character) < ' ' || character == '\\' || character == delimiter;
+  };
+  if (std::ranges::none_of(field, may_need_escape)) {
+    writer.write_bytes(field);
+    return;
+  }
   for (const char character : field) {
     const std::size_t index = std::string_view("\b\f\n\r\t\v\\").find(character);
     if (index != std::string_view::npos || character == options.delimiter) writer.write_byte('\\');
@@ -54,12 +61,12 @@ void write_line(std::string& output, const CopyOptions& options, std::size_t fie
 
 // As in PostgreSQL, the header shares a message with what follows it; psycopg relies on that.
 void write_binary_rows(std::string& output, std::span<const sql::ResultColumn> columns,
-                       RowSlice slice) {
+                       RowSlice slice, bool is_last_page) {
   const auto write_header = [&](MessageWriter& writer) {
     if (!std::exchange(slice.is_first, false)) return;
     writer.write_bytes(binary_copy_signature).write_int32(0).write_int32(0);
   };
-  for (const sql::Row& row : slice.rows) {
+  slice.visit_rows(output, [&](const sql::Row& row) {
     MessageWriter writer(output, Backend::copy_data);
     write_header(writer);
     writer.write_int16(std::ssize(columns));
@@ -72,8 +79,8 @@ void write_binary_rows(std::string& output, std::span<const sql::ResultColumn> c
             [&](std::string& field) { sql::append_binary(field, value, columns[index].type); });
       }
     }
-  }
-  if (!slice.is_last) return;
+  });
+  if (!is_last_page || !slice.unread.empty()) return;
   MessageWriter trailer(output, Backend::copy_data);
   write_header(trailer);
   trailer.write_int16(-1);
@@ -82,10 +89,10 @@ void write_binary_rows(std::string& output, std::span<const sql::ResultColumn> c
 }  // namespace
 
 void write_copy_rows(std::string& output, const CopyOptions& options,
-                     std::span<const sql::ResultColumn> columns, RowSlice slice,
+                     std::span<const sql::ResultColumn> columns, RowSlice slice, bool is_last_page,
                      const sql::TimeZone& time_zone) {
   if (options.format == CopyFormat::binary) {
-    write_binary_rows(output, columns, slice);
+    write_binary_rows(output, columns, slice, is_last_page);
     return;
   }
   if (options.has_header && slice.is_first) {
@@ -93,14 +100,14 @@ void write_copy_rows(std::string& output, const CopyOptions& options,
                [&](std::size_t index) { return &columns[index].name; });
   }
   std::string field;
-  for (const sql::Row& row : slice.rows) {
+  slice.visit_rows(output, [&](const sql::Row& row) {
     write_line(output, options, columns.size(), [&](std::size_t index) -> const std::string* {
       if (row[index].is_null()) return nullptr;
       field.clear();
       sql::append_text(field, row[index], columns[index].type, time_zone);
       return &field;
     });
-  }
+  });
 }
 
 }  // namespace interlock::pgwire

@@ -313,7 +313,7 @@ void CommandProcessor::write_portal_page(Portal& portal, ResultPage& page) {
   portal.cursor->mark_complete();
   std::uint64_t row_count = 0;
   while (row_count < portal.row_limit) {
-    std::vector<sql::Row> rows = portal.cursor->read_buffered_rows(portal.row_limit - row_count);
+    sql::RowPage rows = portal.cursor->read_buffered_rows(portal.row_limit - row_count);
     if (rows.empty()) break;
     row_count += rows.size();
     write_portal_rows(portal, std::move(rows));
@@ -355,7 +355,7 @@ Task<> CommandProcessor::continue_portal(Portal& portal, std::string_view name,
   const std::uint64_t max_row_count = row_limit != 0 ? row_limit : UINT64_MAX;
   std::uint64_t row_count = 0;
   while (row_count < max_row_count) {
-    std::vector<sql::Row> rows = co_await portal.cursor->read_forward(max_row_count - row_count);
+    sql::RowPage rows = co_await portal.cursor->read_forward(max_row_count - row_count);
     if (rows.empty()) break;
     row_count += rows.size();
     write_portal_rows(portal, std::move(rows));
@@ -365,7 +365,7 @@ Task<> CommandProcessor::continue_portal(Portal& portal, std::string_view name,
   can_repeat_steps_ = could_repeat_steps;
 }
 
-void CommandProcessor::write_portal_rows(const Portal& portal, std::vector<sql::Row> rows) {
+void CommandProcessor::write_portal_rows(const Portal& portal, sql::RowPage rows) {
   if (rows.empty()) return;
   write_data_rows(stream_, std::move(rows), portal.prepared->get_description().columns,
                   portal.result_formats, session_.get_settings().get_time_zone());

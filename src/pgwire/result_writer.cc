@@ -13,12 +13,13 @@
 namespace interlock::pgwire {
 namespace {
 
-constexpr std::size_t slice_row_count = 512;
+// A smaller page is formatted at once.
+constexpr std::size_t min_streamed_page_bytes = 4096;
 
-void format_data_rows(std::string& output, std::span<const sql::Row> rows,
+void format_data_rows(std::string& output, RowSlice slice,
                       std::span<const sql::ResultColumn> columns, const Formats& formats,
                       const sql::TimeZone& time_zone) {
-  for (const sql::Row& row : rows) {
+  slice.visit_rows(output, [&](const sql::Row& row) {
     MessageWriter writer(output, Backend::data_row);
     writer.write_int16(std::ssize(columns));
     for (std::size_t index = 0; index < columns.size(); ++index) {
@@ -34,7 +35,7 @@ void format_data_rows(std::string& output, std::span<const sql::Row> rows,
         }
       });
     }
-  }
+  });
 }
 
 }  // namespace
@@ -69,27 +70,28 @@ void write_row_description(std::string& output, const sql::StatementDescription&
   }
 }
 
-void write_data_rows(ClientStream& stream, std::vector<sql::Row> rows,
+void write_data_rows(ClientStream& stream, sql::RowPage rows,
                      const std::vector<sql::ResultColumn>& columns, const Formats& formats,
                      const sql::TimeZone& time_zone) {
-  if (rows.size() <= slice_row_count) {
-    format_data_rows(stream.get_output(), rows, columns, formats, time_zone);
+  if (std::string_view unread = rows.get_bytes(); unread.size() < min_streamed_page_bytes) {
+    while (!unread.empty()) {
+      format_data_rows(stream.get_output(), {unread, false}, columns, formats, time_zone);
+    }
     return;
   }
   stream_rows(stream, std::move(rows), [=](std::string& output, RowSlice slice) {
-    format_data_rows(output, slice.rows, columns, formats, time_zone);
+    format_data_rows(output, slice, columns, formats, time_zone);
   });
 }
 
-void stream_rows(ClientStream& stream, std::vector<sql::Row> rows,
+void stream_rows(ClientStream& stream, sql::RowPage rows,
                  std::function<void(std::string&, RowSlice)> write_slice) {
   stream.append_producer([rows = std::move(rows), write_slice = std::move(write_slice),
                           begin = std::size_t{0}](std::string& output) mutable {
-    const std::size_t end = std::min(begin + slice_row_count, rows.size());
-    write_slice(output,
-                {std::span(rows).subspan(begin, end - begin), begin == 0, end == rows.size()});
-    for (; begin < end; ++begin) rows[begin] = sql::Row();
-    return end < rows.size();
+    std::string_view unread = rows.get_bytes().substr(begin);
+    write_slice(output, {unread, begin == 0});
+    begin = rows.get_bytes().size() - unread.size();
+    return !unread.empty();
   });
 }
 

@@ -39,21 +39,32 @@ class Formats {
 // Writes NoData if the statement returns no rows.
 void write_row_description(std::string& output, const sql::StatementDescription& description,
                            const Formats& formats);
-void write_data_rows(ClientStream& stream, std::vector<sql::Row> rows,
+void write_data_rows(ClientStream& stream, sql::RowPage rows,
                      const std::vector<sql::ResultColumn>& columns, const Formats& formats,
                      const sql::TimeZone& time_zone);
 void write_command_complete(std::string& output, const sql::StatementDescription& description,
                             std::uint64_t row_count);
 
+// Some consecutive rows of a page.
 struct RowSlice {
-  std::span<const sql::Row> rows;
+  // Visits rows until `output` has grown by about a slice, and removes them from `unread`.
+  template <typename Visitor>
+  void visit_rows(const std::string& output, const Visitor& visitor) const {
+    constexpr std::size_t slice_bytes = std::size_t{64} << 10;
+    sql::Row row;
+    for (const std::size_t end = output.size() + slice_bytes; !unread.empty() && output.size() < end;) {
+      sql::consume_row(unread, row);
+      visitor(row);
+    }
+  }
+
+  std::string_view& unread;  // The rest of the page.
   bool is_first;
-  bool is_last;
 };
 
 // Formats `rows` in slices as the client reads them, so that a large result neither occupies the
 // gateway thread for long nor is buffered twice. There is at least one slice.
-void stream_rows(ClientStream& stream, std::vector<sql::Row> rows,
+void stream_rows(ClientStream& stream, sql::RowPage rows,
                  std::function<void(std::string&, RowSlice)> write_slice);
 
 }  // namespace interlock::pgwire

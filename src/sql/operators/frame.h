@@ -78,6 +78,9 @@ class Frame : public SubqueryEvaluator {
 
   // Throws Error if deeper calls could overflow the stack.
   virtual void check_stack_depth() const {}
+  // Precedes the use of more than a little memory. At a gateway, the first call waits until the
+  // node has some. A site has few threads, which bound its executions.
+  virtual void wait_for_admission() {}
 
   Row values;  // By ColumnId. It is never resized.
 

@@ -1,7 +1,5 @@
 #include "sql/operators/memory_grant.h"
 
-#include "base/error.h"
-
 namespace interlock::sql {
 namespace {
 
@@ -12,7 +10,16 @@ std::size_t add_headroom(std::size_t byte_count) { return byte_count + byte_coun
 
 }  // namespace
 
+Error make_memory_error(Frame& frame, std::string_view subject) {
+  Error error(error_code::out_of_memory,
+              fmt::format("{}, but node.query_memory_mib={} is used up", subject,
+                          frame.get_resources().get_memory().get_limit() >> 20));
+  error.hint = "Run the query when fewer others run, or raise node.query_memory_mib.";
+  return error;
+}
+
 bool MemoryGrant::request_bytes(std::size_t byte_count) {
+  frame_.wait_for_admission();
   const std::size_t size = add_headroom(byte_count);
   // A structure takes at most a quarter of what the others leave, so that later queries and the
   // structures that cannot spill find memory too.
@@ -29,16 +36,13 @@ bool MemoryGrant::request_bytes(std::size_t byte_count) {
 }
 
 void MemoryGrant::require_bytes(std::size_t byte_count) {
+  frame_.wait_for_admission();
   const std::size_t size = add_headroom(byte_count);
   if (frame_.must_not_fail || size <= min_spill_bytes) {
     reservation_.resize(size);
   } else if (!reservation_.try_resize(size)) {
-    Error error(error_code::out_of_memory,
-                fmt::format("the query needs {} MiB for a step that cannot use the disk, but "
-                            "node.query_memory_mib={} is used up",
-                            size >> 20, frame_.get_resources().get_memory().get_limit() >> 20));
-    error.hint = "Run the query when fewer others run, or raise node.query_memory_mib.";
-    throw std::move(error);
+    throw make_memory_error(
+        frame_, fmt::format("the query needs {} MiB for a step that cannot use the disk", size >> 20));
   }
   allowed_bytes_ = size;
 }

@@ -2,10 +2,14 @@
 
 #include <cstddef>
 
+#include "base/error.h"
 #include "base/memory_budget.h"
 #include "sql/operators/frame.h"
 
 namespace interlock::sql {
+
+// `subject` says what lacks the memory.
+Error make_memory_error(Frame& frame, std::string_view subject);
 
 // One data structure's share of the node's query memory.
 class MemoryGrant {

@@ -1,5 +1,7 @@
 #include "sql/plan/execution.h"
 
+#include "sql/operators/memory_grant.h"
+
 namespace interlock::sql {
 namespace {
 
@@ -10,6 +12,14 @@ constexpr kv::Work worker_slice = std::chrono::milliseconds(10);
 // Operations that nothing waits for are sent once there are this many.
 constexpr std::size_t max_queued_operation_count = 4096;
 constexpr std::size_t max_queued_bytes = std::size_t{32} << 20;
+
+constexpr std::size_t result_page_bytes = std::size_t{256} << 10;
+
+// What a large statement holds outside the structures that have grants: a result page, the buffers
+// of its temporary file, and its share of the messages in flight.
+constexpr std::size_t admission_bytes = std::size_t{4} << 20;
+constexpr Duration admission_poll_interval = 20ms;
+constexpr Duration admission_timeout = 10s;
 
 Row extend_row(Row row, std::size_t size) {
   row.resize(size);
@@ -84,6 +94,21 @@ void Execution::use_context(absl::FunctionRef<Task<>(StatementContext&)> make_ta
   own_environment.charge_work(std::chrono::microseconds(1));
   make_task_ = &make_task;
   fiber_.suspend();
+}
+
+void Execution::send_full_page() {
+  if (result.rows.get_bytes().size() < result_page_bytes) return;
+  use_context([&](StatementContext& context) { return context.send_rows(std::exchange(result.rows, {})); });
+}
+
+void Execution::wait_for_admission() {
+  if (admission_.get_size() != 0 || must_not_fail) return;
+  for (Duration waited{}; !admission_.try_resize(admission_bytes); waited += admission_poll_interval) {
+    if (waited >= admission_timeout) {
+      throw make_memory_error(*this, fmt::format("the query has waited for {} s", waited / 1s));
+    }
+    use_context([](StatementContext& context) { return context.sleep_for(admission_poll_interval); });
+  }
 }
 
 void Execution::check_stack_depth() const {

@@ -76,12 +76,17 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
     return std::move(*value);
   }
 
+  // Sends the rows of `result` to the client if they fill a page.
+  void send_full_page();
+
   void check_stack_depth() const override;
+  void wait_for_admission() override;
 
   StatementResult result;  // Without the rows that were sent already.
   const SiteId home_site;
   const SiteId site_count;
   Row copied_values;                 // The rows of COPY FROM, concatenated.
+  bool returns_rows = false;
   bool is_write = false;             // The statement writes.
   std::unique_ptr<PlanTrace> trace;  // Only for EXPLAIN.
   std::vector<ReadMemo*> read_memos;
@@ -103,6 +108,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   std::vector<RequestPointer> queued_requests_;
   std::size_t queued_bytes_ = 0;
   bool has_paused_read_ = false;
+  MemoryReservation admission_{get_resources().get_memory()};
 
   kv::Work allowed_work_{};  // Until the fiber must leave its thread.
   const absl::FunctionRef<Task<>(StatementContext&)>* make_task_ = nullptr;

@@ -109,7 +109,9 @@ OperatorPointer GatewayCompiler::place_fragment(const LogicalNode& node, const D
   } else {
     const ColumnSet columns =
         sort != nullptr ? make_input_demand(node, demand).columns : demand.columns;
-    fragment.plan.result_columns = plan.columns = select_output_columns(node, columns);
+    plan.columns = select_output_columns(node, columns);
+    plan.is_result = sort == nullptr && arrange_as_result(node, plan.columns);
+    fragment.plan.result_columns = plan.columns;
     plan.row_bound = demand.row_bound;
     plan.may_stop_early = demand.may_stop_early && sort == nullptr;
   }
@@ -123,6 +125,13 @@ OperatorPointer GatewayCompiler::place_fragment(const LogicalNode& node, const D
   alternative_demand.placed_scan_count = summary.scans.size();
   return make_fragment_read(std::move(plan), fragment, knows_spans, std::move(*required_sites),
                             add_last_step, compile_in_parts(node, alternative_demand));
+}
+
+bool GatewayCompiler::arrange_as_result(const LogicalNode& node, ColumnIds& columns) const {
+  const ColumnIds& result = get_plan().result_columns;
+  if (&node != &get_plan().root || !std::ranges::is_permutation(columns, result)) return false;
+  columns = result;
+  return true;
 }
 
 bool GatewayCompiler::convert_expression(Expression& expression, const TableColumns& table,
@@ -166,7 +175,8 @@ OperatorPointer GatewayCompiler::place_select(const LogicalNode& node, const Dem
   const std::vector<SortKey>& keys = sort != nullptr ? sort->keys : demand.order;
   ColumnSet needed = demand.columns;
   for (const SortKey& key : keys) needed.insert(key.column);
-  const ColumnIds columns = select_output_columns(input, needed);
+  ColumnIds columns = select_output_columns(input, needed);
+  const bool is_result = arrange_as_result(node, columns);
 
   ProgramDefinition definition{.is_for_update = scan->is_for_update};
   for (const ColumnId column : columns) {
@@ -194,10 +204,12 @@ OperatorPointer GatewayCompiler::place_select(const LogicalNode& node, const Dem
   }
   SiteReadPlan plan = plan_read(*scan, std::move(conditions), scan_demand);
   plan.columns = columns;
+  plan.is_result = is_result;
   SortPlan sort_plan{{}, columns, demand.row_bound};
   if (plan.path.is_ordered) {
     plan.merge_keys = keys;
   } else if (!keys.empty()) {
+    plan.is_result = false;
     sort_plan.keys = keys;
     plan.may_stop_early = false;
     if (demand.row_bound) definition.sort_keys = std::move(output_keys);

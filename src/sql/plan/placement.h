@@ -52,6 +52,8 @@ class GatewayCompiler final : public PlanCompiler {
   // `conditions` and `optional_conditions` are converted.
   SiteReadPlan plan_read(const logical::Scan& scan, Conditions conditions, const Demand& demand,
                          Conditions optional_conditions = {}) const;
+  // If `columns` of `node` are exactly the statement's result, orders them so and returns true.
+  bool arrange_as_result(const LogicalNode& node, ColumnIds& columns) const;
   ColumnIds allocate_partial_columns(const logical::Group& group);
 
   void configure_lookup(JoinPlan& join, bool may_stop_early) const override;

@@ -7,9 +7,6 @@
 namespace interlock::sql {
 namespace {
 
-// The result goes to the client in pages of about this size in memory.
-constexpr std::size_t result_page_bytes = std::size_t{512} << 10;
-
 // All that an execution needs. A worker may still use it after the statement has ended.
 struct ExecutablePlan : CompiledPlan {
   ClusterVersion version{};
@@ -31,21 +28,14 @@ void run_plan(const ExecutablePlan& plan, Execution& execution) {
     execution.submit(std::move(checks));
   }
   StatementResult& result = execution.result;
-  const bool returns_rows = plan.returns_rows && !execution.trace;
-  std::size_t page_bytes = 0;
+  execution.returns_rows = plan.returns_rows && !execution.trace;
   plan.root->start_and_run(execution, [&] {
     ++result.row_count;
-    if (!returns_rows) return true;
-    if (page_bytes >= result_page_bytes) {
-      execution.use_context(
-          [&](StatementContext& context) { return context.send_rows(std::move(result.rows)); });
-      result.rows.clear();
-      page_bytes = 0;
-    }
-    Row& row = result.rows.emplace_back();
-    row.reserve(plan.result_columns.size());
-    for (const ColumnId column : plan.result_columns) row.push_back(execution.values[column]);
-    page_bytes += estimate_row_bytes(row);
+    if (!execution.returns_rows) return true;
+    execution.send_full_page();
+    const std::size_t size = result.rows.get_bytes().size();
+    result.rows.add_row(execution.values, plan.result_columns);
+    execution.charge_row(result.rows.get_bytes().size() - size);
     return true;
   });
 }
@@ -131,7 +121,7 @@ class PlannedStatement final : public Statement {
     }
     StatementResult result;
     for (std::string& line : trace.get_lines(execution->result.row_count)) {
-      result.rows.emplace_back().emplace_back(std::move(line));
+      result.rows.add_row(Row{Value(std::move(line))});
     }
     result.row_count = result.rows.size();
     co_return result;

@@ -14,7 +14,7 @@ namespace {
 // The pages that the sites return in one round, together.
 constexpr std::size_t max_round_bytes = std::size_t{16} << 20;
 constexpr std::size_t max_page_bytes = std::size_t{4} << 20;
-constexpr std::size_t first_page_bytes_below_limit = std::size_t{64} << 10;
+constexpr std::size_t min_page_bytes = std::size_t{64} << 10;
 constexpr std::size_t probe_page_bytes = std::size_t{8} << 10;
 // A read with a smaller limit has one page, so that COMMIT can join its round.
 constexpr std::uint64_t min_paged_row_count = 1000;
@@ -36,6 +36,7 @@ class SiteRead : public Operator {
   struct State {
     absl::InlinedVector<Stream, 1> streams;
     std::size_t page_bytes = 0;
+    std::optional<MemoryReservation> memory;  // For the pages after the first.
   };
 
   SiteRead(SiteReadPlan plan, ColumnIds parameters)
@@ -73,7 +74,8 @@ class SiteRead : public Operator {
     for (SiteSpans& site : sites) state.streams.push_back({std::move(site), {}, limit});
 
     state.page_bytes =
-        plan_.may_stop_early && !plan_.row_bound ? first_page_bytes_below_limit : max_page_bytes;
+        plan_.may_stop_early && !plan_.row_bound ? min_page_bytes : max_page_bytes;
+    state.page_bytes = limit_page_bytes(execution, state);
     if (execution.is_probing) state.page_bytes = probe_page_bytes;
     if (!plan_.allows_paging || limit < min_paged_row_count) state.page_bytes = 0;
     request_pages(execution, state, state.streams);
@@ -90,6 +92,12 @@ class SiteRead : public Operator {
     while (true) {
       for (Stream& stream : state.streams) {
         const proto::OperationResult& page = wait_for_page(execution, stream);
+        if (plan_.is_result && execution.returns_rows) {
+          execution.send_full_page();
+          execution.result.rows.add_encoded_rows(page.data(), page.row_count());
+          execution.result.row_count += page.row_count();
+          continue;
+        }
         for (std::uint64_t count = page.row_count(); count > 0; --count) {
           consume_result_row(frame, plan_.columns, stream.unread);
           if (!consumer()) return false;
@@ -113,6 +121,14 @@ class SiteRead : public Operator {
     return page;
   }
 
+  // Pages shrink as the node's memory runs out.
+  static std::size_t limit_page_bytes(Execution& execution, const State& state) {
+    const MemoryBudget& budget = execution.get_resources().get_memory();
+    const std::size_t free_bytes = budget.get_limit() - std::min(budget.get_limit(), budget.get_used_bytes());
+    const std::size_t round_bytes = std::min(max_round_bytes, free_bytes / 32);
+    return std::min(state.page_bytes, std::max(min_page_bytes, round_bytes / state.streams.size()));
+  }
+
   void request_next_pages(Execution& execution, State& state, std::span<Stream> streams) const {
     // A probe is for small results. The consumer reads the rest itself.
     if (execution.is_probing) throw Error(error_code::program_limit_exceeded, "large probe");
@@ -121,7 +137,12 @@ class SiteRead : public Operator {
       stream.request = nullptr;
     }
     state.page_bytes =
-        std::clamp(8 * state.page_bytes, first_page_bytes_below_limit, max_page_bytes);
+        std::clamp(8 * state.page_bytes, min_page_bytes, max_page_bytes);
+    execution.wait_for_admission();
+    state.memory.emplace(execution.get_resources().get_memory());
+    state.page_bytes = limit_page_bytes(execution, state);
+    // A page is copied on its way from the message to the client.
+    state.memory->resize(2 * state.page_bytes * state.streams.size());
     request_pages(execution, state, streams, false);
   }
 
@@ -137,8 +158,7 @@ class SiteRead : public Operator {
         site = streams[index].remainder.site;
         build_operation(execution, streams[index], operation);
         if (operation.is_bulk() || is_fragment()) {
-          operation.set_page_bytes(
-              std::min(state.page_bytes, max_round_bytes / state.streams.size()));
+          operation.set_page_bytes(state.page_bytes);
         }
       }
       execution.charge_row(2000 * operations.size());

@@ -33,6 +33,8 @@ struct SiteReadPlan {
   // If not empty, each site returns its rows in this order, and so does the operator.
   std::vector<SortKey> merge_keys;
   std::shared_ptr<const KeyLookup> lookup;
+  // Its rows are exactly the statement's result, so they need not be decoded.
+  bool is_result = false;
 };
 
 // Runs a select, an update or a delete of one table. `definition` lacks what `plan.path` provides.

@@ -36,7 +36,7 @@ struct StatementDescription {
 
 struct StatementResult {
   std::uint64_t row_count = 0;
-  std::vector<Row> rows;
+  RowPage rows;
 };
 
 // A prepared statement. Any number of sessions of one gateway thread may execute it at once.

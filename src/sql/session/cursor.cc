@@ -12,6 +12,10 @@ namespace {
 // Bounds what one read copies, and what the client's stream then buffers.
 constexpr std::size_t max_read_bytes = std::size_t{256} << 10;
 
+std::size_t estimate_buffer_bytes(const RowPage& rows) {
+  return rows.get_bytes().size() + rows.size() * sizeof(std::string);
+}
+
 }  // namespace
 
 Cursor::Cursor(Session& session, CursorOptions options)
@@ -19,7 +23,7 @@ Cursor::Cursor(Session& session, CursorOptions options)
       options_(options),
       memory_(session.get_engine().environment.get_query_resources().get_memory()) {}
 
-void Cursor::add_page(std::vector<Row> rows, std::unique_ptr<PendingStatement> rest) {
+void Cursor::add_page(RowPage rows, std::unique_ptr<PendingStatement> rest) {
   add_rows(std::move(rows), rows_.empty());
   statement_ = std::move(rest);
   is_complete_ = statement_ == nullptr;
@@ -33,9 +37,8 @@ void Cursor::add_page(std::vector<Row> rows, std::unique_ptr<PendingStatement> r
       });
 }
 
-void Cursor::add_rows(std::vector<Row> rows, bool must_succeed) {
-  std::size_t byte_count = memory_.get_size();
-  for (const Row& row : rows) byte_count += estimate_row_bytes(row);
+void Cursor::add_rows(RowPage rows, bool must_succeed) {
+  const std::size_t byte_count = memory_.get_size() + estimate_buffer_bytes(rows);
   if (must_succeed) {
     memory_.resize(byte_count);
   } else if (!memory_.try_resize(byte_count)) {
@@ -46,7 +49,9 @@ void Cursor::add_rows(std::vector<Row> rows, bool must_succeed) {
         "A cursor holds its rows if it is SCROLL or WITH HOLD, or once its transaction writes.";
     throw error;
   }
-  rows_.insert(rows_.end(), std::move_iterator(rows.begin()), std::move_iterator(rows.end()));
+  for (std::string_view unread = rows.get_bytes(); !unread.empty();) {
+    rows_.emplace_back(consume_encoded_row(unread));
+  }
 }
 
 Task<> Cursor::fetch_page() {
@@ -64,42 +69,37 @@ Task<> Cursor::run_to_end() {
   while (!is_complete_) co_await fetch_page();
 }
 
-Task<std::vector<Row>> Cursor::read_forward(std::uint64_t max_count) {
+Task<RowPage> Cursor::read_forward(std::uint64_t max_count) {
   while (position_ >= get_known_row_count() && !is_complete_) co_await fetch_page();
   co_return read_buffered_rows(max_count);
 }
 
-std::vector<Row> Cursor::read_buffered_rows(std::uint64_t max_count) {
-  std::vector<Row> rows;
-  std::size_t byte_count = 0;
+RowPage Cursor::read_buffered_rows(std::uint64_t max_count) {
+  RowPage rows;
   while (position_ < get_known_row_count() && rows.size() < max_count &&
-         byte_count < max_read_bytes) {
-    if (options_.is_scrollable) {
-      rows.push_back(rows_[position_]);
-    } else {
-      rows.push_back(std::move(rows_.front()));
+         rows.get_bytes().size() < max_read_bytes) {
+    rows.add_encoded_rows(rows_[position_ - dropped_row_count_], 1);
+    if (!options_.is_scrollable) {
       rows_.pop_front();
       ++dropped_row_count_;
     }
     ++position_;
-    byte_count += estimate_row_bytes(rows.back());
   }
-  if (!options_.is_scrollable) memory_.resize(memory_.get_size() - byte_count);
+  if (!options_.is_scrollable) memory_.resize(memory_.get_size() - estimate_buffer_bytes(rows));
   if (rows.empty() && is_complete_) position_ = get_known_row_count() + 1;
   return rows;
 }
 
-std::vector<Row> Cursor::read_backward(std::uint64_t max_count) {
+RowPage Cursor::read_backward(std::uint64_t max_count) {
   if (!options_.is_scrollable) {
     Error error(error_code::object_not_in_prerequisite_state, "cursor can only scan forward");
     error.hint = "Declare it with SCROLL option to enable backward scan.";
     throw error;
   }
-  std::vector<Row> rows;
-  for (std::size_t byte_count = 0;
-       position_ > 1 && rows.size() < max_count && byte_count < max_read_bytes;) {
+  RowPage rows;
+  while (position_ > 1 && rows.size() < max_count && rows.get_bytes().size() < max_read_bytes) {
     --position_;
-    byte_count += estimate_row_bytes(rows.emplace_back(rows_[position_ - 1]));
+    rows.add_encoded_rows(rows_[position_ - 1], 1);
   }
   if (rows.empty()) position_ = 0;
   return rows;

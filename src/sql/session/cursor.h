@@ -32,10 +32,10 @@ class Cursor {
   Cursor(Session& session, CursorOptions options);
 
   // Takes rows of the result. `rest` is the suspended statement, or null after the last rows.
-  void add_page(std::vector<Row> rows, std::unique_ptr<PendingStatement> rest);
+  void add_page(RowPage rows, std::unique_ptr<PendingStatement> rest);
   // Takes rows of a statement that runs to its end by itself. Throws Error (53200) if the node
   // lacks the memory, unless `must_succeed`.
-  void add_rows(std::vector<Row> rows, bool must_succeed);
+  void add_rows(RowPage rows, bool must_succeed);
   void mark_complete() { is_complete_ = true; }
 
   bool is_suspended() const { return statement_ != nullptr; }
@@ -43,10 +43,10 @@ class Cursor {
 
   // Return up to `max_count` rows, which is not 0, after or before the position, and move to the
   // last of them. If there is none, they move past that end of the result.
-  Task<std::vector<Row>> read_forward(std::uint64_t max_count);
-  std::vector<Row> read_backward(std::uint64_t max_count);
+  Task<RowPage> read_forward(std::uint64_t max_count);
+  RowPage read_backward(std::uint64_t max_count);
   // As read_forward(), but only among the rows that it holds.
-  std::vector<Row> read_buffered_rows(std::uint64_t max_count);
+  RowPage read_buffered_rows(std::uint64_t max_count);
   // The number of the current row, from 1. It is 0 before the first, and 1 more after the last.
   std::uint64_t get_position() const { return position_; }
   bool is_on_row() const { return position_ > 0 && position_ <= get_known_row_count(); }
@@ -61,7 +61,7 @@ class Cursor {
 
   Session& session_;
   CursorOptions options_;
-  std::deque<Row> rows_;
+  std::deque<std::string> rows_;  // Encoded.
   std::uint64_t dropped_row_count_ = 0;  // Those before rows_.
   std::uint64_t position_ = 0;
   MemoryReservation memory_;

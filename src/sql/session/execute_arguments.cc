@@ -35,7 +35,7 @@ Task<TypedValue> evaluate_expression(Session& session, const Node& node) {
   const std::shared_ptr<const Statement> plan = session.get_plan(*query);
   const StatementDescription& description = plan->get_description();
   refuse_if(!description.parameter_types.empty(), "a parameter in an argument of EXECUTE");
-  std::vector<Row> rows;
+  RowPage rows;
   {
     // Most expressions end at once, and so need not end the round of the pending statements.
     MergedRound unused_round;
@@ -47,9 +47,11 @@ Task<TypedValue> evaluate_expression(Session& session, const Node& node) {
     const std::shared_ptr<Cursor> cursor = co_await session.open_cursor(plan, {}, {});
     rows = co_await cursor->read_forward(2);
   }
-  refuse_if(rows.size() != 1 || rows[0].size() != 1,
+  Row row;
+  if (std::string_view bytes = rows.get_bytes(); rows.size() == 1) consume_row(bytes, row);
+  refuse_if(row.size() != 1,
             "an argument of EXECUTE that is not one value");
-  co_return TypedValue{std::move(rows[0][0]), description.columns[0].type};
+  co_return TypedValue{std::move(row[0]), description.columns[0].type};
 }
 
 }  // namespace

@@ -148,7 +148,7 @@ Task<> execute_command(Session& session, const PgQuery__Node& node,
       execute_set(session, *node.variable_set_stmt);
       break;
     case PG_QUERY__NODE__NODE_VARIABLE_SHOW_STMT:
-      result.rows = execute_show(session.get_settings(), node.variable_show_stmt->name);
+      result.rows = RowPage(execute_show(session.get_settings(), node.variable_show_stmt->name));
       break;
     case PG_QUERY__NODE__NODE_DISCARD_STMT:
       if (node.discard_stmt->target == PG_QUERY__DISCARD_MODE__DISCARD_ALL) {
