@@ -16,6 +16,7 @@
 #include "sql/catalog/catalog.h"
 #include "sql/operators/continuation.h"
 #include "sql/types/environment.h"
+#include "sql/types/row_page.h"
 #include "sql/types/value.h"
 
 namespace interlock::sql {
@@ -55,7 +56,7 @@ class StatementContext : public RoundRunner {
 
   // Sends leading rows of the result, of about 256 KiB; StatementResult has the rest. Returns once
   // the client can take more. For a cursor, other statements may run meanwhile, but no write.
-  virtual Task<> send_rows(std::vector<Row> page) = 0;
+  virtual Task<> send_rows(RowPage page) = 0;
   // Runs `slice`, of about 20 ms, on another thread. It must own its state, and must not throw.
   // After a cancel, statement_timeout or the deadline this throws Error, without waiting for it.
   virtual Task<> run_on_worker(std::function<void()> slice) = 0;

@@ -131,7 +131,7 @@ Task<> PendingStatement::sleep_for(Duration duration) {
                            TaskOrder::after_earlier_statements);
 }
 
-Task<> PendingStatement::send_rows(std::vector<Row> page) {
+Task<> PendingStatement::send_rows(RowPage page) {
   if (cursor_ == nullptr) {
     Task<> request = request_void_task(session_.get_scheduler().deliver_page(std::move(page)),
                                        TaskOrder::after_earlier_statements);

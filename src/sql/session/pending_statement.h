@@ -65,7 +65,7 @@ class PendingStatement final : public StatementContext {
   Task<> sleep_for(Duration duration) override;
   Environment& get_environment() override;
   void add_notice(std::string message) override;
-  Task<> send_rows(std::vector<Row> page) override;
+  Task<> send_rows(RowPage page) override;
   Task<> run_on_worker(std::function<void()> slice) override;
   kv::QueryResources& get_query_resources() override;
   Task<Value> call_session_function(const SessionFunction& function, Row arguments) override;

@@ -255,7 +255,7 @@ void Scheduler::deliver_results(bool withholds_last_result) {
     if (withholds_last_result && statements_.size() == 1) return;
     if (first.has_run_round()) can_restart_ = false;
     if (Cursor* cursor = first.get_cursor()) {
-      std::vector<Row> rows = std::move(first.get_result().rows);
+      RowPage rows = std::move(first.get_result().rows);
       const bool is_suspended = first.is_suspended();
       std::unique_ptr<PendingStatement> statement = std::move(statements_.front());
       statements_.pop_front();
@@ -408,7 +408,7 @@ Task<> Scheduler::sleep_for(Duration duration) {
 }
 
 // Its caller is the first pending statement.
-Task<> Scheduler::deliver_page(std::vector<Row> page) {
+Task<> Scheduler::deliver_page(RowPage page) {
   if (statements_.front()->has_run_round()) can_restart_ = false;
   SessionClient& client = session_.get_client();
   client.deliver_page(statements_.front()->get_description(), std::move(page));

@@ -87,7 +87,7 @@ class Scheduler {
   // Throws Error at once if the statement is canceled.
   Task<> wait_for_event(const Future<bool>& event);
   Task<> sleep_for(Duration duration);
-  Task<> deliver_page(std::vector<Row> page);
+  Task<> deliver_page(RowPage page);
   Task<> run_on_worker(std::function<void()> slice);
 
  private:

@@ -28,7 +28,7 @@ class SessionClient {
   // Called once for each statement that succeeds, in the order of execution.
   virtual void deliver_result(const StatementDescription& description, StatementResult result) = 0;
   // Takes leading rows of the next result.
-  virtual void deliver_page(const StatementDescription& description, std::vector<Row> rows) = 0;
+  virtual void deliver_page(const StatementDescription& description, RowPage rows) = 0;
   // Runs `callback` once the client can take more rows, possibly inside this call.
   virtual void notify_when_drained(std::function<void()> callback) = 0;
   virtual void send_notice(NoticeLevel level, const Error& notice) = 0;

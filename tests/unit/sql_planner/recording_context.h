@@ -51,7 +51,7 @@ class RecordingContext final : public StatementContext, public SystemObjects {
     co_await suspension_;
     co_return AutonomousResults(rounds.size(), OperationResults(rounds.front().size()));
   }
-  Task<> send_rows(std::vector<Row>) override { co_return; }
+  Task<> send_rows(RowPage) override { co_return; }
   Task<> run_on_worker(std::function<void()> slice) override { co_return slice(); }
   kv::QueryResources& get_query_resources() override { return kv::get_unlimited_resources(); }
   Task<Value> call_session_function(const SessionFunction&, Row) override { co_return Value(); }
