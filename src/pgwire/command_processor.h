@@ -90,8 +90,7 @@ class CommandProcessor final : private sql::SessionClient {
 
   void deliver_result(const sql::StatementDescription& description,
                       sql::StatementResult result) override;
-  void deliver_page(const sql::StatementDescription& description,
-                    sql::RowPage rows) override;
+  void deliver_page(const sql::StatementDescription& description, sql::RowPage rows) override;
   void notify_when_drained(std::function<void()> callback) override {
     stream_.notify_when_drained(std::move(callback));
   }

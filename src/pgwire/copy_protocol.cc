@@ -114,10 +114,8 @@ Task<> CommandProcessor::copy_to_client(const sql::ParsedStatement& parsed) {
                 [options, columns, is_first = page.is_first, is_last = page.is_last,
                  time_zone = session_.get_settings().get_time_zone()](std::string& slice_output,
                                                                       RowSlice slice) {
-                  write_copy_rows(
-                      slice_output, options, columns,
-                      {slice.unread, slice.is_first && is_first}, is_last,
-                      time_zone);
+                  write_copy_rows(slice_output, options, columns,
+                                  {slice.unread, slice.is_first && is_first}, is_last, time_zone);
                 });
     if (!page.is_last) return;
     write_empty_message(output, Backend::copy_done);

@@ -10,7 +10,8 @@ namespace {
 
 void write_text_field(MessageWriter& writer, std::string_view field, const CopyOptions& options) {
   const auto may_need_escape = [delimiter = options.delimiter](char character) {
-    return static_cast<unsigned char>(character) < ' ' || character == '\\' || character == delimiter;
+    return static_cast<unsigned char>(character) < ' ' || character == '\\' ||
+           character == delimiter;
   };
   if (std::ranges::none_of(field, may_need_escape)) {
     writer.write_bytes(field);

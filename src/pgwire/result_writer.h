@@ -52,7 +52,8 @@ struct RowSlice {
   void visit_rows(const std::string& output, const Visitor& visitor) const {
     constexpr std::size_t slice_bytes = std::size_t{64} << 10;
     sql::Row row;
-    for (const std::size_t end = output.size() + slice_bytes; !unread.empty() && output.size() < end;) {
+    for (const std::size_t end = output.size() + slice_bytes;
+         !unread.empty() && output.size() < end;) {
       sql::consume_row(unread, row);
       visitor(row);
     }

@@ -16,23 +16,22 @@ ROWS = f"""SELECT 1 + n % 3, n, n * 7919 % {ROW_COUNT}, nullif(n % 1000, 7), rep
 def servers(postgresql):
     with run_cluster(nodes_per_site=1, settings=["node.query_memory_mib=16"]) as cluster:
         for server, placement in ((cluster, PLACEMENT), (postgresql, "")):
+            collation = "" if placement else 'COLLATE "C"'
             server.execute(f"""
                 CREATE TABLE large (site integer, id bigint, other bigint, kind integer,
-                                    label text COLLATE_C, PRIMARY KEY (site, id)) {placement};
+                                    label text {collation}, PRIMARY KEY (site, id)) {placement};
                 CREATE INDEX ON large (other);
-                INSERT INTO large {ROWS}""".replace("COLLATE_C", "" if placement else 'COLLATE "C"'))
+                INSERT INTO large {ROWS}""")
         postgresql.execute("ANALYZE large")
         yield cluster, postgresql
         postgresql.execute("DROP TABLE large")
 
 
 def compute_digest(server, query):
-    with server.connect() as connection, connection.cursor().copy(
-            f"COPY ({query}) TO STDOUT") as copy:
-        lines = [bytes(line) for line in copy]
+    lines = server.run_client("psql", "-Xc", f"COPY ({query}) TO STDOUT").stdout.splitlines()
     if "ORDER BY" not in query.rsplit(")", 1)[-1]:
         lines.sort()
-    return len(lines), hashlib.md5(b"".join(lines)).hexdigest()
+    return len(lines), hashlib.md5("\n".join(lines).encode()).hexdigest()
 
 
 @pytest.mark.parametrize("query", [

@@ -42,7 +42,8 @@ void MemoryGrant::require_bytes(std::size_t byte_count) {
     reservation_.resize(size);
   } else if (!reservation_.try_resize(size)) {
     throw make_memory_error(
-        frame_, fmt::format("the query needs {} MiB for a step that cannot use the disk", size >> 20));
+        frame_,
+        fmt::format("the query needs {} MiB for a step that cannot use the disk", size >> 20));
   }
   allowed_bytes_ = size;
 }

@@ -98,16 +98,19 @@ void Execution::use_context(absl::FunctionRef<Task<>(StatementContext&)> make_ta
 
 void Execution::send_full_page() {
   if (result.rows.get_bytes().size() < result_page_bytes) return;
-  use_context([&](StatementContext& context) { return context.send_rows(std::exchange(result.rows, {})); });
+  use_context(
+      [&](StatementContext& context) { return context.send_rows(std::exchange(result.rows, {})); });
 }
 
 void Execution::wait_for_admission() {
   if (admission_.get_size() != 0 || must_not_fail) return;
-  for (Duration waited{}; !admission_.try_resize(admission_bytes); waited += admission_poll_interval) {
+  for (Duration waited{}; !admission_.try_resize(admission_bytes);
+       waited += admission_poll_interval) {
     if (waited >= admission_timeout) {
       throw make_memory_error(*this, fmt::format("the query has waited for {} s", waited / 1s));
     }
-    use_context([](StatementContext& context) { return context.sleep_for(admission_poll_interval); });
+    use_context(
+        [](StatementContext& context) { return context.sleep_for(admission_poll_interval); });
   }
 }
 

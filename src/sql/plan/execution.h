@@ -85,7 +85,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   StatementResult result;  // Without the rows that were sent already.
   const SiteId home_site;
   const SiteId site_count;
-  Row copied_values;                 // The rows of COPY FROM, concatenated.
+  Row copied_values;  // The rows of COPY FROM, concatenated.
   bool returns_rows = false;
   bool is_write = false;             // The statement writes.
   std::unique_ptr<PlanTrace> trace;  // Only for EXPLAIN.

@@ -73,8 +73,7 @@ class SiteRead : public Operator {
     const std::uint64_t limit = get_row_bound(execution, plan_.row_bound);
     for (SiteSpans& site : sites) state.streams.push_back({std::move(site), {}, limit});
 
-    state.page_bytes =
-        plan_.may_stop_early && !plan_.row_bound ? min_page_bytes : max_page_bytes;
+    state.page_bytes = plan_.may_stop_early && !plan_.row_bound ? min_page_bytes : max_page_bytes;
     state.page_bytes = limit_page_bytes(execution, state);
     if (execution.is_probing) state.page_bytes = probe_page_bytes;
     if (!plan_.allows_paging || limit < min_paged_row_count) state.page_bytes = 0;
@@ -124,7 +123,8 @@ class SiteRead : public Operator {
   // Pages shrink as the node's memory runs out.
   static std::size_t limit_page_bytes(Execution& execution, const State& state) {
     const MemoryBudget& budget = execution.get_resources().get_memory();
-    const std::size_t free_bytes = budget.get_limit() - std::min(budget.get_limit(), budget.get_used_bytes());
+    const std::size_t free_bytes =
+        budget.get_limit() - std::min(budget.get_limit(), budget.get_used_bytes());
     const std::size_t round_bytes = std::min(max_round_bytes, free_bytes / 32);
     return std::min(state.page_bytes, std::max(min_page_bytes, round_bytes / state.streams.size()));
   }
@@ -136,8 +136,7 @@ class SiteRead : public Operator {
       advance_stream(stream, stream.request->results[stream.result_index]);
       stream.request = nullptr;
     }
-    state.page_bytes =
-        std::clamp(8 * state.page_bytes, min_page_bytes, max_page_bytes);
+    state.page_bytes = std::clamp(8 * state.page_bytes, min_page_bytes, max_page_bytes);
     execution.wait_for_admission();
     state.memory.emplace(execution.get_resources().get_memory());
     state.page_bytes = limit_page_bytes(execution, state);

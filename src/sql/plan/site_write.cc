@@ -165,6 +165,7 @@ class RowInsert final : public SiteWrite, public CountedWrite {
     std::vector<Chunk> chunks;
     std::vector<Row> rows;
     MemoryGrant grant(execution);
+    MemoryReservation encoded_memory(execution.get_resources().get_memory());
     std::size_t row_bytes = 0;
     std::size_t encoded_bytes = 0;
     const auto add_row = [&](const logical::RowTemplate& row) {
@@ -172,12 +173,13 @@ class RowInsert final : public SiteWrite, public CountedWrite {
           estimate_row_bytes(rows.emplace_back(evaluate_row(row, execution.get_context())));
       execution.charge_row(size);
       row_bytes += size;
-      grant.grow(row_bytes + encoded_bytes);
-      if (is_one_chunk || row_bytes < max_chunk_bytes) return true;
+      if (is_one_chunk) grant.grow(row_bytes);
+      if (is_one_chunk || (row_bytes < max_chunk_bytes && grant.try_grow(row_bytes))) return true;
       for (const auto& added : chunks.emplace_back(encode_chunk(execution, rows)).operations) {
         encoded_bytes += added.operation.arguments().size();
       }
       check_byte_count(encoded_bytes / execution.site_count, "the statement's input");
+      encoded_memory.resize(encoded_bytes);
       rows.clear();
       row_bytes = 0;
       return true;

@@ -61,7 +61,7 @@ class Cursor {
 
   Session& session_;
   CursorOptions options_;
-  std::deque<std::string> rows_;  // Encoded.
+  std::deque<std::string> rows_;         // Encoded.
   std::uint64_t dropped_row_count_ = 0;  // Those before rows_.
   std::uint64_t position_ = 0;
   MemoryReservation memory_;

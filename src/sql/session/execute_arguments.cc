@@ -49,8 +49,7 @@ Task<TypedValue> evaluate_expression(Session& session, const Node& node) {
   }
   Row row;
   if (std::string_view bytes = rows.get_bytes(); rows.size() == 1) consume_row(bytes, row);
-  refuse_if(row.size() != 1,
-            "an argument of EXECUTE that is not one value");
+  refuse_if(row.size() != 1, "an argument of EXECUTE that is not one value");
   co_return TypedValue{std::move(row[0]), description.columns[0].type};
 }
 
