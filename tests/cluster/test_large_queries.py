@@ -8,7 +8,8 @@ from servers import PLACEMENT, run_cluster
 
 ROW_COUNT = 240_000
 # A third of the rows is at each site. `other` is a permutation of `id`.
-ROWS = f"""SELECT 1 + n % 3, n, n * 7919 % {ROW_COUNT}, nullif(n % 1000, 7), repeat((n * 2654435761 % 4294967291)::text, 3)
+ROWS = f"""SELECT 1 + n % 3, n, n * 7919 % {ROW_COUNT}, nullif(n % 1000, 7),
+                  repeat((n * 2654435761 % 4294967291)::text, 3)
            FROM generate_series(0::bigint, {ROW_COUNT - 1}) n"""
 
 
@@ -42,11 +43,12 @@ def compute_digest(server, query):
     "SELECT * FROM large ORDER BY kind DESC, label",
     "SELECT * FROM large ORDER BY label LIMIT 150000",
     "SELECT label, count(*), sum(id), min(kind) FROM large GROUP BY label",
-    "SELECT kind, count(DISTINCT label), sum(DISTINCT other % 50), max(id) FROM large GROUP BY kind",
+    "SELECT kind, count(DISTINCT label), sum(DISTINCT id % 50), max(id) FROM large GROUP BY kind",
     "SELECT a.id, b.label FROM large a JOIN large b ON b.id = a.other",
     "SELECT a.id, b.label FROM large a LEFT JOIN large b ON (b.site, b.id) = (a.site, a.other)",
     "SELECT a.label, b.label FROM large a FULL JOIN large b ON b.id + 1000 = a.id * 2",
-    "SELECT a.id FROM large a WHERE NOT EXISTS (SELECT FROM large b WHERE b.label = repeat((a.kind * 2654435761 % 4294967291)::text, 3))",
+    "SELECT a.id FROM large a WHERE NOT EXISTS "
+    "(SELECT FROM large b WHERE b.label = repeat((a.kind * 2654435761 % 4294967291)::text, 3))",
     "SELECT a.id, b.id FROM large a JOIN large b ON b.site = a.site AND b.label = a.label",
     "SELECT id, (SELECT label FROM large b WHERE b.other = a.id ORDER BY b.id LIMIT 1) "
     "FROM large a WHERE id < 5000",

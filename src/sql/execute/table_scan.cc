@@ -135,7 +135,7 @@ class GroupingScan final : public Operator {
       GroupTable& table = partition->table;
       table.add_row();
       if (has_keys && (table.get_byte_count() > max_bytes || table.has_spilled() ||
- (frame.page_bytes != 0 && table.is_ineffective()))) {
+                       (frame.page_bytes != 0 && table.is_ineffective()))) {
         throw TooManyGroups();
       }
     };

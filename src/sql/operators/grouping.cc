@@ -62,7 +62,8 @@ GroupTable::GroupTable(Frame& frame, const GroupPlan& plan)
       plan_(plan),
       aggregates_(plan.group.aggregates),
       grant_(frame),
-      sorter_(frame), row_states_(aggregates_.size()) {
+      sorter_(frame),
+      row_states_(aggregates_.size()) {
   for (const ComputedColumn& key : plan.group.keys) key_columns_.push_back(key.id);
   if (key_columns_.empty()) find_group("", [] { return std::string_view(); });
 }

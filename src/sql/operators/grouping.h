@@ -77,8 +77,8 @@ class GroupTable {
   std::deque<AggregateState> states_;
   std::size_t value_bytes_ = 0;  // Of the strings that the states hold.
   ExternalSorter sorter_;
-  std::size_t row_count_ = 0;  // Since the table was last empty.
-  bool is_bypassed_ = false;   // Every row goes to the sorter.
+  std::size_t row_count_ = 0;              // Since the table was last empty.
+  bool is_bypassed_ = false;               // Every row goes to the sorter.
   std::deque<AggregateState> row_states_;  // Of a group of one row.
   std::string key_;
   std::string key_row_;

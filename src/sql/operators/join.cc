@@ -52,11 +52,15 @@ class JoinTable {
   JoinTable(Frame& frame, const JoinPlan& plan, int depth = 0)
       : frame_(frame), plan_(plan), depth_(depth), grant_(frame) {}
 
-  // Returns false, without spilling, if there are more than `max_row_count` rows or they do not
-  // fit. With no_row_limit it always succeeds.
+  // Returns false if there are more than `max_row_count` rows, or if they neither fit nor may
+  // spill. With no_row_limit it always succeeds.
   bool build(absl::FunctionRef<bool(RowConsumer)> produce_right_rows,
              std::uint64_t max_row_count = no_row_limit) {
+    const bool may_spill =
+        !plan_.keeps_left_order && !plan_.right_keys.empty() && depth_ <= max_partition_depth;
+    std::uint64_t row_count = 0;
     return produce_right_rows([&] {
+      if (++row_count > max_row_count) return false;
       if (!compute_key(plan_.right_keys) && plan_.kind != JoinKind::full) return true;
       if (!partitions_.empty()) {
         get_partition().right.add_row(plan_.right_columns);
@@ -65,13 +69,13 @@ class JoinTable {
       insert_row();
       const std::size_t byte_count =
           keys_.get_byte_count() + arena_.get_byte_count() + 2 * rows_.size() * sizeof(Entry);
-      if (max_row_count != no_row_limit) {
-        return rows_.size() <= max_row_count && grant_.try_grow(byte_count);
-      }
-      if (plan_.keeps_left_order || plan_.right_keys.empty() || depth_ > max_partition_depth) {
-        grant_.grow(byte_count);
-      } else if (!grant_.try_grow(byte_count)) {
+      if (grant_.try_grow(byte_count)) return true;
+      if (may_spill) {
         spill_rows();
+      } else if (max_row_count == no_row_limit) {
+        grant_.grow(byte_count);
+      } else {
+        return false;
       }
       return true;
     });
@@ -80,7 +84,11 @@ class JoinTable {
   bool probe(RowConsumer consumer) {
     const bool has_key = compute_key(plan_.left_keys);
     if (has_key && !partitions_.empty()) {
-      get_partition().left.add_row(plan_.left_columns);
+      Spool& rows = get_partition().left;
+      rows.add_row(plan_.left_columns);
+      // Their joined rows come only after the scan, so they must end its page now.
+      frame_.is_page_full |=
+          frame_.page_bytes != 0 && rows.get_byte_count() * partition_count > frame_.page_bytes;
       return true;
     }
     const std::optional<std::uint32_t> number = has_key ? keys_.find_key(key_) : std::nullopt;
@@ -285,6 +293,7 @@ class LookupJoin final : public Operator {
       const auto scope = add_later_work(frame, Continuation::more_rounds);
       if (!plan_.left->run(frame, add_left_row)) return false;
     }
+    if (whole_table) return whole_table->finish(consumer);
     return chunk.get_record_count() == 0 || join_chunk(frame, chunk, consumer);
   }
 

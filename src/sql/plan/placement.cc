@@ -7,9 +7,12 @@
 #include "sql/plan/colocation.h"
 #include "sql/plan/gateway_operators.h"
 #include "sql/plan/read_ahead.h"
+#include "sql/rewrite/estimation.h"
 
 namespace interlock::sql {
 namespace {
+
+constexpr double max_fragment_row_count = 2e6;
 
 // True if a write may run between two pages of a read, which the later page would see.
 bool has_interleaved_write(const LogicalPlan& plan) {
@@ -79,6 +82,11 @@ OperatorPointer GatewayCompiler::place_fragment(const LogicalNode& node, const D
   const TreeSummary summary = summarize(root);
   if (summary.scans.size() < 2 || summary.scans.size() == demand.placed_scan_count ||
       summary.needs_gateway) {
+    return nullptr;
+  }
+  // A site would hash the other tables again for each page, or search them for every row.
+  if (!demand.row_bound && (group == nullptr || !group->keys.empty()) &&
+      estimate_node(root).row_count > max_fragment_row_count) {
     return nullptr;
   }
   std::optional<std::vector<Expression>> required_sites =

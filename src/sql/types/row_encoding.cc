@@ -208,6 +208,8 @@ void consume_value(std::string_view& input, Value& value) {
   const unsigned char tag = consume_byte(input);
   if (is_integer_tag(tag)) {
     value.set_integer(consume_integer(input, tag));
+  } else if (tag >= short_string_tag) {
+    value.set_string(consume_prefix(input, tag - short_string_tag));
   } else {
     value = consume_non_integer(input, tag);
   }

@@ -69,6 +69,12 @@ class Value {
 
   void append_string(std::string_view suffix) { std::get<std::string>(data_) += suffix; }
   void set_integer(std::int64_t value) { data_ = value; }
+  // Reuses the memory of a string that it holds.
+  void set_string(std::string_view value) {
+    auto* string = std::get_if<std::string>(&data_);
+    (string != nullptr ? *string : data_.emplace<std::string>()).assign(value);
+    padding_ = 0;
+  }
 
  private:
   // The attribute lets padding_ use the unused bytes at the end of the variant.
