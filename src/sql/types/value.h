@@ -10,6 +10,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/tagged_integer.h"
 #include "sql/types/numeric.h"
 
 namespace interlock::sql {
@@ -43,6 +44,8 @@ class Value {
   Value() = default;  // NULL.
   template <std::integral T>
   explicit Value(T value) : data_(static_cast<std::int64_t>(value)) {}
+  template <typename Tag, typename Integer>
+  explicit Value(TaggedInteger<Tag, Integer> value) : Value(value.get_value()) {}
   explicit Value(double value) : data_(value) {}
   explicit Value(Numeric value) : data_(std::move(value)) {}
   explicit Value(std::string value, std::uint32_t padding = 0)
