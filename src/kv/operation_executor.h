@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "kv/key_range.h"
+#include "kv/key_space_set.h"
 #include "kv/row_store.h"
 #include "kv/work_meter.h"
 #include "proto/operation.pb.h"
@@ -67,6 +68,11 @@ struct KeyDescription {
   std::string key_text;  // For example "(3, 1042)".
 };
 
+struct MirroredTable {
+  std::string name;
+  KeySpaceSet key_spaces;  // All that an operation on the table reads, the catalog included.
+};
+
 // Interprets the programs and rows that are opaque to the transaction layer. Thread-safe, and
 // performs no I/O of its own.
 class OperationExecutor {
@@ -86,6 +92,12 @@ class OperationExecutor {
   // until the batch is applied, even if its transaction has already committed.
   virtual std::vector<std::string> list_additive_keys(std::string_view /*writes*/,
                                                       const RowReader& /*rows*/) const {
+    return {};
+  }
+
+  // Returns a value that changes whenever list_mirrored_tables() may. It reads one row.
+  virtual std::string read_catalog_version(const RowReader& /*rows*/) const { return {}; }
+  virtual std::vector<MirroredTable> list_mirrored_tables(const RowReader& /*rows*/) const {
     return {};
   }
 

@@ -28,6 +28,7 @@ struct MirrorStatus {
   LogicalTime resolved_timestamp = 0;
   TimePoint closed_time;  // When the source closed that timestamp, by this node's clock.
   Duration one_way_delay{};
+  std::uint64_t copied_bytes = 0;  // Of existing rows, since this node started.
 };
 
 // Keeps a mirror from changing, so hold it only for a few point reads or to create a snapshot.

@@ -10,7 +10,7 @@
 namespace interlock::net {
 
 inline constexpr std::uint8_t peer_protocol_version = 1;
-inline constexpr std::size_t stream_count = 2;  // For each pair of nodes and each direction.
+inline constexpr std::size_t stream_count = 4;  // For each pair of nodes and each direction.
 
 // The first bytes of a peer connection, sent in clear before the TLS handshake so that a proxy can
 // route by them. The receiver checks `source` against the sender's certificate.

@@ -32,11 +32,14 @@ net::PeerNetworkOptions make_network_options(const NodeOptions& options, const S
   return result;
 }
 
-site::ReplicaOptions make_replica_options(const NodeOptions& options, const Settings& settings) {
+site::ReplicaOptions make_replica_options(const NodeOptions& options, const Settings& settings,
+                                          mirror::MirrorService& mirrors) {
   site::ReplicaOptions result{.address = options.address,
                               .raft = settings.raft,
                               .tuner = settings.tuner,
                               .contention = settings.contention,
+                              .mirrors = &mirrors,
+                              .has_mirrors_on_followers = settings.has_mirrors_on_followers,
                               .worker_thread_count = settings.worker_thread_count,
                               .seed = generate_seed()};
   result.raft.force_recovery = options.is_recovery_forced;
@@ -66,12 +69,15 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
                                          make_post_function(loop_))),
       query_resources_(settings.query_memory_bytes, options.data_directory),
       executor_(sql::create_operation_executor(query_resources_)),
+      mirror_thread_(address_.site, options.config.sites.size(), directory_.get_mirrors_path(),
+                     settings, std::bind_front(&ReplicaThread::post_stream_message, this)),
       workers_(settings.worker_thread_count),
       snapshot_workers_(settings.worker_thread_count),
       prefetch_workers_(prefetch_thread_count),
       serialization_workers_(serialization_thread_count) {
-  replica_ = site::create_replica(make_replica_options(options, settings), *log_store_, *row_store_,
-                                  *executor_, *this);
+  replica_ =
+      site::create_replica(make_replica_options(options, settings, mirror_thread_.get_service()),
+                           *log_store_, *row_store_, *executor_, *this);
 }
 
 ReplicaThread::~ReplicaThread() { stop(); }
@@ -90,6 +96,7 @@ MessageChannel<proto::GatewayRequest> ReplicaThread::create_request_channel() {
 }
 
 void ReplicaThread::start() {
+  mirror_thread_.start();
   thread_ = start_thread("replica", [this] { loop_.run([this] { return finish_turn(); }); });
 }
 
@@ -103,6 +110,7 @@ void ReplicaThread::stop_gracefully(std::function<void()> on_stopped) {
 void ReplicaThread::stop() {
   loop_.stop();
   if (thread_.joinable()) thread_.join();
+  mirror_thread_.stop();
 }
 
 void ReplicaThread::read_local_rows(std::function<void(const kv::RowReader&)> read) {
@@ -118,8 +126,17 @@ void ReplicaThread::send_message(NodeAddress destination, site::StreamKind strea
                                  proto::PeerMessage message) {
   if (stream_kind == site::StreamKind::control)
     return network_.send_message(destination, control_stream, message);
-  network_.queue_message(destination, bulk_stream,
+  network_.queue_message(destination, static_cast<std::uint8_t>(stream_kind),
                          std::make_unique<proto::PeerMessage>(std::move(message)));
+}
+
+// A reader's messages are small, and must not wait behind this node's own change stream.
+void ReplicaThread::post_stream_message(NodeAddress destination, proto::StreamMessage message) {
+  loop_.post([this, destination, message = std::move(message)]() mutable {
+    proto::PeerMessage envelope;
+    *envelope.mutable_stream() = std::move(message);
+    send_message(destination, site::StreamKind::control, std::move(envelope));
+  });
 }
 
 std::size_t ReplicaThread::get_bulk_backlog_bytes(NodeAddress destination) const {
@@ -162,7 +179,8 @@ void ReplicaThread::receive_message(NodeAddress source, std::string_view payload
                   source.site, source.node);
     return;
   }
-  if (!message.has_node_report()) pacer_.record_event(source.site != address_.site);
+  if (!message.has_node_report() && !message.has_stream())
+    pacer_.record_event(source.site != address_.site);
   replica_->receive_message(source, std::move(message));
 }
 

@@ -8,6 +8,7 @@
 
 #include "net/peer_network.h"
 #include "node/message_channel.h"
+#include "node/mirror_thread.h"
 #include "node/node.h"
 #include "node/query_resources.h"
 #include "node/threads.h"
@@ -60,6 +61,8 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   void log_event(std::string_view message) override;
 
   void receive_message(NodeAddress source, std::string_view payload);
+  // Thread-safe.
+  void post_stream_message(NodeAddress destination, proto::StreamMessage message);
   WorkerPool& get_pool(txn::WorkKind kind);
   TimePoint finish_turn();
 
@@ -75,6 +78,7 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   DiskQueryResources query_resources_;
   const std::unique_ptr<kv::OperationExecutor> executor_;
   std::deque<MessageChannel<proto::GatewayReply>> reply_channels_;
+  MirrorThread mirror_thread_;
   std::unique_ptr<site::Replica> replica_;
   WorkerPool workers_;  // Destroyed before the replica, whose state its work may use.
   WorkerPool snapshot_workers_;

@@ -121,6 +121,14 @@ constexpr auto definitions = std::to_array<Definition>({
      [](Settings& settings, Value value) {
        settings.row_store.memory_bytes = value.parse_integer(32, 1 << 20) << 20;
      }},
+    {"mirror.memory_mib",
+     [](Settings& settings, Value value) {
+       settings.mirror_memory_bytes = value.parse_integer(32, 1 << 20) << 20;
+     }},
+    {"mirror.on_followers",
+     [](Settings& settings, Value value) {
+       settings.has_mirrors_on_followers = value.parse_boolean();
+     }},
     {"node.gateway_threads",
      [](Settings& settings, Value value) {
        settings.sql_thread_count = value.parse_integer(0, 64);

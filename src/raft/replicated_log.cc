@@ -95,6 +95,8 @@ class Driver final : public ReplicatedLog {
 
   bool record_stop() override { return consensus_.request_stop(); }
 
+  const Log& get_log() const override { return node_.log; }
+
   Status get_status() const override {
     return {.role = consensus_.get_role(),
             .term = node_.get_term(),

@@ -10,6 +10,7 @@
 #include "base/time.h"
 #include "kv/row_store.h"
 #include "proto/raft.pb.h"
+#include "raft/log.h"
 #include "raft/log_store.h"
 #include "raft/options.h"
 #include "raft/state_machine.h"
@@ -68,6 +69,8 @@ class ReplicatedLog {
   virtual void set_flush_interval(Duration interval) = 0;
 
   virtual Status get_status() const = 0;
+  // For reading applied entries with a LogCursor.
+  virtual const Log& get_log() const = 0;
 };
 
 // Does not call `state_machine`. The references must outlive the log; store callbacks that run

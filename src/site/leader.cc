@@ -42,6 +42,7 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
           .max_worker_operation_count = 2 * resources.options.worker_thread_count,
           .is_congested = std::bind_front(&Leader::is_congested, this),
           .contention = resources.options.contention,
+          .mirrors = resources.options.mirrors,
           .random = Random(seed),
           .outbox = txn::Outbox(resources.failure_detector.get_site_count()),
           .round_trip_times =
@@ -57,6 +58,10 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
       snapshots_(context_, resources.state.get_versions(), resources.row_store, resources.executor,
                  resources.send_to_gateway),
       backup_(context_, log_, resources.state, resources.row_store),
+      publisher_(
+          {context_, resources.raft_log, resources.state.get_versions(), resources.row_store,
+           resources.environment,
+           [this] { return log_.has_unapplied_records() ? LogicalTime() : close_timestamp(); }}),
       call_handler_{resources.options.address.node,
                     resources.node_monitor,
                     context_,
@@ -64,7 +69,8 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
                     participant_,
                     tuner_,
                     backup_,
-                    resources.row_store} {
+                    resources.row_store,
+                    resources.mirror_controller} {
   resources.failure_detector.record_leadership_start(context_.now);
   // A new cluster has no nodes of an earlier release to wait for.
   if (resources.state.is_initial())
@@ -210,6 +216,11 @@ void Leader::receive_gateway_request(proto::GatewayRequest request) {
                                            fmt::format("site {} does not exist", site)));
 }
 
+void Leader::receive_stream_message(NodeAddress source, proto::StreamMessage message) {
+  update_time();
+  publisher_.receive_message(source, std::move(message));
+}
+
 void Leader::receive_call(SiteId source, const proto::RemoteCall& call) {
   if (call.has_reply()) {
     proto::GatewayReply reply;
@@ -265,13 +276,17 @@ void Leader::run_pending_work() {
   propose_records();
 }
 
-// Later terms start above the logged bound, and this one takes timestamps only from its clock.
 void Leader::propose_records() {
   if (!log_.has_unproposed_records()) return;
-  if (!context_.is_version_active(ClusterVersion::v0_3)) return log_.propose_records();
+  log_.propose_records(close_timestamp());
+}
+
+// Later terms start above the logged bound, and this one takes timestamps only from its clock.
+LogicalTime Leader::close_timestamp() {
+  if (!context_.is_version_active(ClusterVersion::v0_3)) return 0;
   const LogicalTime closed_timestamp = std::min(context_.read_clock(), log_.get_clock_bound());
   context_.clock.move_past(closed_timestamp, context_.now);
-  log_.propose_records(closed_timestamp);
+  return closed_timestamp;
 }
 
 void Leader::sweep_timeouts() {
@@ -364,6 +379,7 @@ void Leader::send_heartbeat(SiteId site) {
 }
 
 void Leader::send_messages() {
+  publisher_.publish_changes();
   context_.outbox.take_messages(~txn::get_site_bit(context_.site), context_.now,
                                 [this](SiteId site, auto message, bool is_bulk) {
                                   const NodeId leader = context_.failure_detector.get_leader(site);
@@ -407,11 +423,12 @@ void Leader::check_invariants() const {
 
 TimePoint Leader::get_next_deadline() const {
   if (log_.has_unproposed_records()) return context_.now;
-  return std::max(context_.now,
-                  std::min({next_sweep_time_, next_heartbeat_time_,
-                            context_.failure_detector.get_next_deadline(),
-                            coordinator_.get_next_deadline(), participant_.get_next_deadline(),
-                            tuner_.get_next_deadline(), context_.outbox.get_next_deadline()}));
+  return std::max(
+      context_.now,
+      std::min({next_sweep_time_, next_heartbeat_time_,
+                context_.failure_detector.get_next_deadline(), coordinator_.get_next_deadline(),
+                participant_.get_next_deadline(), tuner_.get_next_deadline(),
+                publisher_.get_next_deadline(), context_.outbox.get_next_deadline()}));
 }
 
 }  // namespace interlock::site

@@ -7,8 +7,10 @@
 #include "base/lifetime.h"
 #include "raft/replicated_log.h"
 #include "site/backup_source.h"
+#include "site/change_publisher.h"
 #include "site/leader_log.h"
 #include "site/lineage_guard.h"
+#include "site/mirror_controller.h"
 #include "site/node_monitor.h"
 #include "site/replica.h"
 #include "site/replicated_state.h"
@@ -35,6 +37,7 @@ struct LeaderResources {
   const NodeMonitor& node_monitor;
   const SupportedVersions& supported_versions;
   LineageGuard& lineage_guard;
+  const MirrorController& mirror_controller;
   txn::GatewaySender send_to_gateway;
 };
 
@@ -47,6 +50,7 @@ class Leader {
   // `is_new_leader` is true for the first message of a term of `source`.
   void receive_site_message(SiteId source, proto::SiteMessage message, bool is_new_leader);
   void receive_gateway_request(proto::GatewayRequest request);
+  void receive_stream_message(NodeAddress source, proto::StreamMessage message);
   void on_entry_applied(LogIndex index, std::size_t record_count);
   void on_leadership_confirmed(std::uint64_t sequence);
 
@@ -78,6 +82,7 @@ class Leader {
   bool is_congested(SiteId home_site) const;
   void update_site_health();
   void advance_tuner();
+  LogicalTime close_timestamp();
   void propose_records();
   void send_heartbeat(SiteId site);
   void send_to_node(NodeAddress destination, StreamKind stream_kind, proto::SiteMessage message);
@@ -94,6 +99,7 @@ class Leader {
   txn::Coordinator coordinator_;
   txn::SnapshotService snapshots_;
   BackupSource backup_;
+  ChangePublisher publisher_;
   const SiteCallHandler call_handler_;
 
   txn::LogicalTime proposed_clock_bound_ = 0;

@@ -53,6 +53,7 @@ class LeaderLog final : public txn::SiteLog {
   void activate_cluster_version(ClusterVersion version);
 
   bool has_unproposed_records() const { return !entry_.records().empty(); }
+  bool has_unapplied_records() const { return !apply_callbacks_.empty(); }
   // No record that is appended after this call may have a vote or a commit up to
   // `closed_timestamp`.
   void propose_records(LogicalTime closed_timestamp = 0);

@@ -14,6 +14,8 @@
 #include "site/follower_reads.h"
 #include "site/leader.h"
 #include "site/lineage_guard.h"
+#include "site/mirror_controller.h"
+#include "site/mirror_reads.h"
 #include "site/replicated_state.h"
 #include "txn/failure_detector.h"
 #include "txn/protocol.h"
@@ -83,6 +85,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     if (message.has_node_report()) {
       return node_monitor_.receive_report(source, std::move(*message.mutable_node_report()));
     }
+    if (message.has_stream())
+      return receive_stream_message(source, std::move(*message.mutable_stream()));
     const ClusterVersion supported_version = decode_cluster_version(message.supported_version());
     if (source.site != options_.address.site) {
       if (message.has_site())
@@ -105,13 +109,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
         follower_reads_.take_reads(request, !leader_ && get_status().is_serving)) {
       return;
     }
-    if (leader_) return receive_request_as_leader(std::move(request));
-    if (leader_node_ == 0 || leader_node_ == options_.address.node) return;
-    const StreamKind stream_kind = choose_stream_kind(
-        request.has_snapshot() ? request.ByteSizeLong() : txn::estimate_size(request.round()));
-    proto::PeerMessage envelope;
-    *envelope.mutable_gateway_request() = std::move(request);
-    send_within_site(leader_node_, stream_kind, std::move(envelope));
+    if (!mirror_reads_.take_reads(request)) send_to_leader(std::move(request));
   }
 
   void process_pending_work() override {
@@ -126,6 +124,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
       leader_->run_pending_work();
       leader_->send_messages();
     }
+    update_mirrors();
     if (on_stopped_) continue_stop();
   }
 
@@ -143,6 +142,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     stop_time_ = environment_.get_time();
     continue_stop();
   }
+
+  const mvcc::VersionStore& get_versions() const override { return state_.get_versions(); }
 
   void check_invariants() const override {
     if (leader_) leader_->check_invariants();
@@ -208,6 +209,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                                     node_monitor_,
                                     supported_versions_,
                                     lineage_guard_,
+                                    mirror_controller_,
                                     std::bind_front(&ReplicaImpl::send_to_gateway, this)};
     leader_ = std::make_unique<Leader>(resources, term, random_.draw_bits());
     announce_term(term);
@@ -230,8 +232,37 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     if (leader_) leader_->on_leadership_confirmed(sequence);
   }
 
+  void send_to_leader(proto::GatewayRequest request) {
+    if (leader_) return receive_request_as_leader(std::move(request));
+    if (leader_node_ == 0 || leader_node_ == options_.address.node) return;
+    const StreamKind stream_kind = choose_stream_kind(
+        request.has_snapshot() ? request.ByteSizeLong() : txn::estimate_size(request.round()));
+    proto::PeerMessage envelope;
+    *envelope.mutable_gateway_request() = std::move(request);
+    send_within_site(leader_node_, stream_kind, std::move(envelope));
+  }
+
+  // Only an accepted site's data enters a mirror.
+  void receive_stream_message(NodeAddress source, proto::StreamMessage message) {
+    if (message.has_batch() || message.has_copy_reply()) {
+      if (options_.mirrors != nullptr)
+        options_.mirrors->receive_message(source, std::move(message));
+    } else if (leader_ && get_status().is_serving) {
+      leader_->receive_stream_message(source, std::move(message));
+    }
+  }
+
+  // Until a node has caught up, its catalog may be older than its mirrors.
+  void update_mirrors() {
+    const TimePoint now = environment_.get_time();
+    if (!mirror_controller_.is_update_due(now) || !state_.get_versions().has_started()) return;
+    mirror_controller_.update_mirrors(now, leader_ || options_.has_mirrors_on_followers);
+    mirror_reads_.sweep_timeouts();
+  }
+
   // Followers hear of an election before its winner has applied the earlier terms' entries.
   void receive_forwarded_request(proto::GatewayRequest request) {
+    if (mirror_reads_.take_reads(request)) return;
     if (leader_) return receive_request_as_leader(std::move(request));
     if (leader_node_ == options_.address.node) early_requests_.push_back(std::move(request));
   }
@@ -406,6 +437,11 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   FollowerReads follower_reads_{
       {options_.address.site, state_.get_versions(), row_store_, executor_, failure_detector_},
       environment_};
+  MirrorController mirror_controller_{
+      {options_.address.site, options_.mirrors, row_store_, executor_, failure_detector_}};
+  MirrorReads mirror_reads_{{options_.mirrors, executor_, environment_,
+                             std::bind_front(&ReplicaImpl::send_to_gateway, this),
+                             std::bind_front(&ReplicaImpl::send_to_leader, this)}};
   LogIndex caught_up_index_ = UINT64_MAX;
   TimePoint next_collection_time_;
   const std::unique_ptr<raft::ReplicatedLog> raft_log_;

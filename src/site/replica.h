@@ -13,7 +13,7 @@
 #include "base/time.h"
 #include "kv/operation_executor.h"
 #include "kv/row_store.h"
-#include "mirror/mirror_set.h"
+#include "mirror/mirror_service.h"
 #include "mvcc/version_store.h"
 #include "proto/peer.pb.h"
 #include "raft/log_store.h"
@@ -24,8 +24,9 @@
 
 namespace interlock::site {
 
-// Bulk messages use their own stream, so that they do not delay votes and heartbeats.
-enum class StreamKind { control, bulk };
+// Bulk messages use their own stream, so that they do not delay votes and heartbeats. The change
+// stream and the copies of existing rows for mirrors have theirs too.
+enum class StreamKind { control, bulk, changes, copies };
 
 struct ReplicaOptions {
   NodeAddress address;
@@ -34,7 +35,10 @@ struct ReplicaOptions {
   tuner::TunerOptions tuner;
   txn::ContentionOptions contention;
   mvcc::VersionStoreOptions versions;
-  const mirror::MirrorSet* mirrors = nullptr;  // If set, it outlives the replica.
+  mirror::MirrorService* mirrors = nullptr;  // If set, it outlives the replica.
+  // Off, only a site's leader keeps mirrors. On, a new leader has them at once and followers answer
+  // stale reads, for about three times the CPU time and disk space (journal/mirrors.md).
+  bool has_mirrors_on_followers = false;
   std::size_t worker_thread_count = 8;
   // The simulation lowers it to model the nodes of an earlier release.
   ClusterVersion supported_version = latest_cluster_version;
@@ -94,6 +98,7 @@ class Replica {
   virtual void stop_gracefully(std::function<void()> on_stopped) = 0;
 
   virtual ReplicaStatus get_status() const = 0;
+  virtual const mvcc::VersionStore& get_versions() const = 0;
   // Aborts the process if an invariant is broken. It takes time linear in the open transactions.
   virtual void check_invariants() const = 0;
 };

@@ -66,6 +66,8 @@ std::optional<proto::TextTable> read_view(const SiteCallHandler& handler,
   if (name == "interlock_hot_rows") return statistics.get_hot_row_rows(start_time, describe_key);
   if (name == "interlock_abort_causes") return statistics.get_abort_cause_rows(start_time);
   if (name == "interlock_in_doubt") return handler.participant.get_in_doubt_rows();
+  if (name == "interlock_mirrors")
+    return handler.mirror_controller.get_mirror_rows(handler.context.now);
   if (name == "interlock_timeouts") return handler.tuner.get_timeout_rows();
   if (name == "interlock_trials") return handler.tuner.get_trial_rows();
   return std::nullopt;

@@ -6,6 +6,7 @@
 #include "kv/row_store.h"
 #include "proto/operation.pb.h"
 #include "site/backup_source.h"
+#include "site/mirror_controller.h"
 #include "site/node_monitor.h"
 #include "tuner/tuner.h"
 #include "txn/coordinator/coordinator.h"
@@ -29,6 +30,7 @@ struct SiteCallHandler {
   tuner::Tuner& tuner;
   BackupSource& backup;
   const kv::RowStore& row_store;
+  const MirrorController& mirror_controller;
 };
 
 }  // namespace interlock::site

@@ -23,6 +23,7 @@ namespace fs = std::filesystem;
 constexpr std::string_view identity_name = "identity";
 constexpr std::string_view log_name = "log";
 constexpr std::string_view rows_name = "rows";
+constexpr std::string_view mirrors_name = "mirrors";
 constexpr std::string_view topology_name = "topology";
 constexpr std::string_view incomplete_marker_name = "incomplete";
 constexpr std::string_view version_prefix = "format_version=";
@@ -118,6 +119,7 @@ void check_no_stores(const fs::path& path) {
 
 void write_identity(const fs::path& path, const NodeIdentity& identity) {
   fs::permissions(path, fs::perms::owner_all);
+  fs::remove_all(path / mirrors_name);  // They may be of another cluster's logs.
   replace_file(path / topology_name,
                format_topology(identity.site_count, identity.node_count) + "\n");
   replace_file(path / identity_name,
@@ -163,5 +165,6 @@ DataDirectory::DataDirectory(fs::path path, const NodeIdentity& identity, bool a
 
 fs::path DataDirectory::get_log_path() const { return path_ / log_name; }
 fs::path DataDirectory::get_rows_path() const { return path_ / rows_name; }
+fs::path DataDirectory::get_mirrors_path() const { return path_ / mirrors_name; }
 
 }  // namespace interlock::storage

@@ -46,6 +46,7 @@ class DataDirectory {
 
   std::filesystem::path get_log_path() const;
   std::filesystem::path get_rows_path() const;
+  std::filesystem::path get_mirrors_path() const;
 
  private:
   std::filesystem::path path_;

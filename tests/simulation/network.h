@@ -51,7 +51,7 @@ class Network {
   struct LinkState {
     Duration latency;
     LinkCounters counters;
-    std::array<TimePoint, 2> last_arrival_times;          // For each stream.
+    std::array<TimePoint, 4> last_arrival_times;          // For each stream.
     std::vector<std::pair<LinkFault, TimePoint>> faults;  // With their end times.
   };
 

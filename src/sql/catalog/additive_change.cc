@@ -22,6 +22,7 @@ bool is_additive_change(const Table& original, Table changed) {
   for (std::size_t position = 0; position < changed.indexes.size(); ++position) {
     changed.indexes[position].state = original.indexes[position].state;
   }
+  changed.is_mirrored = original.is_mirrored;
   changed.version = original.version;
   return encode_table(changed) == encode_table(original);
 }

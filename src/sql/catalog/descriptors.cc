@@ -112,6 +112,7 @@ std::string encode_table(const Table& table) {
     encoded_check.set_text(check.text);
   }
   encoded.set_fixed_site(table.fixed_site);
+  encoded.set_is_mirrored(table.is_mirrored);
   return serialize_descriptor(encoded);
 }
 
@@ -120,7 +121,8 @@ Table decode_table(std::string_view row) {
   Table table{.id = encoded.id(),
               .version = encoded.version(),
               .name = encoded.name(),
-              .fixed_site = encoded.fixed_site()};
+              .fixed_site = encoded.fixed_site(),
+              .is_mirrored = encoded.is_mirrored()};
   for (const auto& column : encoded.columns()) table.columns.push_back(decode_column(column));
   for (const auto& index : encoded.indexes()) table.indexes.push_back(decode_index(index));
   // A descriptor may lack is_primary on the index that holds the rows.

@@ -82,6 +82,7 @@ struct Table {
   std::vector<CheckConstraint> checks;  // Evaluated in order. PostgreSQL sorts them by name.
   // The site of every row, or 0 if the first primary-key column is the site column.
   SiteId fixed_site = 0;
+  bool is_mirrored = false;  // Every site keeps an asynchronous copy of the other sites' rows.
 };
 
 // Returns the key column of a table without a primary key. Its default generates unique values.

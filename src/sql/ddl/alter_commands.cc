@@ -2,6 +2,7 @@
 
 #include "sql/bind/write_binder.h"
 #include "sql/ddl/commands.h"
+#include "sql/ddl/mirrored_option.h"
 #include "sql/ddl/sequence_commands.h"
 #include "sql/ddl/table_change.h"
 #include "sql/ddl/table_editor.h"
@@ -74,6 +75,9 @@ void apply_command(SchemaContext& context, TableEditor& editor,
         return add_skip_notice("constraint", command.name, "does not exist");
       throw_error(error_code::undefined_object,
                   "constraint \"{}\" of relation \"{}\" does not exist", command.name, table.name);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions:
+      return alter_table_options(context, editor.get_table(), command);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType:
       throw_unsupported("ALTER COLUMN TYPE");
     default:

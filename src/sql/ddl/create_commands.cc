@@ -7,6 +7,7 @@
 #include "sql/bind/write_binder.h"
 #include "sql/ddl/commands.h"
 #include "sql/ddl/dependencies.h"
+#include "sql/ddl/mirrored_option.h"
 #include "sql/ddl/table_change.h"
 #include "sql/ddl/table_editor.h"
 
@@ -28,6 +29,7 @@ std::string read_table_options(SchemaContext& context, NodeList options) {
       context.get_session().add_notice("fillfactor has no effect: rows are not stored in pages");
       continue;
     }
+    if (name == mirrored_option_name) continue;
     refuse_if(name != "site_column", fmt::format("the table option \"{}\"", name));
     // The grammar reports an unquoted value as a type name.
     if (argument != nullptr && argument->node_case == PG_QUERY__NODE__NODE_TYPE_NAME) {
@@ -62,6 +64,8 @@ Table build_table(SchemaContext& context, const PgQuery__CreateStmt& node) {
       {.id = context.draw_id(),
        .name = node.relation->relname,
        .fixed_site = site_column.empty() ? context.get_session().get_home_site() : SiteId{}});
+  editor.get_table().is_mirrored =
+      read_mirrored_option(context, {node.options, node.n_options}).value_or(false);
   std::vector<DeclaredConstraint> constraints;
   for (const Node* element : NodeList(node.table_elts, node.n_table_elts)) {
     if (element->node_case == PG_QUERY__NODE__NODE_CONSTRAINT) {

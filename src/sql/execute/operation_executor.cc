@@ -9,6 +9,7 @@
 #include "base/big_endian.h"
 #include "base/error.h"
 #include "base/serialization.h"
+#include "proto/catalog.pb.h"
 #include "proto/program.pb.h"
 #include "sql/catalog/additive_change.h"
 #include "sql/catalog/keys.h"
@@ -93,6 +94,26 @@ class Executor final : public kv::OperationExecutor {
   std::vector<std::string> list_additive_keys(std::string_view writes,
                                               const kv::RowReader& rows) const override {
     return list_additive_table_keys(writes, rows);
+  }
+
+  std::string read_catalog_version(const kv::RowReader& rows) const override {
+    std::string version;
+    return rows.read_row(make_catalog_version_key(), version) ? version : std::string();
+  }
+
+  std::vector<kv::MirroredTable> list_mirrored_tables(const kv::RowReader& rows) const override {
+    std::vector<kv::MirroredTable> tables;
+    rows.scan_rows(get_catalog_range(CatalogRowKind::table), kv::ScanOrder::ascending,
+                   [&](std::string_view key, std::string_view row) {
+                     if (proto::Table table; parse_message(row, table) && table.is_mirrored()) {
+                       kv::KeySpaceSet key_spaces{kv::get_key_space(key)};
+                       for (const auto& index : table.indexes())
+                         key_spaces.insert(index.key_space());
+                       tables.push_back({table.name(), std::move(key_spaces)});
+                     }
+                     return true;
+                   });
+    return tables;
   }
 
   kv::KeyDescription describe_key(std::string_view key, const kv::RowReader& rows) override {

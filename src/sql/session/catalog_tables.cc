@@ -66,8 +66,10 @@ std::string format_index_definition(const Table& table, const Index& index) {
 }
 
 std::string format_placement(const Table& table) {
-  if (table.fixed_site != 0) return fmt::format("site={}", table.fixed_site);
-  return "site_column=" + table.columns[table.get_primary_key().columns.front()].name;
+  const std::string_view suffix = table.is_mirrored ? ", mirrored=true" : "";
+  if (table.fixed_site != 0) return fmt::format("site={}{}", table.fixed_site, suffix);
+  return fmt::format("site_column={}{}",
+                     table.columns[table.get_primary_key().columns.front()].name, suffix);
 }
 
 void list_relations(const Table& table, Session& session, Rows& rows) {

@@ -110,15 +110,27 @@ LogicalTime SnapshotService::choose_stale_timestamp(
   const LogicalTime oldest = get_oldest_allowed_timestamp(Duration(request.max_staleness_us()));
   LogicalTime timestamp = context_.read_clock();
   for (SiteId site = 1; context_.is_valid_site(site); ++site) {
-    const LogicalTime resolved = resolved_timestamps_[site];
+    LogicalTime resolved = resolved_timestamps_[site];
+    // The read may run at the site or on its mirror, so both count if they are new enough.
+    const LogicalTime mirrored = get_mirrored_timestamp(site);
+    const bool is_mirrored = mirrored >= oldest;
+    if (is_mirrored) resolved = resolved >= oldest ? std::min(resolved, mirrored) : mirrored;
     const bool is_needed = (request.sites() & get_site_bit(site)) != 0;
     if (is_needed && resolved < oldest) return 0;
-    if (is_needed ||
-        (request.may_read_other_sites() && context_.is_reachable(site) && resolved >= oldest)) {
+    if (is_needed || (request.may_read_other_sites() &&
+                      (is_mirrored || context_.is_reachable(site)) && resolved >= oldest)) {
       timestamp = std::min(timestamp, resolved);
     }
   }
   return timestamp;
+}
+
+LogicalTime SnapshotService::get_mirrored_timestamp(SiteId site) const {
+  if (context_.mirrors == nullptr) return 0;
+  const mirror::MirrorStatus status = context_.mirrors->get_status(site);
+  return status.is_ready() && status.resolved_timestamp >= status.oldest_timestamp
+             ? status.resolved_timestamp
+             : LogicalTime();
 }
 
 // A failover anywhere moves the logical clock forward, so by itself it overstates an age.

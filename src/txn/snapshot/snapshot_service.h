@@ -42,6 +42,8 @@ class SnapshotService final : private SnapshotExecutor::Environment {
 
   void relay_read(const proto::GatewayAddress& gateway, proto::SnapshotRead read);
   LogicalTime choose_stale_timestamp(const proto::StaleTimestampRequest& request) const;
+  // Returns the newest timestamp at which the mirror of `site` has no undecided write, or 0.
+  LogicalTime get_mirrored_timestamp(SiteId site) const;
   // Returns a timestamp that covers the writes that were acknowledged more than `age` ago.
   LogicalTime get_oldest_allowed_timestamp(Duration age) const;
   void hold_blocked_timestamps();

@@ -48,6 +48,7 @@ class SnapshotView final : public kv::TransactionView {
   bool read_row(std::string_view key, kv::Access access, std::string& row) override {
     require_shared(access);
     charge_work(row_read_work);
+    require_coverage({key});
     note_conflicts({key});
     if (!snapshot_.read_row(key, row)) return false;
     charge_work(kv::Work(row.size()));
@@ -60,6 +61,7 @@ class SnapshotView final : public kv::TransactionView {
     require_shared(access);
     check_not_canceled();
     snapshot_.read_rows(keys, [&](std::string_view key, std::optional<std::string_view> row) {
+      require_coverage({key});
       note_conflicts({key});
       return !row || visitor(key, *row);
     });
@@ -207,10 +209,16 @@ class SnapshotView final : public kv::TransactionView {
   bool begin_scan(const kv::KeyRange& range, kv::Access access) {
     require_shared(access);
     if (range.begin >= range.end) return false;
+    require_coverage({range.begin, range.end});
     if (snapshot_.is_live()) request_worker();
     return true;
   }
 
+  void require_coverage(mvcc::KeySpan span) {
+    if (!options_.key_spaces || kv::covers_keys(*options_.key_spaces, span.begin, span.end)) return;
+    run_.is_uncovered = true;
+    throw Error(error_code::internal_error, "the operation reads rows that are not mirrored");
+  }
   [[noreturn]] void request_worker() {
     run_.needs_worker = true;
     throw Error(error_code::internal_error, "the operation must run on a worker thread");

@@ -20,11 +20,14 @@ struct Blocker {
 
 // One try of a part on a snapshot. `result` is valid only if is_complete().
 struct SnapshotRun {
-  bool is_complete() const { return blockers.empty() && required_timestamp == 0 && !needs_worker; }
+  bool is_complete() const {
+    return blockers.empty() && required_timestamp == 0 && !needs_worker && !is_uncovered;
+  }
 
   std::vector<Blocker> blockers;
   LogicalTime required_timestamp = 0;  // If not 0, the read missed an uncertain write up to this.
   bool needs_worker = false;           // A live snapshot was not enough.
+  bool is_uncovered = false;           // It read outside SnapshotRunOptions::key_spaces.
   // No later read at the same timestamp can miss an uncertain write that is decided.
   bool is_settled = false;
   proto::PartResult result;
@@ -38,6 +41,7 @@ struct SnapshotRunOptions {
   bool settles_large_result = false;
   bool must_settle = false;
   const std::atomic<bool>* is_canceled = nullptr;
+  const kv::KeySpaceSet* key_spaces = nullptr;  // If set, the snapshot has only these.
 };
 
 // Runs the operations of `part`, which only read. On a live snapshot they may only read single rows

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "kv/row_store.h"
+#include "mirror/mirror_set.h"
+#include "proto/changes.pb.h"
+
+namespace interlock::mirror {
+
+inline constexpr Duration configuration_interval = 100ms;
+
+struct MirrorOptions {
+  SiteId own_site;
+  SiteId site_count;
+  mvcc::VersionStoreOptions versions;  // For each source.
+  // A checkpoint starts after this much of the source's log. It must be well below what the source
+  // retains, or a restart rebuilds the mirror.
+  std::size_t checkpoint_log_bytes = std::size_t{32} << 20;
+  std::size_t max_copy_bytes = std::size_t{8} << 20;  // For each request.
+  std::uint64_t seed = 0;                             // Must differ after every restart.
+};
+
+// What the mirrors need from their process. They run on a thread of their own.
+class MirrorEnvironment {
+ public:
+  virtual ~MirrorEnvironment() = default;
+  // Thread-safe. Runs `task` later on the mirrors' thread, in order.
+  virtual void post_task(std::function<void()> task) = 0;
+  virtual TimePoint get_time() const = 0;
+  // Best effort: the message may be lost, delayed, reordered or repeated.
+  virtual void send_stream_message(NodeAddress destination, proto::StreamMessage message) = 0;
+  // Returns the store for the rows of `source`, which outlives the service. Returns null if there
+  // is none, unless `may_create`.
+  virtual kv::RowStore* open_store(SiteId source, bool may_create) = 0;
+  virtual void log_event(std::string_view message) = 0;
+};
+
+struct MirrorConfiguration {
+  kv::KeySpaceSet key_spaces;  // The rows of all others are erased.
+  // By SiteId: the node to follow, or 0 to leave that mirror as it is.
+  std::vector<NodeId> source_nodes;
+};
+
+// Keeps a node's mirrors of all other sites. Thread-safe.
+class MirrorService : public MirrorSet {
+ public:
+  // Also runs the timers, so call it every configuration_interval while there are key spaces.
+  virtual void configure_mirrors(MirrorConfiguration configuration) = 0;
+  virtual void receive_message(NodeAddress source, proto::StreamMessage message) = 0;
+};
+
+std::unique_ptr<MirrorService> create_mirror_service(const MirrorOptions& options,
+                                                     MirrorEnvironment& environment);
+
+}  // namespace interlock::mirror

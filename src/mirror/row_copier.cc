@@ -1,0 +1,124 @@
+#include "mirror/row_copier.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "kv/write_batch.h"
+
+namespace interlock::mirror {
+namespace {
+
+constexpr Duration request_timeout = 3s;
+constexpr std::size_t first_page_divisor = 32;
+
+}  // namespace
+
+RowCopier::RowCopier(kv::RowStore& rows, std::size_t max_page_bytes)
+    : rows_(rows),
+      max_page_bytes_(max_page_bytes),
+      page_bytes_(max_page_bytes / first_page_divisor + 1) {}
+
+bool RowCopier::retain_key_spaces(const kv::KeySpaceSet& key_spaces) {
+  if (request_ && !key_spaces.contains(request_->key_space)) request_.reset();
+  return absl::erase_if(copies_,
+                        [&](const auto& entry) { return !key_spaces.contains(entry.first); }) != 0;
+}
+
+bool RowCopier::add_key_spaces(const kv::KeySpaceSet& key_spaces) {
+  const std::size_t old_count = copies_.size();
+  for (const std::uint64_t key_space : key_spaces) {
+    copies_.try_emplace(key_space, Copy{kv::encode_key_space(key_space)});
+  }
+  return copies_.size() != old_count;
+}
+
+std::optional<std::string> RowCopier::find_first_key(const kv::KeyRange& range) const {
+  std::optional<std::string> first_key;
+  rows_.scan_rows(range, kv::ScanOrder::ascending, [&](std::string_view key, std::string_view) {
+    first_key = key;
+    return false;
+  });
+  return first_key;
+}
+
+void RowCopier::erase_uncopied_rows() {
+  request_.reset();
+  std::string erasures;
+  kv::KeyRange unvisited{"\x01", "\xff"};
+  while (const std::optional<std::string> key = find_first_key(unvisited)) {
+    const std::uint64_t key_space = kv::get_key_space(*key);
+    kv::KeyRange uncopied = kv::get_key_space_range(key_space);
+    unvisited.begin = uncopied.end;
+    if (const auto copy = copies_.find(key_space); copy != copies_.end()) {
+      uncopied.begin = copy->second.next_key;
+      if (uncopied.begin.empty() || !find_first_key(uncopied)) continue;
+    }
+    kv::append_write(erasures, {kv::WriteKind::erase_range, uncopied.begin, uncopied.end});
+  }
+  if (!erasures.empty()) rows_.apply_writes(std::move(erasures));
+}
+
+std::optional<proto::CopyRequest> RowCopier::start_request(LogIndex applied_index, TimePoint now,
+                                                           Random& random) {
+  if (request_) {
+    if (now - request_->start_time < request_timeout) return std::nullopt;
+    page_bytes_ = page_bytes_ / 4 + 1;
+  }
+  const auto copy = std::ranges::find_if(
+      copies_, [](const auto& entry) { return !entry.second.next_key.empty(); });
+  if (copy == copies_.end()) return std::nullopt;
+  request_ = Request{random.draw_bits(), copy->first, now};
+  proto::CopyRequest request;
+  request.set_request_id(request_->id);
+  request.set_begin(copy->second.next_key);
+  request.set_min_index(applied_index);
+  request.set_max_bytes(page_bytes_);
+  return request;
+}
+
+void RowCopier::record_writes(std::string_view writes) {
+  if (!request_) return;
+  kv::visit_writes(writes, [&](const kv::Write& write) {
+    if (kv::get_key_space(write.key) == request_->key_space) {
+      kv::append_write(request_->concurrent_writes, write);
+    }
+  });
+}
+
+void RowCopier::receive_reply(proto::CopyReply& reply, TimePoint now) {
+  if (!request_ || request_->id != reply.request_id()) return;
+  Request request = *std::exchange(request_, std::nullopt);
+  copied_bytes_ += reply.rows().size();
+  if (!reply.next_key().empty() && now - request.start_time < request_timeout / 3) {
+    page_bytes_ = std::min(2 * page_bytes_, max_page_bytes_);
+  }
+  Copy& copy = copies_.at(request.key_space);
+  if (!reply.rows().empty()) rows_.apply_writes(std::move(*reply.mutable_rows()));
+  if (!request.concurrent_writes.empty()) rows_.apply_writes(std::move(request.concurrent_writes));
+  copy.next_key = reply.next_key();
+  copy.max_index = std::max<LogIndex>(copy.max_index, reply.max_index());
+}
+
+kv::KeySpaceSet RowCopier::list_complete_key_spaces(LogIndex applied_index) const {
+  kv::KeySpaceSet key_spaces;
+  for (const auto& [key_space, copy] : copies_) {
+    if (copy.next_key.empty() && copy.max_index <= applied_index) key_spaces.insert(key_space);
+  }
+  return key_spaces;
+}
+
+void RowCopier::save_state(proto::MirrorState& state) const {
+  for (const auto& [key_space, copy] : copies_) {
+    proto::MirrorState::Copy& saved = *state.add_copies();
+    saved.set_key_space(key_space);
+    saved.set_next_key(copy.next_key);
+  }
+}
+
+void RowCopier::restore_state(const proto::MirrorState& state) {
+  for (const proto::MirrorState::Copy& saved : state.copies()) {
+    copies_[saved.key_space()] = {saved.next_key()};
+  }
+}
+
+}  // namespace interlock::mirror

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/random.h"
+#include "base/time.h"
+#include "kv/key_space_set.h"
+#include "kv/row_store.h"
+#include "proto/changes.pb.h"
+
+namespace interlock::mirror {
+
+// Copies a source's existing rows into a mirror's store, in pages, while the change stream is
+// applied to the same store. Not thread-safe.
+//
+// A page has each row as of some log index from the mirror's position at the request. Logged writes
+// are absolute, so repeating the writes since that position makes the page as right as the rest of
+// the store, once the mirror has reached the last index that the page may reflect.
+class RowCopier {
+ public:
+  RowCopier(kv::RowStore& rows, std::size_t max_page_bytes);
+
+  // These return true if they changed the set of key spaces.
+  bool retain_key_spaces(const kv::KeySpaceSet& key_spaces);
+  // The stream must deliver every write to `key_spaces` from now on.
+  bool add_key_spaces(const kv::KeySpaceSet& key_spaces);
+  // Erases every row that no page has covered. No durable checkpoint may count it as copied.
+  void erase_uncopied_rows();
+
+  // Returns nullopt if all is copied, or a request is outstanding and has not timed out.
+  std::optional<proto::CopyRequest> start_request(LogIndex applied_index, TimePoint now,
+                                                  Random& random);
+  void cancel_request() { request_.reset(); }
+  // Call it with every write batch that the stream applies to the store, in order.
+  void record_writes(std::string_view writes);
+  void receive_reply(proto::CopyReply& reply, TimePoint now);
+
+  // Returns the key spaces whose rows are exactly those of the source at `applied_index`.
+  kv::KeySpaceSet list_complete_key_spaces(LogIndex applied_index) const;
+  std::uint64_t get_copied_bytes() const { return copied_bytes_; }
+
+  void save_state(proto::MirrorState& state) const;
+  void restore_state(const proto::MirrorState& state);
+
+ private:
+  struct Copy {
+    std::string next_key;    // Empty after the last page.
+    LogIndex max_index = 0;  // Of its pages.
+  };
+
+  struct Request {
+    std::uint64_t id = 0;
+    std::uint64_t key_space = 0;
+    TimePoint start_time;
+    std::string concurrent_writes;
+  };
+
+  std::optional<std::string> find_first_key(const kv::KeyRange& range) const;
+
+  kv::RowStore& rows_;
+  const std::size_t max_page_bytes_;
+  std::size_t page_bytes_;                       // It adapts to the link's bandwidth.
+  absl::btree_map<std::uint64_t, Copy> copies_;  // By key space.
+  std::optional<Request> request_;
+  std::uint64_t copied_bytes_ = 0;
+};
+
+}  // namespace interlock::mirror

@@ -1,0 +1,279 @@
+#include "mirror/site_mirror.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "base/serialization.h"
+
+namespace interlock::mirror {
+namespace {
+
+constexpr std::uint32_t state_format_version = 1;
+constexpr Duration lock_timeout = 1ms;
+// Copied rows count less toward a checkpoint, because the source keeps them for ever.
+constexpr std::uint64_t copied_bytes_divisor = 8;
+
+}  // namespace
+
+void SiteMirror::configure_mirror(const kv::KeySpaceSet& key_spaces, NodeId source_node) {
+  if (rows_ == nullptr) {
+    rows_ = environment_.open_store(source_, !key_spaces.empty() && source_node != 0);
+    if (rows_ == nullptr) return;
+    restore_checkpoint();
+  }
+  const bool is_changed = key_spaces != key_spaces_ || source_node != source_node_;
+  if (source_node != source_node_) copier_->cancel_request();
+  key_spaces_ = key_spaces;
+  source_node_ = source_node;
+  if (copier_->retain_key_spaces(key_spaces_)) {
+    update_ready_key_spaces();
+    if (key_spaces_.empty()) {
+      const std::lock_guard lock(versions_mutex_);
+      versions_->reset(0);
+      position_.Clear();
+    }
+    schedule_erasure();
+  }
+  if (key_spaces_.empty() || source_node_ == 0) {
+    reader_.reset();
+  } else if (is_changed) {
+    start_subscription();
+  } else {
+    send_subscription();
+  }
+  continue_copy();
+  publish_status();
+}
+
+// A state that this build cannot read leaves an empty mirror, which is then rebuilt.
+void SiteMirror::restore_checkpoint() {
+  const std::lock_guard lock(versions_mutex_);
+  versions_.emplace(*rows_, options_.versions);
+  copier_.emplace(*rows_, options_.max_copy_bytes);
+  const kv::Checkpoint checkpoint = rows_->get_checkpoint();
+  proto::MirrorState state;
+  if (parse_message(checkpoint.state, state) && state.format_version() == state_format_version) {
+    position_.set_term(checkpoint.term);
+    position_.set_index(checkpoint.index);
+    copier_->restore_state(state);
+    for (const std::string& encoded : state.prepares()) {
+      proto::PrepareRecord prepare;
+      CHECK(parse_message(encoded, prepare));
+      add_prepare(prepare);
+    }
+    versions_->finish_entry(0, {}, environment_.get_time());
+  }
+  // A page may have survived a crash without the writes that corrected it.
+  copier_->erase_uncopied_rows();
+}
+
+void SiteMirror::start_subscription() {
+  reader_.emplace(random_.draw_bits(), position_, key_spaces_);
+  listed_prepares_.clear();
+  send_subscription();
+}
+
+void SiteMirror::send_subscription() {
+  environment_.send_stream_message(
+      {source_, source_node_},
+      reader_->make_subscription(environment_.get_time(), !rows_->is_overloaded()));
+}
+
+void SiteMirror::receive_message(proto::StreamMessage& message) {
+  if (!reader_) return;
+  if (message.has_batch()) {
+    receive_batch(message.batch());
+  } else {
+    unsaved_bytes_ += message.copy_reply().rows().size() / copied_bytes_divisor;
+    copier_->receive_reply(*message.mutable_copy_reply(), environment_.get_time());
+  }
+  update_ready_key_spaces();
+  continue_copy();
+  save_checkpoint_if_due();
+  publish_status();
+}
+
+void SiteMirror::receive_batch(const proto::ChangeBatch& batch) {
+  const StreamReader::Verdict verdict = reader_->check_batch(batch, environment_.get_time());
+  if (verdict == StreamReader::Verdict::broken) start_subscription();
+  if (verdict != StreamReader::Verdict::accepted) return;
+
+  google::protobuf::Arena arena;
+  auto& entry = *google::protobuf::Arena::CreateMessage<proto::EntryPayload>(&arena);
+  CHECK(parse_message(batch.entry(), entry));
+  if (batch.kind() != proto::ChangeBatch::CHANGES) {
+    for (const proto::Record& record : entry.records())
+      listed_prepares_.push_back(record.prepare());
+    if (batch.kind() == proto::ChangeBatch::LAST_PREPARES) apply_start_point(batch);
+  } else if (batch.has_position()) {
+    apply_changes(batch, entry);
+  }
+  if (reader_->needs_acknowledgement()) send_subscription();
+}
+
+void SiteMirror::apply_changes(const proto::ChangeBatch& batch, proto::EntryPayload& entry) {
+  const TimePoint now = environment_.get_time();
+  if (entry.closed_timestamp() > versions_->get_closed_timestamp()) {
+    status_.closed_time = std::min(now, reader_->get_closed_time(batch));
+    status_.one_way_delay = reader_->get_one_way_delay();
+  }
+  std::vector<std::shared_ptr<const void>> garbage;  // Freed after the lock ends.
+  const std::lock_guard lock(versions_mutex_);
+  for (proto::Record& record : *entry.mutable_records())
+    apply_record(record, batch.max_timestamp());
+  const auto& held = entry.held_timestamps();
+  versions_->finish_entry(entry.closed_timestamp(),
+                          {held.data(), static_cast<std::size_t>(held.size())}, now);
+  garbage = versions_->take_garbage();
+  position_ = batch.position();
+  unsaved_bytes_ += batch.log_bytes();
+}
+
+void SiteMirror::apply_record(proto::Record& record, LogicalTime max_timestamp) {
+  // A commit of cluster version 1 logged no timestamp.
+  const auto resolve_timestamp = [&](LogicalTime timestamp) {
+    if (timestamp != 0) return timestamp;
+    versions_->discard_history(max_timestamp);
+    return max_timestamp;
+  };
+  if (record.has_prepare()) return add_prepare(*record.mutable_prepare());
+  if (record.has_commit()) {
+    proto::CommitRecord& commit = *record.mutable_commit();
+    copier_->record_writes(commit.writes());
+    return versions_->commit_writes(
+        TransactionId{commit.transaction_id()}, resolve_timestamp(commit.timestamp()),
+        {std::move(*commit.mutable_writes()), std::move(*commit.mutable_locks())});
+  }
+  const proto::DecisionRecord& decision = record.decision();
+  const TransactionId id{decision.transaction_id()};
+  const auto prepare = versions_->get_prepares().find(id);
+  if (prepare == versions_->get_prepares().end()) return;  // It writes no mirrored row.
+  if (!decision.is_committed()) return versions_->abort_prepared(id);
+  copier_->record_writes(decision.counter_writes());
+  copier_->record_writes(prepare->second->sealed.writes);
+  versions_->commit_prepared(id, resolve_timestamp(decision.timestamp()),
+                             decision.counter_writes());
+}
+
+void SiteMirror::add_prepare(proto::PrepareRecord& prepare) {
+  versions_->add_prepare(
+      TransactionId{prepare.transaction_id()}, prepare.vote_time(),
+      {std::move(*prepare.mutable_writes()), std::move(*prepare.mutable_locks())});
+}
+
+// The prepares of earlier subscriptions lack the writes to key spaces that were added since.
+void SiteMirror::apply_start_point(const proto::ChangeBatch& batch) {
+  const bool has_lost_copies = batch.has_gap() && copier_->retain_key_spaces({});
+  if (has_lost_copies) {
+    environment_.log_event(
+        fmt::format("rebuilding the mirror of site {}, whose log no longer continues from index {}",
+                    source_, position_.index()));
+    update_ready_key_spaces();
+  }
+  {
+    const std::lock_guard lock(versions_mutex_);
+    if (batch.has_gap()) versions_->reset(0);
+    while (!versions_->get_prepares().empty()) {
+      versions_->abort_prepared(versions_->get_prepares().begin()->first);
+    }
+    for (proto::PrepareRecord& prepare : std::exchange(listed_prepares_, {})) add_prepare(prepare);
+    versions_->finish_entry(0, {}, environment_.get_time());
+  }
+  position_ = batch.position();
+  start_timestamp_ = batch.max_timestamp();
+  has_passed_start_point_ = true;
+  if (copier_->add_key_spaces(key_spaces_)) schedule_erasure();
+}
+
+void SiteMirror::schedule_erasure() {
+  ++generation_;
+  copier_->cancel_request();
+  save_checkpoint_if_due();
+}
+
+void SiteMirror::continue_copy() {
+  if (!reader_ || !has_passed_start_point_ || erased_generation_ != generation_ ||
+      rows_->is_overloaded()) {
+    return;
+  }
+  if (auto request = copier_->start_request(position_.index(), environment_.get_time(), random_)) {
+    proto::StreamMessage message;
+    *message.mutable_copy_request() = std::move(*request);
+    environment_.send_stream_message({source_, source_node_}, std::move(message));
+  }
+}
+
+void SiteMirror::save_checkpoint_if_due() {
+  if (is_saving_checkpoint_ ||
+      (erased_generation_ == generation_ && unsaved_bytes_ < options_.checkpoint_log_bytes)) {
+    return;
+  }
+  proto::MirrorState state;
+  state.set_format_version(state_format_version);
+  copier_->save_state(state);
+  for (const auto& [id, writes] : versions_->get_prepares()) {
+    proto::PrepareRecord prepare;
+    prepare.set_transaction_id(to_integer(id));
+    prepare.set_vote_time(writes->vote);
+    prepare.set_writes(writes->sealed.writes);
+    prepare.set_locks(writes->sealed.locks);
+    state.add_prepares(serialize_message(prepare));
+  }
+  is_saving_checkpoint_ = true;
+  unsaved_bytes_ = 0;
+  rows_->save_checkpoint({position_.index(), position_.term(), serialize_message(state)},
+                         lifetime_.bind_callback([this, generation = generation_] {
+                           is_saving_checkpoint_ = false;
+                           if (generation == generation_ && erased_generation_ != generation) {
+                             erased_generation_ = generation;
+                             copier_->erase_uncopied_rows();
+                             continue_copy();
+                           }
+                           save_checkpoint_if_due();
+                         }));
+}
+
+void SiteMirror::update_ready_key_spaces() {
+  static const kv::KeySpaceSet no_key_spaces;
+  if (!has_passed_start_point_) return;
+  kv::KeySpaceSet complete = copier_->list_complete_key_spaces(position_.index());
+  const kv::KeySpaceSet& ready = ready_key_spaces_ ? *ready_key_spaces_ : no_key_spaces;
+  if (complete == ready) return;
+  const std::lock_guard lock(versions_mutex_);
+  if (!std::ranges::includes(ready, complete)) {
+    // The history's bases lack the copied rows, and those have no versions.
+    versions_->discard_history(start_timestamp_);
+    versions_->start_history(environment_.get_time());
+    if (complete.size() == key_spaces_.size()) unsaved_bytes_ = options_.checkpoint_log_bytes;
+  }
+  ready_key_spaces_ =
+      complete.empty() ? nullptr : std::make_shared<const kv::KeySpaceSet>(std::move(complete));
+}
+
+void SiteMirror::publish_status() {
+  status_.ready_key_spaces = ready_key_spaces_;
+  status_.oldest_timestamp = versions_->get_oldest_timestamp();
+  status_.closed_timestamp = versions_->get_closed_timestamp();
+  status_.resolved_timestamp = versions_->get_resolved_timestamp();
+  status_.copied_bytes = copier_->get_copied_bytes();
+  const std::lock_guard lock(status_mutex_);
+  published_status_ = status_;
+}
+
+MirrorStatus SiteMirror::get_status() const {
+  const std::lock_guard lock(status_mutex_);
+  return published_status_;
+}
+
+std::optional<LockedMirror> SiteMirror::lock_mirror(LogicalTime timestamp) const {
+  std::unique_lock lock(versions_mutex_, lock_timeout);
+  if (!lock || !ready_key_spaces_ || versions_->get_closed_timestamp() < timestamp) {
+    return std::nullopt;
+  }
+  return LockedMirror{std::move(lock), *versions_, ready_key_spaces_};
+}
+
+}  // namespace interlock::mirror

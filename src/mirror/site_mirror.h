@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "base/random.h"
+#include "mirror/mirror_service.h"
+#include "mirror/row_copier.h"
+#include "mirror/stream_reader.h"
+#include "proto/records.pb.h"
+
+namespace interlock::mirror {
+
+// One node's mirror of one other site; see docs/mirrors.md. get_status() and lock_mirror() are
+// thread-safe, and the other methods run on the mirrors' thread.
+class SiteMirror {
+ public:
+  SiteMirror(SiteId source, const MirrorOptions& options, MirrorEnvironment& environment,
+             Random& random)
+      : source_(source), options_(options), environment_(environment), random_(random) {}
+
+  // As in MirrorConfiguration.
+  void configure_mirror(const kv::KeySpaceSet& key_spaces, NodeId source_node);
+  void receive_message(proto::StreamMessage& message);
+
+  MirrorStatus get_status() const;
+  std::optional<LockedMirror> lock_mirror(LogicalTime timestamp) const;
+
+ private:
+  void restore_checkpoint();
+  void start_subscription();
+  void send_subscription();
+  void receive_batch(const proto::ChangeBatch& batch);
+  void apply_changes(const proto::ChangeBatch& batch, proto::EntryPayload& entry);
+  void apply_record(proto::Record& record, LogicalTime max_timestamp);
+  void apply_start_point(const proto::ChangeBatch& batch);
+  void add_prepare(proto::PrepareRecord& prepare);
+  // Stops copying until a checkpoint has the current copies, and all other rows are erased.
+  void schedule_erasure();
+  void continue_copy();
+  void save_checkpoint_if_due();
+  void update_ready_key_spaces();
+  void publish_status();
+
+  const SiteId source_;
+  const MirrorOptions& options_;
+  MirrorEnvironment& environment_;
+  Random& random_;
+  const Lifetime lifetime_;
+
+  kv::KeySpaceSet key_spaces_;
+  NodeId source_node_ = 0;
+  std::optional<StreamReader> reader_;
+  std::vector<proto::PrepareRecord> listed_prepares_;  // Of the subscription's start point.
+
+  kv::RowStore* rows_ = nullptr;  // Null until a table is mirrored.
+  std::optional<RowCopier> copier_;
+  proto::StreamPosition position_;
+  // After a crash the rows may be ahead of the position, but not of a later start point.
+  bool has_passed_start_point_ = false;
+  LogicalTime start_timestamp_ = 0;  // No commit before the last start point has a later one.
+
+  // Each schedule_erasure() starts a generation.
+  std::uint64_t generation_ = 0;
+  std::uint64_t erased_generation_ = 0;
+  bool is_saving_checkpoint_ = false;
+  std::uint64_t unsaved_bytes_ = 0;
+  MirrorStatus status_;
+
+  // Other threads read these two while they hold the mutex.
+  mutable std::timed_mutex versions_mutex_;
+  std::optional<mvcc::VersionStore> versions_;
+  std::shared_ptr<const kv::KeySpaceSet> ready_key_spaces_;
+
+  mutable std::mutex status_mutex_;
+  MirrorStatus published_status_;  // Guarded by status_mutex_.
+};
+
+}  // namespace interlock::mirror

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "kv/key_space_set.h"
+#include "mvcc/version_batch.h"
+#include "proto/records.pb.h"
+
+// Reduces log records to what a reader of the change stream needs. Thread-safe.
+namespace interlock::site {
+
+// Merges the encoded log entries `payloads` into one, with only the writes and reservations of
+// `key_spaces`. It keeps every decision, because it cannot tell which prepares the reader has.
+proto::EntryPayload filter_entries(std::span<const std::shared_ptr<const std::string>> payloads,
+                                   const kv::KeySpaceSet& key_spaces);
+
+// Returns an entry with the records of those `prepares` that write to `key_spaces`.
+proto::EntryPayload filter_prepares(std::span<const std::shared_ptr<const mvcc::WriteSet>> prepares,
+                                    const kv::KeySpaceSet& key_spaces);
+
+}  // namespace interlock::site

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "kv/key_space_set.h"
+#include "kv/row_store.h"
+#include "mvcc/version_store.h"
+#include "proto/changes.pb.h"
+#include "raft/log.h"
+#include "raft/replicated_log.h"
+#include "site/replica.h"
+#include "txn/leader_context.h"
+
+namespace interlock::site {
+
+// A leader's end of the change stream; see docs/mirrors.md. Each reader follows the Raft log with a
+// cursor of its own, and has a bounded number of bytes in transit. So a reader holds back neither
+// commits nor the log's truncation. Not thread-safe. Performs no I/O.
+class ChangePublisher {
+ public:
+  struct Resources {
+    txn::LeaderContext& context;
+    const raft::ReplicatedLog& raft_log;
+    const mvcc::VersionStore& versions;
+    const kv::RowReader& rows;
+    ReplicaEnvironment& environment;
+    // Closes a timestamp as of the last applied entry, without a record. Returns 0 if it cannot.
+    std::function<LogicalTime()> close_timestamp;
+  };
+
+  explicit ChangePublisher(Resources resources)
+      : resources_(std::move(resources)), context_(resources_.context) {}
+
+  void receive_message(NodeAddress source, proto::StreamMessage message);
+  // Call it at get_next_deadline().
+  void publish_changes();
+  TimePoint get_next_deadline() const {
+    return streams_.empty() ? TimePoint::max() : next_publish_time_;
+  }
+
+ private:
+  // The site's undecided prepares at one position, from which a reader can start.
+  struct StartPoint {
+    raft::LogPosition position;
+    LogicalTime max_timestamp = 0;
+    std::vector<std::shared_ptr<const mvcc::WriteSet>> prepares;  // Those that are not sent yet.
+    bool has_gap = false;
+  };
+
+  struct Stream {
+    NodeAddress reader;
+    std::uint64_t subscription_id = 0;
+    std::uint64_t stream_id = 0;
+    kv::KeySpaceSet key_spaces;
+    raft::LogPosition position;
+    raft::LogCursor cursor;
+    bool is_busy = true;  // It waits for the leader's confirmation, or for a worker thread.
+    std::optional<StartPoint> start_point;  // Until its last prepare is sent.
+    std::uint64_t sent_count = 0;
+    std::uint64_t sent_bytes = 0;
+    std::uint64_t consumed_bytes = 0;
+    TimePoint sent_time;
+    TimePoint heard_time;
+    Duration reader_time{};  // As of heard_time.
+  };
+  using StreamList = std::vector<std::shared_ptr<Stream>>;
+
+  void receive_subscription(NodeAddress reader, const proto::Subscription& subscription);
+  void start_stream(Stream& stream);
+  void publish_prepares(const std::shared_ptr<Stream>& stream);
+  // `streams` have one position and one set of key spaces.
+  void publish_entries(const StreamList& streams);
+  // Sends `batch` to `streams`, with the entry that `make_entry` returns on a worker thread.
+  void encode_and_send(const StreamList& streams, proto::ChangeBatch batch,
+                       std::function<proto::EntryPayload()> make_entry);
+  void send_batch(Stream& stream, proto::ChangeBatch batch, LogicalTime closed_timestamp);
+  void start_copies();
+
+  const Resources resources_;
+  txn::LeaderContext& context_;
+  absl::btree_map<NodeAddress, std::shared_ptr<Stream>> streams_;
+  TimePoint next_publish_time_;
+  std::deque<std::pair<NodeAddress, proto::CopyRequest>> copy_requests_;  // One for each reader.
+  std::size_t running_copy_count_ = 0;
+};
+
+}  // namespace interlock::site

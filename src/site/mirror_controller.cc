@@ -1,0 +1,59 @@
+#include "site/mirror_controller.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "kv/text_table.h"
+
+namespace interlock::site {
+
+void MirrorController::update_mirrors(TimePoint now, bool follows_sources) {
+  next_update_time_ = now + mirror::configuration_interval;
+  std::string version = resources_.executor.read_catalog_version(resources_.rows);
+  if (version == catalog_version_ && key_spaces_.empty()) return;
+  if (version != catalog_version_) {
+    catalog_version_ = std::move(version);
+    key_spaces_.clear();
+    tables_ = resources_.executor.list_mirrored_tables(resources_.rows);
+    for (const kv::MirroredTable& table : tables_) {
+      key_spaces_.insert(table.key_spaces.begin(), table.key_spaces.end());
+    }
+  }
+  const txn::FailureDetector& detector = resources_.failure_detector;
+  mirror::MirrorConfiguration configuration{key_spaces_,
+                                            std::vector<NodeId>(detector.get_site_count() + 1)};
+  for (SiteId site = 1; follows_sources && site <= detector.get_site_count(); ++site) {
+    if (detector.get_health(site) != txn::SiteHealth::unreachable) {
+      configuration.source_nodes[site] = detector.get_leader(site);
+    }
+  }
+  resources_.mirrors->configure_mirrors(std::move(configuration));
+}
+
+proto::TextTable MirrorController::get_mirror_rows(TimePoint now) const {
+  proto::TextTable rows;
+  if (resources_.mirrors == nullptr) return rows;
+  const bool is_current =
+      resources_.executor.read_catalog_version(resources_.rows) == catalog_version_;
+  for (const kv::MirroredTable& table :
+       is_current ? tables_ : resources_.executor.list_mirrored_tables(resources_.rows)) {
+    for (SiteId source = 1; source <= resources_.failure_detector.get_site_count(); ++source) {
+      if (source == resources_.site) continue;
+      const mirror::MirrorStatus status = resources_.mirrors->get_status(source);
+      const bool is_ready = status.is_ready() && status.closed_timestamp != 0 &&
+                            status.oldest_timestamp <= status.closed_timestamp &&
+                            std::ranges::includes(*status.ready_key_spaces, table.key_spaces);
+      const auto format_duration = [&](Duration duration) {
+        return is_ready ? fmt::to_string(to_milliseconds(duration)) : std::string();
+      };
+      kv::add_text_row(rows, resources_.site, table.name, source, is_ready ? "t" : "f",
+                       format_duration(status.get_lag(now)), format_duration(status.one_way_delay),
+                       status.copied_bytes);
+    }
+  }
+  return rows;
+}
+
+}  // namespace interlock::site

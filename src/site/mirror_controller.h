@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "kv/operation_executor.h"
+#include "mirror/mirror_service.h"
+#include "proto/operation.pb.h"
+#include "txn/failure_detector.h"
+
+namespace interlock::site {
+
+// Tells a node's mirrors which tables its catalog mirrors, and which nodes lead the other sites.
+// Not thread-safe.
+class MirrorController {
+ public:
+  struct Resources {
+    SiteId site;
+    mirror::MirrorService* mirrors;  // May be null.
+    const kv::RowReader& rows;
+    kv::OperationExecutor& executor;
+    const txn::FailureDetector& failure_detector;
+  };
+
+  explicit MirrorController(const Resources& resources) : resources_(resources) {}
+
+  bool is_update_due(TimePoint now) const {
+    return resources_.mirrors != nullptr && now >= next_update_time_;
+  }
+  // The rows must be current. Unless `follows_sources`, the mirrors keep what they have.
+  void update_mirrors(TimePoint now, bool follows_sources);
+  // Returns the rows of the view interlock_mirrors.
+  proto::TextTable get_mirror_rows(TimePoint now) const;
+
+ private:
+  const Resources resources_;
+  TimePoint next_update_time_;
+  std::optional<std::string> catalog_version_;
+  std::vector<kv::MirroredTable> tables_;
+  kv::KeySpaceSet key_spaces_;  // Of all the tables.
+};
+
+}  // namespace interlock::site
