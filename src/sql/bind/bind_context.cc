@@ -32,8 +32,25 @@ void BindBudget::count_statement() {
               max_statement_count);
 }
 
+std::size_t BindBudget::measure_expression(const Expression& expression) const {
+  std::size_t size = 0;
+  visit_nodes(expression, [&](const Expression& node) {
+    size += node.kind == ExpressionKind::subquery ? subquery_sizes_.at(node.index) : 1;
+  });
+  return size;
+}
+
+void BindBudget::measure_subquery(std::uint32_t index, const Subquery& subquery) {
+  std::size_t size = measure_expression(subquery.result);
+  visit_tree(subquery.query, [&](const LogicalNode& node) {
+    ++size;
+    visit_expressions(node, [&](const Expression& root) { size += measure_expression(root); });
+  });
+  subquery_sizes_[index] = size;
+}
+
 void BindBudget::count_copy(const Expression& expression) {
-  visit_nodes(expression, [&](const Expression&) { ++copied_node_count_; });
+  copied_node_count_ += measure_expression(expression);
   if (copied_node_count_ <= max_copied_node_count) return;
   throw_error(error_code::statement_too_complex, "statement repeats more than {} expression nodes",
               max_copied_node_count);

@@ -27,12 +27,17 @@ class BindBudget {
   static constexpr std::size_t max_statement_count = 1000;
   static constexpr std::size_t max_copied_node_count = 1'000'000;
 
-  // Counts a subquery, a FROM item, a call, or a statement of a routine.
+  // Counts a subquery, a FROM item, a call, a window, or a statement of a routine.
   void count_statement();
   // Counts an expression that is duplicated, such as the operand of BETWEEN.
   void count_copy(const Expression& expression);
+  // Makes each later copy of `subquery`, which is at `index`, count all that it contains.
+  void measure_subquery(std::uint32_t index, const Subquery& subquery);
 
  private:
+  std::size_t measure_expression(const Expression& expression) const;
+
+  absl::flat_hash_map<std::uint32_t, std::size_t> subquery_sizes_;
   std::size_t statement_count_ = 0;
   std::size_t copied_node_count_ = 0;
 };

@@ -57,6 +57,7 @@ Expression ExpressionBinder::bind_call(const PgQuery__FuncCall& call) {
     throw_error(error_code::feature_not_supported, "set-returning functions are not allowed in {}",
                 clause_.name);
   }
+  context_.budget.count_statement();
   compute_outputs(context_, *source);
   clause_.set_returning_calls->push_back(std::move(source->node));
   return source->outputs.front();

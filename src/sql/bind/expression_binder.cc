@@ -38,14 +38,6 @@ Expression bind_constant(const PgQuery__AConst& constant) {
   }
 }
 
-int compute_depth(const Expression& expression) {
-  int depth = 0;
-  for (const Expression& argument : expression.arguments) {
-    depth = std::max(depth, compute_depth(argument));
-  }
-  return depth + 1;
-}
-
 }  // namespace
 
 void check_target_count(std::size_t count) {

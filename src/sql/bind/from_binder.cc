@@ -202,6 +202,7 @@ class FromBinder {
       refuse_if(range.n_coldeflist != 0 ||
                     get_items(*item).back()->node_case == PG_QUERY__NODE__NODE_LIST,
                 "a column definition list");
+      if (items.size() > 1) context_.budget.count_statement();
       BoundQuery function = binder.bind_table_function(*get_items(*item).front());
       compute_outputs(context_, function);
       std::ranges::move(function.outputs, std::back_inserter(result.outputs));

@@ -92,7 +92,10 @@ class GroupBuilder {
     group_.aggregates = std::move(aggregation_.aggregates);
     group_.results = std::move(aggregation_.results);
     if (aggregation_.sets.size() > 1) return group_by_sets(std::move(input));
-    std::vector<ComputedColumn> columns = compute_grouping_calls(make_integer(0));
+    std::vector<ComputedColumn> columns;
+    for (const GroupingCall& call : aggregation_.grouping_calls) {
+      columns.push_back({call.result, compute_grouping(call, aggregation_.sets.front())});
+    }
     return make_project(make_logical_node(std::move(group_), std::move(input)), std::move(columns));
   }
 
@@ -133,37 +136,31 @@ class GroupBuilder {
                 name);
   }
 
-  // Returns the condition that the set with the index `set_index` contains the key.
-  Expression test_membership(const Expression& set_index, std::size_t key_index) const {
-    std::vector<Expression> members;
-    for (std::size_t index = 0; index < aggregation_.sets.size(); ++index) {
-      if (std::ranges::binary_search(aggregation_.sets[index], key_index)) {
-        members.push_back(make_integer(index));
+  // Returns the value of `call` in the rows of `set`: a bit for each argument that `set` lacks.
+  Expression compute_grouping(const GroupingCall& call, const GroupingSet& set) const {
+    std::size_t mask = 0;
+    for (const Expression& argument : call.arguments) {
+      const std::size_t key_index = find_key(argument);
+      if (key_index >= aggregation_.keys.size()) {
+        throw_error(error_code::grouping_error,
+                    "arguments to GROUPING must be grouping expressions of the associated query "
+                    "level");
       }
+      mask = 2 * mask + (std::ranges::binary_search(set, key_index) ? 0 : 1);
     }
-    Expression test = make_in_list(set_index, std::move(members));
-    context_.budget.count_copy(test);
-    return test;
+    return make_integer(mask);
   }
 
-  std::vector<ComputedColumn> compute_grouping_calls(const Expression& set_index) const {
-    std::vector<ComputedColumn> columns;
-    for (const GroupingCall& call : aggregation_.grouping_calls) {
-      Expression mask = make_integer(0);
-      for (const Expression& argument : call.arguments) {
-        const std::size_t key_index = find_key(argument);
-        if (key_index >= aggregation_.keys.size()) {
-          throw_error(error_code::grouping_error,
-                      "arguments to GROUPING must be grouping expressions of the associated query "
-                      "level");
-        }
-        mask = make_call(
-            "+", make_call("*", std::move(mask), make_integer(2)),
-            make_case({test_membership(set_index, key_index), make_integer(0), make_integer(1)}));
-      }
-      columns.push_back({call.result, std::move(mask)});
+  // Adds a column to `sets`, which has a row for each grouping set.
+  Expression add_set_column(logical::Values& sets,
+                            absl::FunctionRef<Expression(const GroupingSet&)> compute_value) const {
+    for (std::size_t index = 0; index < sets.rows.size(); ++index) {
+      context_.budget.count_copy(
+          sets.rows[index].emplace_back(compute_value(aggregation_.sets[index])));
     }
-    return columns;
+    Expression column = context_.allocate_column(sets.rows.front().back().type);
+    sets.columns.push_back(column.index);
+    return column;
   }
 
   // Repeats each row for each set, with NULL for the keys outside that set, and groups once.
@@ -171,43 +168,48 @@ class GroupBuilder {
     std::vector<Expression> values;
     for (const ComputedColumn& key : group_.keys) values.push_back(key.value);
     context_.project_values(input, values);
-    const Expression row_set = context_.allocate_column(TypeId::integer);
-    const Expression group_set = context_.allocate_column(TypeId::integer);
-    const Expression empty_set = context_.allocate_column(TypeId::integer);
-    const Expression result_set = context_.allocate_column(TypeId::integer);
-    std::vector<ComputedColumn> columns = compute_grouping_calls(result_set);
-    columns.insert(columns.begin(), {result_set.index, make_coalesce({group_set, empty_set})});
-
-    logical::Values all_sets{{row_set.index}};
-    logical::Values empty_sets{{empty_set.index}};
-    for (std::size_t index = 0; index < aggregation_.sets.size(); ++index) {
-      all_sets.rows.push_back({make_integer(index)});
-      if (aggregation_.sets[index].empty()) empty_sets.rows.push_back({make_integer(index)});
-    }
+    logical::Values sets{.rows = std::vector<std::vector<Expression>>(aggregation_.sets.size())};
     for (std::size_t index = 0; index < values.size(); ++index) {
-      const Expression null = make_constant({}, values[index].type);
-      group_.keys[index].value =
-          is_in_every_set(index)
-              ? values[index]
-              : make_case({test_membership(row_set, index), values[index], null});
+      const Expression is_member = add_set_column(sets, [&](const GroupingSet& set) {
+        return make_constant(Value(std::ranges::binary_search(set, index)), TypeId::boolean);
+      });
+      values[index] = make_case({is_member, values[index], make_constant({}, values[index].type)});
     }
-    group_.keys.push_back({group_set.index, row_set});
 
-    // An empty set has a row even without input. The full join supplies it, with NULL for each
-    // aggregate, so counts need a correction.
+    // An empty set has a row even without input. A full join supplies it, with NULL in each column
+    // of the Group, so counts and GROUPING() need a correction.
+    std::vector<ComputedColumn> corrections;
     for (std::size_t index = 0; index < group_.aggregates.size(); ++index) {
       if (group_.aggregates[index].kind != AggregateKind::count) continue;
       const Expression count = context_.allocate_column(TypeId::bigint);
-      columns.push_back({std::exchange(group_.results[index], count.index),
-                         make_coalesce({count, make_integer(0)})});
+      corrections.push_back({std::exchange(group_.results[index], count.index),
+                             make_coalesce({count, make_integer(0)})});
     }
-    LogicalNode groups =
-        make_logical_node(std::move(group_), make_join(logical::JoinKind::inner, std::move(input),
-                                                       make_logical_node(std::move(all_sets))));
-    return make_project(
-        make_join(logical::JoinKind::full, std::move(groups),
-                  make_logical_node(std::move(empty_sets)), {make_call("=", group_set, empty_set)}),
-        std::move(columns));
+    for (const GroupingCall& call : aggregation_.grouping_calls) {
+      const Expression mask = context_.allocate_column(TypeId::integer);
+      group_.keys.push_back({mask.index, add_set_column(sets, [&](const GroupingSet& set) {
+                               return compute_grouping(call, set);
+                             })});
+      corrections.push_back({call.result, make_coalesce({mask, compute_grouping(call, {})})});
+    }
+    for (std::size_t index = 0; index < values.size(); ++index)
+      group_.keys[index].value = values[index];
+    const Expression set_index = context_.allocate_column(TypeId::integer);
+    const Expression empty_set_index = context_.allocate_column(TypeId::integer);
+    logical::Values empty_sets{{empty_set_index.index}};
+    group_.keys.push_back({set_index.index, add_set_column(sets, [&](const GroupingSet& set) {
+                             Expression index = make_integer(&set - aggregation_.sets.data());
+                             if (set.empty()) empty_sets.rows.push_back({index});
+                             return index;
+                           })});
+
+    LogicalNode groups = make_logical_node(
+        std::move(group_),
+        make_join(logical::JoinKind::inner, std::move(input), make_logical_node(std::move(sets))));
+    return make_project(make_join(logical::JoinKind::full, std::move(groups),
+                                  make_logical_node(std::move(empty_sets)),
+                                  {make_call("=", set_index, empty_set_index)}),
+                        std::move(corrections));
   }
 
   BindContext& context_;

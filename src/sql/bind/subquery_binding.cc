@@ -203,6 +203,7 @@ Expression ExpressionBinder::add_subquery(Subquery subquery, Type type,
             (has_volatile_expression(subquery.query) || is_volatile(subquery.result)));
   subquery.inputs.insert(subquery.inputs.begin(), inputs.begin(), inputs.end());
   std::ranges::move(operands, std::back_inserter(expression.arguments));
+  context_.budget.measure_subquery(expression.index, subquery);
   plan.subqueries.push_back(std::move(subquery));
   return expression;
 }

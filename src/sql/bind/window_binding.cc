@@ -211,6 +211,7 @@ Expression ExpressionBinder::bind_frame_offset(const Node& node, const WindowCal
 LogicalNode compute_windows(BindContext& context, LogicalNode input,
                             std::vector<WindowCall> calls) {
   while (!calls.empty()) {
+    context.budget.count_statement();
     WindowCall first = calls.front();
     const auto others = std::ranges::stable_partition(
         calls, [&](const WindowCall& call) { return !have_same_window(context, call, first); });

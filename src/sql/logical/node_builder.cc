@@ -121,6 +121,14 @@ std::size_t count_nodes(const Expression& expression) {
   return count;
 }
 
+int compute_depth(const Expression& expression) {
+  int depth = 0;
+  for (const Expression& argument : expression.arguments) {
+    depth = std::max(depth, compute_depth(argument));
+  }
+  return depth + 1;
+}
+
 void move_columns(Expression& expression, const TableColumns& table, ColumnId first_column) {
   rewrite_nodes(expression, [&](Expression& node) {
     if (node.kind == ExpressionKind::column && table.contains(node.index)) {

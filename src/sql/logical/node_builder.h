@@ -46,6 +46,9 @@ void visit_tree(const LogicalNode& node, absl::FunctionRef<void(const LogicalNod
 // Calls rewrite_nodes() for every expression of the tree.
 void rewrite_expressions(LogicalNode& node, absl::FunctionRef<void(Expression&)> rewriter);
 
+inline bool has_subquery(const Expression& expression) {
+  return contains_kind(expression, ExpressionKind::subquery);
+}
 // True if the tree has a volatile expression or calls a volatile routine.
 bool has_volatile_expression(const LogicalNode& node);
 
@@ -58,6 +61,7 @@ ColumnSet find_free_columns(const LogicalNode& node);
 // A rewrite copies no expression with more nodes, so that nested copies stay small and shallow.
 inline constexpr std::size_t max_inlined_node_count = 100;
 std::size_t count_nodes(const Expression& expression);
+int compute_depth(const Expression& expression);
 // Makes `expression` use the columns from `first_column` in place of those of `table`.
 void move_columns(Expression& expression, const TableColumns& table, ColumnId first_column);
 // Replaces each column or parameter of `expression` that has an entry in `values`.

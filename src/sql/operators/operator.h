@@ -31,6 +31,7 @@ class Operator {
   }
   // Returns false if `consumer` did.
   bool run(Frame& frame, RowConsumer consumer) const {
+    frame.check_stack_depth();
     const auto scope = add_later_work(frame, own_work_);
     return produce_rows(frame, consumer);
   }

@@ -66,6 +66,7 @@ class DepthChecker {
       group.end_item();
     } else if (word.is_keyword("join") || word.is_keyword("union") || word.is_keyword("except") ||
                word.is_keyword("intersect")) {
+      group.end_item();
       ++group.chain_length;
     } else {
       group.is_in_between |= word.is_keyword("between");

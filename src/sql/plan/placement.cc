@@ -26,10 +26,6 @@ bool has_interleaved_write(const LogicalPlan& plan) {
   return is_found;
 }
 
-bool has_subquery(const Expression& expression) {
-  return contains_kind(expression, ExpressionKind::subquery);
-}
-
 // Returns a reference to `column`, whose type matters only if it is one of `table`.
 Expression refer_to_column(ColumnId column, const TableColumns& table) {
   return make_column(column, table.contains(column)

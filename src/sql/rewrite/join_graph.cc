@@ -98,8 +98,20 @@ void add_constants(const LogicalNode& node, Constants& constants) {
   add_constants(node.inputs.front(), constants);
 }
 
+// Copying such an expression at every level would take exponential time.
+bool has_nested_subquery(const LogicalPlan& plan, const Expression& expression) {
+  bool is_found = false;
+  visit_nodes(expression, [&](const Expression& node) {
+    if (node.kind != ExpressionKind::subquery) return;
+    visit_tree(plan.subqueries[node.index].query, [&](const LogicalNode& member) {
+      visit_expressions(member, [&](const Expression& root) { is_found |= has_subquery(root); });
+    });
+  });
+  return is_found;
+}
+
 // Applies `constants` to the other side of each equality between columns in `conditions`.
-void propagate_constants(Conditions& conditions, Constants& constants) {
+void propagate_constants(const LogicalPlan& plan, Conditions& conditions, Constants& constants) {
   add_constants(conditions, constants);
   for (std::size_t previous_size = 0; previous_size != conditions.size();) {
     previous_size = conditions.size();
@@ -109,7 +121,8 @@ void propagate_constants(Conditions& conditions, Constants& constants) {
       const Expression& source = equality.arguments[index % 2];
       const Expression& target = equality.arguments[1 - index % 2];
       if (source.kind != ExpressionKind::column || target.kind != ExpressionKind::column ||
-          !constants.contains(source.index) || constants.contains(target.index)) {
+          !constants.contains(source.index) || constants.contains(target.index) ||
+          has_nested_subquery(plan, constants.at(source.index))) {
         continue;
       }
       Expression derived = constants.at(source.index);
@@ -147,16 +160,16 @@ void add_to_graph(LogicalNode node, JoinGraph& graph) {
   for (LogicalNode& input : node.inputs) add_to_graph(std::move(input), graph);
 }
 
-void derive_constants(JoinGraph& graph) {
+void derive_constants(const LogicalPlan& plan, JoinGraph& graph) {
   Constants constants;
   for (const JoinInput& input : graph.inputs) {
     if (input.kind == JoinKind::inner) add_constants(input.node, constants);
   }
-  propagate_constants(graph.conditions, constants);
+  propagate_constants(plan, graph.conditions, constants);
   for (JoinInput& input : graph.inputs) {
     if (input.kind == JoinKind::inner) continue;
     Constants matched = constants;
-    propagate_constants(input.conditions, matched);
+    propagate_constants(plan, input.conditions, matched);
     // In the rows of a left join, such a column is NULL or that value. An equality rejects NULL.
     for (const ColumnId id : get_output_columns(input.node)) {
       if (matched.contains(id)) constants.try_emplace(id, matched.at(id));

@@ -29,6 +29,6 @@ bool is_reorderable(const LogicalNode& node);
 void add_to_graph(LogicalNode node, JoinGraph& graph);
 
 // Adds b = $1 wherever a = $1 and a = b are known, so that each scan can choose its keys and sites.
-void derive_constants(JoinGraph& graph);
+void derive_constants(const LogicalPlan& plan, JoinGraph& graph);
 
 }  // namespace interlock::sql

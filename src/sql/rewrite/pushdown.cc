@@ -13,6 +13,8 @@ namespace {
 
 using logical::JoinKind;
 
+constexpr int max_substituted_depth = 12;
+
 // Removes the conditions that satisfy `predicate` from `conditions`, and returns them.
 Conditions take_conditions(Conditions& conditions,
                            absl::FunctionRef<bool(const Expression&)> predicate) {
@@ -23,10 +25,6 @@ Conditions take_conditions(Conditions& conditions,
   }
   conditions = std::move(others);
   return taken;
-}
-
-bool has_subquery(const Expression& expression) {
-  return contains_kind(expression, ExpressionKind::subquery);
 }
 
 // How a condition above a node is expressed in the columns of that node's input.
@@ -49,10 +47,11 @@ struct Passage {
     });
     Conditions conjuncts;
     for (Expression& condition : passing) {
-      const std::size_t node_count = count_nodes(condition);
       Expression replaced = condition;
       replace_columns(replaced, values);
-      if (count_nodes(replaced) > node_count + max_inlined_node_count) {
+      // A condition must not keep growing on its way through many nodes.
+      if (compute_depth(replaced) > std::max(compute_depth(condition), max_substituted_depth) ||
+          count_nodes(replaced) > count_nodes(condition) + max_inlined_node_count) {
         conditions.push_back(std::move(condition));
       } else {
         append_conjuncts(std::move(replaced), conjuncts);
@@ -220,7 +219,7 @@ class Pushdown {
     JoinGraph graph{.conditions = std::move(conditions)};
     add_to_graph(std::move(node), graph);
     convert_subqueries_to_joins(plan_, reference_counts_, graph);
-    if (graph.inputs.size() > 1) derive_constants(graph);
+    if (graph.inputs.size() > 1) derive_constants(plan_, graph);
     std::ranges::stable_partition(graph.conditions, std::not_fn(has_subquery));
     push_to_inputs(graph);
     convert_semi_joins(plan_, graph);

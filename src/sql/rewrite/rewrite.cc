@@ -1,5 +1,6 @@
 #include "sql/rewrite/rewrite.h"
 
+#include "base/error.h"
 #include "sql/rewrite/effects.h"
 #include "sql/rewrite/inlining.h"
 #include "sql/rewrite/pushdown.h"
@@ -9,6 +10,16 @@
 
 namespace interlock::sql {
 namespace {
+
+// Rewriting and compiling recurse, on the gateway's stack.
+void check_depth(const LogicalNode& node, std::size_t depth) {
+  constexpr std::size_t max_plan_depth = 1500;
+  if (depth > max_plan_depth) {
+    throw_error(error_code::statement_too_complex, "the plan exceeds max_plan_depth={}",
+                max_plan_depth);
+  }
+  for (const LogicalNode& input : node.inputs) check_depth(input, depth + 1);
+}
 
 void add_row_counts(LogicalPlan& plan, const RowCountEstimator& estimate_row_count) {
   std::vector<logical::Scan*> scans;
@@ -28,6 +39,8 @@ void add_row_counts(LogicalPlan& plan, const RowCountEstimator& estimate_row_cou
 }  // namespace
 
 void rewrite_plan(LogicalPlan& plan, const RowCountEstimator& estimate_row_count) {
+  check_depth(plan.root, 0);
+  for (const Subquery& subquery : plan.subqueries) check_depth(subquery.query, 0);
   write_row_by_row(plan);
   infer_volatility(plan);
   inline_routines(plan);
