@@ -40,7 +40,9 @@ std::span<const SystemView> get_system_views() {
        {{"site", integer}, {"locks_held", integer}, {"timeout_ms", real}, {"mode", text}}},
       {"interlock_trials",
        {{"site", integer}, {"trial", bigint}, {"kind", text}, {"proposer_site", integer},
-        {"change", text}, {"own_gain", real}, {"neighbour_gain", real}, {"verdict", text}}},
+        {"change", text}, {"own_gain", real}, {"neighbour_gain", real}, {"verdict", text},
+        {"age_ms", real}, {"locks_held", integer}, {"timeout_ms", real},
+        {"tried_timeout_ms", real}}},
   };
   // clang-format on
   return views;

@@ -69,7 +69,7 @@ std::optional<proto::TextTable> read_view(const SiteCallHandler& handler,
   if (name == "interlock_mirrors")
     return handler.mirror_controller.get_mirror_rows(handler.context.now);
   if (name == "interlock_timeouts") return handler.tuner.get_timeout_rows();
-  if (name == "interlock_trials") return handler.tuner.get_trial_rows();
+  if (name == "interlock_trials") return handler.tuner.get_trial_rows(handler.context.now);
   return std::nullopt;
 }
 

@@ -100,7 +100,8 @@ double LocalSearch::record_gain(const Change& change, Gain gain) {
   if (change.shape() != Change::LEVEL || winning_distance > 0) {
     max_step = std::min(max_step, max_lengthening_distance / distance);
   }
-  const double confidence = is_clear ? 1 : compute_signal_share(gain.noise);
+  // A change of the load also looks like a clear gain, but rarely twice in the same direction.
+  const double confidence = is_clear && agreement > 0 ? 1 : compute_signal_share(gain.noise);
   return sign * std::min(confidence * step_per_strength * strength, max_step);
 }
 

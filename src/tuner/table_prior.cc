@@ -8,7 +8,7 @@
 namespace interlock::tuner {
 namespace {
 
-constexpr TimeoutsMs congested_timeouts_ms = {1000, 15, 15, 16, 18, 21, 25, 30, 37, 45};
+constexpr TimeoutsMs congested_timeouts_ms = {300, 25, 25, 27, 30, 33, 37, 42, 48, 55};
 
 // The shares of the in-flight time in retries between which the prior moves.
 constexpr double light_retry_share = 0.03;

@@ -43,6 +43,27 @@ Gain compute_gain(const proto::TrialReport& report) {
           std::hypot(first_score.noise, second_score.noise)};
 }
 
+// Commits on a saturated row come in bursts, so a gain can vary far more than its counts suggest.
+// Returns how much more the gains of the sites that tried one change vary, and at least 1.
+double compute_noise_factor(const TrialReports& reports) {
+  double precision_sum = 0;
+  double gain_sum = 0;
+  double square_sum = 0;
+  int site_count = 0;
+  for (const auto& [source, report] : reports) {
+    if (!report.is_joint()) continue;
+    const Gain gain = compute_gain(report);
+    const double precision = std::pow(gain.noise, -2);
+    precision_sum += precision;
+    gain_sum += precision * gain.value;
+    square_sum += precision * gain.value * gain.value;
+    ++site_count;
+  }
+  if (site_count < 2) return 1;
+  const double chi_square = square_sum - gain_sum * gain_sum / precision_sum;
+  return std::sqrt(std::max(chi_square / (site_count - 1), 1.0));
+}
+
 }  // namespace
 
 Gain compute_window_score(const ReportTotals& totals) {
@@ -83,6 +104,7 @@ TrialScore compute_score(const TrialReports& reports, SiteId site) {
   if (!(changed_weight > 0)) return score;
   score.neighbour_gain = own_weight > 0 ? weighted_gain / own_weight - score.own.value : 0;
   score.total = {weighted_gain / changed_weight, std::sqrt(weighted_variance) / changed_weight};
+  if (own_report.is_joint()) score.total.noise *= compute_noise_factor(reports);
   return score;
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <utility>
 #include <vector>
 
@@ -31,8 +32,9 @@ constexpr std::uint64_t min_applied_trial_count = 4;
 constexpr double comparison_length_factor = 2.5;
 constexpr double max_window_length_factor = 3;
 constexpr double window_length_decay = 0.99;  // After each trial.
-// The advantage, in standard errors, at which a baseline replaces the table entirely.
-constexpr double decisive_strength = 1.5;
+// A baseline replaces the table partly if it wins by more standard errors than this, and entirely
+// with one more.
+constexpr double min_baseline_strength = 1;
 // With fewer commits in a trial, a site that has no timeouts may simply be idle.
 constexpr double min_uncontended_commit_count = 200;
 constexpr std::size_t max_history_size = 256;
@@ -179,13 +181,16 @@ proto::TextTable Tuner::get_timeout_rows() const {
   return rows;
 }
 
-proto::TextTable Tuner::get_trial_rows() const {
+proto::TextTable Tuner::get_trial_rows(TimePoint now) const {
   proto::TextTable rows;
   for (const TrialRecord& trial : history_) {
     kv::add_text_row(rows, site_, trial.plan.number(), trial.is_joint ? "joint" : "solo",
                      trial.is_joint ? SiteId(trial.plan.proposer()) : site_,
                      describe_change(trial.change), fmt::format("{:.4f}", trial.score.own.value),
-                     fmt::format("{:.4f}", trial.score.neighbour_gain), trial.verdict);
+                     fmt::format("{:.4f}", trial.score.neighbour_gain), trial.verdict,
+                     to_milliseconds(now - trial.end_time), trial.entry,
+                     fmt::format("{:.1f}", trial.timeout_ms),
+                     fmt::format("{:.1f}", trial.tried_timeout_ms));
   }
   return rows;
 }
@@ -282,6 +287,7 @@ void Tuner::finish_trial(TimePoint now) {
   }
   if (trial_ && is_cooperating() && has_contention()) catch_up_with_peers();
   if (trial_ && has_transactions(schedule_.get_reports())) {
+    summarize_trial(now);
     learn_from_trial();
     history_.push_back(*trial_);
     if (history_.size() > max_history_size) history_.pop_front();
@@ -291,6 +297,20 @@ void Tuner::finish_trial(TimePoint now) {
   }
   trial_.reset();
   schedule_.finish_trial(now, get_message_timeout());
+}
+
+void Tuner::summarize_trial(TimePoint now) {
+  const TimeoutsMs tried =
+      trial_->baseline.value_or(get_search_space().apply_change(table_, trial_->change, 1));
+  const std::size_t entry_count =
+      std::min<std::size_t>(profile_.get_last_used_entry() + 1, timeout_table_size);
+  const std::size_t entry =
+      std::ranges::max(std::views::iota(std::size_t{0}, entry_count), {},
+                       [&](std::size_t index) { return std::abs(tried[index] - table_[index]); });
+  trial_->end_time = now;
+  trial_->entry = entry;
+  trial_->timeout_ms = table_[entry];
+  trial_->tried_timeout_ms = tried[entry];
 }
 
 void Tuner::learn_from_trial() {
@@ -329,7 +349,8 @@ void Tuner::learn_from_comparison() {
   }
   const Gain advantage = trial.score.total;
   trial.verdict = get_verdict(trial.score, advantage);
-  const double weight = std::clamp(advantage.value / advantage.noise / decisive_strength, 0.0, 1.0);
+  const double weight =
+      std::clamp(advantage.value / advantage.noise - min_baseline_strength, 0.0, 1.0);
   table_ = get_search_space().approach_median(table_, {&trial.baseline.value(), 1}, weight);
   baselines_.record_comparison(trial.change.shape(), (1 - weight) * advantage.value);
   if (weight < 1) return;
@@ -341,6 +362,8 @@ void Tuner::learn_from_comparison() {
 void Tuner::approach_prior() {
   const SearchSpace space = get_search_space();
   if (has_contention()) {
+    // Short timeouts serve all sites at the expense of one's own, so the prior is part of the bias.
+    if (!is_cooperating()) return;
     ReportTotals totals;
     for (const auto& [source, report] : schedule_.get_reports()) {
       if (profile_.is_similar(report.rounds_per_commit())) totals.add_report(report);

@@ -89,7 +89,7 @@ class Tuner {
 
   // Return the rows of the views interlock_timeouts and interlock_trials, site column included.
   proto::TextTable get_timeout_rows() const;
-  proto::TextTable get_trial_rows() const;
+  proto::TextTable get_trial_rows(TimePoint now) const;
 
  private:
   struct TrialRecord {
@@ -101,6 +101,11 @@ class Tuner {
     bool is_applied = false;
     TrialScore score;
     std::string_view verdict;
+    // Set when it ends: the entry that the change moved most, and its two values.
+    TimePoint end_time;
+    std::size_t entry = 0;
+    double timeout_ms = 0;
+    double tried_timeout_ms = 0;
   };
 
   bool is_learning() const {
@@ -121,6 +126,7 @@ class Tuner {
   void start_trial(TimePoint now, const proto::TrialPlan& plan);
   void report_windows(proto::TrialReport report);
   void finish_trial(TimePoint now);
+  void summarize_trial(TimePoint now);
   void learn_from_trial();
   void learn_from_comparison();
   void approach_prior();

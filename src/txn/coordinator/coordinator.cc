@@ -104,9 +104,11 @@ void Coordinator::receive_round(const proto::GatewayAddress& gateway, proto::Rou
   transaction.request = std::move(request);
   const Attempt& attempt = transaction.attempt =
       retries_.begin_attempt(gateway, transaction.request, context_.now, context_.read_clock());
-  transaction.tuner_attempt.first_start_time = attempt.first_start_time;
-  if (attempt.retry_count > 0)
-    transaction.tuner_attempt.previous_end_time = attempt.previous_end_time;
+  // An attempt with other keys may be the next transaction of a client that never retries.
+  transaction.tuner_attempt =
+      attempt.retry_count > 0 && !attempt.has_diverged
+          ? tuner::Attempt{attempt.first_start_time, attempt.previous_end_time}
+          : tuner::Attempt{context_.now};
   tuner_.record_attempt_start(context_.now, transaction.tuner_attempt);
   if (const Duration backoff = retries_.get_backoff(attempt); backoff > 0us) {
     backoff_queue_.emplace(context_.now + backoff, id);

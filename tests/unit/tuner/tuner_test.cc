@@ -74,7 +74,7 @@ class TunerTest : public ::testing::Test {
 
   std::set<std::string> get_verdicts(int site) const {
     std::set<std::string> verdicts;
-    const proto::TextTable table = tuners[site]->get_trial_rows();
+    const proto::TextTable table = tuners[site]->get_trial_rows({});
     for (const proto::TextRow& row : table.rows()) verdicts.insert(row.values(7));
     return verdicts;
   }
@@ -199,7 +199,7 @@ TEST_F(TunerTest, NewLeaderContinuesFromTheLoggedTable) {
   start_site(2, {.initial_timeout_ms = 1});
   EXPECT_EQ(get_learned_timeout_ms(2), learned_timeout_ms);
   run_for(20s);
-  EXPECT_GT(tuners[2]->get_trial_rows().rows_size(), 3);
+  EXPECT_GT(tuners[2]->get_trial_rows({}).rows_size(), 3);
   start_site(2, {.mode = TunerMode::off, .initial_timeout_ms = 7});
   EXPECT_THAT(tuners[2]->get_timeouts(), Each(7ms));
 }
