@@ -34,6 +34,8 @@ void set_socket_option(int descriptor, int level, int option, int value) {
 // higher.
 void configure_socket(int descriptor) {
   set_socket_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
+  // Retransmits a few small messages at a constant interval, instead of doubling it.
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   // Detects a vanished idle client within a minute.
   set_socket_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, 30);

@@ -18,7 +18,8 @@ class Driver final : public ReplicatedLog {
   Driver(const Options& options, Membership membership, std::uint64_t seed, LogStore& log_store,
          kv::RowStore& row_store, StateMachine& state_machine, Callbacks callbacks,
          LogPosition checkpoint)
-      : row_store_(row_store),
+      : configured_options_(options),
+        row_store_(row_store),
         state_machine_(state_machine),
         node_{.options = options,
               .membership = membership,
@@ -78,6 +79,11 @@ class Driver final : public ReplicatedLog {
   }
 
   void set_flush_interval(Duration interval) override { node_.options.flush_interval = interval; }
+
+  void set_timeout_factor(int factor) override {
+    node_.options.election_timeout = factor * configured_options_.election_timeout;
+    node_.options.quorum_timeout = factor * configured_options_.quorum_timeout;
+  }
 
   bool transfer_leadership() override {
     Leader* leader = consensus_.get_leader();
@@ -172,6 +178,7 @@ class Driver final : public ReplicatedLog {
     if (leader == nullptr) log.shrink_cache(log.get_last_index(), get_max_log_memory_bytes());
   }
 
+  const Options configured_options_;
   kv::RowStore& row_store_;
   StateMachine& state_machine_;
   NodeState node_;

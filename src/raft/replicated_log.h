@@ -60,6 +60,9 @@ class ReplicatedLog {
   // Ends this leader's term: by a transfer, or else by resigning and campaigning again.
   virtual void end_term() = 0;
 
+  // Multiplies the election and quorum timeouts of the Options, from their next start.
+  virtual void set_timeout_factor(int factor) = 0;
+
   // Ends this node's part in the protocol, and leaves its state with another member, so that its
   // next process counts again even if no majority can admit it. Status::is_stop_recorded shows
   // success. Returns false, and does nothing, if the node does not count or has heard no other.

@@ -71,7 +71,7 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
                     backup_,
                     resources.row_store,
                     resources.mirror_controller} {
-  resources.failure_detector.record_leadership_start(context_.now);
+  resources.failure_detector.record_leadership_start(term, context_.now);
   // A new cluster has no nodes of an earlier release to wait for.
   if (resources.state.is_initial())
     log_.activate_cluster_version(resources.options.supported_version);
@@ -80,6 +80,10 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
   participant_.restore_prepared(resources.state.list_prepared_ids());
   for (const auto& [id, commit] : resources.state.get_unacknowledged_commits()) {
     delivery_.deliver_commit(id, commit.prepared_sites, commit.timestamp);
+  }
+  // No earlier term can commit anything more, and each site's first message holds those commits.
+  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+    if (site != context_.site) context_.outbox.get_message(site).set_lists_earlier_commits(true);
   }
 }
 
@@ -124,6 +128,7 @@ void Leader::dispatch_message(SiteId source, proto::SiteMessage& message) {
   };
   participant_.receive_watermark(source, message.term(), message.watermark());
   for (const proto::Decision& decision : message.decisions()) receive_decision(decision);
+  if (message.lists_earlier_commits()) participant_.abort_earlier_terms(source, message.term());
   for (proto::Execute& execute : *message.mutable_executes()) {
     if (is_from_home(execute)) participant_.receive_execute(std::move(execute));
   }
@@ -401,10 +406,7 @@ void Leader::send_to_node(NodeAddress destination, StreamKind stream_kind,
 }
 
 void Leader::stamp_message(SiteId destination, proto::SiteMessage& message) const {
-  if (context_.failure_detector.get_health(destination) != txn::SiteHealth::healthy) {
-    message.set_receiver_silence_us(
-        context_.failure_detector.get_silence(destination, context_.now).count());
-  }
+  context_.failure_detector.stamp_message(destination, context_.now, message);
   message.set_term(context_.term);
   message.set_cluster_version(to_integer(log_.get_cluster_version()));
   message.set_clock(context_.read_clock());

@@ -15,6 +15,9 @@ constexpr Duration sample_interval = 100ms;
 constexpr Duration fast_probe_interval = 10ms;
 // It outlasts a heartbeat interval plus a TCP retransmission.
 constexpr Duration min_peer_timeout = 700ms;
+// It outlasts three retransmissions in a row.
+constexpr int lossy_timeout_factor = 4;
+constexpr Duration site_loss_duration = 5s;  // After the last report of a lossy link.
 constexpr Duration transfer_retry_interval = 3s;
 // If leadership itself makes a node slow, each node in turn would hand over. So a node that has
 // done so is not chosen for speed for this long, which doubles with each repetition.
@@ -31,10 +34,10 @@ NodeMonitor::NodeMonitor(NodeAddress address, const std::vector<NodeId>& node_co
                          std::uint32_t incarnation, Duration election_timeout,
                          const txn::FailureDetector& failure_detector, Callbacks callbacks)
     : address_(address),
-      peer_timeout_(std::max(min_peer_timeout, election_timeout * 3 / 2)),
+      base_peer_timeout_(std::max(min_peer_timeout, election_timeout * 3 / 2)),
       failure_detector_(failure_detector),
       callbacks_(std::move(callbacks)),
-      now_(peer_timeout_),  // So that no initial time is recent.
+      now_(lossy_timeout_factor * base_peer_timeout_),  // So that no initial time is recent.
       members_(node_counts[address.site - 1]),
       remote_sites_(node_counts.size()),
       leader_contact_time_(now_) {
@@ -44,7 +47,7 @@ NodeMonitor::NodeMonitor(NodeAddress address, const std::vector<NodeId>& node_co
   for (std::size_t index = 0; index < remote_sites_.size(); ++index) report_.add_site_links();
 }
 
-bool NodeMonitor::is_recent(TimePoint time) const { return now_ - time < peer_timeout_; }
+bool NodeMonitor::is_recent(TimePoint time) const { return now_ - time < get_peer_timeout(); }
 
 bool NodeMonitor::is_majority(NodeMask nodes) const {
   return std::cmp_greater(2 * std::popcount(nodes), members_.size());
@@ -110,6 +113,7 @@ void NodeMonitor::advance_time(TimePoint now, const raft::Status& status) {
     next_sample_time_ = now_ + sample_interval;
     update_leader_contact(status);
     update_report(status);
+    update_site_loss(status.leader);
     if (status.role == raft::Role::leader) check_leadership();
     report_.set_requests_probes(selector_ && selector_->needs_probes());
   }
@@ -127,7 +131,7 @@ TimePoint NodeMonitor::get_next_deadline() const {
 }
 
 void NodeMonitor::update_leader_contact(const raft::Status& status) {
-  if (status.leader != 0) was_last_leader_ = status.leader == address_.node;
+  if (status.leader != 0) was_last_follower_ = status.leader != address_.node;
   const NodeMask own_bit = get_node_bit(address_.node);
   // The nodes that this one hears, and that have not said that they do not hear it.
   NodeMask linked_nodes = get_heard_nodes(address_.site);
@@ -141,13 +145,14 @@ void NodeMonitor::update_leader_contact(const raft::Status& status) {
       status.leader == address_.node
           ? is_majority(linked_nodes)
           : status.leader != 0 && (linked_nodes & get_node_bit(status.leader)) != 0;
-  // Every way of losing contact is noticed a peer_timeout_ late.
-  if (has_contact) leader_contact_time_ = now_ - peer_timeout_;
+  // Every way of losing contact is noticed a peer timeout late.
+  if (has_contact) leader_contact_time_ = now_ - get_peer_timeout();
   report_.set_has_leader_contact(has_contact);
   // Twice that outlasts an election.
-  const bool has_lost_leader = now_ - leader_contact_time_ >= 2 * peer_timeout_;
+  const bool has_lost_leader = now_ - leader_contact_time_ >= 2 * get_peer_timeout();
   // Nodes that resume after an outage of the whole site report stale contact until their election.
-  if (has_lost_leader && !can_others_serve()) earliest_isolation_time_ = now_ + 2 * peer_timeout_;
+  if (has_lost_leader && !can_others_serve())
+    earliest_isolation_time_ = now_ + 2 * get_peer_timeout();
   is_isolated_ = has_lost_leader && now_ >= earliest_isolation_time_;
 }
 
@@ -168,9 +173,9 @@ bool NodeMonitor::can_others_serve() const {
     if (is_majority(remote.heard_nodes & other_nodes)) return true;
     hears_other_site = true;
   }
-  // With no other site to ask, a leader cannot tell its own isolation from the loss of its
-  // followers.
-  return !hears_other_site && (remote_sites_.size() > 1 || !was_last_leader_);
+  // With no other site to ask, a leader or a starting node cannot tell its own isolation from the
+  // loss of the others.
+  return !hears_other_site && (remote_sites_.size() > 1 || was_last_follower_);
 }
 
 void NodeMonitor::update_report(const raft::Status& status) {
@@ -197,12 +202,27 @@ void NodeMonitor::update_report(const raft::Status& status) {
       connected_sites |= txn::get_site_bit(site);
     RemoteSite& remote = remote_sites_[site - 1];
     if (std::exchange(remote.measured_leader, leader) != leader) remote.loss.reset();
-    // Loss stalls a link for longer than peer_timeout_ now and then.
+    // Loss stalls a link for longer than the peer timeout now and then.
     remote.loss.record_sample(callbacks_.read_link_counters({site, leader}),
                               now_ - remote.heartbeat_time < txn::silence_timeout);
     *report_.mutable_site_links(site - 1) = remote.loss.get_loss();
   }
   report_.set_connected_sites(connected_sites);
+}
+
+void NodeMonitor::update_site_loss(NodeId leader) {
+  for (NodeId source = 1; leader != 0 && source <= members_.size(); ++source) {
+    const proto::NodeReport* report = source == leader ? nullptr : find_report(source);
+    for (NodeId destination = 1; report != nullptr && destination <= members_.size();
+         ++destination) {
+      if (destination != leader && report->node_links(destination - 1).is_lossy())
+        site_loss_end_time_ = now_ + site_loss_duration;
+    }
+  }
+}
+
+int NodeMonitor::get_timeout_factor() const {
+  return now_ < site_loss_end_time_ ? lossy_timeout_factor : 1;
 }
 
 void NodeMonitor::check_leadership() {

@@ -57,6 +57,9 @@ class NodeMonitor {
   std::vector<NodeId> list_unavailable_nodes() const;
   // True if this node cannot reach its site's leader, and other nodes presumably can.
   bool is_isolated() const { return is_isolated_; }
+  // More than 1 while links between followers lose packets. TCP then stalls for longer than the
+  // usual timeouts now and then, and another leader would be no better.
+  int get_timeout_factor() const;
 
  private:
   // Another node of this site.
@@ -73,6 +76,8 @@ class NodeMonitor {
     LinkLossMeter loss;
   };
 
+  // A node that has been silent for this long counts as not heard.
+  Duration get_peer_timeout() const { return get_timeout_factor() * base_peer_timeout_; }
   bool is_recent(TimePoint time) const;
   bool is_majority(NodeMask nodes) const;
   const proto::NodeReport* find_report(NodeId node) const;
@@ -81,12 +86,12 @@ class NodeMonitor {
   void update_leader_contact(const raft::Status& status);
   bool can_others_serve() const;
   void update_report(const raft::Status& status);
+  void update_site_loss(NodeId leader);
   void check_leadership();
   void send_reports(bool includes_probes);
 
   const NodeAddress address_;
-  // A node that has been silent for this long counts as not heard.
-  const Duration peer_timeout_;
+  const Duration base_peer_timeout_;
   const txn::FailureDetector& failure_detector_;
   const Callbacks callbacks_;
 
@@ -102,9 +107,10 @@ class NodeMonitor {
   std::vector<RemoteSite> remote_sites_;             // From site 1.
   proto::NodeReport report_;
 
+  TimePoint site_loss_end_time_;
   TimePoint leader_contact_time_;
   TimePoint earliest_isolation_time_;
-  bool was_last_leader_ = false;
+  bool was_last_follower_ = false;  // The last leader that it knew was another node.
   bool is_isolated_ = false;
 
   std::optional<SuccessorSelector> selector_;  // While this node leads.

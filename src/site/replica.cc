@@ -217,6 +217,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   }
 
   void on_leadership_lost() override {
+    failure_detector_.record_leadership_end();
     leader_->cancel_operations();
     leader_.reset();
     lineage_guard_.record_leadership_end();
@@ -384,6 +385,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   void update_node_monitor() {
     const bool was_isolated = node_monitor_.is_isolated();
     node_monitor_.advance_time(environment_.get_time(), raft_log_->get_status());
+    raft_log_->set_timeout_factor(node_monitor_.get_timeout_factor());
     if (node_monitor_.is_isolated() == was_isolated) return;
     environment_.log_event(
         was_isolated ? "accepting clients again"

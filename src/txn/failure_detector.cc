@@ -23,8 +23,12 @@ FailureDetector::Sender FailureDetector::record_message(NodeAddress source,
   site.leader = source.node;
   site.term = term;
   site.last_heard_time = now;
-  site.outbound_silence =
-      std::min(Duration(message.receiver_silence_us()), now - leadership_start_time_);
+  site.last_send_time_us = sender == Sender::new_leader
+                               ? message.send_time_us()
+                               : std::max(site.last_send_time_us, message.send_time_us());
+  if (own_term_ != 0 && message.echo_term() == own_term_) {
+    site.echoed_time = std::max(site.echoed_time, TimePoint(Duration(message.echo_time_us())));
+  }
   if (message.has_heartbeat()) {
     site.is_outbound_link_up = (message.heartbeat().heard_sites() & get_site_bit(own_site_)) != 0;
   }
@@ -36,27 +40,35 @@ void FailureDetector::set_round_trip_time(SiteId site, Duration round_trip_time)
   sites_[site].round_trip_time = round_trip_time;
 }
 
-void FailureDetector::record_leadership_start(TimePoint now) {
-  leadership_start_time_ = now;
-  for (Site& site : sites_) site.outbound_silence = {};
+void FailureDetector::record_leadership_start(Term term, TimePoint now) {
+  own_term_ = term;
+  for (Site& site : sites_) site.echoed_time = now;
   next_deadline_ = TimePoint::min();
   update_health(now);
+}
+
+void FailureDetector::stamp_message(SiteId destination, TimePoint now,
+                                    proto::SiteMessage& message) const {
+  if (destination == own_site_) return;
+  message.set_send_time_us(now.time_since_epoch().count());
+  message.set_echo_time_us(sites_[destination].last_send_time_us);
+  message.set_echo_term(sites_[destination].term);
 }
 
 // Also brings the deadline forward to the time at which further silence would change the result.
 void FailureDetector::evaluate_site(SiteId site_id, TimePoint now) {
   Site& site = sites_[site_id];
-  const Duration suspicion_silence = suspicion_timeout + site.round_trip_time;
-  const Duration inbound_silence = get_silence(site_id, now);
-  const Duration silence = std::max(inbound_silence, site.outbound_silence);
-  SiteHealth health = SiteHealth::healthy;
-  if (silence >= suspicion_silence) health = SiteHealth::suspected;
-  if (silence >= silence_timeout || !site.is_outbound_link_up) health = SiteHealth::unreachable;
-
-  if (inbound_silence < silence_timeout) {
-    const Duration threshold =
-        inbound_silence < suspicion_silence ? suspicion_silence : silence_timeout;
-    next_deadline_ = std::min(next_deadline_, site.last_heard_time + threshold);
+  TimePoint contact_time = site.last_heard_time;
+  if (own_term_ != 0 && site.last_send_time_us != 0) {
+    // An echo takes a round trip, and may wait a sweep for a message to carry it.
+    contact_time = std::min(contact_time, site.echoed_time + site.round_trip_time + sweep_interval);
+  }
+  const TimePoint suspicion_time = contact_time + suspicion_timeout + site.round_trip_time;
+  SiteHealth health = SiteHealth::unreachable;
+  if (site.is_outbound_link_up && now < contact_time + silence_timeout) {
+    health = now < suspicion_time ? SiteHealth::healthy : SiteHealth::suspected;
+    next_deadline_ = std::min(
+        next_deadline_, now < suspicion_time ? suspicion_time : contact_time + silence_timeout);
   }
   if (health == std::exchange(site.health, health)) return;
   const SiteMask bit = get_site_bit(site_id);
@@ -82,10 +94,9 @@ SiteMask FailureDetector::get_sites(SiteHealth health) const {
   return all_sites & ~(suspected_sites_ | unreachable_sites_);
 }
 
-Duration FailureDetector::get_silence(SiteId site, TimePoint now) const {
-  if (site == own_site_) return {};
-  if (sites_[site].term == Term{}) return silence_timeout;
-  return std::min(now - sites_[site].last_heard_time, silence_timeout);
+bool FailureDetector::is_silent(SiteId site, TimePoint now) const {
+  return site != own_site_ &&
+         (sites_[site].term == 0 || now - sites_[site].last_heard_time >= silence_timeout);
 }
 
 SiteMask FailureDetector::get_heard_sites(TimePoint now) const {

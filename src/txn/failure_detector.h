@@ -29,8 +29,11 @@ class FailureDetector {
   enum class Sender { deposed_leader, known_leader, new_leader };
   Sender record_message(NodeAddress source, const proto::SiteMessage& message, TimePoint now);
   void set_round_trip_time(SiteId site, Duration round_trip_time);
-  // Earlier interruptions that other sites report were those of this site's previous leader.
-  void record_leadership_start(TimePoint now);
+  // While this node leads, it also judges whether other sites hear it, by what they echo.
+  void record_leadership_start(Term term, TimePoint now);
+  void record_leadership_end() { own_term_ = 0; }
+  // Sets the times of a leader's message to `destination`.
+  void stamp_message(SiteId destination, TimePoint now, proto::SiteMessage& message) const;
 
   // Call it at get_next_deadline(). Returns the sites whose health has changed since the last call.
   SiteMask update_health(TimePoint now);
@@ -41,11 +44,8 @@ class FailureDetector {
   // Returns the sites that have `health`.
   SiteMask get_sites(SiteHealth health) const;
 
-  // Returns the time since the last message from `site`, up to silence_timeout.
-  Duration get_silence(SiteId site, TimePoint now) const;
-  bool is_silent(SiteId site, TimePoint now) const {
-    return get_silence(site, now) == silence_timeout;
-  }
+  // True if nothing has arrived from `site` for silence_timeout.
+  bool is_silent(SiteId site, TimePoint now) const;
   // Returns the sites that are not silent.
   SiteMask get_heard_sites(TimePoint now) const;
 
@@ -60,9 +60,10 @@ class FailureDetector {
     Term term{};
     TimePoint last_heard_time;
     Duration round_trip_time{};
-    // As of its last message: whether it hears this site, and for how long it has not.
-    bool is_outbound_link_up = false;
-    Duration outbound_silence{};
+    bool is_outbound_link_up = false;    // As of its last heartbeat.
+    std::int64_t last_send_time_us = 0;  // On its clock. 0 from a node of cluster version 1.
+    TimePoint
+        echoed_time;  // When this leader sent the latest message that is known to have arrived.
     SiteHealth health = SiteHealth::unreachable;
   };
 
@@ -74,7 +75,7 @@ class FailureDetector {
   SiteMask unreachable_sites_ = 0;
   SiteMask changed_sites_ = 0;
   TimePoint next_deadline_ = TimePoint::max();
-  TimePoint leadership_start_time_;
+  Term own_term_ = 0;  // 0 unless this node leads.
 };
 
 }  // namespace interlock::txn

@@ -278,6 +278,20 @@ void Participant::receive_decision(const proto::Decision& decision) {
   }
 }
 
+// A commit that the message omits was acknowledged, so this term has applied its decision, or has
+// been deposed and can log nothing. After a forced recovery a restored branch may have lost its
+// decision, so those still inquire.
+void Participant::abort_earlier_terms(SiteId home_site, Term term) {
+  std::vector<proto::Decision> aborts;
+  for (const auto& [id, branch] : branches_) {
+    if (get_home_site(id) != home_site || get_home_term(id) >= term || branch->serial == 0 ||
+        branch->state == State::decided)
+      continue;
+    aborts.emplace_back().set_transaction_id(to_integer(id));
+  }
+  for (const proto::Decision& abort : aborts) receive_decision(abort);
+}
+
 void Participant::decide_prepared(Branch& branch, bool is_committed, LogicalTime timestamp) {
   const TransactionId id = branch.id;
   branch.state = State::decided;

@@ -37,6 +37,9 @@ class Participant final : private RoundExecutor::Listener {
     rounds_.get_waits().receive_timeout_notice(notice);
   }
   void receive_decision(const proto::Decision& decision);
+  // Aborts the undecided transactions of `home_site` from before `term`, right after a message with
+  // all of their commits. That saves the round trip of an inquiry after a failover.
+  void abort_earlier_terms(SiteId home_site, Term term);
   // Returns the decision on a transaction that was prepared here, if it is recent.
   std::optional<proto::Decision> find_decision(TransactionId id) const;
 

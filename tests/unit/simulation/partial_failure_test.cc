@@ -158,6 +158,20 @@ TEST_F(PartialFailureTest, LastNodeOfASiteKeepsItsClients) {
   EXPECT_TRUE(client.is_connected());
 }
 
+TEST_F(PartialFailureTest, RetransmissionStallsOfALossySiteCauseNoElection) {
+  SqlClient& client = connect_client(1, false);
+  Node* leader = cluster.get_cluster().find_leader(1);
+  cluster.add_node_fault(cluster.list_nodes(1), cluster.list_nodes(1),
+                         {.retransmission_probability = 0.1}, 1h);
+  run_for(4s);
+  // Three retransmissions in a row.
+  cluster.add_node_fault({leader}, cluster.list_nodes(1),
+                         {.hold_until = cluster.get_context().get_time() + 1400ms}, 1400ms);
+  EXPECT_EQ(cluster.run_query(client, update).error_message, "");
+  run_for(3s);
+  EXPECT_EQ(cluster.get_cluster().find_leader(1), leader);
+}
+
 TEST_F(PartialFailureTest, SiteThatCannotHearIsTreatedAsFastAsASilentOne) {
   SqlClient& holder = connect_client(1, true);
   SqlClient& waiter = connect_client(2, true);

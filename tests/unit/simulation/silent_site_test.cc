@@ -117,7 +117,7 @@ TEST_F(SilentSiteTest, NewLeaderEndsItsPredecessorsTransactionsAtOnce) {
   const auto& blocked = cluster.start_query(waiter, make_update("1"));
   wait_for_election(3);
   EXPECT_FALSE(blocked);
-  run_for(220ms);  // The new leader's heartbeat, an inquiry and its answer.
+  run_for(90ms);  // The new leader's first message.
   ASSERT_TRUE(blocked);
   EXPECT_EQ(blocked->error_message, "");
 }

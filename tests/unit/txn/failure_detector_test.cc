@@ -11,15 +11,19 @@ class FailureDetectorTest : public testing::Test {
  protected:
   FailureDetectorTest() {
     detector.set_round_trip_time(2, 100ms);
+    detector.record_leadership_start(1, start_time);
     receive_message(0ms);
     detector.update_health(start_time);
   }
 
-  void receive_message(Duration time, Duration receiver_silence = {}) {
+  // By default it echoes a message of the same time.
+  void receive_message(Duration time, std::optional<Duration> echo_time = {}) {
     proto::SiteMessage message;
     message.set_term(1);
     message.mutable_heartbeat()->set_heard_sites(get_site_bit(1));
-    message.set_receiver_silence_us(receiver_silence.count());
+    message.set_send_time_us(1);
+    message.set_echo_term(1);
+    message.set_echo_time_us((start_time + echo_time.value_or(time)).time_since_epoch().count());
     detector.record_message({2, 1}, message, start_time + time);
   }
 
@@ -43,21 +47,21 @@ TEST_F(FailureDetectorTest, SilentSiteWorsensAtEachDeadline) {
   EXPECT_EQ(detector.get_health(2), SiteHealth::healthy);
 }
 
-TEST_F(FailureDetectorTest, SiteThatCannotHearHasTheSameThresholds) {
-  receive_message(499ms, 499ms);
+TEST_F(FailureDetectorTest, SiteThatCannotHearWorsensAsItsEchoAges) {
+  receive_message(699ms, 0ms);
   EXPECT_EQ(detector.get_health(2), SiteHealth::healthy);
-  receive_message(500ms, 500ms);
+  detector.update_health(start_time + 700ms);
   EXPECT_EQ(detector.get_health(2), SiteHealth::suspected);
-  receive_message(2s, 2s);
+  receive_message(2200ms, 0ms);
   EXPECT_EQ(detector.get_health(2), SiteHealth::unreachable);
-  EXPECT_FALSE(detector.is_silent(2, start_time + 2s));
+  EXPECT_FALSE(detector.is_silent(2, start_time + 2200ms));
 }
 
 TEST_F(FailureDetectorTest, NewLeaderIsNotChargedWithItsPredecessorsSilence) {
-  receive_message(600ms, 600ms);
-  detector.record_leadership_start(start_time + 610ms);
+  receive_message(800ms, 0ms);
+  detector.record_leadership_start(2, start_time + 810ms);
   EXPECT_EQ(detector.get_health(2), SiteHealth::healthy);
-  receive_message(700ms, 700ms);
+  receive_message(900ms, 0ms);
   EXPECT_EQ(detector.get_health(2), SiteHealth::healthy);
 }
 
