@@ -4,7 +4,7 @@ import tarfile
 
 import pytest
 
-from local_cluster import REPOSITORY
+from local_cluster import REPOSITORY, wait_until
 
 pytestmark = pytest.mark.parametrize(
     "fixture", sorted((REPOSITORY / "tests" / "fixtures").glob("*.*.*")),
@@ -17,6 +17,9 @@ def check_contents(cluster, fixture):
     assert result.stdout == (fixture / "expected.txt").read_text()
     with cluster.connect(site=2, user="clerk", password="fixture") as connection:
         assert connection.execute("SELECT count(*) FROM slots").fetchone() == (980,)
+    # The cluster activates the newest version by itself.
+    wait_until(lambda: cluster.run_client("psql", "-Xc", "CREATE TABLE upgraded (document jsonb)",
+                                          check=False).returncode == 0)
 
 
 def read_cluster_id(data_directory):

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "sql/catalog/first_version.h"
 #include "sql/ddl/commands.h"
 #include "sql/ddl/sequence_commands.h"
 
@@ -80,6 +81,8 @@ class SchemaStatement final : public Statement {
   Task<StatementResult> execute(StatementContext& session, Row) const override {
     SchemaContext context(session, parsed_, environment_);
     co_await command_.execute(context);
+    if (session.get_cluster_version() == ClusterVersion::v0_2)
+      check_readable_at_first_version(context.get_catalog());
     co_return StatementResult{};
   }
 
