@@ -143,9 +143,9 @@ void SiteMirror::apply_record(proto::Record& record, LogicalTime max_timestamp) 
   if (record.has_commit()) {
     proto::CommitRecord& commit = *record.mutable_commit();
     copier_->record_writes(commit.writes());
-    return versions_->commit_writes(
-        TransactionId{commit.transaction_id()}, resolve_timestamp(commit.timestamp()),
-        {std::move(*commit.mutable_writes()), std::move(*commit.mutable_locks())});
+    return versions_->commit_writes(TransactionId{commit.transaction_id()},
+                                    resolve_timestamp(commit.timestamp()),
+                                    std::move(*commit.mutable_writes()));
   }
   const proto::DecisionRecord& decision = record.decision();
   const TransactionId id{decision.transaction_id()};

@@ -12,19 +12,16 @@ namespace {
 std::string_view get_key(const Change& change) { return change.write.key; }
 
 void decode_version(const Version& version, VersionBatch::Contents& contents) {
-  std::vector<std::string_view> reserved_keys;
   if (!version.locks.empty()) {
     CHECK(parse_message(version.locks, contents.locks.emplace_back()));
     for (const proto::Reservation& reservation : contents.locks.back().reservations()) {
       contents.changes.push_back({{kv::WriteKind::put, reservation.key()}, &reservation, &version});
-      reserved_keys.push_back(reservation.key());
     }
-    std::ranges::sort(reserved_keys);
   }
   kv::visit_writes(version.writes, [&](const kv::Write& write) {
     if (write.kind == kv::WriteKind::erase_range) {
       contents.erased_ranges.push_back({write, nullptr, &version});
-    } else if (!std::ranges::binary_search(reserved_keys, write.key)) {
+    } else {
       contents.changes.push_back({write, nullptr, &version});
     }
   });

@@ -32,8 +32,8 @@ struct Version {
   TransactionId id;
   LogicalTime vote;
   LogicalTime timestamp;  // 0 for a prepare.
-  // As in kv::SealedWrites. A row for a reserved key is ignored: reservations commit in arrival
-  // order, so that row can include deltas with a later timestamp.
+  // As in kv::SealedWrites. Reservations stay deltas: decisions are logged in arrival order, so
+  // the row after one can include deltas with a later timestamp.
   std::string_view writes;
   std::string_view locks;
   std::shared_ptr<const WriteSet> owner;  // Of the views. Null if the batch has a copy.

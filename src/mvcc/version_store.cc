@@ -48,11 +48,11 @@ void VersionStore::commit_prepared(TransactionId id, LogicalTime timestamp,
                     counter_writes.empty() ? std::string_view() : sealed.locks});
 }
 
-void VersionStore::commit_writes(TransactionId id, LogicalTime timestamp, kv::SealedWrites sealed) {
-  if (sealed.writes.size() < large_batch_bytes) {
-    return add_small_commit({id, timestamp, timestamp, sealed.writes, sealed.locks});
-  }
-  add_large_commit(std::make_shared<WriteSet>(id, timestamp, std::move(sealed)), timestamp);
+void VersionStore::commit_writes(TransactionId id, LogicalTime timestamp, std::string writes) {
+  if (writes.size() < large_batch_bytes)
+    return add_small_commit({id, timestamp, timestamp, writes});
+  add_large_commit(std::make_shared<WriteSet>(id, timestamp, kv::SealedWrites{std::move(writes)}),
+                   timestamp);
 }
 
 void VersionStore::add_small_commit(const Version& version) {

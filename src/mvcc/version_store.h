@@ -47,8 +47,9 @@ class VersionStore {
   void abort_prepared(TransactionId id);
   // `counter_writes` is a write batch with the rows of the transaction's reservations.
   void commit_prepared(TransactionId id, LogicalTime timestamp, std::string_view counter_writes);
-  // For a commit record, whose `sealed.writes` includes the rows of its reservations.
-  void commit_writes(TransactionId id, LogicalTime timestamp, kv::SealedWrites sealed);
+  // For a commit record. Its timestamp exceeds that of every commit logged before it, so the rows
+  // of its reservations in `writes` need no deltas.
+  void commit_writes(TransactionId id, LogicalTime timestamp, std::string writes);
   // `closed_timestamp` is 0 if the entry has none.
   void finish_entry(LogicalTime closed_timestamp, std::span<const std::uint64_t> held_timestamps,
                     TimePoint now);

@@ -62,7 +62,6 @@ void add_record(const proto::Record& record, const kv::KeySpaceSet& key_spaces,
     commit.set_transaction_id(record.commit().transaction_id());
     commit.set_timestamp(record.commit().timestamp());
     commit.set_writes(std::move(writes));
-    commit.set_locks(filter_reservations(record.commit().locks(), key_spaces));
   }
 }
 

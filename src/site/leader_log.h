@@ -42,7 +42,7 @@ class LeaderLog final : public txn::SiteLog {
   void append_held_timestamp(LogicalTime timestamp) override {
     entry_.add_held_timestamps(timestamp);
   }
-  const txn::SealedWrites* find_prepared_writes(TransactionId id) const override {
+  const kv::SealedWrites* find_prepared_writes(TransactionId id) const override {
     return state_.find_prepared_writes(id);
   }
   proto::TransactionStatus get_logged_status(TransactionId id) const override {

@@ -49,7 +49,7 @@ std::vector<TransactionId> ReplicatedState::list_prepared_ids() const {
   return ids;
 }
 
-const txn::SealedWrites* ReplicatedState::find_prepared_writes(TransactionId id) const {
+const kv::SealedWrites* ReplicatedState::find_prepared_writes(TransactionId id) const {
   const auto found = versions_.get_prepares().find(id);
   return found == versions_.get_prepares().end() ? nullptr : &found->second->sealed;
 }
@@ -98,9 +98,8 @@ void ReplicatedState::apply_record(proto::Record& record) {
       proto::CommitRecord& commit = *record.mutable_commit();
       const TransactionId id{commit.transaction_id()};
       if (!commit.writes().empty()) {
-        versions_.commit_writes(
-            id, resolve_timestamp(commit.timestamp()),
-            {std::move(*commit.mutable_writes()), std::move(*commit.mutable_locks())});
+        versions_.commit_writes(id, resolve_timestamp(commit.timestamp()),
+                                std::move(*commit.mutable_writes()));
       }
       outcomes_.record_commit(id);
       if (commit.prepared_sites() != 0) {

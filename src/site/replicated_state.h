@@ -11,11 +11,11 @@
 #include "base/cluster_version.h"
 #include "base/ids.h"
 #include "kv/row_store.h"
+#include "kv/sealed_writes.h"
 #include "mvcc/version_store.h"
 #include "proto/records.pb.h"
 #include "site/outcome_history.h"
 #include "txn/protocol.h"
-#include "txn/sealed_writes.h"
 
 namespace interlock::site {
 
@@ -42,7 +42,7 @@ class ReplicatedState {
 
   // Returns the ids of the prepared transactions, in ascending order.
   std::vector<TransactionId> list_prepared_ids() const;
-  const txn::SealedWrites* find_prepared_writes(TransactionId id) const;
+  const kv::SealedWrites* find_prepared_writes(TransactionId id) const;
   const absl::btree_map<TransactionId, UnacknowledgedCommit>& get_unacknowledged_commits() const {
     return unacknowledged_commits_;
   }

@@ -36,7 +36,8 @@ inline Error make_in_doubt_error(TransactionId id, std::string_view table_name,
       fmt::format("is unreachable, and its in-doubt transaction {} locks table \"{}\", key {}, at "
                   "site {}",
                   to_integer(id), table_name, key_text, site));
-  error.hint = "To read the rows as they were before, set interlock.max_staleness.";
+  error.hint =
+      "A transaction that only reads can see the earlier rows with interlock.max_staleness.";
   return error;
 }
 

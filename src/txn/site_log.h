@@ -6,9 +6,9 @@
 
 #include "base/cluster_version.h"
 #include "base/ids.h"
+#include "kv/sealed_writes.h"
 #include "proto/records.pb.h"
 #include "txn/protocol.h"
-#include "txn/sealed_writes.h"
 
 namespace interlock::txn {
 
@@ -45,7 +45,7 @@ class SiteLog {
   // Notes in some later entry that every replica should keep `timestamp` readable.
   virtual void append_held_timestamp(LogicalTime timestamp) = 0;
   // Returns null unless the prepare of `id` is applied and its decision is not.
-  virtual const SealedWrites* find_prepared_writes(TransactionId id) const = 0;
+  virtual const kv::SealedWrites* find_prepared_writes(TransactionId id) const = 0;
   // For an id of this site. Returns committed, unknown past the retention horizon, and otherwise
   // aborted: the absence of a record, which is final only if nothing can still propose one.
   virtual proto::TransactionStatus get_logged_status(TransactionId id) const = 0;

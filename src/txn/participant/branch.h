@@ -14,13 +14,13 @@
 #include "base/ids.h"
 #include "base/prefetch.h"
 #include "base/time.h"
+#include "kv/sealed_writes.h"
 #include "lock/lock_table.h"
 #include "proto/site.pb.h"
 #include "txn/participant/operation_run.h"
 #include "txn/participant/write_account.h"
 #include "txn/protocol.h"
 #include "txn/rank.h"
-#include "txn/sealed_writes.h"
 
 namespace interlock::txn {
 
@@ -105,7 +105,7 @@ struct Branch {
   std::uint32_t round_number = 0;
   std::unique_ptr<RoundProgress> round;
   std::shared_ptr<Workspace> workspace;  // Null once the writes are sealed.
-  SealedWrites home_writes;  // At the home site, after the last round. Other sites log theirs.
+  kv::SealedWrites home_writes;  // At the home site, after the last round. Other sites log theirs.
   absl::InlinedVector<std::string, 4> version_keys;
   WriteCharge write_charge;
   std::vector<UpgradeCandidate> upgrade_candidates;

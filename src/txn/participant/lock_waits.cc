@@ -241,12 +241,8 @@ void LockWaits::handle_stalled_holders(Branch& branch) {
     if (find_branch(branches_, holder)->state != Branch::State::prepared) continue;
     if (is_suspected && branch.round->wait->held_lock_count == 0) continue;
     const kv::KeyDescription key = describe_key_(get_request(branch).key);
-    return abort_round_(
-        branch,
-        make_site_error(home_site, fmt::format("is unreachable, and its in-doubt transaction {} "
-                                               "locks table \"{}\", key {}, at site {}",
-                                               to_integer(holder), key.table_name, key.key_text,
-                                               context_.site)));
+    return abort_round_(branch,
+                        make_in_doubt_error(holder, key.table_name, key.key_text, context_.site));
   }
 }
 

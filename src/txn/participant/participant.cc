@@ -35,7 +35,7 @@ bool allows_early_release(std::string_view writes) {
   return !erases_range;
 }
 
-const proto::LoggedLocks& parse_locks(const SealedWrites& sealed, proto::LoggedLocks& locks) {
+const proto::LoggedLocks& parse_locks(const kv::SealedWrites& sealed, proto::LoggedLocks& locks) {
   CHECK(parse_message(sealed.locks, locks));
   return locks;
 }
@@ -73,7 +73,7 @@ void Participant::restore_prepared(const std::vector<TransactionId>& ids) {
 }
 
 void Participant::restore_branch(TransactionId id, std::size_t max_lock_count) {
-  const SealedWrites& sealed = *context_.log.find_prepared_writes(id);
+  const kv::SealedWrites& sealed = *context_.log.find_prepared_writes(id);
   const proto::LoggedLocks& locks = parse_locks(sealed, scratch_locks_);
   Branch& branch = *(branches_[id] = std::make_unique<Branch>());
   branch.id = id;
@@ -163,7 +163,7 @@ void Participant::send_abort_to_participants(const Branch& branch) {
   }
 }
 
-SealedWrites Participant::seal_writes(Branch& branch) {
+kv::SealedWrites Participant::seal_writes(Branch& branch) {
   const std::shared_ptr<Workspace> workspace = std::move(branch.workspace);
   scratch_locks_.Clear();
   for (const auto& [key, reservation] : workspace->writes.get_reservations()) {
@@ -176,7 +176,7 @@ SealedWrites Participant::seal_writes(Branch& branch) {
 void Participant::prepare_branch(Branch& branch) {
   branch.state = State::prepared;
   branch.prepare_time = context_.now;
-  SealedWrites sealed = seal_writes(branch);
+  kv::SealedWrites sealed = seal_writes(branch);
   proto::Record record;
   record.mutable_prepare()->set_transaction_id(to_integer(branch.id));
   record.mutable_prepare()->set_vote_time(context_.read_clock());
@@ -306,7 +306,7 @@ void Participant::decide_prepared(Branch& branch, bool is_committed, LogicalTime
   record.mutable_decision()->set_timestamp(timestamp);
   bool releases_early = true;
   if (is_committed) {
-    const SealedWrites* sealed = context_.log.find_prepared_writes(id);
+    const kv::SealedWrites* sealed = context_.log.find_prepared_writes(id);
     CHECK(sealed != nullptr);
     record.mutable_decision()->set_counter_writes(commit_reservations(*sealed));
     releases_early = allows_early_release(sealed->writes);
@@ -328,7 +328,7 @@ void Participant::acknowledge_commit(TransactionId id) {
 }
 
 // Returns the reserved rows after their deltas, as a write batch for the next record.
-std::string Participant::commit_reservations(const SealedWrites& sealed) {
+std::string Participant::commit_reservations(const kv::SealedWrites& sealed) {
   std::string batch;
   std::string row;
   for (const proto::Reservation& reservation : parse_locks(sealed, scratch_locks_).reservations()) {
@@ -345,7 +345,7 @@ std::string Participant::begin_home_commit(TransactionId id) {
   Branch* branch = find_branch(branches_, id);
   CHECK(branch != nullptr && branch->state == State::idle && !branch->workspace);
   branch->state = State::committing;
-  SealedWrites sealed = std::move(branch->home_writes);
+  kv::SealedWrites sealed = std::move(branch->home_writes);
   sealed.writes.insert(0, commit_reservations(sealed));
   return std::move(sealed.writes);
 }
@@ -403,7 +403,7 @@ void Participant::schedule_inquiries(SiteId home_site) {
 // that remains excludes other changes.
 void Participant::downgrade_additive_locks(Branch& branch) {
   if (branch.state != State::prepared || branch.has_downgraded_locks) return;
-  const SealedWrites* sealed = context_.log.find_prepared_writes(branch.id);
+  const kv::SealedWrites* sealed = context_.log.find_prepared_writes(branch.id);
   if (sealed == nullptr) return;  // Its prepare record is not applied yet.
   branch.has_downgraded_locks = true;
   for (const std::string& key : executor_.list_additive_keys(sealed->writes, rows_.get_store())) {
@@ -442,7 +442,7 @@ std::size_t Participant::get_prepared_count() const {
 proto::TextTable Participant::get_in_doubt_rows() const {
   proto::TextTable table;
   for (const auto& [id, branch] : branches_) {
-    const SealedWrites* sealed = context_.log.find_prepared_writes(id);
+    const kv::SealedWrites* sealed = context_.log.find_prepared_writes(id);
     const Duration age = context_.now - branch->prepare_time;
     if (branch->state != State::prepared || sealed == nullptr || age < probe_delay) continue;
     std::size_t row_count = 0;

@@ -74,7 +74,7 @@ class Participant final : private RoundExecutor::Listener {
 
   std::optional<std::int64_t> read_counter(std::string_view key, std::uint32_t column);
   void restore_branch(TransactionId id, std::size_t max_lock_count);
-  SealedWrites seal_writes(Branch& branch);
+  kv::SealedWrites seal_writes(Branch& branch);
   void prepare_branch(Branch& branch);
   void send_round_reply(TransactionId id);
   proto::ExecuteReply& send_abort_reply(TransactionId id, std::uint32_t round_number,
@@ -85,7 +85,7 @@ class Participant final : private RoundExecutor::Listener {
 
   void decide_prepared(Branch& branch, bool is_committed, LogicalTime timestamp);
   void acknowledge_commit(TransactionId id);
-  std::string commit_reservations(const SealedWrites& sealed);
+  std::string commit_reservations(const kv::SealedWrites& sealed);
   void end_branch(Branch& branch, bool is_committed);
 
   void downgrade_additive_locks(Branch& branch);

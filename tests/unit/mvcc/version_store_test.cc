@@ -59,7 +59,7 @@ class VersionStoreTest : public testing::Test {
   }
 
   void commit_row(LogicalTime timestamp, std::string_view key, std::string_view row) {
-    versions.commit_writes(make_id(1), timestamp, {make_write(kv::WriteKind::put, key, row)});
+    versions.commit_writes(make_id(1), timestamp, make_write(kv::WriteKind::put, key, row));
     finish_entry(100ms);
   }
 
@@ -144,11 +144,11 @@ TEST_F(VersionStoreTest, SnapshotHasExactlyTheCommitsUpToItsTimestamp) {
           counter_writes = make_write(kv::WriteKind::put, key, row);
         }
         const TransactionId id = make_id();
-        if (random.draw_chance(0.5)) {
+        if (timestamp < versions.get_max_timestamp() || random.draw_chance(0.5)) {
           versions.add_prepare(id, timestamp - 1, sealed);
           return versions.commit_prepared(id, timestamp, counter_writes);
         }
-        versions.commit_writes(id, timestamp, {counter_writes + sealed.writes, sealed.locks});
+        versions.commit_writes(id, timestamp, counter_writes + sealed.writes);
       };
     }
     for (const auto& [order, apply_record] : records) {

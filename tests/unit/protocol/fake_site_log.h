@@ -31,7 +31,7 @@ class FakeSiteLog final : public SiteLog {
   LogicalTime get_clock_bound() const override { return clock_bound; }
   bool has_unapplied_commit(LogicalTime /*timestamp*/) const override { return false; }
   void append_held_timestamp(LogicalTime /*timestamp*/) override {}
-  const SealedWrites* find_prepared_writes(TransactionId id) const override {
+  const kv::SealedWrites* find_prepared_writes(TransactionId id) const override {
     const auto found = prepared_.find(id);
     return found == prepared_.end() ? nullptr : &found->second;
   }
@@ -88,7 +88,7 @@ class FakeSiteLog final : public SiteLog {
   std::deque<std::pair<proto::Record, std::function<void()>>> unapplied_records_;
   std::uint64_t applied_count_ = 0;
   std::vector<std::function<void()>> confirmations_;
-  std::map<TransactionId, SealedWrites> prepared_;
+  std::map<TransactionId, kv::SealedWrites> prepared_;
   std::set<TransactionId> committed_ids_;
 };
 
