@@ -1,5 +1,6 @@
 #include "tuner/baseline_monitor.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "tuner/trial_score.h"
@@ -14,9 +15,11 @@ constexpr Duration period_duration = 15s;
 constexpr double min_baseline_distance = 0.3;
 // The best of many periods owes a few percent to chance.
 constexpr double tolerated_loss_to_best = 0.06;
-constexpr Duration min_default_interval = 30s;
+// The score also falls while a queue builds or the load rises. So after each comparison that the
+// baseline loses, the next one is twice as long away.
+constexpr Duration first_interval = 30s;
 // If the default table commits a third less, a comparison at this interval costs 0.4%.
-constexpr Duration max_default_interval = 600s;
+constexpr Duration max_interval = 600s;
 
 }  // namespace
 
@@ -30,6 +33,7 @@ void BaselineMonitor::record_trial(const TrialReports& reports, Duration duratio
     }
   }
   default_score_age_ += duration;
+  time_since_comparison_ += duration;
   if (space.compute_distance(table, default_timeouts_ms) < min_baseline_distance) {
     default_score_ = compute_window_score(trial).value;
     default_advantage_.reset();
@@ -51,6 +55,8 @@ void BaselineMonitor::record_trial(const TrialReports& reports, Duration duratio
 void BaselineMonitor::record_comparison(Baseline baseline, double advantage) {
   period_ = {};
   last_score_.reset();
+  time_since_comparison_ = {};
+  lost_comparison_count_ = advantage < 0 ? std::min(lost_comparison_count_ + 1, 8) : 0;
   if (baseline == Change::BEST_TABLE) {
     best_.reset();
     return;
@@ -64,15 +70,17 @@ std::optional<BaselineMonitor::Baseline> BaselineMonitor::find_due_baseline(
   const auto is_distant = [&](const TimeoutsMs& baseline) {
     return space.compute_distance(table, baseline) >= min_baseline_distance;
   };
+  const bool is_interval_over =
+      time_since_comparison_ >=
+      std::min(first_interval * (1 << lost_comparison_count_), max_interval);
   if (!default_advantage_ && is_distant(default_timeouts_ms)) {
-    const bool may_be_better =
-        last_score_ && default_score_ > last_score_ && default_score_age_ >= min_default_interval;
-    if (!default_score_ || may_be_better || default_score_age_ >= max_default_interval) {
+    const bool may_be_better = is_interval_over && last_score_ && default_score_ > last_score_;
+    if (!default_score_ || may_be_better || default_score_age_ >= max_interval) {
       return Change::DEFAULT_TABLE;
     }
   }
-  if (best_ && last_score_ && best_->score > *last_score_ + tolerated_loss_to_best &&
-      is_distant(best_->table)) {
+  if (is_interval_over && best_ && last_score_ &&
+      best_->score > *last_score_ + tolerated_loss_to_best && is_distant(best_->table)) {
     return Change::BEST_TABLE;
   }
   return std::nullopt;

@@ -49,6 +49,8 @@ class BaselineMonitor {
   std::optional<double> default_score_;
   std::optional<double> default_advantage_;
   Duration default_score_age_{};
+  Duration time_since_comparison_{};
+  int lost_comparison_count_ = 0;  // In a row.
 };
 
 }  // namespace interlock::tuner

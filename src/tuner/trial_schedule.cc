@@ -25,8 +25,14 @@ TrialSchedule::TrialSchedule(SiteId site, SiteId site_count, std::uint64_t last_
                              TimePoint now)
     : site_(site), site_count_(site_count) {
   plan_.set_number(last_number);
+  abandon_trial(now);
+}
+
+void TrialSchedule::abandon_trial(TimePoint now) {
+  previous_reporters_.clear();
+  phase_ = Phase::awaiting_plan;
   deadline_ = now + first_plan_timeout +
-              first_plan_stagger * std::uint32_t{get_proposer_rank(site, last_number + 1)};
+              first_plan_stagger * std::uint32_t{get_proposer_rank(site_, plan_.number() + 1)};
 }
 
 bool TrialSchedule::is_preferred(const proto::TrialPlan& plan) const {

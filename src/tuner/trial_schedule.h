@@ -52,6 +52,9 @@ class TrialSchedule {
   bool is_trial_valid() const;
   // Ends collecting_reports. The deadline becomes the time at which this site proposes.
   void finish_trial(TimePoint now, Duration message_timeout);
+  // Ends the trial at once, after a site became reachable or unreachable, so that the next one
+  // starts as soon as the sites have settled.
+  void abandon_trial(TimePoint now);
 
  private:
   // Returns how many sites precede `proposer` in the order for trial `number`.

@@ -29,6 +29,9 @@ constexpr double disadvantage_weight = 0.5;
 // A change by one site must stand out from the effects of the other sites' changes.
 constexpr double min_solo_distance = 0.4;
 constexpr std::uint64_t min_applied_trial_count = 4;
+constexpr double min_signal_share = 0.6;
+// A table that was stored or configured gets this many trials before it is compared.
+constexpr std::uint64_t min_compared_trial_count = 2;
 constexpr double comparison_length_factor = 2.5;
 constexpr double max_window_length_factor = 3;
 constexpr double window_length_decay = 0.99;  // After each trial.
@@ -105,16 +108,21 @@ void Tuner::receive_message(TimePoint now, SiteId source, const proto::TunerMess
   if (message.has_report()) schedule_.add_report(source, message.report());
   if (message.has_plan() && schedule_.is_preferred(message.plan())) {
     if (schedule_.get_phase() == Phase::collecting_reports) finish_trial(now);
+    if (message.plan().number() > schedule_.get_plan().number()) discard_trial(now);
     start_trial(now, message.plan());
   }
 }
 
 void Tuner::set_site_reachable(SiteId site, bool is_reachable) {
-  if (unreachable_sites_[site] == is_reachable) schedule_.invalidate_trial();
+  if (unreachable_sites_[site] == is_reachable) has_reachability_changed_ = true;
   unreachable_sites_[site] = !is_reachable;
 }
 
 TunerOutput Tuner::advance_time(TimePoint now) {
+  if (std::exchange(has_reachability_changed_, false)) {
+    discard_trial(now);
+    schedule_.abandon_trial(now);
+  }
   while (now >= schedule_.get_deadline()) {
     if (schedule_.get_phase() == Phase::awaiting_plan) {
       if (!is_learning()) break;
@@ -138,7 +146,7 @@ TunerOutput Tuner::advance_time(TimePoint now) {
 }
 
 TimePoint Tuner::get_next_deadline() const {
-  if (is_state_dirty_) return {};
+  if (is_state_dirty_ || has_reachability_changed_) return {};
   const bool is_passive = schedule_.get_phase() == Phase::awaiting_plan && !is_learning();
   return is_passive ? TimePoint::max() : schedule_.get_deadline();
 }
@@ -201,9 +209,9 @@ bool Tuner::has_contention() const {
   return profile_.get_timeouts_per_commit() >= min_timeouts_per_commit;
 }
 
-// Where most tables do equally well, exploration can only cost.
+// Where most tables do equally well, or trials are mostly noise, exploration can only cost.
 double Tuner::get_change_scale() const {
-  return is_contention_light_ && !has_long_table() ? 0.5 : 1;
+  return uses_small_changes_ && !has_long_table() ? 0.5 : 1;
 }
 
 // Sites start a trial up to one message delay apart, and their reports take another.
@@ -226,10 +234,10 @@ void Tuner::propose_trial(TimePoint now) {
   plan.set_proposer(site_);
   plan.set_rounds_per_commit(profile_.get_rounds_per_commit());
   const std::optional<BaselineMonitor::Baseline> baseline =
-      uses_joint_trials() && has_contention()
+      uses_joint_trials() && has_contention() && applied_trial_count_ >= min_compared_trial_count
           ? baselines_.find_due_baseline(table_, get_search_space())
           : std::nullopt;
-  profile_.choose_windows(plan, get_typical_timeout_ms(),
+  profile_.choose_windows(plan, has_contention() ? get_typical_timeout_ms() : 0,
                           baseline ? comparison_length_factor : window_length_factor_);
   const bool is_solo = random_.draw_chance(solo_trial_share) && !search_.is_following_direction() &&
                        !has_long_table();
@@ -289,8 +297,7 @@ void Tuner::finish_trial(TimePoint now) {
   if (trial_ && has_transactions(schedule_.get_reports())) {
     summarize_trial(now);
     learn_from_trial();
-    history_.push_back(*trial_);
-    if (history_.size() > max_history_size) history_.pop_front();
+    add_to_history(*trial_);
   }
   if (is_learning() && schedule_.is_trial_valid() && !is_comparison(plan.joint_change())) {
     approach_prior();
@@ -300,8 +307,8 @@ void Tuner::finish_trial(TimePoint now) {
 }
 
 void Tuner::summarize_trial(TimePoint now) {
-  const TimeoutsMs tried =
-      trial_->baseline.value_or(get_search_space().apply_change(table_, trial_->change, 1));
+  const TimeoutsMs tried = trial_->baseline.value_or(
+      get_search_space().apply_change(table_, trial_->change, get_change_scale()));
   const std::size_t entry_count =
       std::min<std::size_t>(profile_.get_last_used_entry() + 1, timeout_table_size);
   const std::size_t entry =
@@ -311,6 +318,21 @@ void Tuner::summarize_trial(TimePoint now) {
   trial_->entry = entry;
   trial_->timeout_ms = table_[entry];
   trial_->tried_timeout_ms = tried[entry];
+}
+
+void Tuner::discard_trial(TimePoint now) {
+  if (trial_ && trial_->is_applied) {
+    summarize_trial(now);
+    trial_->verdict = "discarded";
+    add_to_history(*trial_);
+  }
+  trial_.reset();
+  update_active_table();
+}
+
+void Tuner::add_to_history(const TrialRecord& trial) {
+  history_.push_back(trial);
+  if (history_.size() > max_history_size) history_.pop_front();
 }
 
 void Tuner::learn_from_trial() {
@@ -334,7 +356,11 @@ void Tuner::learn_from_trial() {
     trial.verdict = get_verdict(trial.score, gain);
     take_step(trial, gain);
   }
-  is_contention_light_ = trial.score.timeouts_per_commit < light_timeouts_per_commit;
+  if (trial.is_joint || !uses_joint_trials()) {
+    uses_small_changes_ = trial.score.timeouts_per_commit < light_timeouts_per_commit ||
+                          (trial.is_joint && !trial.baseline &&
+                           compute_signal_share(trial.score.total.noise) < min_signal_share);
+  }
   last_applied_trial_ = trial.plan.number();
   ++applied_trial_count_;
   is_state_dirty_ = true;
@@ -355,7 +381,8 @@ void Tuner::learn_from_comparison() {
   baselines_.record_comparison(trial.change.shape(), (1 - weight) * advantage.value);
   if (weight < 1) return;
   search_ = {};
-  if (applied_trial_count_ == 0) return;  // No trial chose the table that lost.
+  if (applied_trial_count_ <= min_compared_trial_count)
+    return;  // No trial chose the table that lost.
   window_length_factor_ = std::min(1.5 * window_length_factor_, max_window_length_factor);
 }
 

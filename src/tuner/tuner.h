@@ -127,6 +127,8 @@ class Tuner {
   void report_windows(proto::TrialReport report);
   void finish_trial(TimePoint now);
   void summarize_trial(TimePoint now);
+  void discard_trial(TimePoint now);
+  void add_to_history(const TrialRecord& trial);
   void learn_from_trial();
   void learn_from_comparison();
   void approach_prior();
@@ -141,6 +143,7 @@ class Tuner {
   SiteId site_;
   Random random_;
   std::bitset<max_site_count + 1> unreachable_sites_;
+  bool has_reachability_changed_ = false;
   Duration round_trip_time_ = 100ms;
   ClusterVersion cluster_version_ = ClusterVersion::v0_2;
 
@@ -157,7 +160,7 @@ class Tuner {
   TablePrior prior_;
   // Lengthens the windows once a comparison has shown that shorter trials led the table astray.
   double window_length_factor_ = 1;
-  bool is_contention_light_ = false;  // In the last valid trial.
+  bool uses_small_changes_ = false;
   TrialSchedule schedule_;
   std::optional<TrialRecord> trial_;  // Set while this site's table takes part in a trial.
   std::deque<TrialRecord> history_;
