@@ -2,8 +2,7 @@
 
 namespace interlock::node {
 
-LocalGateway::LocalGateway(net::EventLoop& loop, ReplicaThread& replica, const NodeOptions& options,
-                           const Settings& settings)
+LocalGateway::LocalGateway(net::EventLoop& loop, ReplicaThread& replica, const NodeOptions& options)
     : index_(replica.add_gateway(
           loop, [this](proto::GatewayReply reply) { gateway_->receive_reply(std::move(reply)); })),
       requests_(replica.create_request_channel()) {

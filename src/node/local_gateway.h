@@ -13,8 +13,7 @@ namespace interlock::node {
 class LocalGateway final : private txn::GatewayEnvironment {
  public:
   // Only before `replica` starts. It must stop before this object is destroyed.
-  LocalGateway(net::EventLoop& loop, ReplicaThread& replica, const NodeOptions& options,
-               const Settings& settings);
+  LocalGateway(net::EventLoop& loop, ReplicaThread& replica, const NodeOptions& options);
 
   kv::TransactionService& get_service() { return *gateway_; }
   std::uint32_t get_index() const { return index_; }

@@ -11,9 +11,8 @@ namespace interlock::node {
 class MaintenanceService {
  public:
   // Only before `replica` starts.
-  MaintenanceService(net::EventLoop& loop, ReplicaThread& replica, const NodeOptions& options,
-                     const Settings& settings)
-      : loop_(loop), replica_(replica), gateway_(loop, replica, options, settings) {}
+  MaintenanceService(net::EventLoop& loop, ReplicaThread& replica, const NodeOptions& options)
+      : loop_(loop), replica_(replica), gateway_(loop, replica, options) {}
 
   // Call it at the end of every turn. Returns the next deadline.
   TimePoint finish_turn(TimePoint now);

@@ -37,7 +37,7 @@ class Node {
         replica_(options, settings, tls),
         sql_server_(loop_, replica_, options, settings, tls),
         monitor_(loop_, replica_, options, settings, tls, [this] { return get_report(); }),
-        maintenance_(loop_, replica_, options, settings) {}
+        maintenance_(loop_, replica_, options) {}
 
   void run() {
     loop_.handle_stop_signals([this] { start_draining(); });

@@ -88,7 +88,7 @@ SqlThread::SqlThread(ReplicaThread& replica, const NodeOptions& options, const S
       broadcast_cancel_(std::move(broadcast_cancel)),
       query_resources_(replica.get_query_resources()),
       pacer_(settings.turn_interval),
-      gateway_(loop_, replica, options, settings),
+      gateway_(loop_, replica, options),
       workers_(query_worker_count) {
   server_ = pgwire::create_server({.database_name = options.config.database,
                                    .administrator_name = options.config.administrator_name,

@@ -1,7 +1,6 @@
 #include "simulation/progress_clients.h"
 
 #include <algorithm>
-#include <array>
 #include <numeric>
 #include <optional>
 #include <utility>
@@ -15,8 +14,10 @@ constexpr std::size_t rows_per_site = 2;
 constexpr std::size_t short_clients_per_site = 3;
 
 // Returns nullopt after a retryable abort or a lost connection.
-Task<std::optional<StatementResult>> run_statement(SqlClient& client, std::string text) {
+Task<std::optional<StatementResult>> run_statement(SqlClient& client, std::string text,
+                                                   std::string parameter = {}) {
   std::vector<Statement> statements = {{text}};
+  if (!parameter.empty()) statements.front().parameters.push_back(std::move(parameter));
   Response response = co_await client.execute_batch(std::move(statements));
   if (response.is_success()) co_return std::move(response.results.at(0));
   if (!is_retryable_abort(response) && !is_unknown_outcome(response)) {
@@ -51,25 +52,23 @@ std::vector<Task<>> ProgressClients::create_tasks(TimePoint end_time) {
       tasks.push_back(run_client(site, /*needs_all_rows=*/index == 0, end_time));
     }
   }
-  client_count_ = tasks.size();
   return tasks;
 }
 
 Task<> ProgressClients::run_client(SiteId site, bool needs_all_rows, TimePoint end_time) {
-  const std::string name = fmt::format("progress client {}", connections_.size() / 2 + 1);
-  std::array pool = {&connections_.emplace_back(context_, cluster_, site, name + "a"),
-                     &connections_.emplace_back(context_, cluster_, site, name + "b")};
+  SqlClient& client = clients_.emplace_back(context_, cluster_, site,
+                                            fmt::format("progress client {}", clients_.size() + 1));
   while (context_.get_time() < end_time || awaited_transfer_count_ > 0) {
     const Transfer transfer = draw_transfer(needs_all_rows);
     const TimePoint first_start_time = context_.get_time();
     const std::size_t awaited_count = first_start_time < end_time ? 1 : 0;
     awaited_transfer_count_ += awaited_count;
     while (true) {
-      const bool is_committed = co_await run_attempt(*pool[0], transfer);
+      const bool is_committed = co_await run_attempt(client, transfer);
       check_progress(site, first_start_time);
       if (is_committed) break;
       ++context_.statistics["transfers retried"];
-      if (transfer.retries_on_another_connection) std::swap(pool[0], pool[1]);
+      if (transfer.retries_on_another_connection) client.disconnect();
     }
     ++context_.statistics["transfers committed"];
     awaited_transfer_count_ -= awaited_count;
@@ -119,16 +118,15 @@ Task<bool> ProgressClients::run_attempt(SqlClient& client, const Transfer& trans
   for (const std::size_t index : {0, 1}) {
     const std::string& condition = transfer.row_conditions[index];
     const std::string expected = std::to_string(amounts[index] + (index == 0 ? 1 : -1));
-    std::string update =
-        fmt::format("UPDATE ledgers SET amount = {} WHERE {}", expected, condition);
-    auto result = co_await run_statement(client, update);
+    std::string update = "UPDATE ledgers SET amount = $1 WHERE " + condition;
+    auto result = co_await run_statement(client, update, expected);
     if (!result) co_return false;
     std::string query = "SELECT amount FROM ledgers WHERE " + condition;
     result = co_await run_statement(client, query);
     if (!result) co_return false;
     if (result->rows.at(0).at(0) != expected) {
-      throw Violation("own write: {} read {} after \"{}\"", client.get_name(),
-                      result->rows.at(0).at(0), update);
+      throw Violation("own write: {} wrote {} and read {}", client.get_name(), expected,
+                      result->rows.at(0).at(0));
     }
   }
   std::string commit = "COMMIT";
@@ -143,7 +141,7 @@ void ProgressClients::check_progress(SiteId site, TimePoint first_start_time) co
   const Duration transfer_time =
       round_time * static_cast<int>(scenario_.node_counts.size() * rows_per_site) +
       from_milliseconds(scenario_.tuner.initial_timeout_ms.value_or(400));
-  const Duration max_wait = 5s + transfer_time * static_cast<int>(client_count_);
+  const Duration max_wait = 5s + transfer_time * static_cast<int>(clients_.size());
   const TimePoint start_time = context_.get_time() - max_wait;
   if (first_start_time > start_time) return;
   for (SiteId first = 1; first <= scenario_.get_site_count(); ++first) {

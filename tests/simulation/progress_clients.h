@@ -40,8 +40,7 @@ class ProgressClients {
   Context& context_;
   const Scenario& scenario_;
   Cluster& cluster_;
-  std::deque<SqlClient> connections_;
-  std::size_t client_count_ = 0;
+  std::deque<SqlClient> clients_;
   std::size_t awaited_transfer_count_ = 0;
 };
 

@@ -72,7 +72,7 @@ Monitor::Monitor(net::EventLoop& loop, ReplicaThread& replica, const NodeOptions
       is_tls_required_on_loopback_(settings.is_tls_required_on_loopback),
       certificate_expiry_time_(tls.get_expiry_time()),
       get_report_(std::move(get_report)),
-      gateway_(loop, replica, options, settings),
+      gateway_(loop, replica, options),
       views_(gateway_.get_service(), std::bind_front(&Monitor::record_view, this)),
       histories_(options.config.sites.size()),
       server_(loop, get_http_endpoint(options), tls,

@@ -93,7 +93,7 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
   }
 
   TimePoint get_next_deadline() const override {
-    const bool is_idle = attempts_.empty() && calls_.empty();
+    const bool is_idle = attempts_.empty() && calls_.empty() && abandon_times_.empty();
     const TimePoint sweep_time =
         std::min(is_idle ? TimePoint::max() : next_sweep_time_, snapshots_.get_next_deadline());
     return wakeups_.empty() ? sweep_time : std::min(sweep_time, wakeups_.begin()->first);
@@ -238,6 +238,23 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
     proto::GatewayRequest request = make_request();
     request.set_abandoned_id(to_integer(*attempt.id));
     environment_.send_request(std::move(request));
+    abandon_times_.emplace(*attempt.id, environment_.get_time());
+  }
+
+  // If that request was lost, the locks would last until the deadline. This one is always answered.
+  void resend_abandons(TimePoint now) {
+    absl::erase_if(abandon_times_, [now](const auto& entry) {
+      return now >= entry.second + kv::transaction_timeout;
+    });
+    if (now < next_abandon_resend_time_) return;
+    next_abandon_resend_time_ = now + probe_interval;
+    for (const auto& [id, time] : abandon_times_) {
+      if (now < time + resend_interval) continue;
+      proto::GatewayRequest request = make_request();
+      request.mutable_status()->set_transaction_id(to_integer(id));
+      request.mutable_status()->set_abort(true);
+      environment_.send_request(std::move(request));
+    }
   }
 
   void send_probe(Attempt& attempt) {
@@ -300,6 +317,7 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
   }
 
   void receive_round_reply(proto::RoundReply& reply) {
+    if (reply.has_error()) abandon_times_.erase(TransactionId{reply.transaction_id()});
     Attempt* attempt = find_attempt(reply.transaction_id());
     if (attempt == nullptr) return;
     const bool is_waiting = attempt->phase == Phase::sent || attempt->phase == Phase::resolving;
@@ -317,6 +335,9 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
 
   // A commit is reported by its RoundReply, which this node's replica takes from the log.
   void receive_status(const proto::StatusReply& reply) {
+    if (reply.status() != proto::TRANSACTION_PENDING) {
+      abandon_times_.erase(TransactionId{reply.transaction_id()});
+    }
     Attempt* attempt = find_attempt(reply.transaction_id());
     if (attempt == nullptr) return;
     if (attempt->phase == Phase::resolving && reply.status() == proto::TRANSACTION_ABORTED) {
@@ -369,6 +390,7 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
     }
     absl::erase_if(id_waiters_, [this](Handle handle) { return !attempts_.contains(handle); });
     if (!id_waiters_.empty()) request_id_block(now);
+    resend_abandons(now);
     for (const auto& [handle, attempt] : attempts_) check_attempt_timers(*attempt, now);
 
     std::vector<PendingCall> expired_calls;
@@ -435,6 +457,8 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
   absl::flat_hash_map<TransactionId, Attempt*> attempts_by_id_;
   absl::btree_set<std::pair<TimePoint, Handle>> wakeups_;
   absl::btree_map<Handle, PendingCall> calls_;
+  absl::btree_map<TransactionId, TimePoint> abandon_times_;  // Until the leader confirms the abort.
+  TimePoint next_abandon_resend_time_;
   TimePoint next_sweep_time_;
   TimePoint next_heartbeat_time_;
 };

@@ -157,6 +157,28 @@ TEST_F(ContentionTest, RetryBehindAnIdleHolderStopsBlockingItsOtherRows) {
   EXPECT_LT(measure_latency(retrying, statements[1]), max_local_latency);
 }
 
+TEST_F(ContentionTest, RetryOnAnotherConnectionRequestsItsEarlierLocksWithItsSecondStatement) {
+  SqlClient& holder = connect_client(1);
+  SqlClient& aborted = connect_client(1);
+  SqlClient& retrying = connect_client(1);
+  run_query(holder, "BEGIN;" + make_update(3));
+  const std::vector statements = {make_update(1), make_update(2), make_update(2, 2),
+                                  make_update(3)};
+  fail_transaction(aborted, statements);
+  run_query(holder, "COMMIT");
+  EXPECT_THAT(run_query(holder, "SELECT retrying_transactions FROM interlock_sites WHERE site = 1"),
+              ElementsAre(Row{"1"}));
+  run_query(retrying, "BEGIN;" + statements[0]);
+  EXPECT_GT(measure_latency(retrying, statements[1]), 80ms);
+  EXPECT_LT(measure_latency(retrying, statements[2]), max_local_latency);
+  EXPECT_LT(measure_latency(retrying, statements[3]), max_local_latency);
+  run_query(retrying, "COMMIT");
+  EXPECT_THAT(run_query(holder,
+                        "SELECT retrying_transactions, oldest_retry_ms FROM interlock_sites "
+                        "WHERE site = 1"),
+              ElementsAre(Row{"0", "0"}));
+}
+
 TEST_F(ContentionTest, LockedRowIsReadAndWrittenAtHome) {
   SqlClient& client = connect_client(1);
   run_query(client, make_update(1));  // The home site decodes the table's descriptor.

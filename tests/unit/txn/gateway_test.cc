@@ -69,6 +69,22 @@ class GatewayTest : public testing::Test, public GatewayEnvironment {
   std::optional<std::string> outcome;
 };
 
+TEST_F(GatewayTest, RollbackIsRepeatedUntilTheLeaderConfirmsIt) {
+  const auto count_aborts = [this] {
+    return std::ranges::count_if(requests, [](const auto& request) {
+      return request.has_abandoned_id() || request.status().abort();
+    });
+  };
+  start_round(false);
+  report_result();
+  transaction.reset();
+  advance_time(700ms);
+  EXPECT_EQ(count_aborts(), 2);
+  report_status(proto::TRANSACTION_ABORTED);
+  advance_time(5s);
+  EXPECT_EQ(count_aborts(), 2);
+}
+
 TEST_F(GatewayTest, FailoverAbortsAnOrdinaryRoundAtOnce) {
   start_round(false);
   change_leader();
