@@ -63,12 +63,13 @@ Task<> ProgressClients::run_client(SiteId site, bool needs_all_rows, TimePoint e
     const TimePoint first_start_time = context_.get_time();
     const std::size_t awaited_count = first_start_time < end_time ? 1 : 0;
     awaited_transfer_count_ += awaited_count;
-    while (true) {
+    for (int attempt_count = 1;; ++attempt_count) {
       const bool is_committed = co_await run_attempt(client, transfer);
       check_progress(site, first_start_time);
       if (is_committed) break;
       ++context_.statistics["transfers retried"];
-      if (transfer.retries_on_another_connection) client.disconnect();
+      // SqlClient prepares a statement again after each failure, and a connection has a limit.
+      if (transfer.retries_on_another_connection || attempt_count % 1000 == 0) client.disconnect();
     }
     ++context_.statistics["transfers committed"];
     awaited_transfer_count_ -= awaited_count;

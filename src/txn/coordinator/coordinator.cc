@@ -21,6 +21,7 @@ constexpr Duration home_part_granularity = 2ms;
 // A round waits for its farthest site, so a request to a nearer one can wait this long to share a
 // message. Under load each site gets one with every Raft batch.
 constexpr Duration max_request_delay = 4ms;
+constexpr Duration max_serial_backoff = 2s;
 
 auto get_gateway_key(const proto::GatewayAddress& gateway) {
   return std::tuple(gateway.node(), gateway.index(), gateway.incarnation());
@@ -110,8 +111,8 @@ void Coordinator::receive_round(const proto::GatewayAddress& gateway, proto::Rou
           ? tuner::Attempt{attempt.first_start_time, attempt.previous_end_time}
           : tuner::Attempt{context_.now};
   tuner_.record_attempt_start(context_.now, transaction.tuner_attempt);
-  if (const Duration backoff = retries_.get_backoff(attempt); backoff > 0us) {
-    backoff_queue_.emplace(context_.now + backoff, id);
+  if (const Backoff backoff = retries_.get_backoff(attempt); backoff.delay > 0us) {
+    backoff_queue_.add_retry(id, attempt.first_start_time, backoff, context_.now);
   } else {
     admission_queue_.push_back(id);
   }
@@ -174,8 +175,8 @@ void Coordinator::resolve_status(TransactionId id,
 }
 
 void Coordinator::admit_transactions() {
-  while (!backoff_queue_.empty() && backoff_queue_.begin()->first <= context_.now) {
-    admission_queue_.push_back(backoff_queue_.extract(backoff_queue_.begin()).value().second);
+  while (const std::optional<TransactionId> id = backoff_queue_.take_due_retry(context_.now)) {
+    admission_queue_.push_back(*id);
   }
   while (!admission_queue_.empty() && !stop_deadline_) {
     Transaction* transaction = find_transaction(admission_queue_.front());
@@ -352,10 +353,9 @@ void Coordinator::start_due_home_parts() {
 }
 
 TimePoint Coordinator::get_next_deadline() const {
-  const auto get_first_time = [](const auto& queue) {
-    return queue.empty() ? TimePoint::max() : queue.begin()->first;
-  };
-  return std::min(get_first_time(deferred_home_parts_), get_first_time(backoff_queue_));
+  return std::min(
+      deferred_home_parts_.empty() ? TimePoint::max() : deferred_home_parts_.begin()->first,
+      backoff_queue_.get_next_deadline());
 }
 
 Coordinator::SiteState& Coordinator::enlist_site(Transaction& transaction, SiteId site_id) {
@@ -596,14 +596,20 @@ void Coordinator::abort_transaction(Transaction& transaction, const proto::Error
                                                                  : AttemptOutcome::other_abort);
 }
 
+Backoff Coordinator::draw_backoff(const Transaction& transaction, AbortCause cause) {
+  const Duration mean = tuner_.get_retry_backoff();
+  if (mean == 0us || (cause == AbortCause::lock_timeout && has_priority(transaction.rank)))
+    return {};
+  if (cause != AbortCause::local_deadlock) {
+    return {from_milliseconds(context_.random.draw_uniform(0, 2 * to_milliseconds(mean)))};
+  }
+  // The first retry simply queues for the survivor's locks.
+  if (transaction.attempt.retry_count == 0 || transaction.remote_round_count > 0) return {};
+  return {max_serial_backoff, /*is_serial=*/true};
+}
+
 void Coordinator::expect_retry(const Transaction& transaction, AbortCause cause) {
-  // The survivor of a local deadlock holds the contested lock, so the retry simply queues for it.
-  const bool needs_backoff = cause == AbortCause::failure ||
-                             (cause == AbortCause::lock_timeout && !has_priority(transaction.rank));
-  const Duration backoff =
-      from_milliseconds(needs_backoff ? context_.random.draw_uniform(
-                                            0, 2 * to_milliseconds(tuner_.get_retry_backoff()))
-                                      : 0);
+  const Backoff backoff = draw_backoff(transaction, cause);
   RememberedLocks* locks = retries_.record_abort(transaction.attempt, context_.now, backoff);
   if (locks == nullptr) return;
   // After a futile wait for a predicted lock, the next attempt shows whether it is still needed.
@@ -658,6 +664,7 @@ void Coordinator::end_transaction(Transaction& transaction, AttemptOutcome outco
   tuner_.record_attempt_end(context_.now, transaction.tuner_attempt, outcome,
                             transaction.remote_round_count, transaction.lock_count);
   retries_.record_completion(transaction.attempt);
+  backoff_queue_.record_end(transaction.id);
   running_serials_.erase(transaction.serial);
   transactions_.erase(TransactionId{transaction.id});
 }

@@ -170,6 +170,7 @@ class Coordinator {
   enum class AbortCause { rollback, lock_timeout, local_deadlock, failure };
   void abort_transaction(Transaction& transaction, const proto::Error& error,
                          AbortCause cause = AbortCause::failure);
+  Backoff draw_backoff(const Transaction& transaction, AbortCause cause);
   void expect_retry(const Transaction& transaction, AbortCause cause);
   void send_abort_reply(const proto::GatewayAddress& gateway, TransactionId id,
                         const proto::Error& error);
@@ -185,7 +186,7 @@ class Coordinator {
   IdAllocator ids_;
   absl::btree_map<TransactionId, std::unique_ptr<Transaction>> transactions_;
   RetryTracker retries_;
-  absl::btree_set<std::pair<TimePoint, TransactionId>> backoff_queue_;  // By admission time.
+  BackoffQueue backoff_queue_;
   std::deque<TransactionId> admission_queue_;
   std::vector<TransactionId> postponed_ids_;  // They need a suspected site.
   std::optional<TimePoint> stop_deadline_;

@@ -160,16 +160,18 @@ const RememberedLocks* RetryTracker::take_remembered_locks(Attempt& attempt) {
   return &transaction->locks;
 }
 
-Duration RetryTracker::get_backoff(const Attempt& attempt) const {
+Backoff RetryTracker::get_backoff(const Attempt& attempt) const {
   if (attempt.retry_count == 0) return {};
   const Transaction& transaction = transactions_.at(attempt.first_serial_time);
   const bool is_own_session = transaction.signature.session_hash == attempt.signature.session_hash;
-  const Duration backoff = std::max(transaction.backoff, is_own_session ? 0us : own_session_lead);
-  return std::max(transaction.abort_time + backoff - attempt.start_time, Duration{});
+  const Duration delay =
+      std::max(transaction.backoff.delay, is_own_session ? 0us : own_session_lead);
+  return {std::max(transaction.abort_time + delay - attempt.start_time, Duration{}),
+          transaction.backoff.is_serial};
 }
 
 RememberedLocks* RetryTracker::record_abort(const Attempt& attempt, TimePoint now,
-                                            Duration backoff) {
+                                            Backoff backoff) {
   Transaction* transaction = find_claimed_transaction(attempt);
   if (transaction == nullptr) {
     if (transactions_.size() == max_transaction_count) return nullptr;

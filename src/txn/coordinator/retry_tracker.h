@@ -11,6 +11,7 @@
 
 #include "base/time.h"
 #include "proto/gateway.pb.h"
+#include "txn/coordinator/backoff_queue.h"
 #include "txn/coordinator/remembered_locks.h"
 #include "txn/protocol.h"
 
@@ -63,10 +64,10 @@ class RetryTracker {
   // help it.
   const RememberedLocks* take_remembered_locks(Attempt& attempt);
   // Returns the delay before the first round of `attempt`.
-  Duration get_backoff(const Attempt& attempt) const;
+  Backoff get_backoff(const Attempt& attempt) const;
 
   // For a retryable abort. The caller adds the attempt's locks to the result, unless it is null.
-  RememberedLocks* record_abort(const Attempt& attempt, TimePoint now, Duration backoff);
+  RememberedLocks* record_abort(const Attempt& attempt, TimePoint now, Backoff backoff);
   // Ends the attempt's transaction, unless record_abort() was called for it.
   void record_completion(const Attempt& attempt);
 
@@ -87,7 +88,7 @@ class RetryTracker {
   struct Transaction {
     TimePoint first_start_time;
     TimePoint abort_time;
-    Duration backoff{};
+    Backoff backoff;
     std::uint32_t abort_count = 0;
     AttemptSignature signature;  // Of the last aborted attempt.
     RememberedLocks locks;

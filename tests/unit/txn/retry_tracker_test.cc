@@ -33,7 +33,7 @@ class RetryTrackerTest : public testing::Test {
   }
 
   void abort_attempt(const Attempt& attempt) {
-    tracker.record_abort(attempt, now, 0s);
+    tracker.record_abort(attempt, now, {});
     tracker.record_completion(attempt);
   }
 
