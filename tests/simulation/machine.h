@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "simulation/context.h"
@@ -49,6 +50,7 @@ class Clock {
 struct Disk {
   support::LogContents log;
   support::RowContents rows;
+  std::map<SiteId, support::RowContents> mirrors;
 };
 
 // The hardware of one node, which outlives its processes.

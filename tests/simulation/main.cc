@@ -110,6 +110,8 @@ int main(int argument_count, char** arguments) {
   application.add_option("--jobs", options.job_count, "The number of seeds that run at once");
   application.add_option("--max-failures", options.max_failure_count,
                          "Start no more seeds after this many failures");
+  application.add_flag("--mirrors", options.has_mirrors,
+                       "Mirror the tables, and check the mirrors");
   application.add_flag("--limit-clients", options.has_limit_clients,
                        "Add clients that check scans with LIMIT");
   application.add_flag("--progress-clients", options.has_progress_clients,

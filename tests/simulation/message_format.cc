@@ -54,6 +54,12 @@ std::string format_site_message(const proto::SiteMessage& message) {
 std::string format_message(const proto::PeerMessage& message) {
   if (message.has_raft()) return format_raft_message(message.raft());
   if (message.has_site()) return format_site_message(message.site());
+  if (message.has_stream()) {
+    const proto::ChangeBatch& batch = message.stream().batch();
+    return fmt::format("stream body={} sequence={} kind={} index={}",
+                       static_cast<int>(message.stream().body_case()), batch.sequence(),
+                       static_cast<int>(batch.kind()), batch.position().index());
+  }
   if (message.has_gateway_request()) {
     const proto::GatewayRequest& request = message.gateway_request();
     return fmt::format("gateway request body={} id={:x}", static_cast<int>(request.body_case()),

@@ -54,6 +54,13 @@ Process::Process(Context& context, const Scenario& scenario, Network& network, M
       log_store_(machine.disk.log, disk_environment_),
       row_store_(machine.disk.rows, disk_environment_),
       executor_(sql::create_operation_executor()) {
+  if (scenario.has_mirrors) {
+    mirror::MirrorOptions options = scenario.mirror;
+    options.own_site = machine.address.site;
+    options.site_count = scenario.get_site_count();
+    options.seed = context.random.draw_bits();
+    mirrors_ = mirror::create_mirror_service(options, *this);
+  }
   const tuner::TunerOptions& tuner_options = scenario.get_tuner_options(machine.address.site);
   replica_ = site::create_replica({.address = machine.address,
                                    .node_counts = scenario.node_counts,
@@ -61,6 +68,8 @@ Process::Process(Context& context, const Scenario& scenario, Network& network, M
                                    .tuner = tuner_options,
                                    .contention = scenario.contention,
                                    .versions = scenario.versions,
+                                   .mirrors = mirrors_.get(),
+                                   .has_mirrors_on_followers = scenario.has_mirrors_on_followers,
                                    .seed = context.random.draw_bits()},
                                   log_store_, row_store_, *executor_, *this);
   gateway_ = txn::create_gateway({.address = machine.address,
@@ -75,6 +84,7 @@ Process::~Process() {
   *is_alive_ = false;
   log_store_.simulate_crash();
   row_store_.simulate_crash();
+  for (auto& [source, store] : mirror_stores_) store.simulate_crash();
   context_.statistics["snapshots installed"] += row_store_.get_installed_snapshot_count();
 }
 
@@ -127,6 +137,23 @@ void Process::send_message(NodeAddress destination, site::StreamKind stream_kind
   if (*is_alive_) network_.send_message({machine_.address, destination}, stream_kind, message);
 }
 
+void Process::send_stream_message(NodeAddress destination, proto::StreamMessage message) {
+  proto::PeerMessage envelope;
+  *envelope.mutable_stream() = std::move(message);
+  send_message(destination, site::StreamKind::control, std::move(envelope));
+}
+
+kv::RowStore* Process::open_store(SiteId source, bool may_create) {
+  if (!may_create && !machine_.disk.mirrors.contains(source)) return nullptr;
+  return &mirror_stores_.try_emplace(source, machine_.disk.mirrors[source], disk_environment_)
+              .first->second;
+}
+
+support::RowMap Process::get_mirror_rows(SiteId source) const {
+  const auto store = mirror_stores_.find(source);
+  return store == mirror_stores_.end() ? support::RowMap() : store->second.get_rows();
+}
+
 void Process::send_gateway_reply(proto::GatewayReply reply) {
   schedule_task(thread_latency_, [this, reply = std::move(reply)]() mutable {
     gateway_->receive_reply(std::move(reply));
@@ -143,6 +170,7 @@ void Process::run_in_background(txn::WorkKind /*kind*/, std::function<void()> wo
 }
 
 void Process::log_event(std::string_view message) {
+  if (message.starts_with("rebuilding the mirror")) ++context_.statistics["mirrors rebuilt"];
   context_.trace_event("{}: {}", machine_.address, message);
 }
 

@@ -22,7 +22,10 @@ struct ClientSocket {
 
 // One start of a node: the production replica, gateway and protocol server, wired as src/node wires
 // them but on virtual time. Destroying it is a crash with loss of power.
-class Process final : site::ReplicaEnvironment, txn::GatewayEnvironment, pgwire::ServerEnvironment {
+class Process final : site::ReplicaEnvironment,
+                      txn::GatewayEnvironment,
+                      pgwire::ServerEnvironment,
+                      mirror::MirrorEnvironment {
  public:
   using ConnectionId = std::uint64_t;
 
@@ -49,6 +52,11 @@ class Process final : site::ReplicaEnvironment, txn::GatewayEnvironment, pgwire:
   site::ReplicaStatus get_status() const { return replica_->get_status(); }
   bool is_log_synced() const { return log_store_.is_synced(); }
   const support::RowMap& get_rows() const { return row_store_.get_rows(); }
+  const kv::RowReader& get_row_store() const { return row_store_; }
+  const mvcc::VersionStore& get_versions() const { return replica_->get_versions(); }
+  // Requires Scenario::has_mirrors.
+  const mirror::MirrorSet& get_mirrors() const { return *mirrors_; }
+  support::RowMap get_mirror_rows(SiteId source) const;
 
  private:
   class ClientTransport;
@@ -68,6 +76,11 @@ class Process final : site::ReplicaEnvironment, txn::GatewayEnvironment, pgwire:
   WallTime get_wall_time() const override;
   void fill_secure_random(std::span<char> bytes) override;
   void broadcast_cancel(pgwire::CancelKey key) override;
+  void post_task(std::function<void()> task) override {
+    schedule_task(thread_latency_, std::move(task));
+  }
+  void send_stream_message(NodeAddress destination, proto::StreamMessage message) override;
+  kv::RowStore* open_store(SiteId source, bool may_create) override;
 
   // Runs `task` after `delay` or the current pause, unless the process has ended by then.
   void schedule_task(Duration delay, std::function<void()> task);
@@ -95,6 +108,8 @@ class Process final : site::ReplicaEnvironment, txn::GatewayEnvironment, pgwire:
   support::MemoryLogStore log_store_;
   support::MemoryRowStore row_store_;
   std::unique_ptr<kv::OperationExecutor> executor_;
+  std::map<SiteId, support::MemoryRowStore> mirror_stores_;
+  std::unique_ptr<mirror::MirrorService> mirrors_;
   std::unique_ptr<site::Replica> replica_;
   std::unique_ptr<txn::Gateway> gateway_;
   std::unique_ptr<pgwire::Server> server_;

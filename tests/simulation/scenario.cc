@@ -76,6 +76,17 @@ Scenario draw_scenario(Random& random) {
   return scenario;
 }
 
+Scenario draw_mirror_scenario(Random& random) {
+  Scenario scenario = draw_scenario(random);
+  while (scenario.get_site_count() < 2) scenario = draw_scenario(random);
+  scenario.has_mirrors = true;
+  scenario.has_mirrors_on_followers = random.draw_chance(0.5);
+  scenario.mirror.versions = scenario.versions;
+  scenario.mirror.checkpoint_log_bytes = draw_choice<std::size_t>(random, {0, 4000, 1 << 20});
+  scenario.mirror.max_copy_bytes = draw_choice<std::size_t>(random, {100, 1 << 20, 1 << 20});
+  return scenario;
+}
+
 std::string format_scenario(const Scenario& scenario) {
   return fmt::format(
       "node_counts={} round_trip_ms={} disk_ms={} load_ms={} clients_per_site={} rows_per_site={} "

@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/random.h"
 #include "base/time.h"
+#include "mirror/mirror_service.h"
 #include "mvcc/version_store.h"
 #include "raft/options.h"
 #include "tuner/tuner_options.h"
@@ -73,6 +74,10 @@ struct Scenario {
   // Unlike the others, these two are rarely blocked, so they stay active during a fault.
   SiteId audited_site_count = 0;
   bool has_schema_changes = false;
+  // draw_mirror_scenario() sets these.
+  bool has_mirrors = false;  // Tables are created with mirrored = true.
+  bool has_mirrors_on_followers = false;
+  mirror::MirrorOptions mirror;
 
   std::vector<FaultKind> fault_kinds;  // May be empty.
   Duration mean_fault_interval{};
@@ -85,6 +90,7 @@ struct Scenario {
 };
 
 Scenario draw_scenario(Random& random);
+Scenario draw_mirror_scenario(Random& random);
 std::string format_scenario(const Scenario& scenario);
 
 }  // namespace interlock::simulation

@@ -1,5 +1,7 @@
 #include "simulation/simulation.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 #include <deque>
 #include <iterator>
@@ -10,6 +12,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/generation_client.h"
 #include "simulation/limit_client.h"
+#include "simulation/mirror_checker.h"
 #include "simulation/progress_clients.h"
 #include "simulation/schema_client.h"
 #include "simulation/transaction_client.h"
@@ -23,7 +26,8 @@ class Simulation {
  public:
   Simulation(Context& context, const SimulationOptions& options)
       : context_(context),
-        scenario_(draw_scenario(context.random)),
+        scenario_(options.has_mirrors ? draw_mirror_scenario(context.random)
+                                      : draw_scenario(context.random)),
         cluster_(context, scenario_),
         fault_injector_(context, scenario_, cluster_),
         workload_(context, scenario_),
@@ -33,7 +37,8 @@ class Simulation {
                  scenario_.audited_site_count > 1 ? scenario_.get_site_count() : SiteId{1},
                  "client auditor"),
         schema_client_(context, scenario_, cluster_),
-        generation_client_(context, scenario_, cluster_) {
+        generation_client_(context, scenario_, cluster_),
+        mirror_checker_(context, scenario_, cluster_) {
     context.trace_event("{}", format_scenario(scenario_));
     if (options.has_progress_clients) progress_clients_.emplace(context, scenario_, cluster_);
     for (SiteId site = 1; site <= scenario_.get_site_count(); ++site) {
@@ -61,6 +66,8 @@ class Simulation {
     const TimePoint end_time = context_.get_time() + scenario_.load_duration;
     start_task(fault_injector_.inject_faults(end_time));
     start_task(schema_client_.change_schema(end_time));
+    start_task(mirror_checker_.switch_mirrors(end_time));
+    start_task(mirror_checker_.compare_snapshots(end_time + 3s));
     start_task(audit_writer_.run_audit(end_time, /*is_writer=*/true));
     start_task(auditor_.run_audit(end_time, /*is_writer=*/false));
     for (TransactionClient& client : clients_) start_task(client.run_transactions(end_time));
@@ -90,6 +97,8 @@ class Simulation {
     wait_for_tasks("unavailable: the final state cannot be read", 10s);
     check_history(workload_.get_history());
     wait_for_convergence();
+    wait_until("diverged mirror: it is not ready, lags or has other rows than its source", 25s,
+               [this] { return mirror_checker_.have_mirrors_converged(); });
   }
 
  private:
@@ -132,6 +141,12 @@ class Simulation {
       std::ranges::move(LimitClient::get_setup_statements(scenario_.get_site_count()),
                         std::back_inserter(statements));
     }
+    if (scenario_.has_mirrors) {
+      for (std::string& statement : statements) {
+        absl::StrReplaceAll({{"WITH (site_column", "WITH (mirrored = true, site_column"}},
+                            &statement);
+      }
+    }
     for (auto statement = statements.begin(); statement != statements.end();) {
       const Response response = co_await administrator_.execute_query(*statement);
       if (response.is_success()) {
@@ -167,6 +182,7 @@ class Simulation {
   TransactionClient auditor_;
   SchemaClient schema_client_;
   GenerationClient generation_client_;
+  MirrorChecker mirror_checker_;
   std::deque<TransactionClient> commit_probes_;
   std::deque<SqlClient> probe_clients_;
   std::deque<TransactionClient> clients_;
