@@ -29,6 +29,7 @@ void SiteMirror::configure_mirror(const kv::KeySpaceSet& key_spaces, NodeId sour
   key_spaces_ = key_spaces;
   source_node_ = source_node;
   if (copier_->retain_key_spaces(key_spaces_)) {
+    has_dropped_key_spaces_ = true;
     update_ready_key_spaces();
     if (key_spaces_.empty()) {
       const std::lock_guard lock(versions_mutex_);
@@ -185,7 +186,8 @@ void SiteMirror::apply_start_point(const proto::ChangeBatch& batch) {
   position_ = batch.position();
   start_timestamp_ = batch.max_timestamp();
   has_passed_start_point_ = true;
-  if (copier_->add_key_spaces(key_spaces_)) schedule_erasure();
+  const bool has_dropped_key_spaces = std::exchange(has_dropped_key_spaces_, false);
+  if (copier_->add_key_spaces(key_spaces_) || has_dropped_key_spaces) schedule_erasure();
 }
 
 void SiteMirror::schedule_erasure() {

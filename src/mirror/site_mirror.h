@@ -67,6 +67,8 @@ class SiteMirror {
   // Each schedule_erasure() starts a generation.
   std::uint64_t generation_ = 0;
   std::uint64_t erased_generation_ = 0;
+  // Until the next start point, earlier prepares may still write to dropped key spaces.
+  bool has_dropped_key_spaces_ = true;
   bool is_saving_checkpoint_ = false;
   std::uint64_t unsaved_bytes_ = 0;
   MirrorStatus status_;

@@ -1,11 +1,13 @@
 #include "mirror/stream_reader.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace interlock::mirror {
 namespace {
 
 constexpr std::uint64_t acknowledgement_bytes = std::uint64_t{1} << 20;
+constexpr Duration round_trip_window = 10s;
 
 }  // namespace
 
@@ -25,9 +27,13 @@ StreamReader::Verdict StreamReader::check_batch(const proto::ChangeBatch& batch,
   if (batch.sequence() != subscription_.received_count() + 1) return Verdict::broken;
 
   subscription_.set_received_count(batch.sequence());
-  subscription_.clear_position();
+  if (batch.has_position()) *subscription_.mutable_position() = batch.position();
   subscription_.clear_key_spaces();
   received_bytes_ += batch.entry().size();
+  if (now >= window_end_time_) {
+    window_end_time_ = now + round_trip_window;
+    previous_round_trip_time_ = std::exchange(min_round_trip_time_, Duration::max());
+  }
   min_round_trip_time_ = std::clamp(now - TimePoint(Duration(batch.echoed_time_us())), Duration(0),
                                     min_round_trip_time_);
   return Verdict::accepted;

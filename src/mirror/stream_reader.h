@@ -1,7 +1,7 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
-#include <optional>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -27,7 +27,9 @@ class StreamReader {
   proto::StreamMessage make_subscription(TimePoint now, bool has_consumed);
 
   // Both are valid once a batch is accepted.
-  Duration get_one_way_delay() const { return min_round_trip_time_ / 2; }
+  Duration get_one_way_delay() const {
+    return std::min(min_round_trip_time_, previous_round_trip_time_) / 2;
+  }
   // Returns the time, by this node's clock, at which the source closed the timestamp of `batch`.
   TimePoint get_closed_time(const proto::ChangeBatch& batch) const;
 
@@ -35,7 +37,10 @@ class StreamReader {
   proto::Subscription subscription_;
   std::uint64_t stream_id_ = 0;
   std::uint64_t received_bytes_ = 0;
+  // The least of the current window, and of the one before it.
   Duration min_round_trip_time_ = Duration::max();
+  Duration previous_round_trip_time_ = Duration::max();
+  TimePoint window_end_time_;
 };
 
 }  // namespace interlock::mirror

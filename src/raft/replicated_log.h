@@ -74,6 +74,8 @@ class ReplicatedLog {
   virtual Status get_status() const = 0;
   // For reading applied entries with a LogCursor.
   virtual const Log& get_log() const = 0;
+  // Keeps the entries after `index` as for a follower that is catching up, until this term ends.
+  virtual void retain_entries(LogIndex index) = 0;
 };
 
 // Does not call `state_machine`. The references must outlive the log; store callbacks that run

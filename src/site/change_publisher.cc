@@ -14,6 +14,8 @@ namespace {
 constexpr Duration publish_interval = 10ms;
 constexpr Duration idle_publish_interval = 25ms;
 constexpr Duration subscription_timeout = 3s;
+constexpr Duration retention_interval = 100ms;
+constexpr Duration retention_timeout = 15min;
 constexpr std::size_t max_batch_bytes = std::size_t{2} << 20;  // A larger entry travels alone.
 constexpr std::size_t max_unconsumed_bytes = std::size_t{24} << 20;
 constexpr std::size_t max_copy_bytes = std::size_t{16} << 20;
@@ -78,6 +80,10 @@ void ChangePublisher::receive_subscription(NodeAddress reader,
   Stream& stream = *found->second;
   stream.consumed_bytes = std::max(stream.consumed_bytes, subscription.consumed_bytes());
   stream.heard_time = context_.now;
+  const LogIndex reported_index = subscription.position().index();
+  positions_[reader] = {
+      reported_index != 0 ? reported_index : resources_.raft_log.get_status().applied_index,
+      context_.now};
   stream.reader_time = Duration(subscription.reader_time_us());
 }
 
@@ -101,7 +107,8 @@ void ChangePublisher::start_stream(Stream& stream) {
 
 void ChangePublisher::publish_changes() {
   if (context_.now < get_next_deadline()) return;
-  next_publish_time_ = context_.now + publish_interval;
+  next_publish_time_ = context_.now + (streams_.empty() ? retention_interval : publish_interval);
+  retain_unread_entries();
   const LogIndex base_index = resources_.raft_log.get_log().get_base_index();
   absl::erase_if(streams_, [&](const auto& entry) {
     const Stream& stream = *entry.second;
@@ -127,6 +134,17 @@ void ChangePublisher::publish_changes() {
     }
   }
   for (const StreamList& group : groups) publish_entries(group);
+}
+
+void ChangePublisher::retain_unread_entries() {
+  absl::erase_if(positions_, [&](const auto& entry) {
+    return context_.now - entry.second.second > retention_timeout;
+  });
+  LogIndex retained_index = UINT64_MAX;
+  for (const auto& [reader, position] : positions_) {
+    retained_index = std::min(retained_index, position.first);
+  }
+  resources_.raft_log.retain_entries(retained_index);
 }
 
 void ChangePublisher::publish_prepares(const std::shared_ptr<Stream>& stream) {

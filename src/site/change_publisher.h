@@ -21,13 +21,14 @@
 namespace interlock::site {
 
 // A leader's end of the change stream; see docs/mirrors.md. Each reader follows the Raft log with a
-// cursor of its own, and has a bounded number of bytes in transit. So a reader holds back neither
-// commits nor the log's truncation. Not thread-safe. Performs no I/O.
+// cursor of its own, and has a bounded number of bytes in transit. So a reader never delays a
+// commit, and holds back the log's truncation only up to raft::Options::max_retained_log_bytes. Not
+// thread-safe. Performs no I/O.
 class ChangePublisher {
  public:
   struct Resources {
     txn::LeaderContext& context;
-    const raft::ReplicatedLog& raft_log;
+    raft::ReplicatedLog& raft_log;
     const mvcc::VersionStore& versions;
     const kv::RowReader& rows;
     ReplicaEnvironment& environment;
@@ -42,7 +43,7 @@ class ChangePublisher {
   // Call it at get_next_deadline().
   void publish_changes();
   TimePoint get_next_deadline() const {
-    return streams_.empty() ? TimePoint::max() : next_publish_time_;
+    return positions_.empty() ? TimePoint::max() : next_publish_time_;
   }
 
  private:
@@ -74,6 +75,7 @@ class ChangePublisher {
 
   void receive_subscription(NodeAddress reader, const proto::Subscription& subscription);
   void start_stream(Stream& stream);
+  void retain_unread_entries();
   void publish_prepares(const std::shared_ptr<Stream>& stream);
   // `streams` have one position and one set of key spaces.
   void publish_entries(const StreamList& streams);
@@ -86,6 +88,8 @@ class ChangePublisher {
   const Resources resources_;
   txn::LeaderContext& context_;
   absl::btree_map<NodeAddress, std::shared_ptr<Stream>> streams_;
+  // What each reader last reported, and when. It outlasts the stream, for a reader that is cut off.
+  absl::btree_map<NodeAddress, std::pair<LogIndex, TimePoint>> positions_;
   TimePoint next_publish_time_;
   std::deque<std::pair<NodeAddress, proto::CopyRequest>> copy_requests_;  // One for each reader.
   std::size_t running_copy_count_ = 0;
