@@ -10,6 +10,14 @@ namespace {
 constexpr std::size_t max_inline_entry_count = 4096;
 constexpr std::size_t max_inline_byte_count = std::size_t{1} << 20;
 
+// The coordinator makes such a part by itself, so it says nothing about the session's savepoints.
+bool has_only_predicted_locks(const proto::Part& part) {
+  return !part.operations().empty() &&
+         std::ranges::all_of(part.operations(), [](const proto::Operation& operation) {
+           return operation.program().empty();
+         });
+}
+
 }  // namespace
 
 std::vector<UndoLog::Mark>::const_iterator UndoLog::find_mark(std::uint64_t savepoint) const {
@@ -38,6 +46,7 @@ std::vector<proto::Reservation> UndoLog::begin_part(const proto::Part& part, Wri
     marks_.erase(mark, marks_.end());
   }
   if (part.savepoint() == 0) {
+    if (has_only_predicted_locks(part)) return revoked;
     marks_.clear();
     entries_.clear();
     granted_reservations_.clear();
