@@ -103,6 +103,11 @@ QUERIES = {
              ["2001-01-01 00:02", "2030-01-01"])
     + ["make_time(4, 5, 6.5)", "make_time(25, 0, 0)", "make_timestamp(2027, 1, 8, 4, 5, 6)",
        "make_timestamptz(2027, 1, 8, 4, 5, 6, 'Asia/Tokyo')", "make_interval(1, 2, days => 3)",
+       "make_timestamptz(2027, 1, 8, 4, 5, 6, '+2')", "'2011-03-27 01:00 MSK'::timestamptz",
+       "timestamptz '2011-03-26 23:30+00' AT TIME ZONE 'MSK'", "float8(1), text(1), date(now())",
+       r"'\101'::" + '"char"', r"'\377'::" + '"char"', "to_char(100, 'FM999.')",
+       "to_timestamp('2000 20', 'YYYY TZM')",
+       "round(var_pop(x)::numeric, 14) FROM unnest('{0.1, 0.3}'::real[]) AS x",
        "make_interval(secs => 1.5)", "current_timestamp(0) = now()::timestamptz(0)"],
     "templates": expand("to_char({}, '{}')", TIMESTAMPS, DATE_TEMPLATES)
     + expand("to_char(interval '{}', '{}')", ["14 mons 3 days 27:05:06"],

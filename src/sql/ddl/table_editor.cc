@@ -256,6 +256,9 @@ void TableEditor::set_not_null(std::uint32_t position, bool is_not_null) {
   if (column.is_not_null == is_not_null) return;
   column.is_not_null = is_not_null;
   if (!is_not_null) {
+    if (column.identity != Identity::none) {
+      throw_error(error_code::syntax_error, "column \"{}\" is an identity column", column.name);
+    }
     const auto key = std::ranges::find_if(table.indexes, &Index::is_primary);
     if (key == table.indexes.end() || std::ranges::count(key->columns, position) == 0) return;
     throw_error(error_code::invalid_table_definition, "column \"{}\" is in a primary key",

@@ -15,6 +15,7 @@
 #include "sql/types/datetime.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/row_encoding.h"
+#include "sql/types/text_format.h"
 
 namespace interlock::sql {
 namespace {
@@ -185,7 +186,9 @@ Value finish_percentile(const Call& call) {
 // order of summation does not matter, and a small variance does not vanish beside a large mean.
 Value compute_moments(const Call& call) {
   const auto get_number = [&](std::size_t index) {
-    return *Numeric::parse(call.format_argument(index));
+    // A real counts with all the digits that it has as a double.
+    const Type type = call.get_type(index).id == real ? double_precision : call.get_type(index);
+    return *Numeric::parse(format_text(call.get_value(index), type, TimeZone()));
   };
   const Numeric x = get_number(call.arguments.size() - 1);
   Row moments = {Value(Numeric(1)), Value(x), Value(x * x)};

@@ -75,16 +75,18 @@ Value extract_double(const Call& call) {
 
 template <TypeId type>
 Value truncate_time(const Call& call) {
-  const TimeZone zone = call.arguments.size() > 2 ? get_zone_by_name_or_abbreviation(
-                                                        call.get_string(2), call.get_integer(1))
-                                                  : call.environment.time_zone;
+  const TimeZone zone =
+      call.arguments.size() > 2
+          ? get_zone_by_name_or_abbreviation(call.get_string(2), call.get_integer(1), false)
+          : call.environment.time_zone;
   return truncate_to_unit(call.get_string(0), call.get_value(1), type, zone);
 }
 
 template <std::int64_t (*convert)(std::int64_t, const TimeZone&)>
 Value convert_time_zone(const Call& call) {
   return Value(convert(call.get_integer(1),
-                       get_zone_by_name_or_abbreviation(call.get_string(0), call.get_integer(1))));
+                       get_zone_by_name_or_abbreviation(call.get_string(0), call.get_integer(1),
+                                                        call.get_type(1).id == timestamp)));
 }
 
 Value get_transaction_time(const Call& call) {
@@ -129,10 +131,13 @@ Value build_timestamp(const Call& call) {
       check_timestamp(__int128{convert_date_to_timestamp(build_date(call).get_integer())} +
                       build_time_of_day(call, 3));
   if (call.result_type == timestamp) return Value(local_time);
-  return Value(convert_to_utc(local_time,
-                              call.arguments.size() > 6
-                                  ? get_zone_by_name_or_abbreviation(call.get_string(6), local_time)
-                                  : call.environment.time_zone));
+  if (call.arguments.size() == 6)
+    return Value(convert_to_utc(local_time, call.environment.time_zone));
+  // As in a literal, and unlike in AT TIME ZONE, an offset counts eastward.
+  const std::optional<int> offset = parse_utc_offset(call.get_string(6));
+  return Value(convert_to_utc(
+      local_time, offset ? absl::FixedTimeZone(*offset)
+                         : get_zone_by_name_or_abbreviation(call.get_string(6), local_time, true)));
 }
 
 // The arguments are years, months, weeks, days, hours, minutes and seconds.

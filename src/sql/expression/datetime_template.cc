@@ -235,7 +235,7 @@ class TemplateParser {
         // A separator matches any one separator, or none. A letter matches any character.
         if (absl::ascii_isalnum(item.text.front()) || item.text.size() > 1 ||
             !absl::ascii_isalnum(input_.front())) {
-          is_after_minus_ = consume_character(input_) == "-";
+          consume_character(input_);
         }
         continue;
       }
@@ -249,7 +249,6 @@ class TemplateParser {
         read_word(*item.field);
       }
       input_.remove_prefix(std::min(item.ordinal_suffix.size(), input_.size()));
-      is_after_minus_ = false;
     }
   }
 
@@ -274,7 +273,8 @@ class TemplateParser {
     const std::int64_t seconds = hour * 3600 + get_field("minute", 0) * 60 + get_field("second", 0);
     const std::int64_t timestamp =
         join_timestamp({day, seconds * microseconds_per_second + get_field("microsecond", 0)});
-    if (!values_.contains("timezone_hour")) return convert_to_utc(timestamp, time_zone);
+    if (!values_.contains("timezone_hour") && !values_.contains("timezone_minute"))
+      return convert_to_utc(timestamp, time_zone);
     const std::int64_t offset_minutes =
         get_field("timezone_hour", 0) * 60 + get_field("timezone_minute", 0);
     return check_timestamp(timestamp -
@@ -307,9 +307,8 @@ class TemplateParser {
                                          "FF1", "FF2", "FF3", "FF4", "FF5"});
     if (field.name.front() == 'I' || std::ranges::count(unsupported_names, field.name) > 0)
       throw_unsupported_field(field);
-    if (field.name == "TZH")
-      offset_sign_ =
-          skip_prefix(input_, "-") || (!skip_prefix(input_, "+") && is_after_minus_) ? -1 : 1;
+    if (field.name == "TZH" && !skip_prefix(input_, "+") && skip_prefix(input_, "-"))
+      offset_sign_ = -1;
     std::string_view digits = input_.substr(0, input_.find_first_not_of("0123456789"));
     if (is_width_fixed) digits = digits.substr(0, field.width);
     std::int32_t parsed = 0;
@@ -354,7 +353,6 @@ class TemplateParser {
   std::string_view input_;
   std::map<std::string_view, std::int64_t> values_;  // By Field::source, "era" and "half_day".
   bool is_hour_of_half_day_ = false;
-  bool is_after_minus_ = false;
   int offset_sign_ = 1;
 };
 

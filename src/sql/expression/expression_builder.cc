@@ -296,9 +296,11 @@ Expression make_call(std::string_view name, std::vector<Expression> arguments) {
   }
   if (name == "octet_length" && arguments.size() == 1)
     arguments[0] = pad_character(std::move(arguments[0]));
-  if (name == "date" && arguments.size() == 1 &&
-      can_cast(arguments[0].type.id, TypeId::date, CastContext::explicit_cast)) {
-    return make_cast(std::move(arguments[0]), TypeId::date, CastContext::explicit_cast);
+  // A type's name can be called as a cast, as in date(created_at).
+  if (const std::optional<TypeId> type =
+          arguments.size() == 1 ? find_type_by_name(name) : std::nullopt;
+      type && can_cast(arguments[0].type.id, *type, CastContext::explicit_cast)) {
+    return make_cast(std::move(arguments[0]), *type, CastContext::explicit_cast);
   }
   if (!arguments.empty()) {
     if (name == "concat") return make_concat(std::move(arguments));

@@ -170,7 +170,7 @@ class NumberFormatter {
       case Symbol::literal:
         return std::string(item.text);
       case Symbol::point:
-        return ".";
+        return has_symbol(Symbol::unpadded) && digits_.size() == integer_width_ ? "" : ".";
       case Symbol::group:
         return std::string(has_started_ ? "," : get_padding());
       case Symbol::minus:

@@ -10,6 +10,7 @@
 #include "base/big_endian.h"
 #include "base/error.h"
 #include "sql/types/array_format.h"
+#include "sql/types/bytea_text.h"
 #include "sql/types/cast.h"
 #include "sql/types/datetime.h"
 #include "sql/types/text_format.h"
@@ -127,7 +128,7 @@ Value parse_value(std::string_view bytes, TypeId type) {
     case TypeId::json:
       return parse_text(bytes, type, {});
     case TypeId::single_byte_char:
-      return parse_text(bytes.front() == 0 ? "" : bytes, type, {});
+      return parse_text(format_escaped_bytes(bytes), type, {});
     case TypeId::name:
     case TypeId::text:
     case TypeId::varchar:
@@ -181,7 +182,10 @@ void append_binary(std::string& output, const Value& value, Type type) {
     case ValueKind::array:
       return append_binary_array(output, value.get_array(), type);
     default:
-      if (type.id == TypeId::single_byte_char) return output.push_back(value.get_string()[0]);
+      if (type.id == TypeId::single_byte_char) {
+        const std::string& text = value.get_string();
+        return output.push_back(text.size() > 1 ? parse_escaped_bytes(text)[0] : text[0]);
+      }
       append_text(output, value, type.id == TypeId::character ? type : TypeId::text, TimeZone());
   }
 }

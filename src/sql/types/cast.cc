@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "base/error.h"
+#include "sql/types/bytea_text.h"
 #include "sql/types/datetime.h"
 #include "sql/types/json.h"
 #include "sql/types/text_format.h"
@@ -208,9 +209,16 @@ bool needs_fitting(Type type) {
 
 Value fit_string(const Value& value, Type type, CastContext context) {
   std::string_view text = value.get_string();
-  if (type.id == TypeId::name || type.id == TypeId::single_byte_char) {
+  if (type.id == TypeId::single_byte_char) {
+    // The value is the text form of one byte, which is an octal escape above ASCII.
+    const bool is_escape =
+        text.size() == 4 && text[0] == '\\' && text.find_first_not_of("01234567", 1) == text.npos;
+    const std::string byte = is_escape ? parse_escaped_bytes(text) : std::string(text.substr(0, 1));
+    return Value(byte[0] == 0 ? "" : (byte[0] == '\\' ? byte : format_escaped_bytes(byte)));
+  }
+  if (type.id == TypeId::name) {
     // The limit is in bytes, and no character is cut.
-    std::size_t size = type.id == TypeId::name ? max_name_bytes : 1;
+    std::size_t size = max_name_bytes;
     while (size < text.size() && (text[size] & 0xc0) == 0x80) --size;
     text = text.substr(0, size);
   } else if (type.has_modifier()) {

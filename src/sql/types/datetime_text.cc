@@ -141,11 +141,12 @@ std::optional<std::int64_t> convert_from_zone(std::int64_t timestamp, std::strin
     }
     return check_timestamp(timestamp - *offset * microseconds_per_second);
   }
-  const bool is_name = absl::ascii_isalpha(zone_text.front()) &&
-                       (absl::StrContains(to_absl(zone_text), '/') ||
-                        find_abbreviated_zone(zone_text, timestamp) || find_time_zone(zone_text));
+  const bool is_name =
+      absl::ascii_isalpha(zone_text.front()) &&
+      (absl::StrContains(to_absl(zone_text), '/') ||
+       find_abbreviated_zone(zone_text, timestamp, true) || find_time_zone(zone_text));
   if (!is_name) return std::nullopt;
-  return convert_to_utc(timestamp, get_zone_by_name_or_abbreviation(zone_text, timestamp));
+  return convert_to_utc(timestamp, get_zone_by_name_or_abbreviation(zone_text, timestamp, true));
 }
 
 std::optional<std::int64_t> find_special_value(std::string_view text, TypeId type,
@@ -278,8 +279,10 @@ std::optional<int> parse_utc_offset(std::string_view text) {
   return is_negative ? -seconds : seconds;
 }
 
-TimeZone get_zone_by_name_or_abbreviation(std::string_view name, std::int64_t timestamp) {
-  if (const std::optional<TimeZone> zone = find_abbreviated_zone(name, timestamp)) return *zone;
+TimeZone get_zone_by_name_or_abbreviation(std::string_view name, std::int64_t timestamp,
+                                          bool is_local) {
+  if (const std::optional<TimeZone> zone = find_abbreviated_zone(name, timestamp, is_local))
+    return *zone;
   // Unlike in the TimeZone setting, a bare number is a POSIX offset here.
   if (const std::optional<int> offset = parse_utc_offset(name))
     return absl::FixedTimeZone(-*offset);

@@ -35,8 +35,8 @@ int find_historical_offset(const TimeZone& zone, std::string_view abbreviation, 
 
 }  // namespace
 
-std::optional<TimeZone> find_abbreviated_zone(std::string_view abbreviation,
-                                              std::int64_t timestamp) {
+std::optional<TimeZone> find_abbreviated_zone(std::string_view abbreviation, std::int64_t timestamp,
+                                              bool is_local) {
   for (const auto& [name, hours] : fixed_abbreviations) {
     if (equals_ignoring_case(abbreviation, name))
       return absl::FixedTimeZone(static_cast<int>(hours * 3600));
@@ -44,7 +44,8 @@ std::optional<TimeZone> find_abbreviated_zone(std::string_view abbreviation,
   const std::optional<TimeZone> zone =
       equals_ignoring_case(abbreviation, "msk") ? find_time_zone("Europe/Moscow") : std::nullopt;
   if (!zone) return std::nullopt;
-  return absl::FixedTimeZone(find_historical_offset(*zone, abbreviation, to_absl_time(timestamp)));
+  return absl::FixedTimeZone(find_historical_offset(
+      *zone, abbreviation, to_absl_time(is_local ? convert_to_utc(timestamp, *zone) : timestamp)));
 }
 
 }  // namespace interlock::sql

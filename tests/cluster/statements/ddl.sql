@@ -120,3 +120,6 @@ TRUNCATE routes;
 INSERT INTO routes VALUES ('after');
 COMMIT;
 SELECT * FROM routes;
+CREATE TABLE numbered (a integer GENERATED ALWAYS AS IDENTITY, b text);
+ALTER TABLE numbered ALTER COLUMN a DROP NOT NULL;
+DROP TABLE numbered;
