@@ -23,7 +23,7 @@ using NodeMask = std::uint64_t;
 // Finds the partial failures that Raft does not: a node that is slow or half connected. Every node
 // measures its own disk and links, and reports them to the other nodes of its site. Followers also
 // probe the other sites' leaders, which keeps those connections open for a failover. Nothing here
-// affects safety. Not thread-safe. Performs no I/O. See docs/replication.md.
+// affects safety. Not thread-safe. Performs no I/O. See docs/partial_failures.md.
 class NodeMonitor {
  public:
   struct Callbacks {

@@ -20,7 +20,7 @@ struct Successor {
 // Decides when a leader that still has its majority should hand over, and to whom. It only
 // compares: a follower must be clearly better than the leader, for a while, and no worse in a more
 // important respect. So leadership stays where it is when all of a site's nodes are equally
-// impaired. It exists for one term. See docs/replication.md.
+// impaired. It exists for one term. See docs/partial_failures.md.
 class SuccessorSelector {
  public:
   SuccessorSelector(NodeAddress leader, std::size_t node_count)
