@@ -51,6 +51,7 @@ struct BoundQuery {
 };
 
 struct Aggregation;
+struct VariableScope;
 struct WindowCall;
 
 // What the expressions of one clause may contain, and where those parts are collected.
@@ -131,6 +132,7 @@ struct BindContext {
   // In a routine's body.
   std::string routine_name;
   std::vector<std::string> parameter_names;
+  VariableScope* variables = nullptr;          // Of PL/pgSQL.
   std::vector<std::string> enclosing_objects;  // The routines and views being bound.
 
   std::vector<OuterScope> outer_scopes;  // The innermost last.

@@ -4,6 +4,7 @@
 #include <charconv>
 #include <limits>
 
+#include "sql/bind/plpgsql_variables.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/types/text_format.h"
@@ -243,6 +244,7 @@ Expression ExpressionBinder::bind_null_test(const PgQuery__NullTest& test) {
 Expression ExpressionBinder::bind_column(const PgQuery__ColumnRef& reference) {
   NodeList fields(reference.fields, reference.n_fields);
   refuse_if(fields.back()->node_case == PG_QUERY__NODE__NODE_A_STAR, "\"*\" inside an expression");
+  if (std::optional<Expression> variable = bind_variable(fields)) return std::move(*variable);
   const std::string_view name = get_string(*fields.back());
   const std::string_view range_name =
       fields.size() == 1 ? "" : get_object_name(fields.first(fields.size() - 1));
@@ -268,6 +270,28 @@ Expression ExpressionBinder::bind_column(const PgQuery__ColumnRef& reference) {
                 range_name);
   }
   throw_error(error_code::undefined_column, "column {}.{} does not exist", range_name, name);
+}
+
+std::optional<Expression> ExpressionBinder::bind_variable(NodeList fields) const {
+  if (context_.variables == nullptr) return std::nullopt;
+  const std::vector<std::string_view> parts = get_strings(fields);
+  const Variable* variable =
+      context_.variables->find_variable(std::vector<std::string>(parts.begin(), parts.end()));
+  if (variable == nullptr) return std::nullopt;
+  const std::string& rule = context_.variables->conflict_rule;
+  const auto has_column = [&](const Scope* scope) {
+    return scope->find_column(parts.size() == 2 ? parts.front() : "", parts.back()) != nullptr;
+  };
+  if (rule != "use_variable" && parts.size() <= 2 &&
+      std::ranges::any_of(list_scopes(), has_column)) {
+    if (rule == "use_column") return std::nullopt;
+    Error error(error_code::ambiguous_column,
+                fmt::format("column reference \"{}\" is ambiguous", parts.back()));
+    error.detail = "It could refer to either a PL/pgSQL variable or a table column.";
+    throw std::move(error);
+  }
+  refuse_if(variable->kind != Variable::Kind::scalar, "a whole record in an expression");
+  return variable->value;
 }
 
 Expression ExpressionBinder::bind_parameter(std::int64_t index) const {

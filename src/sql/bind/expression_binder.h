@@ -63,6 +63,8 @@ class ExpressionBinder {
   std::vector<const Scope*> list_scopes() const;
   Expression bind_node(const Node& node);
   Expression bind_column(const PgQuery__ColumnRef& reference);
+  // Returns nullopt unless `fields` stand for a variable of PL/pgSQL.
+  std::optional<Expression> bind_variable(NodeList fields) const;
   Expression bind_parameter(std::int64_t index) const;
   Expression bind_cast(const PgQuery__TypeCast& cast);
   Expression bind_boolean(const PgQuery__BoolExpr& expression);

@@ -5,25 +5,16 @@
 #include <algorithm>
 
 #include "sql/bind/expression_binder.h"
+#include "sql/bind/plpgsql_binder.h"
 #include "sql/bind/query_binder.h"
 #include "sql/bind/statement_binder.h"
 #include "sql/catalog/keys.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/parser.h"
+#include "sql/parse/plpgsql_parser.h"
 
 namespace interlock::sql {
 namespace {
-
-// The header of a CREATE FUNCTION or CREATE PROCEDURE statement.
-struct Signature {
-  std::string name;
-  std::vector<RoutineParameter> parameters;
-  std::vector<ResultColumn> results;  // Empty for void.
-  bool returns_set = false;
-  bool is_volatile = true;
-  bool is_strict = false;
-  const char* source_text = nullptr;  // The body in the form AS '...'.
-};
 
 void bind_options(NodeList options, Signature& signature) {
   for (const Node* node : options) {
@@ -31,7 +22,8 @@ void bind_options(NodeList options, Signature& signature) {
     const Node& argument = *node->def_elem->arg;
     if (name == "language") {
       const std::string language = absl::AsciiStrToLower(argument.string->sval);
-      refuse_if(language != "sql", "LANGUAGE " + language);
+      signature.is_plpgsql = language == "plpgsql";
+      refuse_if(language != "sql" && !signature.is_plpgsql, "LANGUAGE " + language);
     } else if (name == "volatility") {
       signature.is_volatile = get_string(argument) == "volatile";
     } else if (name == "as") {
@@ -65,10 +57,17 @@ Signature bind_signature(const PgQuery__CreateFunctionStmt& node) {
       signature.parameters.push_back({parameter.name, type});
     }
     if (is_output_only || parameter.mode == PG_QUERY__FUNCTION_PARAMETER_MODE__FUNC_PARAM_INOUT) {
+      signature.output_parameters.push_back(
+          is_output_only ? std::nullopt : std::optional(signature.parameters.size() - 1));
       signature.results.push_back({is_set(parameter.name) ? parameter.name : signature.name, type});
     }
   }
 
+  if ((node.sql_body == nullptr) == (signature.source_text == nullptr) ||
+      (signature.is_plpgsql && node.sql_body != nullptr)) {
+    throw_error(error_code::invalid_function_definition,
+                "routine \"{}\" must have exactly one body, in its language", signature.name);
+  }
   const PgQuery__TypeName* return_type = node.return_type;
   signature.returns_set = return_type != nullptr && return_type->setof != 0;
   if (node.is_procedure != 0 || !signature.results.empty()) return signature;
@@ -99,10 +98,6 @@ BoundQuery bind_body_statement(BindContext& context, const Node& node) {
 std::vector<const Node*> get_body(const PgQuery__CreateFunctionStmt& node,
                                   const Signature& signature,
                                   std::vector<ParsedStatement>& storage) {
-  if ((node.sql_body == nullptr) == (signature.source_text == nullptr)) {
-    throw_error(error_code::invalid_function_definition,
-                "routine \"{}\" must have exactly one body", signature.name);
-  }
   std::vector<const Node*> body;
   if (signature.source_text != nullptr) {
     storage = parse_query(signature.source_text);
@@ -134,48 +129,60 @@ void convert_results(BindContext& context, const Signature& signature,
   }
 }
 
-// Returns a Call that lacks its routine and the values of its arguments.
-BoundQuery bind_body(BindContext& context, const PgQuery__CreateFunctionStmt& node,
-                     const Signature& signature) {
-  logical::Call call{.returns_rows = !signature.results.empty(),
-                     .returns_set = signature.returns_set,
-                     .is_volatile = signature.is_volatile};
-  context.routine_name = signature.name;
-  context.first_parameter = context.get_plan().allocate_columns(signature.parameters.size());
-  Conditions null_tests;
-  for (const RoutineParameter& parameter : signature.parameters) {
-    const ColumnId id = context.first_parameter + call.arguments.size();
-    call.arguments.push_back({id});
-    null_tests.push_back(make_not(make_is_null(make_parameter(id, parameter.type))));
-    context.parameter_types.push_back(parameter.type);
-    context.parameter_names.push_back(parameter.name);
-  }
-
-  const bool was_write = std::exchange(context.shared->is_write, false);
+// Sets the inputs and the result columns of the Call `call`.
+void bind_sql_body(BindContext& context, const PgQuery__CreateFunctionStmt& node,
+                   const Signature& signature, LogicalNode& call) {
   std::vector<ParsedStatement> storage;
   std::vector<BoundQuery> statements;
   for (const Node* statement : get_body(node, signature, storage)) {
     statements.push_back(bind_body_statement(context, *statement));
   }
-  refuse_if(context.shared->is_write && !signature.is_volatile,
-            "writing in a non-volatile function");
-  context.shared->is_write |= was_write;
   if (statements.empty()) statements.push_back({make_single_row()});
   convert_results(context, signature, statements.back().outputs);
 
-  BoundQuery query;
-  for (BoundQuery& statement : statements) {
-    call.result_columns = compute_outputs(context, statement);
-    query.node.inputs.push_back(signature.is_strict
-                                    ? make_gate(std::move(statement.node), null_tests)
-                                    : std::move(statement.node));
+  Conditions null_tests;
+  for (const Type type : context.parameter_types) {
+    if (!signature.is_strict) break;
+    null_tests.push_back(
+        make_not(make_is_null(make_parameter(context.first_parameter + null_tests.size(), type))));
   }
-  call.result_columns.resize(signature.results.size());
+  ColumnIds& result_columns = call.get_if<logical::Call>()->result_columns;
+  for (BoundQuery& statement : statements) {
+    result_columns = compute_outputs(context, statement);
+    call.inputs.push_back(make_gate(std::move(statement.node), null_tests));
+  }
+  result_columns.resize(signature.results.size());
+}
+
+// Returns a Call that lacks its routine and the values of its arguments.
+BoundQuery bind_body(BindContext& context, const PgQuery__CreateFunctionStmt& node,
+                     const Signature& signature) {
+  BoundQuery query{{logical::Call{.returns_rows = !signature.results.empty(),
+                                  .returns_set = signature.returns_set,
+                                  .is_volatile = signature.is_volatile}}};
+  auto& call = *query.node.get_if<logical::Call>();
+  context.routine_name = signature.name;
+  context.first_parameter = context.get_plan().allocate_columns(signature.parameters.size());
+  for (const RoutineParameter& parameter : signature.parameters) {
+    call.arguments.push_back(
+        {static_cast<ColumnId>(context.first_parameter + call.arguments.size())});
+    context.parameter_types.push_back(parameter.type);
+    context.parameter_names.push_back(parameter.name);
+  }
+
+  const bool was_write = std::exchange(context.shared->is_write, false);
+  if (signature.is_plpgsql) {
+    bind_procedure(context, signature, query.node);
+  } else {
+    bind_sql_body(context, node, signature, query.node);
+  }
+  refuse_if(context.shared->is_write && !signature.is_volatile,
+            "writing in a non-volatile function");
+  context.shared->is_write |= was_write;
   for (const ResultColumn& column : signature.results) {
     query.outputs.push_back(make_column(call.result_columns[query.outputs.size()], column.type));
     query.names.push_back(column.name);
   }
-  query.node.operation = std::move(call);
   return query;
 }
 
@@ -197,11 +204,28 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
     call.arguments[index].value = std::move(arguments[index]);
   }
   if (!routine->is_procedure && query.outputs.empty()) {
-    // There is no type void. Its value is NULL.
-    query.outputs.push_back(make_constant({}, TypeId::text));
+    // There is no type void. Its value is NULL in SQL, and an empty string in PL/pgSQL.
+    query.outputs.push_back(
+        make_constant(call.procedure ? Value(std::string()) : Value(), TypeId::text));
     query.names.push_back(routine->name);
   }
   return query;
+}
+
+BoundQuery bind_anonymous_block(BindContext& context, const PgQuery__DoStmt& node) {
+  Signature signature{.name = "inline_code_block", .is_plpgsql = true};
+  for (const Node* option : NodeList(node.args, node.n_args)) {
+    const char* text = option->def_elem->arg->string->sval;
+    if (std::string_view(option->def_elem->defname) == "as") {
+      signature.source_text = text;
+    } else {
+      refuse_if(absl::AsciiStrToLower(text) != "plpgsql", fmt::format("DO in LANGUAGE {}", text));
+    }
+  }
+  if (signature.source_text == nullptr)
+    throw_error(error_code::syntax_error, "no inline code specified");
+  BindContext nested = context.make_nested("DO block", nullptr);
+  return bind_body(nested, PG_QUERY__CREATE_FUNCTION_STMT__INIT, signature);
 }
 
 Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunctionStmt& node,
@@ -216,7 +240,12 @@ Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunct
   if (node.sql_body != nullptr) bindings.emplace();
   BindContext nested = context.make_nested("routine " + name, nullptr);
   nested.recorded_bindings = bindings ? &*bindings : nullptr;
-  bind_body(nested, node, signature);
+  // As in PostgreSQL, the names in a PL/pgSQL body need not exist yet.
+  if (signature.is_plpgsql) {
+    plpgsql::parse_program(signature.source_text);
+  } else {
+    bind_body(nested, node, signature);
+  }
   return {name, node.is_procedure != 0, std::move(signature.parameters), std::string(text),
           std::move(bindings)};
 }

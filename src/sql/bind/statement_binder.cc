@@ -2,6 +2,7 @@
 
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/query_binder.h"
+#include "sql/bind/routine_binder.h"
 #include "sql/bind/write_binder.h"
 #include "sql/expression/expression_builder.h"
 
@@ -23,6 +24,8 @@ BoundQuery bind_statement(BindContext& context, const Node& node) {
   if (node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT) {
     return bind_query(context, *node.select_stmt, true);
   }
+  if (node.node_case == PG_QUERY__NODE__NODE_DO_STMT)
+    return bind_anonymous_block(context, *node.do_stmt);
   if (node.node_case != PG_QUERY__NODE__NODE_CALL_STMT) return bind_write(context, node, true);
   const Scope scope;
   return ExpressionBinder(context, scope, {"CALL arguments", true})

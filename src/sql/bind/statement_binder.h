@@ -5,7 +5,7 @@
 // Every function throws Error.
 namespace interlock::sql {
 
-// Binds SELECT, VALUES, INSERT, UPDATE, DELETE or CALL.
+// Binds SELECT, VALUES, INSERT, UPDATE, DELETE, CALL or DO.
 BoundQuery bind_statement(BindContext& context, const Node& node);
 // Binds INSERT, UPDATE or DELETE. For `is_top_level`, see bind_query().
 BoundQuery bind_write(BindContext& context, const Node& node, bool is_top_level);

@@ -9,6 +9,7 @@
 #include "base/big_endian.h"
 #include "base/error.h"
 #include "base/serialization.h"
+#include "kv/error_conversion.h"
 #include "proto/catalog.pb.h"
 #include "proto/program.pb.h"
 #include "sql/catalog/additive_change.h"
@@ -54,6 +55,18 @@ class Executor final : public kv::OperationExecutor {
 
   proto::OperationResult execute_operation(const proto::Operation& operation,
                                            kv::TransactionView& view) override {
+    proto::OperationResult result = run_operation(operation, view);
+    if (result.row_count() == 0 && operation.has_no_row_error()) {
+      throw kv::decode_error(operation.no_row_error());
+    }
+    if (result.row_count() > 1 && operation.has_second_row_error()) {
+      throw kv::decode_error(operation.second_row_error());
+    }
+    return result;
+  }
+
+  proto::OperationResult run_operation(const proto::Operation& operation,
+                                       kv::TransactionView& view) {
     if (operation.program().starts_with(static_cast<char>(Opcode::sequence_counter))) {
       return sequence_counters_.run_operation(operation, view);
     }

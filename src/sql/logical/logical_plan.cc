@@ -59,7 +59,13 @@ void visit_expressions(LogicalNode& node, absl::FunctionRef<void(Expression&)> v
                    visit_list(insert.conditions);
                  },
                  [&](logical::Modify& modify) { visit_values(modify.assignments); },
-                 [&](logical::Call& call) { visit_values(call.arguments); }, [](auto&) {}},
+                 [&](logical::Call& call) {
+                   visit_values(call.arguments);
+                   if (!call.procedure) return;
+                   procedure::visit_steps(call.procedure->block,
+                                          [&](procedure::Step& step) { visit_list(step.values); });
+                 },
+                 [](auto&) {}},
       node.operation);
 }
 
@@ -125,13 +131,18 @@ void visit_defined_columns(const LogicalNode& node, ColumnVisitor visitor) {
             std::ranges::for_each(window.functions, visitor, &logical::WindowFunction::result);
           },
           [&](const logical::TableReference& reference) { visit_list(reference.columns); },
-          [&](const logical::Call& call) { visit_computed(call.arguments); }, [](const auto&) {}},
+          [&](const logical::Call& call) {
+            visit_computed(call.arguments);
+            if (call.procedure) visit_list(call.procedure->variables);
+          },
+          [](const auto&) {}},
       node.operation);
 }
 
 ColumnIds get_output_columns(const LogicalNode& node) {
   if (node.get_if<logical::With>() != nullptr) return get_output_columns(node.inputs[1]);
   if (const auto* call = node.get_if<logical::Call>()) {
+    if (call->procedure) return call->result_columns;
     return call->returns_rows ? get_output_columns(node.inputs.back()) : ColumnIds();
   }
   ColumnIds columns;

@@ -11,6 +11,7 @@
 #include "sql/catalog/catalog.h"
 #include "sql/expression/aggregate.h"
 #include "sql/expression/expression.h"
+#include "sql/logical/procedure.h"
 
 // What a statement computes, before any choice of index, site or join method.
 //
@@ -233,13 +234,15 @@ struct Modify : TableColumns {
 // `arguments` as parameters. It returns the rows and columns of the last one, or only its first row
 // unless `returns_set`. Without `returns_rows` it returns one row with no columns instead.
 struct Call {
-  std::shared_ptr<const Routine> routine;
+  std::shared_ptr<const Routine> routine;  // Null for DO.
   std::vector<ComputedColumn> arguments;
   bool returns_rows = false;
   bool returns_set = false;
   // Unless `returns_set`: the columns of the row of NULLs that stands for an empty result.
   ColumnIds result_columns;
   bool is_volatile = false;  // Its statements see the earlier writes of the calling statement.
+  // For PL/pgSQL. It decides which inputs run, and the rows have only `result_columns`.
+  std::optional<procedure::Procedure> procedure;
 };
 
 }  // namespace logical

@@ -23,9 +23,11 @@ class Summarizer {
     const bool is_write =
         node.get_if<logical::Insert>() != nullptr || node.get_if<logical::Modify>() != nullptr;
     summary_.has_write |= is_write;
-    summary_.has_side_effects |= is_write;
-    summary_.needs_gateway |= is_write || node.get_if<logical::Call>() != nullptr ||
-                              node.get_if<logical::ExternalScan>() != nullptr;
+    const auto* call = node.get_if<logical::Call>();
+    summary_.has_side_effects |= is_write || (call != nullptr && call->procedure &&
+                                              procedure::has_side_effects(*call->procedure));
+    summary_.needs_gateway |=
+        is_write || call != nullptr || node.get_if<logical::ExternalScan>() != nullptr;
     for (const LogicalNode& input : node.inputs) add_node(input);
   }
 

@@ -68,7 +68,12 @@ Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& co
     if (self.make_task_ == nullptr) continue;
 
     Task<> task = (*std::exchange(self.make_task_, nullptr))(context);
-    co_await task;
+    try {
+      co_await task;
+    } catch (const Error& error) {
+      if (self.savepoint_count_ == 0 || !context.can_recover_from(error)) throw;
+      self.task_error_ = error;
+    }
     environment.time_zone = context.get_environment().time_zone;
     if (std::exchange(self.has_waited_, false)) gateway_work = max_gateway_work;
   }
@@ -94,6 +99,33 @@ void Execution::use_context(absl::FunctionRef<Task<>(StatementContext&)> make_ta
   own_environment.charge_work(std::chrono::microseconds(1));
   make_task_ = &make_task;
   fiber_.suspend();
+  if (task_error_) throw std::exchange(task_error_, std::nullopt).value();
+}
+
+std::uint64_t Execution::add_savepoint() {
+  wait_for_queue();
+  const auto savepoint = get_from_context<std::uint64_t>(
+      [](StatementContext& context) { return context.add_savepoint(); });
+  ++savepoint_count_;
+  return savepoint;
+}
+
+void Execution::end_savepoint(std::uint64_t savepoint, bool rolls_back) {
+  --savepoint_count_;
+  if (rolls_back) {
+    clear_queue();
+    forget_reads();
+  }
+  use_context(
+      [&](StatementContext& context) { return context.end_savepoint(savepoint, rolls_back); });
+}
+
+proto::Operation* Execution::find_only_operation(std::size_t previous_count) {
+  // A probe may read for a row that is never needed, so its operations must not fail.
+  if (submitted_count_ != previous_count + 1 || queued_operations_.empty() || is_probing)
+    return nullptr;
+  proto::Operation& operation = queued_operations_.back().operation;
+  return operation.page_bytes() == 0 ? &operation : nullptr;
 }
 
 void Execution::send_full_page() {
@@ -125,6 +157,7 @@ RequestPointer Execution::submit(SiteOperations operations, std::optional<PlanTr
                       queued_bytes_ >= max_queued_bytes)) {
     run_round(Continuation::more_rounds);
   }
+  submitted_count_ += operations.size();
   auto request = std::make_shared<Request>(Request{operations.size(), operations.empty()});
   for (const SiteOperation& added : operations) {
     queued_bytes_ += added.operation.program().size() + added.operation.arguments().size();
@@ -182,6 +215,10 @@ void Execution::run_round(Continuation later_work) {
     request->is_done = true;
     next_result += count;
   }
+  clear_queue();
+}
+
+void Execution::clear_queue() {
   queued_operations_.clear();
   queued_requests_.clear();
   queued_bytes_ = 0;

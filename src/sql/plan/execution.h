@@ -62,12 +62,22 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
 
   void wait_for_queue();
 
+  std::size_t get_submitted_count() const { return submitted_count_; }
+  // Returns the operation that was submitted since get_submitted_count() was `previous_count`, if
+  // there is only one, it has not been sent, and it returns all its rows at once.
+  proto::Operation* find_only_operation(std::size_t previous_count);
+
+  // Until end_savepoint(), the error of a round or a task is thrown on the fiber if the transaction
+  // survives it. Savepoints nest.
+  std::uint64_t add_savepoint();
+  void end_savepoint(std::uint64_t savepoint, bool rolls_back);
+
   // Returns null unless a probe has made the read with `key`.
   RequestPointer find_read(const std::string& key) const;
   // Precedes every write, which could change the results of such reads.
   void forget_reads();
 
-  // Awaits a task on the gateway's thread. Its error ends the statement.
+  // Awaits a task on the gateway's thread. Its error ends the statement, but see add_savepoint().
   void use_context(absl::FunctionRef<Task<>(StatementContext&)> make_task);
   template <typename T>
   T get_from_context(absl::FunctionRef<Task<T>(StatementContext&)> make_task) {
@@ -100,6 +110,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
 
   void charge_work(kv::Work work) override;
   void run_round(Continuation later_work);
+  void clear_queue();
   void resume_fiber(kv::Work allowed_work) noexcept;
 
   std::shared_ptr<const CompiledPlan> plan_;
@@ -107,6 +118,9 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   SiteOperations queued_operations_;
   std::vector<RequestPointer> queued_requests_;
   std::size_t queued_bytes_ = 0;
+  std::size_t submitted_count_ = 0;
+  int savepoint_count_ = 0;
+  std::optional<Error> task_error_;
   bool has_paused_read_ = false;
   MemoryReservation admission_{get_resources().get_memory()};
 

@@ -325,6 +325,7 @@ OperatorPointer GatewayCompiler::place_single_row(const LogicalNode& node, const
 
 OperatorPointer GatewayCompiler::compile_call(const LogicalNode& node, const Demand& demand) {
   const auto& call = *node.get_if<logical::Call>();
+  if (call.procedure) return compile_procedure(node);
   CallPlan plan{.call = call};
   for (const LogicalNode& statement : node.inputs) {
     const TreeSummary summary = summarize(statement);

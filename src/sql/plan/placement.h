@@ -33,6 +33,7 @@ class GatewayCompiler final : public PlanCompiler {
   OperatorPointer place_partial_filter(const LogicalNode& node, const Demand& demand);
   OperatorPointer place_group(const LogicalNode& node);
   OperatorPointer place_single_row(const LogicalNode& node, const Demand& demand);
+  OperatorPointer compile_procedure(const LogicalNode& node);
   OperatorPointer compile_call(const LogicalNode& node, const Demand& demand);
 
   // These are defined in write_placement.cc.

@@ -48,7 +48,8 @@ StatementDescription describe_statement(BindContext& context, const Node& node, 
   StatementDescription description{
       .command =
           node.node_case == PG_QUERY__NODE__NODE_INSERT_STMT ? "INSERT 0" : describe_node(node),
-      .has_row_count = node.node_case != PG_QUERY__NODE__NODE_CALL_STMT,
+      .has_row_count = node.node_case != PG_QUERY__NODE__NODE_CALL_STMT &&
+                       node.node_case != PG_QUERY__NODE__NODE_DO_STMT,
       .effect = context.shared->is_write ? StatementEffect::write : StatementEffect::read,
       .parameter_types = context.parameter_types,
       .returns_rows = node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT || !query.outputs.empty(),

@@ -51,8 +51,16 @@ class StatementContext : public RoundRunner {
   virtual SiteId get_site_count() const = 0;
   virtual ClusterVersion get_cluster_version() const = 0;
   virtual Environment& get_environment() = 0;
-  // Sends a NOTICE to the client.
+  // These send a NOTICE or a WARNING to the client.
   virtual void add_notice(std::string message) = 0;
+  virtual void add_warning(std::string message) = 0;
+
+  // A savepoint within the statement. While there is one, a round's error for which
+  // can_recover_from() is true is thrown by run_operations().
+  virtual Task<std::uint64_t> add_savepoint() = 0;
+  virtual Task<> end_savepoint(std::uint64_t savepoint, bool rolls_back) = 0;
+  // True if the transaction can continue after `error` by rolling back to a savepoint.
+  virtual bool can_recover_from(const Error& error) const = 0;
 
   // Sends leading rows of the result, of about 256 KiB; StatementResult has the rest. Returns once
   // the client can take more. For a cursor, other statements may run meanwhile, but no write.

@@ -63,6 +63,9 @@ Effects find_effects(LogicalPlan& plan, LogicalNode& node) {
       effects.read_tables.insert(scan->table->id);
     } else if (const TableColumns* target = find_written_table(member)) {
       ++effects.write_counts[target->table->id];
+    } else if (const auto* call = member.get_if<logical::Call>()) {
+      effects.calls_volatile_function |=
+          call->procedure && procedure::has_side_effects(*call->procedure);
     } else if (const auto* reference = member.get_if<logical::TableReference>()) {
       effects.referenced_common_tables.insert(reference->table_index);
     } else if (const auto* with = member.get_if<logical::With>()) {

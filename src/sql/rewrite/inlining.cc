@@ -24,7 +24,7 @@ logical::Call* find_call(LogicalPlan& plan, const Expression& expression) {
 
 void inline_call(LogicalPlan& plan, Expression& expression) {
   const logical::Call* call = find_call(plan, expression);
-  if (call == nullptr || !call->returns_rows) return;
+  if (call == nullptr || !call->returns_rows || call->procedure) return;
   std::vector<LogicalNode>& body = plan.subqueries[expression.index].query.inputs;
   const ComputedColumn* result = body.size() == 1 ? find_single_expression(body.front()) : nullptr;
   // A subquery reads the parameters of its routine directly.

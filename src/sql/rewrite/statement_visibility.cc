@@ -81,6 +81,10 @@ class ReadHoister {
     for (std::size_t index = 0; call != nullptr && index < call->arguments.size(); ++index) {
       inner_parameters_.insert(call->arguments[index].id);
     }
+    if (call != nullptr && call->procedure) {
+      inner_parameters_.insert(call->procedure->variables.begin(),
+                               call->procedure->variables.end());
+    }
     visit_subquery_expressions(node, [&](const Expression& expression) {
       if (!visited_subqueries_.insert(expression.index).second) return;
       Subquery& subquery = plan_.subqueries[expression.index];

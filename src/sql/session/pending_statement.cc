@@ -66,6 +66,11 @@ void PendingStatement::collect_result() {
 
 void PendingStatement::receive_results(Result<OperationResults> results) {
   has_run_round_ = true;
+  if (!results.has_value() && savepoint_count_ != 0 && can_recover_from(results.error())) {
+    round_error_ = std::make_unique<Error>(std::move(results.error()));
+    state_ = State::has_results;
+    return;
+  }
   if (!results.has_value()) {
     fail_with(std::move(results.error()));
     return;
@@ -111,6 +116,7 @@ Task<OperationResults> PendingStatement::run_operations(SiteOperations operation
   request_round(std::move(operations), continuation);
   Suspension suspension{{}, &suspended_};
   co_await suspension;
+  if (const std::unique_ptr<Error> error = std::move(round_error_)) throw Error(*error);
   co_return std::move(operation_results_);
 }
 
@@ -154,6 +160,32 @@ kv::QueryResources& PendingStatement::get_query_resources() {
 }
 
 Environment& PendingStatement::get_environment() { return session_.get_environment(); }
+
+Task<std::uint64_t> PendingStatement::add_savepoint() { return request_task(start_savepoint()); }
+
+// The operations of earlier statements have been sent, so the savepoint does not cover them.
+Task<std::uint64_t> PendingStatement::start_savepoint() {
+  Scheduler& scheduler = session_.get_scheduler();
+  if (savepoint_count_++ == 0) had_savepoints_ = scheduler.has_savepoints();
+  co_return scheduler.add_savepoint();
+}
+
+Task<> PendingStatement::end_savepoint(std::uint64_t savepoint, bool rolls_back) {
+  Scheduler& scheduler = session_.get_scheduler();
+  if (rolls_back) scheduler.roll_back_to_savepoint(savepoint);
+  if (--savepoint_count_ == 0 && !had_savepoints_) scheduler.release_savepoints();
+  co_return;
+}
+
+bool PendingStatement::can_recover_from(const Error& error) const {
+  // Classes 40 and 57 are aborts, cancellation and shutdown.
+  return !session_.get_scheduler().has_attempt_ended() && !error.code.starts_with("40") &&
+         !error.code.starts_with("57") && error.code != error_code::stale_catalog;
+}
+
+void PendingStatement::add_warning(std::string message) {
+  session_.send_notice(NoticeLevel::warning, Error(error_code::warning, std::move(message)));
+}
 
 void PendingStatement::add_notice(std::string message) {
   session_.send_notice(NoticeLevel::notice,

@@ -65,6 +65,10 @@ class PendingStatement final : public StatementContext {
   Task<> sleep_for(Duration duration) override;
   Environment& get_environment() override;
   void add_notice(std::string message) override;
+  void add_warning(std::string message) override;
+  Task<std::uint64_t> add_savepoint() override;
+  Task<> end_savepoint(std::uint64_t savepoint, bool rolls_back) override;
+  bool can_recover_from(const Error& error) const override;
   Task<> send_rows(RowPage page) override;
   Task<> run_on_worker(std::function<void()> slice) override;
   kv::QueryResources& get_query_resources() override;
@@ -98,6 +102,7 @@ class PendingStatement final : public StatementContext {
 
   Task<> request_void_task(Task<> task, TaskOrder order);
   void request_round(SiteOperations operations, Continuation continuation);
+  Task<std::uint64_t> start_savepoint();
   void collect_result();
   void fail_with(Error error);
 
@@ -109,6 +114,9 @@ class PendingStatement final : public StatementContext {
   bool has_run_round_ = false;
   bool can_request_round_ = true;
   bool has_large_read_ = false;  // One of its reads has stopped after a page.
+  std::uint32_t savepoint_count_ = 0;
+  bool had_savepoints_ = false;  // The transaction had one before the first of this statement.
+  std::unique_ptr<Error> round_error_;  // For run_operations() to throw.
   State state_ = State::failed;
   Continuation continuation_ = Continuation::more_rounds;
   TaskOrder task_order_ = TaskOrder::after_earlier_statements;

@@ -69,7 +69,10 @@ class Scheduler {
   // As abort(), but the next attempt keeps the deadline.
   void restart();
 
-  // These require that no statement is pending.
+  bool has_attempt_ended() const { return has_attempt_ended_; }
+  bool has_savepoints() const { return rollback_tracker_.has_savepoints(); }
+
+  // These require that no statement has operations in the next round.
   std::uint64_t add_savepoint() { return rollback_tracker_.add_savepoint(); }
   void release_savepoints();  // All of them.
   // Undoes the attempt's writes since `savepoint`. Throws Error if the attempt cannot continue.

@@ -36,6 +36,7 @@ StatementKind classify_statement(const PgQuery__Node* node) {
     case PG_QUERY__NODE__NODE_UPDATE_STMT:
     case PG_QUERY__NODE__NODE_DELETE_STMT:
     case PG_QUERY__NODE__NODE_CALL_STMT:
+    case PG_QUERY__NODE__NODE_DO_STMT:
     case PG_QUERY__NODE__NODE_EXPLAIN_STMT:
       return StatementKind::planned;
     case PG_QUERY__NODE__NODE_TRANSACTION_STMT:

@@ -65,6 +65,10 @@ class RecordingContext final : public StatementContext, public SystemObjects {
   Task<> sleep_for(Duration) override { co_return; }
   Environment& get_environment() override { return environment_; }
   void add_notice(std::string) override {}
+  void add_warning(std::string) override {}
+  Task<std::uint64_t> add_savepoint() override { co_return 1; }
+  Task<> end_savepoint(std::uint64_t, bool) override { co_return; }
+  bool can_recover_from(const Error&) const override { return false; }
   void set_transaction_catalog(std::shared_ptr<const Catalog> catalog) override {
     catalog_ = std::move(catalog);
   }

@@ -1,0 +1,395 @@
+#include "sql/bind/plpgsql_binder.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "sql/bind/plpgsql_expressions.h"
+#include "sql/bind/query_binder.h"
+#include "sql/bind/statement_binder.h"
+#include "sql/expression/expression_builder.h"
+
+namespace interlock::sql {
+namespace {
+
+using plpgsql::Statement;
+using plpgsql::StatementKind;
+using procedure::Step;
+using procedure::StepKind;
+
+// In the order of procedure::error_fields.
+constexpr auto diagnostic_names = std::to_array<std::string_view>(
+    {"returned_sqlstate", "message_text", "pg_exception_detail", "pg_exception_hint", "table_name",
+     "column_name", "constraint_name"});
+
+Expression make_boolean(bool value) { return make_constant(Value(value), TypeId::boolean); }
+
+// Lowers the control flow to procedure::Step.
+class ProcedureBinder {
+ public:
+  ProcedureBinder(BindContext& context, const Signature& signature, LogicalNode& node)
+      : context_(context), signature_(signature), builder_(context, node) {}
+
+  // Returns the variables of the results.
+  ColumnIds bind_program(const plpgsql::Program& program) {
+    builder_.scope.conflict_rule = program.variable_conflict;
+    Steps& steps = builder_.procedure.block.body;
+    declare_parameters(steps);
+    found_ = builder_.declare_variable("found", builder_.allocate_variable(TypeId::boolean)).value;
+    row_count_ = builder_.allocate_variable(TypeId::bigint);
+    builder_.procedure.found = found_.index;
+    builder_.procedure.row_count = row_count_.index;
+    steps.push_back(make_assignment(found_, make_boolean(false)));
+    steps.push_back(make_assignment(row_count_, make_constant(Value(0), TypeId::bigint)));
+    bind_statement(program.block, steps);
+    if (needs_value() && !signature_.returns_set) {
+      steps.push_back(make_failure(error_code::function_executed_no_return_statement,
+                                   "control reached end of function without RETURN"));
+    }
+    ColumnIds ids;
+    for (const Variable& result : results_) ids.push_back(result.value.index);
+    return ids;
+  }
+
+ private:
+  struct Label {
+    std::string name;
+    std::uint32_t number = 0;
+    bool is_loop = false;
+  };
+
+  bool needs_value() const {
+    return !signature_.results.empty() && signature_.output_parameters.empty();
+  }
+
+  void declare_parameters(Steps& steps) {
+    std::vector<Expression> arguments;
+    std::vector<Expression> null_tests;
+    for (const auto& [name, type] : signature_.parameters) {
+      arguments.push_back(make_parameter(context_.first_parameter + arguments.size(), type));
+      null_tests.push_back(make_is_null(arguments.back()));
+      builder_.declare_variable(name, arguments.back(), signature_.name);
+      builder_.declare_variable(fmt::format("${}", arguments.size()), arguments.back());
+    }
+    for (const auto& [name, type] : signature_.results) {
+      const std::optional<std::size_t> input =
+          needs_value() ? std::nullopt : signature_.output_parameters[results_.size()];
+      results_.push_back({name, input ? arguments[*input] : builder_.allocate_variable(type)});
+      if (!needs_value()) builder_.declare_variable(name, results_.back().value, signature_.name);
+    }
+    if (!signature_.is_strict) return;
+    Step finish{StepKind::finish};
+    for (const Variable& result : results_) {
+      finish.targets.push_back(result.value.index);
+      finish.values.push_back(make_constant({}, result.value.type));
+    }
+    steps.push_back(make_branch(make_or(std::move(null_tests)), {std::move(finish)}));
+  }
+
+  // Until the result is destroyed, jumps can refer to `step`, and declarations are local.
+  auto enter_scope(const Statement& statement, Step& step) {
+    step.label = ++label_count_;
+    labels_.push_back({statement.label, step.label, statement.kind != StatementKind::block});
+    return absl::Cleanup([this, size = builder_.scope.variables.size()] {
+      labels_.pop_back();
+      while (builder_.scope.variables.size() > size) builder_.scope.variables.pop_front();
+    });
+  }
+
+  void bind_statements(std::span<const Statement> statements, Steps& steps) {
+    for (const Statement& statement : statements) bind_statement(statement, steps);
+  }
+
+  void bind_statement(const Statement& statement, Steps& steps) {
+    switch (statement.kind) {
+      case StatementKind::assignment: {
+        const Variable target = builder_.get_target(statement.targets[0]);
+        refuse_if(target.kind != Variable::Kind::scalar, "assigning an expression to a record");
+        return builder_.assign_value(
+            target, builder_.bind_value(statement.sql[0], target.value.type, steps), steps);
+      }
+      case StatementKind::conditional:
+        return bind_conditional(statement, steps);
+      case StatementKind::loop:
+        return bind_loop(statement, steps);
+      case StatementKind::integer_loop:
+        return bind_integer_loop(statement, steps);
+      case StatementKind::query_loop:
+        return bind_query_loop(statement, steps);
+      case StatementKind::jump:
+        return bind_jump(statement, steps);
+      case StatementKind::query:
+        return bind_sql(statement, steps);
+      case StatementKind::return_value:
+        return bind_return(statement, steps);
+      case StatementKind::raise:
+        if (!statement.word.empty()) return builder_.bind_raise(statement, steps);
+        return steps.push_back(
+            {StepKind::raise_error, {}, get_current_error("RAISE without parameters")});
+      case StatementKind::diagnostics:
+        return bind_diagnostics(statement, steps);
+      default:
+        return bind_block(statement, steps);
+    }
+  }
+
+  // The handlers of a block do not cover its declarations.
+  void bind_block(const Statement& statement, Steps& steps) {
+    Step block{StepKind::block};
+    const auto scope = enter_scope(statement, block);
+    for (const Statement& member : statement.body) {
+      if (member.kind == StatementKind::declaration) {
+        builder_.bind_declaration(member, statement.label, steps);
+      } else {
+        bind_statement(member, block.body);
+      }
+    }
+    if (statement.alternatives.empty()) return steps.push_back(std::move(block));
+
+    const std::vector<Expression> outer_error = std::exchange(current_error_, {});
+    while (current_error_.size() < procedure::error_fields.size()) {
+      block.targets.push_back(
+          current_error_.emplace_back(builder_.allocate_variable(TypeId::text)).index);
+    }
+    builder_.declare_variable("sqlstate", current_error_[0]);
+    builder_.declare_variable("sqlerrm", current_error_[1]);
+    for (const Statement& handler : statement.alternatives) {
+      Step& alternative = block.alternatives.emplace_back();
+      for (const std::string& condition : handler.words) {
+        const auto code =
+            condition == "others" ? std::string() : procedure::find_sqlstate(condition);
+        if (!code)
+          throw_error(error_code::undefined_object, "unrecognized exception condition \"{}\"",
+                      condition);
+        alternative.conditions.push_back(*code);
+      }
+      bind_statements(handler.body, alternative.body);
+    }
+    current_error_ = outer_error;
+    steps.push_back(std::move(block));
+  }
+
+  // The branches follow each other in a block, so that a long ELSIF chain does not nest.
+  void bind_conditional(const Statement& statement, Steps& steps) {
+    if (statement.sql[0]) {
+      const Expression operand = builder_.bind_value(statement.sql[0], {}, steps);
+      builder_.declare_variable(std::string(plpgsql::case_operand_name), operand);
+    }
+    const std::vector<Statement>& alternatives = statement.alternatives;
+    const bool has_else = !alternatives.back().sql[0];
+    const bool is_single = alternatives.size() == (has_else ? 2 : 1);
+    Step chain{.kind = StepKind::block, .label = ++label_count_};
+    Steps* otherwise = is_single ? &steps : &chain.body;
+    for (const Statement& alternative :
+         std::span(alternatives).first(alternatives.size() - (has_else ? 1 : 0))) {
+      Step branch =
+          make_branch(builder_.bind_value(alternative.sql[0], TypeId::boolean, *otherwise), {});
+      bind_statements(alternative.body, branch.body);
+      if (!is_single) branch.body.push_back({.kind = StepKind::exit, .label = chain.label});
+      otherwise->push_back(std::move(branch));
+    }
+    if (is_single) otherwise = &steps.back().alternatives;
+    if (has_else) {
+      bind_statements(alternatives.back().body, *otherwise);
+    } else if (statement.word == "case") {
+      otherwise->push_back(make_failure(error_code::case_not_found, "case not found"));
+    }
+    if (!is_single) steps.push_back(std::move(chain));
+    if (statement.sql[0]) builder_.scope.variables.pop_front();
+  }
+
+  static void exit_unless(Expression condition, Step& loop) {
+    loop.body.push_back(make_branch(std::move(condition), {}));
+    loop.body.back().alternatives.push_back({.kind = StepKind::exit, .label = loop.label});
+  }
+
+  void bind_loop(const Statement& statement, Steps& steps) {
+    Step loop{StepKind::loop};
+    const auto scope = enter_scope(statement, loop);
+    if (statement.sql[0])
+      exit_unless(builder_.bind_value(statement.sql[0], TypeId::boolean, loop.body), loop);
+    bind_statements(statement.body, loop.body);
+    steps.push_back(std::move(loop));
+  }
+
+  void bind_integer_loop(const Statement& statement, Steps& steps) {
+    // As bigint, the counter cannot overflow.
+    std::vector<Expression> bounds;
+    for (const plpgsql::Sql& sql : statement.sql) {
+      const Variable bound{.name = "FOR loop bound",
+                           .value = builder_.allocate_variable(TypeId::bigint),
+                           .is_not_null = true};
+      builder_.assign_value(bound, builder_.bind_value(sql, TypeId::integer, steps), steps);
+      bounds.push_back(bound.value);
+    }
+    steps.push_back(make_branch(make_call("<=", bounds[2], make_constant(Value(0), TypeId::bigint)),
+                                {make_failure(error_code::invalid_parameter_value,
+                                              "BY value of FOR loop must be greater than zero")}));
+    const bool is_reverse = statement.word == "reverse";
+    const Expression has_next = make_call(is_reverse ? ">=" : "<=", bounds[0], bounds[1]);
+    const Expression has_run = builder_.allocate_variable(TypeId::boolean);
+    steps.push_back(make_assignment(has_run, has_next));
+
+    Step loop{StepKind::loop};
+    const auto scope = enter_scope(statement, loop);
+    exit_unless(has_next, loop);
+    builder_.assign_value(
+        builder_.declare_variable(statement.targets[0][0],
+                                  builder_.allocate_variable(TypeId::integer), statement.label),
+        bounds[0], loop.body);
+    loop.body.push_back(
+        make_assignment(bounds[0], make_call(is_reverse ? "-" : "+", bounds[0], bounds[2])));
+    bind_statements(statement.body, loop.body);
+    steps.push_back(std::move(loop));
+    steps.push_back(make_assignment(found_, has_run));
+  }
+
+  BoundQuery bind_elements(const plpgsql::Sql& sql, Steps& steps) {
+    Expression array = builder_.bind_value(sql, {}, steps);
+    if (!array.type.is_array()) {
+      throw_error(error_code::datatype_mismatch,
+                  "FOREACH expression must yield an array, not type {}", format_type(array.type));
+    }
+    steps.push_back(make_branch(
+        make_is_null(array),
+        {make_failure(error_code::null_value_not_allowed, "FOREACH expression must not be null")}));
+    const Expression element = context_.allocate_column(get_element_type(array.type.id));
+    return {make_logical_node(logical::Unnest{{element.index}, std::move(array)}),
+            {element},
+            {"element"}};
+  }
+
+  void bind_query_loop(const Statement& statement, Steps& steps) {
+    BoundQuery query = statement.word == "array"
+                           ? bind_elements(statement.sql[0], steps)
+                           : sql::bind_statement(context_, *statement.sql[0]->node);
+    const std::vector<Variable> targets = builder_.resolve_targets(statement.targets, query);
+    Step loop = builder_.add_query(std::move(query), targets);
+    loop.kind = StepKind::query_loop;
+    const auto scope = enter_scope(statement, loop);
+    for (const Variable& target : targets) builder_.check_not_null(target, loop.body);
+    bind_statements(statement.body, loop.body);
+    steps.push_back(std::move(loop));
+  }
+
+  void bind_jump(const Statement& statement, Steps& steps) {
+    const bool is_exit = statement.word == "exit";
+    const auto target = std::find_if(labels_.rbegin(), labels_.rend(), [&](const Label& label) {
+      return statement.label.empty() ? label.is_loop : label.name == statement.label;
+    });
+    if (target == labels_.rend() || (!is_exit && !target->is_loop)) {
+      throw_error(error_code::syntax_error, "{} {} has no enclosing loop or block",
+                  is_exit ? "EXIT" : "CONTINUE", statement.label);
+    }
+    Step jump{.kind = is_exit ? StepKind::exit : StepKind::next, .label = target->number};
+    if (statement.sql[0])
+      jump = make_branch(builder_.bind_value(statement.sql[0], TypeId::boolean, steps), {jump});
+    steps.push_back(std::move(jump));
+  }
+
+  void bind_sql(const Statement& statement, Steps& steps) {
+    const Node& node = *statement.sql[0]->node;
+    const bool is_call = node.node_case == PG_QUERY__NODE__NODE_CALL_STMT;
+    BoundQuery query = sql::bind_statement(context_, node);
+    refuse_if(is_call && !query.outputs.empty(),
+              "calling a procedure with INOUT parameters from PL/pgSQL");
+    if (statement.word != "perform" && statement.targets.empty() != query.outputs.empty()) {
+      throw Error(error_code::syntax_error,
+                  statement.targets.empty() ? "query has no destination for result data"
+                                            : "INTO used with a command that cannot return data");
+    }
+    const std::vector<Variable> targets = builder_.resolve_targets(statement.targets, query);
+    Step& step = steps.emplace_back(builder_.add_query(std::move(query), targets));
+    step.sets_status = !is_call;
+    step.needs_row = statement.word == "strict";
+    step.refuses_second_row =
+        step.needs_row || (!targets.empty() && node.node_case != PG_QUERY__NODE__NODE_SELECT_STMT);
+    for (const Variable& target : targets) builder_.check_not_null(target, steps);
+  }
+
+  void bind_return_query(const Statement& statement, Steps& steps) {
+    BoundQuery query = sql::bind_statement(context_, *statement.sql[0]->node);
+    const auto has_type = [](const Expression& output, const Variable& result) {
+      return output.type.id == result.value.type.id ||
+             (output.type.id == TypeId::unknown && result.value.type.id == TypeId::text);
+    };
+    if (!std::ranges::equal(query.outputs, results_, has_type)) {
+      throw_error(error_code::datatype_mismatch,
+                  "structure of query does not match function result type");
+    }
+    std::vector<Variable> targets;
+    Step row{StepKind::return_row};
+    for (const Variable& result : results_) {
+      targets.push_back(
+          {.value = row.values.emplace_back(builder_.allocate_variable(result.value.type))});
+    }
+    Step& loop = steps.emplace_back(builder_.add_query(std::move(query), targets));
+    loop.kind = StepKind::query_loop;
+    loop.sets_status = true;
+    loop.body.push_back(std::move(row));
+  }
+
+  void bind_return(const Statement& statement, Steps& steps) {
+    const bool is_row = !statement.word.empty();
+    if (is_row && !signature_.returns_set) {
+      throw_error(error_code::datatype_mismatch,
+                  "cannot use RETURN NEXT or RETURN QUERY in a non-SETOF function");
+    }
+    if (statement.word == "query") return bind_return_query(statement, steps);
+    if (statement.sql[0].has_value() != (needs_value() && is_row == signature_.returns_set)) {
+      if (!statement.sql[0]) throw_error(error_code::syntax_error, "missing expression in RETURN");
+      throw_error(error_code::datatype_mismatch, "RETURN cannot have a parameter in this routine");
+    }
+    Step step{is_row ? StepKind::return_row : StepKind::finish};
+    if (statement.sql[0]) {
+      step.values.push_back(builder_.bind_value(statement.sql[0], results_[0].value.type, steps));
+      step.targets.push_back(results_[0].value.index);
+    } else if (is_row) {
+      for (const Variable& result : results_) step.values.push_back(result.value);
+    }
+    steps.push_back(std::move(step));
+  }
+
+  const std::vector<Expression>& get_current_error(std::string_view construct) const {
+    if (!current_error_.empty()) return current_error_;
+    throw_error(error_code::stacked_diagnostics_accessed_without_active_handler,
+                "{} cannot be used outside an exception handler", construct);
+  }
+
+  void bind_diagnostics(const Statement& statement, Steps& steps) {
+    for (std::size_t index = 0; index < statement.words.size(); ++index) {
+      const std::string& item = statement.words[index];
+      const auto* field = std::ranges::find(diagnostic_names, item);
+      refuse_if(item != "row_count" && field == diagnostic_names.end(),
+                "the diagnostics item " + item);
+      builder_.assign_value(
+          builder_.get_target(statement.targets[index]),
+          item == "row_count"
+              ? row_count_
+              : get_current_error("GET STACKED DIAGNOSTICS")[field - diagnostic_names.begin()],
+          steps);
+    }
+  }
+
+  BindContext& context_;
+  const Signature& signature_;
+  ProcedureBuilder builder_;
+  std::vector<Variable> results_;
+  Expression found_;
+  Expression row_count_;
+  std::vector<Expression> current_error_;  // The error_fields, inside a handler.
+  std::vector<Label> labels_;
+  std::uint32_t label_count_ = 0;
+};
+
+}  // namespace
+
+void bind_procedure(BindContext& context, const Signature& signature, LogicalNode& node) {
+  const plpgsql::Program program = plpgsql::parse_program(signature.source_text);
+  node.get_if<logical::Call>()->result_columns =
+      ProcedureBinder(context, signature, node).bind_program(program);
+  context.variables = nullptr;
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "sql/bind/bind_context.h"
+#include "sql/bind/plpgsql_variables.h"
+#include "sql/logical/procedure.h"
+#include "sql/parse/plpgsql_parser.h"
+
+namespace interlock::sql {
+
+using Steps = std::vector<procedure::Step>;
+
+// The parts of a PL/pgSQL routine that have no control flow: its variables, expressions, queries
+// and RAISE. Methods append what must run to their `steps`, and throw Error.
+class ProcedureBuilder {
+ public:
+  // `node` is the routine's logical::Call.
+  ProcedureBuilder(BindContext& context, LogicalNode& node);
+
+  Expression allocate_variable(Type type);
+  Variable& declare_variable(std::string name, Expression value, std::string label = {});
+  void bind_declaration(const plpgsql::Statement& statement, const std::string& label,
+                        Steps& steps);
+  Variable& get_target(const plpgsql::Name& name);
+
+  // Returns an expression that has no subquery and is not volatile.
+  Expression bind_value(const plpgsql::Sql& sql, std::optional<Type> type, Steps& steps);
+  // Converts as an assignment does: through text if there is no cast.
+  Expression convert_value(Expression value, Type type);
+  void assign_value(const Variable& target, Expression value, Steps& steps);
+  void check_not_null(const Variable& target, Steps& steps);
+
+  // Returns the scalars that the columns of `query` are assigned to.
+  std::vector<Variable> resolve_targets(std::span<const plpgsql::Name> names, BoundQuery& query);
+  // Returns a step that runs `query`. A target without a column becomes NULL.
+  procedure::Step add_query(BoundQuery query, std::span<const Variable> targets);
+
+  void bind_raise(const plpgsql::Statement& statement, Steps& steps);
+
+  VariableScope scope;
+  procedure::Procedure& procedure;
+
+ private:
+  Type resolve_declared_type(const plpgsql::Statement& statement);
+  std::shared_ptr<const Table> get_table(std::span<const std::string> name) const;
+  Expression format_message(const plpgsql::Statement& statement, Steps& steps);
+
+  BindContext& context_;
+  LogicalNode& node_;
+};
+
+procedure::Step make_assignment(const Expression& variable, Expression value);
+procedure::Step make_branch(Expression condition, Steps body);
+procedure::Step make_failure(std::string_view code, std::string message);
+
+}  // namespace interlock::sql

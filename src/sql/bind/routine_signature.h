@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sql/bind/system_objects.h"
+#include "sql/catalog/descriptors.h"
+
+namespace interlock::sql {
+
+// The header of a CREATE FUNCTION or CREATE PROCEDURE statement.
+struct Signature {
+  std::string name;
+  std::vector<RoutineParameter> parameters;
+  std::vector<ResultColumn> results;  // Empty for void.
+  // If `results` are OUT parameters: for each, its index in `parameters` if it is INOUT.
+  std::vector<std::optional<std::size_t>> output_parameters;
+  bool returns_set = false;
+  bool is_volatile = true;
+  bool is_strict = false;
+  bool is_plpgsql = false;
+  const char* source_text = nullptr;  // The body in the form AS '...'.
+};
+
+}  // namespace interlock::sql

@@ -1,0 +1,420 @@
+#include "sql/parse/plpgsql_parser.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+#include <initializer_list>
+
+#include "sql/parse/lexer.h"
+#include "sql/parse/nodes.h"
+
+namespace interlock::sql::plpgsql {
+namespace {
+
+using Kind = StatementKind;
+using Words = std::initializer_list<std::string_view>;
+
+constexpr int max_statement_depth = 100;
+
+// As Lexer, with "..", ":=", "<<" and ">>" as one token each.
+std::vector<Token> split_tokens(std::string_view text) {
+  std::vector<Token> tokens;
+  while (tokens.empty() || tokens.back().kind != TokenKind::end) {
+    Token token = Lexer(text).read_token();
+    text.remove_prefix(token.kind == TokenKind::end ? text.size()
+                                                    : token.text.data() - text.data());
+    if (token.kind == TokenKind::number && text.substr(token.text.size() - 1, 2) == "..") {
+      token.text.remove_suffix(1);
+    }
+    for (const std::string_view symbol : {"..", ":=", "<<", ">>"}) {
+      if (text.starts_with(symbol)) token = {TokenKind::symbol, text.substr(0, 2)};
+    }
+    tokens.push_back({token.kind, text.substr(0, token.text.size())});
+    text.remove_prefix(tokens.back().text.size());
+  }
+  return tokens;
+}
+
+Sql parse_sql(std::string_view text) {
+  std::vector<ParsedStatement> statements;
+  try {
+    statements = parse_query(text);
+  } catch (Error& error) {
+    error.position = 0;  // It refers to text that the client has not seen.
+    throw;
+  }
+  return std::move(statements.at(0));
+}
+
+Sql parse_select(std::string_view text) { return parse_sql(fmt::format("SELECT {}", text)); }
+
+class Parser {
+ public:
+  explicit Parser(std::string_view text) : tokens_(split_tokens(text)) {}
+
+  Program read_program() {
+    Program program;
+    while (accept("#")) {
+      expect("variable_conflict");
+      if (!is_at({"error", "use_variable", "use_column"})) throw_syntax_error();
+      program.variable_conflict = read_identifier();
+    }
+    program.block = read_block(read_label());
+    accept(";");
+    if (peek().kind != TokenKind::end) throw_syntax_error();
+    return program;
+  }
+
+ private:
+  const Token& peek(std::size_t distance = 0) const {
+    return tokens_[std::min(position_ + distance, tokens_.size() - 1)];
+  }
+
+  bool is_at(Words words, std::size_t distance = 0) const {
+    const Token& token = peek(distance);
+    return std::ranges::any_of(words, [&](std::string_view word) {
+      return token.kind == TokenKind::symbol
+                 ? token.text == word
+                 : absl::AsciiStrToLower(std::string(token.text)) == word;
+    });
+  }
+
+  bool accept(std::string_view word) {
+    const bool is_present = is_at({word});
+    if (is_present) ++position_;
+    return is_present;
+  }
+
+  void expect(std::string_view word) {
+    if (!accept(word)) throw_syntax_error();
+  }
+
+  [[noreturn]] void throw_syntax_error() const {
+    if (peek().kind == TokenKind::end)
+      throw Error(error_code::syntax_error, "syntax error at end of input");
+    throw_error(error_code::syntax_error, "syntax error at or near \"{}\"", peek().text);
+  }
+
+  bool is_identifier(std::size_t distance = 0) const {
+    const TokenKind kind = peek(distance).kind;
+    return kind == TokenKind::word || kind == TokenKind::quoted_identifier ||
+           kind == TokenKind::parameter;
+  }
+
+  std::string read_identifier() {
+    if (!is_identifier()) throw_syntax_error();
+    const Token& token = tokens_[position_++];
+    if (token.kind != TokenKind::quoted_identifier)
+      return absl::AsciiStrToLower(std::string(token.text));
+    return absl::StrReplaceAll(std::string(token.text.substr(1, token.text.size() - 2)),
+                               {{"\"\"", "\""}});
+  }
+
+  // Returns the number of tokens in the name that starts here, or 0.
+  std::size_t measure_name() const {
+    if (!is_identifier()) return 0;
+    std::size_t size = 1;
+    while (is_at({"."}, size) && is_identifier(size + 1)) size += 2;
+    return size;
+  }
+
+  Name read_name() {
+    Name name = {read_identifier()};
+    while (accept(".")) name.push_back(read_identifier());
+    return name;
+  }
+
+  std::vector<Name> read_targets() {
+    std::vector<Name> targets = {read_name()};
+    while (accept(",")) targets.push_back(read_name());
+    return targets;
+  }
+
+  // Returns the text before the first of `terminators` outside brackets and CASE.
+  std::string_view read_text(Words terminators) {
+    const std::size_t first = position_;
+    for (int depth = 0; depth > 0 || !is_at(terminators); ++position_) {
+      if (peek().kind == TokenKind::end || is_at({";"})) throw_syntax_error();
+      if (is_at({"."}) && is_identifier(1)) {
+        ++position_;
+      } else {
+        depth += (is_at({"(", "[", "case"}) ? 1 : 0) - (is_at({")", "]", "end"}) ? 1 : 0);
+      }
+    }
+    if (position_ == first) throw_syntax_error();
+    return {tokens_[first].text.begin(), tokens_[position_ - 1].text.end()};
+  }
+
+  Sql read_expression(Words terminators) { return parse_select(read_text(terminators)); }
+
+  std::string read_label() {
+    if (!accept("<<")) return {};
+    std::string label = read_identifier();
+    expect(">>");
+    return label;
+  }
+
+  void read_end_label(const Statement& statement) {
+    if (!is_identifier() || read_identifier() == statement.label) return;
+    throw_error(error_code::syntax_error, "end label differs from the label \"{}\"",
+                statement.label);
+  }
+
+  Statement read_block(std::string label) {
+    Statement block{.kind = Kind::block, .label = std::move(label)};
+    if (is_at({"declare"})) {
+      while (!is_at({"begin"})) {
+        if (!accept("declare")) block.body.push_back(read_declaration());
+      }
+    }
+    expect("begin");
+    read_statements(block.body);
+    if (accept("exception")) {
+      do block.alternatives.push_back(read_handler());
+      while (is_at({"when"}));
+    }
+    expect("end");
+    read_end_label(block);
+    return block;
+  }
+
+  // Returns a condition's name, or the SQLSTATE that follows that keyword.
+  std::string read_condition() {
+    if (!accept("sqlstate")) return read_identifier();
+    if (peek().kind != TokenKind::string) throw_syntax_error();
+    const std::string_view text = tokens_[position_++].text;
+    return std::string(text.substr(1, text.size() - 2));
+  }
+
+  Statement read_handler() {
+    Statement handler{.kind = Kind::handler};
+    expect("when");
+    do handler.words.push_back(read_condition());
+    while (accept("or"));
+    expect("then");
+    read_statements(handler.body);
+    return handler;
+  }
+
+  Statement read_declaration() {
+    Statement declaration{
+        .kind = Kind::declaration, .targets = {{read_identifier()}}, .sql = {{}, {}}};
+    declaration.is_constant = accept("constant");
+    refuse_if(is_at({"cursor", "scroll", "no", "refcursor"}), "a cursor in PL/pgSQL");
+    if (accept("alias")) {
+      expect("for");
+      declaration.word = "alias";
+      declaration.words = read_name();
+    } else if (accept("record")) {
+      declaration.word = "record";
+    } else if (is_at({"%"}, measure_name())) {
+      declaration.words = read_name();
+      expect("%");
+      if (!is_at({"type", "rowtype"})) throw_syntax_error();
+      declaration.word = read_identifier();
+    } else {
+      declaration.sql[0] = parse_select(
+          fmt::format("CAST(NULL AS {})", read_text({";", ":=", "=", "default", "not"})));
+    }
+    declaration.is_not_null = accept("not");
+    if (declaration.is_not_null) expect("null");
+    if (accept(":=") || accept("=") || accept("default"))
+      declaration.sql[1] = read_expression({";"});
+    expect(";");
+    return declaration;
+  }
+
+  void read_statements(std::vector<Statement>& statements) {
+    if (++depth_ > max_statement_depth) {
+      throw_error(error_code::statement_too_complex, "statements are nested more than {} deep",
+                  max_statement_depth);
+    }
+    while (!is_at({"end", "else", "elsif", "elseif", "when", "exception"})) {
+      if (!accept("null")) statements.push_back(read_statement());
+      expect(";");
+    }
+    --depth_;
+  }
+
+  Statement read_statement() {
+    std::string label = read_label();
+    if (is_at({"declare", "begin"})) return read_block(std::move(label));
+    if (is_at({"loop", "while", "for", "foreach"})) return read_loop(std::move(label));
+    if (!label.empty()) throw_syntax_error();
+    if (const std::size_t size = measure_name(); size != 0 && is_at({":=", "="}, size)) {
+      Statement assignment{.kind = Kind::assignment, .targets = {read_name()}};
+      ++position_;
+      assignment.sql = {read_expression({";"})};
+      return assignment;
+    }
+    refuse_if(is_at({"["}, measure_name()), "assigning to an element of an array");
+    if (is_at({"if", "case"})) return read_conditional();
+    if (is_at({"exit", "continue"})) {
+      Statement jump{.kind = Kind::jump, .word = read_identifier()};
+      if (!is_at({";", "when"})) jump.label = read_identifier();
+      jump.sql = {accept("when") ? read_expression({";"}) : Sql()};
+      return jump;
+    }
+    if (accept("return")) return read_return();
+    if (accept("raise")) return read_raise();
+    if (accept("assert")) return read_assertion();
+    if (accept("get")) return read_diagnostics();
+    if (accept("perform"))
+      return {.kind = Kind::query, .word = "perform", .sql = {read_expression({";"})}};
+    refuse_dynamic_sql();
+    if (is_at({"open", "fetch", "move", "close", "commit", "rollback"})) {
+      throw_unsupported(absl::AsciiStrToUpper(read_identifier()) + " in PL/pgSQL");
+    }
+    return read_query();
+  }
+
+  void refuse_dynamic_sql() const { refuse_if(is_at({"execute"}), "EXECUTE in PL/pgSQL"); }
+
+  Statement read_query() {
+    Statement query{.kind = Kind::query};
+    std::string text(read_text({";", "into"}));
+    while (accept("into")) {
+      const Token& previous = tokens_[position_ - 2];
+      if (previous.is_keyword("insert") || previous.is_keyword("merge")) {
+        text += " INTO";
+      } else {
+        if (!query.targets.empty()) throw_syntax_error();
+        if (accept("strict")) query.word = "strict";
+        query.targets = read_targets();
+      }
+      if (!is_at({";"})) text += fmt::format(" {}", read_text({";", "into"}));
+    }
+    query.sql = {parse_sql(text)};
+    return query;
+  }
+
+  Statement read_conditional() {
+    const std::string keyword = read_identifier();
+    Statement conditional{.kind = Kind::conditional, .word = keyword};
+    const bool is_case = keyword == "case";
+    conditional.sql = {is_case && !is_at({"when"}) ? read_expression({"when"}) : Sql()};
+    if (is_case) expect("when");
+    do {
+      std::string condition(read_text({"then"}));
+      if (conditional.sql[0])
+        condition = fmt::format("\"{}\" IN ({})", case_operand_name, condition);
+      expect("then");
+      conditional.alternatives.push_back({.sql = {parse_select(condition)}});
+      read_statements(conditional.alternatives.back().body);
+    } while (is_case ? accept("when") : accept("elsif") || accept("elseif"));
+    if (accept("else")) {
+      conditional.alternatives.push_back({.sql = {Sql()}});
+      read_statements(conditional.alternatives.back().body);
+    }
+    expect("end");
+    expect(keyword);
+    return conditional;
+  }
+
+  void read_for_clause(Statement& loop) {
+    loop.targets = read_targets();
+    expect("in");
+    refuse_dynamic_sql();
+    if (accept("reverse")) loop.word = "reverse";
+    const std::string_view text = read_text({"..", "loop"});
+    loop.kind = accept("..") ? Kind::integer_loop : Kind::query_loop;
+    if (loop.kind == Kind::query_loop) return loop.sql.push_back(parse_sql(text));
+    loop.sql = {parse_select(text), read_expression({"by", "loop"})};
+    loop.sql.push_back(accept("by") ? read_expression({"loop"}) : parse_select("1"));
+  }
+
+  Statement read_loop(std::string label) {
+    Statement loop{.kind = Kind::loop, .label = std::move(label)};
+    if (accept("for")) {
+      read_for_clause(loop);
+    } else if (accept("foreach")) {
+      loop.kind = Kind::query_loop;
+      loop.targets = read_targets();
+      refuse_if(is_at({"slice"}), "FOREACH with SLICE");
+      expect("in");
+      expect("array");
+      loop.word = "array";
+      loop.sql = {read_expression({"loop"})};
+    } else {
+      loop.sql = {accept("while") ? read_expression({"loop"}) : Sql()};
+    }
+    expect("loop");
+    read_statements(loop.body);
+    expect("end");
+    expect("loop");
+    read_end_label(loop);
+    return loop;
+  }
+
+  Statement read_return() {
+    Statement statement{.kind = Kind::return_value};
+    if (is_at({"next", "query"})) statement.word = read_identifier();
+    refuse_dynamic_sql();
+    if (statement.word == "query") {
+      statement.sql = {parse_sql(read_text({";"}))};
+    } else {
+      statement.sql = {is_at({";"}) ? Sql() : read_expression({";"})};
+    }
+    return statement;
+  }
+
+  static void add_option(Statement& raise, std::string name, Sql value) {
+    raise.words.push_back(std::move(name));
+    raise.sql.push_back(std::move(value));
+  }
+
+  Statement read_raise() {
+    Statement raise{.kind = Kind::raise};
+    if (is_at({";"})) return raise;
+    const bool has_level = is_at({"debug", "log", "info", "notice", "warning", "exception"});
+    raise.word = has_level ? read_identifier() : "exception";
+    if (peek().kind == TokenKind::string || peek().kind == TokenKind::special_string ||
+        (is_at({"e"}) && peek(1).kind == TokenKind::special_string)) {
+      add_option(raise, "format", read_expression({",", ";", "using"}));
+      while (accept(",")) add_option(raise, "", read_expression({",", ";", "using"}));
+    } else if (!is_at({"using"})) {
+      raise.label = read_condition();
+    }
+    if (!accept("using")) return raise;
+    do {
+      std::string name = read_identifier();
+      if (!accept("=")) expect(":=");
+      add_option(raise, std::move(name), read_expression({",", ";"}));
+    } while (accept(","));
+    return raise;
+  }
+
+  Statement read_assertion() {
+    Statement failure{
+        .sql = {parse_select(fmt::format("({}) IS NOT TRUE", read_text({",", ";"})))}};
+    Statement raise{.kind = Kind::raise, .label = "assert_failure", .word = "exception"};
+    const std::string_view message = accept(",") ? read_text({";"}) : "NULL";
+    add_option(raise, "message",
+               parse_select(fmt::format("coalesce(({})::text, 'assertion failed')", message)));
+    failure.body.push_back(std::move(raise));
+    return {.kind = Kind::conditional, .sql = {Sql()}, .alternatives = {std::move(failure)}};
+  }
+
+  Statement read_diagnostics() {
+    Statement statement{.kind = Kind::diagnostics};
+    if (!accept("stacked")) accept("current");
+    expect("diagnostics");
+    do {
+      statement.targets.push_back(read_name());
+      if (!accept("=")) expect(":=");
+      statement.words.push_back(read_identifier());
+    } while (accept(","));
+    return statement;
+  }
+
+  std::vector<Token> tokens_;
+  std::size_t position_ = 0;
+  int depth_ = 0;
+};
+
+}  // namespace
+
+Program parse_program(std::string_view text) { return Parser(text).read_program(); }
+
+}  // namespace interlock::sql::plpgsql

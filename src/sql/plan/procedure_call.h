@@ -1,0 +1,25 @@
+#pragma once
+
+#include <vector>
+
+#include "sql/operators/operator.h"
+
+namespace interlock::sql {
+
+// One SQL statement of a PL/pgSQL routine.
+struct ProcedureStatement {
+  OperatorPointer root;
+  ColumnIds parameters;  // The variables that it reads.
+  std::vector<std::uint32_t> subqueries;
+  bool is_write = false;  // Its rows are those of an INSERT, UPDATE or DELETE.
+  // If it queues exactly one operation, it has as many rows as that operation.
+  bool is_counted_at_site = false;
+};
+
+// Runs the procedure of `call`. A statement only queues its operations, and the routine waits for
+// them when it first reads a variable that they set. So statements share a round until one depends
+// on another. STRICT, and a following IF NOT FOUND THEN RAISE, are checked at the statement's site
+// and need no wait, so COMMIT can join that round too.
+OperatorPointer make_procedure_call(logical::Call call, std::vector<ProcedureStatement> statements);
+
+}  // namespace interlock::sql

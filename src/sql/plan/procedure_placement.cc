@@ -1,0 +1,57 @@
+// The part of GatewayCompiler that compiles a PL/pgSQL routine.
+
+#include "sql/parse/nodes.h"
+#include "sql/plan/placement.h"
+#include "sql/plan/procedure_call.h"
+
+namespace interlock::sql {
+namespace {
+
+bool is_write(const LogicalNode& statement) {
+  if (statement.get_if<logical::Project>() != nullptr) return is_write(statement.inputs.front());
+  return statement.get_if<logical::Insert>() != nullptr ||
+         statement.get_if<logical::Modify>() != nullptr;
+}
+
+// True for a read of one table whose site applies all conditions and limits.
+bool is_plain_read(const LogicalNode& statement) {
+  bool has_gateway_expression = false;
+  visit_expressions(statement, [&](const Expression& expression) {
+    has_gateway_expression |= has_subquery(expression) || is_volatile(expression);
+  });
+  const auto* limit = statement.get_if<logical::Limit>();
+  const bool keeps_rows =
+      statement.get_if<logical::Project>() != nullptr ||
+      statement.get_if<logical::Sort>() != nullptr ||
+      (statement.get_if<logical::Filter>() != nullptr && statement.inputs.front().inputs.empty()) ||
+      (limit != nullptr && !limit->offset);
+  return statement.get_if<logical::Scan>() != nullptr ||
+         (keeps_rows && !has_gateway_expression && is_plain_read(statement.inputs.front()));
+}
+
+}  // namespace
+
+OperatorPointer GatewayCompiler::compile_procedure(const LogicalNode& node) {
+  refuse_if(version_ < ClusterVersion::v0_3, "PL/pgSQL while a node runs version 0.2");
+  const auto& call = *node.get_if<logical::Call>();
+  std::vector<ProcedureStatement> statements(node.inputs.size());
+  procedure::visit_steps(call.procedure->block, [&](const procedure::Step& step) {
+    const bool is_loop = step.kind == procedure::StepKind::query_loop;
+    if (step.kind != procedure::StepKind::query && !is_loop) return;
+    const LogicalNode& input = node.inputs[step.index];
+    const TreeSummary summary = summarize(input);
+    const Demand demand{{step.columns.begin(), step.columns.end()}};
+    const bool needs_all_rows = is_loop || step.targets.empty() || summary.has_write;
+    statements[step.index] = {
+        .root = needs_all_rows
+                    ? compile(input, demand)
+                    : compile_leading_rows(input, demand, step.refuses_second_row ? 2 : 1),
+        .parameters = {summary.free_columns.begin(), summary.free_columns.end()},
+        .subqueries = {summary.subqueries.begin(), summary.subqueries.end()},
+        .is_write = is_write(input),
+        .is_counted_at_site = is_write(input) || is_plain_read(input)};
+  });
+  return make_procedure_call(call, std::move(statements));
+}
+
+}  // namespace interlock::sql
