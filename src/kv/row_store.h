@@ -107,7 +107,7 @@ class RowStore : public RowReader {
   // Applies a write batch (kv/write_batch.h). It is not durable until the next checkpoint.
   virtual void apply_writes(std::string batch) = 0;
   // As apply_writes(), for a large batch that the caller keeps too.
-  virtual void apply_shared_writes(std::shared_ptr<const std::string> batch) {
+  virtual void apply_shared_writes(const std::shared_ptr<const std::string>& batch) {
     apply_writes(*batch);
   }
   // True while unflushed writes exceed the memory budget. The caller then delays bulk writes.

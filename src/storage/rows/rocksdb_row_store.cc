@@ -127,8 +127,8 @@ class RocksdbRowStore final : public kv::RowStore {
   }
 
   void apply_writes(std::string batch) override { layers_.apply_writes(std::move(batch)); }
-  void apply_shared_writes(std::shared_ptr<const std::string> batch) override {
-    layers_.apply_as_layer(std::move(batch));
+  void apply_shared_writes(const std::shared_ptr<const std::string>& batch) override {
+    layers_.apply_as_layer(batch);
   }
   bool is_overloaded() const override { return layers_.is_overloaded(); }
   kv::Checkpoint get_checkpoint() const override { return checkpoint_; }

@@ -27,19 +27,20 @@ void SnapshotReader::collect_clocks(Callback on_done) {
     request.set_needs_clock(true);
     request.set_is_optional(site != home_site_);
   }
-  call_ = client_.start_reads(std::move(requests), [this, on_done](std::vector<Reply> replies) {
-    if (replies.size() < site_count_ || replies[home_site_ - 1].has_error()) {
-      return on_done(decode_failure(replies.front()));
-    }
-    for (SiteId site = 1; site <= site_count_; ++site) {
-      if (replies[site - 1].has_error()) continue;
-      collected_sites_ |= get_site_bit(site);
-      observed_clocks_[site] = replies[site - 1].observed_clock();
-      timestamp_ = std::max(timestamp_, *observed_clocks_[site]);
-    }
-    is_fixed_ = true;
-    on_done(std::nullopt);
-  });
+  call_ = client_.start_reads(
+      std::move(requests), [this, on_done = std::move(on_done)](std::vector<Reply> replies) {
+        if (replies.size() < site_count_ || replies[home_site_ - 1].has_error()) {
+          return on_done(decode_failure(replies.front()));
+        }
+        for (SiteId site = 1; site <= site_count_; ++site) {
+          if (replies[site - 1].has_error()) continue;
+          collected_sites_ |= get_site_bit(site);
+          observed_clocks_[site] = replies[site - 1].observed_clock();
+          timestamp_ = std::max(timestamp_, *observed_clocks_[site]);
+        }
+        is_fixed_ = true;
+        on_done(std::nullopt);
+      });
 }
 
 void SnapshotReader::choose_stale_timestamp(const proto::Round& round, Duration max_staleness,
@@ -50,17 +51,18 @@ void SnapshotReader::choose_stale_timestamp(const proto::Round& round, Duration 
   for (const proto::Part& part : round.parts()) {
     request.set_sites(request.sites() | get_site_bit(part.site()));
   }
-  call_ = client_.request_stale_timestamp(request, [this, on_done](std::vector<Reply> replies) {
-    if (replies.front().has_error()) return on_done(decode_failure(replies.front()));
-    timestamp_ = replies.front().timestamp();
-    is_fixed_ = timestamp_ != 0;
-    if (is_fixed_) {
-      // A stale read may miss any later write, so none is uncertain.
-      collected_sites_ = ~SiteMask{0};
-      std::ranges::fill(observed_clocks_, LogicalTime{});
-    }
-    on_done(std::nullopt);
-  });
+  call_ = client_.request_stale_timestamp(
+      request, [this, on_done = std::move(on_done)](std::vector<Reply> replies) {
+        if (replies.front().has_error()) return on_done(decode_failure(replies.front()));
+        timestamp_ = replies.front().timestamp();
+        is_fixed_ = timestamp_ != 0;
+        if (is_fixed_) {
+          // A stale read may miss any later write, so none is uncertain.
+          collected_sites_ = ~SiteMask{0};
+          std::ranges::fill(observed_clocks_, LogicalTime{});
+        }
+        on_done(std::nullopt);
+      });
 }
 
 void SnapshotReader::run_round(const proto::Round& round, proto::RoundResult& result,
