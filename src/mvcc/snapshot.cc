@@ -19,6 +19,10 @@ bool Snapshot::is_conflict(const Version& version) const {
 
 void Snapshot::visit_conflicts(
     KeySpan span, absl::FunctionRef<void(const Version&, std::string_view key)> visitor) const {
+  for (const Change* change : find_conflicts(span)) visitor(*change->version, change->write.key);
+}
+
+std::vector<const Change*> Snapshot::find_conflicts(KeySpan span) const {
   if (!conflicting_changes_) {
     ChangeIndex& index =
         conflicting_changes_.emplace(std::bind_front(&Snapshot::is_conflict, this));
@@ -27,12 +31,11 @@ void Snapshot::visit_conflicts(
       if (batch->get_max_timestamp() > point_.timestamp) index.add_batch(*batch);
     }
   }
-  for (const Change* change : conflicting_changes_->find_changes(span)) {
-    visitor(*change->version, change->write.key);
-  }
+  std::vector<const Change*> changes = conflicting_changes_->find_changes(span);
   for (const Change* erasure : conflicting_changes_->get_erased_ranges()) {
-    if (is_overlapping(*erasure, span)) visitor(*erasure->version, erasure->write.key);
+    if (is_overlapping(*erasure, span)) changes.push_back(erasure);
   }
+  return changes;
 }
 
 void Snapshot::visit_uncertain_versions(absl::FunctionRef<void(const Version&)> visitor) const {

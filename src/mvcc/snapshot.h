@@ -56,6 +56,8 @@ class Snapshot final : public kv::RowReader {
   // a live snapshot. `key` is the changed key, or the start of an erased range.
   void visit_conflicts(KeySpan span,
                        absl::FunctionRef<void(const Version&, std::string_view key)> visitor) const;
+  // Returns the changes that visit_conflicts() reports. They are valid as long as this object.
+  std::vector<const Change*> find_conflicts(KeySpan span) const;
   // Visits every undecided or committed version that is uncertain, whatever it changes.
   void visit_uncertain_versions(absl::FunctionRef<void(const Version&)> visitor) const;
 

@@ -53,7 +53,9 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
              resources.state.get_tuner_state(), context_.random.draw_bits(), context_.now),
       participant_(context_, resources.row_store, resources.executor),
       delivery_(context_),
-      coordinator_(context_, participant_, delivery_, tuner_, resources.executor,
+      speculator_(context_, resources.state.get_versions(), resources.executor,
+                  resources.state.get_clock_bound()),
+      coordinator_(context_, participant_, delivery_, tuner_, speculator_, resources.executor,
                    resources.send_to_gateway),
       snapshots_(context_, resources.state.get_versions(), resources.row_store, resources.executor,
                  resources.send_to_gateway),
@@ -304,6 +306,7 @@ void Leader::sweep_timeouts() {
         site, context_.failure_detector.get_health(site) == txn::SiteHealth::healthy);
   }
   coordinator_.sweep_timeouts();
+  speculator_.sweep_timeouts();
   delivery_.sweep_timeouts();
   participant_.sweep_timeouts();
   snapshots_.sweep_timeouts();

@@ -96,6 +96,7 @@ class Leader {
   tuner::Tuner tuner_;
   txn::Participant participant_;
   txn::CommitDelivery delivery_;
+  txn::Speculator speculator_;
   txn::Coordinator coordinator_;
   txn::SnapshotService snapshots_;
   BackupSource backup_;

@@ -72,4 +72,8 @@ inline std::size_t estimate_size(const EncodedResults& results) {
   return byte_count;
 }
 
+// After a commit with more writes at a site, the home site does not speculate on that site's rows
+// until the mirror has them.
+inline constexpr std::size_t max_voted_write_bytes = std::size_t{16} << 10;
+
 }  // namespace interlock::txn

@@ -44,12 +44,13 @@ RowCache& Coordinator::SiteState::get_row_cache() {
 }
 
 Coordinator::Coordinator(LeaderContext& context, Participant& home_participant,
-                         CommitDelivery& delivery, tuner::Tuner& tuner,
+                         CommitDelivery& delivery, tuner::Tuner& tuner, Speculator& speculator,
                          kv::OperationExecutor& executor, GatewaySender send_to_gateway)
     : context_(context),
       home_participant_(home_participant),
       delivery_(delivery),
       tuner_(tuner),
+      speculator_(speculator),
       executor_(executor),
       send_to_gateway_(std::move(send_to_gateway)),
       ids_(context.site, context.term) {}
@@ -225,6 +226,12 @@ void Coordinator::start_round(Transaction& transaction) {
   transaction.phase = Phase::executing;
   update_rank(transaction);
   for (SiteState& site : transaction.sites) site.part_index = -1;
+  if (try_speculation(transaction)) return try_finish_round(transaction);
+  transaction.is_preliminary_round = request_stalled_lock(transaction);
+  if (transaction.is_preliminary_round) return send_requests(transaction);
+  if (const std::optional<Error> error = end_speculation(transaction)) {
+    return abort_transaction(transaction, kv::encode_error(*error));
+  }
   transaction.is_preliminary_round = plan_preliminary_round(transaction);
   if (transaction.is_preliminary_round) return send_requests(transaction);
   if (const std::optional<Error> error = enlist_sites(transaction)) {
@@ -261,19 +268,23 @@ void Coordinator::update_rank(Transaction& transaction) {
       std::min(transaction.rank, make_rank(rank_class, attempt.first_serial_time, context_.site));
 }
 
+// Returns true if a lock needs a round of its own, while the transaction holds no other.
+bool Coordinator::request_stalled_lock(Transaction& transaction) {
+  if (!transaction.sites.empty()) return false;
+  RememberedLocks* locks = retries_.find_remembered_locks(transaction.attempt);
+  const auto stalled_lock = locks == nullptr ? std::nullopt : locks->take_stalled_lock();
+  if (stalled_lock) request_locks(transaction, *stalled_lock);
+  return !transaction.sites.empty();
+}
+
 // Returns true if some operations need a round of their own before transaction.request.
 bool Coordinator::plan_preliminary_round(Transaction& transaction) {
-  if (transaction.sites.empty()) {
-    RememberedLocks* locks = retries_.find_remembered_locks(transaction.attempt);
-    const auto stalled_lock = locks == nullptr ? std::nullopt : locks->take_stalled_lock();
-    if (stalled_lock) request_locks(transaction, *stalled_lock);
-    return !transaction.sites.empty();
-  }
   bool is_needed = false;
   for (const proto::EncodedPart& part : transaction.request.parts()) {
     SiteState* site = transaction.find_site(part.site());
-    if (site != nullptr && site->row_cache &&
-        site->row_cache->get_deferred_operations().has_writes && !is_plain_part(part.part())) {
+    if (site == nullptr || !site->row_cache) continue;
+    const DeferredOperations& deferred = site->row_cache->get_deferred_operations();
+    if ((deferred.has_writes || deferred.is_speculative) && !is_plain_part(part.part())) {
       is_needed = site->has_urgent_operations = true;
     }
   }
@@ -390,12 +401,13 @@ void Coordinator::send_execute(Transaction& transaction, SiteState& site, Durati
   if (site.row_cache) deferred = site.row_cache->take_deferred_operations();
   // Writes have had a preliminary round in that case. Reads and predicted locks are optional.
   if (!deferred.part.empty() && !is_plain_part(part)) {
-    CHECK(!deferred.has_writes);
+    CHECK(!deferred.has_writes && !deferred.is_speculative);
     deferred = {};
   }
   part.insert(0, deferred.part);
   const std::size_t byte_count = part.size() + deferred.results.size();
   site.has_urgent_operations = false;
+  site.is_validating = deferred.is_speculative;
   site.is_reply_pending = true;
   site.request_arrival_time = context_.now + get_transfer_allowance(byte_count);
   site.next_probe_time = context_.now + probe_delay;
@@ -410,7 +422,9 @@ void Coordinator::send_execute(Transaction& transaction, SiteState& site, Durati
   execute.set_prepare(round.commit() && !transaction.is_preliminary_round);
   execute.set_rank(static_cast<std::uint64_t>(transaction.rank));
   execute.set_remaining_us(std::max(transaction.deadline - context_.now, Duration{}).count());
+  execute.set_needs_writes(execute.prepare() && speculator_.needs_writes());
   if (part.empty()) return;
+  execute.set_is_speculative(deferred.is_speculative);
   execute.set_part(std::move(part));
   if (!deferred.results.empty()) execute.set_expected_results(std::move(deferred.results));
   if (has_priority(transaction.rank)) {
@@ -441,6 +455,11 @@ void Coordinator::receive_execute_reply(SiteId source, proto::ExecuteReply& repl
   if ((site->row_cache && !reply.has_abort()) || !reply.lock_report().empty()) {
     site->get_row_cache().replace_rows(std::move(*reply.mutable_lock_report()));
   }
+  if (reply.differing_result_number() != 0 && site->is_validating) {
+    speculator_.record_validation(*transaction->speculation, source,
+                                  reply.differing_result_number() - 1);
+    return abort_transaction(*transaction, reply.abort(), AbortCause::failed_validation);
+  }
   if (reply.has_abort()) {
     AbortCause cause = AbortCause::failure;
     if (reply.abort().code() == error_code::deadlock_detected) {
@@ -448,6 +467,10 @@ void Coordinator::receive_execute_reply(SiteId source, proto::ExecuteReply& repl
     }
     return abort_transaction(*transaction, reply.abort(), cause);
   }
+  if (site->is_validating) speculator_.record_validation(*transaction->speculation, source, {});
+  if (reply.has_voted_writes())
+    site->voted_writes =
+        std::make_unique<proto::VotedWrites>(std::move(*reply.mutable_voted_writes()));
   site->is_reply_pending = false;
   site->next_probe_time = {};
   site->lease = std::max<LogicalTime>(site->lease, reply.lease());
@@ -520,7 +543,10 @@ void Coordinator::try_finish_round(Transaction& transaction) {
   }
   if (is_logged) return propose_commit(transaction);
   const SiteState* home = transaction.find_site(context_.site);
-  if (home == nullptr || home->part_index < 0) return send_result(transaction);
+  if (!std::exchange(transaction.needs_confirmation, false) &&
+      (home == nullptr || home->part_index < 0)) {
+    return send_result(transaction);
+  }
   transaction.phase = Phase::confirming;
   context_.log.confirm_leadership([this, id = transaction.id] {
     if (Transaction* confirmed = find_transaction(id)) send_result(*confirmed);
@@ -562,6 +588,7 @@ void Coordinator::propose_commit(Transaction& transaction) {
   commit.set_prepared_sites(prepared_sites);
   if (!context_.is_version_active(ClusterVersion::v0_3)) transaction.timestamp = 0;
   commit.set_timestamp(transaction.timestamp);
+  record_committed_writes(transaction, commit);
   *commit.mutable_gateway() = transaction.gateway;
   commit.set_round_number(transaction.request.round_number());
   commit.mutable_results()->Swap(&transaction.results);
@@ -576,6 +603,8 @@ void Coordinator::send_result(Transaction& transaction) {
   proto::GatewayReply reply;
   reply.mutable_round()->set_transaction_id(to_integer(transaction.id));
   reply.mutable_round()->set_round_number(transaction.request.round_number());
+  reply.mutable_round()->set_is_speculative(transaction.speculation &&
+                                            !transaction.has_ended_speculation);
   reply.mutable_round()->mutable_results()->Swap(&transaction.results);
   send_to_gateway_(transaction.gateway, std::move(reply));
   transaction.phase = Phase::idle;
@@ -598,7 +627,8 @@ void Coordinator::abort_transaction(Transaction& transaction, const proto::Error
 
 Backoff Coordinator::draw_backoff(const Transaction& transaction, AbortCause cause) {
   const Duration mean = tuner_.get_retry_backoff();
-  if (mean == 0us || (cause == AbortCause::lock_timeout && has_priority(transaction.rank)))
+  if (mean == 0us || cause == AbortCause::failed_validation ||
+      (cause == AbortCause::lock_timeout && has_priority(transaction.rank)))
     return {};
   if (cause != AbortCause::local_deadlock) {
     return {from_milliseconds(context_.random.draw_uniform(0, 2 * to_milliseconds(mean)))};

@@ -26,6 +26,7 @@
 #include "txn/leader_context.h"
 #include "txn/participant/participant.h"
 #include "txn/rank.h"
+#include "txn/speculation/speculator.h"
 
 namespace interlock::txn {
 
@@ -49,7 +50,8 @@ struct CoordinatorStatistics {
 class Coordinator {
  public:
   Coordinator(LeaderContext& context, Participant& home_participant, CommitDelivery& delivery,
-              tuner::Tuner& tuner, kv::OperationExecutor& executor, GatewaySender send_to_gateway);
+              tuner::Tuner& tuner, Speculator& speculator, kv::OperationExecutor& executor,
+              GatewaySender send_to_gateway);
 
   // Handles every body but a call.
   void receive_gateway_request(proto::GatewayRequest request);
@@ -85,6 +87,7 @@ class Coordinator {
   std::size_t get_running_count() const { return running_serials_.size(); }
   bool needs_new_term() const { return ids_.is_nearly_exhausted(); }
   const CoordinatorStatistics& get_statistics() const { return statistics_; }
+  const Speculator& get_speculator() const { return speculator_; }
   RetrySummary get_retry_summary() const { return retries_.get_summary(context_.now); }
 
  private:
@@ -103,6 +106,8 @@ class Coordinator {
     TimePoint progress_deadline;
     std::unique_ptr<RowCache> row_cache;  // Null in a transaction of one round.
     bool has_urgent_operations = false;   // The deferred operations must be sent in this round.
+    bool is_validating = false;           // Its request of this round has speculative operations.
+    std::unique_ptr<proto::VotedWrites> voted_writes;
 
     RowCache& get_row_cache();
   };
@@ -133,6 +138,10 @@ class Coordinator {
     std::uint32_t lock_count = 0;  // Held at, or requested in the current round from, any site.
     std::uint32_t remote_round_count = 0;
     absl::InlinedVector<SiteState, 4> sites;
+    std::unique_ptr<Speculation> speculation;  // Null unless a round has speculated.
+    bool has_ended_speculation = false;        // No further round speculates.
+    // The result depends on this node's state, which a later leader may have outdated.
+    bool needs_confirmation = false;
 
     SiteState* find_site(SiteId site);
   };
@@ -147,7 +156,11 @@ class Coordinator {
 
   bool needs_suspected_site(const Transaction& transaction) const;
   void start_round(Transaction& transaction);
+  bool try_speculation(Transaction& transaction);
+  std::optional<Error> end_speculation(Transaction& transaction);
+  void record_committed_writes(const Transaction& transaction, const proto::CommitRecord& commit);
   void update_rank(Transaction& transaction);
+  bool request_stalled_lock(Transaction& transaction);
   bool plan_preliminary_round(Transaction& transaction);
   SiteState& enlist_site(Transaction& transaction, SiteId site_id);
   std::optional<Error> enlist_sites(Transaction& transaction);
@@ -167,7 +180,7 @@ class Coordinator {
   void send_result(Transaction& transaction);
 
   std::optional<Error> find_abort_cause(const Transaction& transaction) const;
-  enum class AbortCause { rollback, lock_timeout, local_deadlock, failure };
+  enum class AbortCause { rollback, lock_timeout, local_deadlock, failed_validation, failure };
   void abort_transaction(Transaction& transaction, const proto::Error& error,
                          AbortCause cause = AbortCause::failure);
   Backoff draw_backoff(const Transaction& transaction, AbortCause cause);
@@ -180,6 +193,7 @@ class Coordinator {
   Participant& home_participant_;
   CommitDelivery& delivery_;
   tuner::Tuner& tuner_;
+  Speculator& speculator_;
   kv::OperationExecutor& executor_;
   GatewaySender send_to_gateway_;
 

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/check.h"
 #include "base/error.h"
 #include "base/serialization.h"
 
@@ -166,6 +167,13 @@ void RowCache::defer_locks(std::string_view encoded_part) {
   result.add_results();
   deferred_.part += encoded_part;
   append_message(result, deferred_.results);
+}
+
+void RowCache::defer_speculative_operations(DeferredOperations operations) {
+  CHECK(deferred_.part.empty());
+  replace_rows({});
+  deferred_ = std::move(operations);
+  deferred_.is_speculative = true;
 }
 
 bool is_plain_part(std::string_view encoded_part) {

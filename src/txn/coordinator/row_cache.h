@@ -17,6 +17,7 @@ struct DeferredOperations {
   std::string part;
   std::string results;  // An encoded proto::PartResult, which the site must reproduce.
   bool has_writes = false;
+  bool is_speculative = false;  // Some of the results were computed without locks.
 };
 
 // The rows that one transaction has locked at one remote site, as of that site's last reply and
@@ -35,6 +36,8 @@ class RowCache {
 
   // Defers `encoded_part`, which has one operation without a program.
   void defer_locks(std::string_view encoded_part);
+  // Defers `operations` as the first ones, and forgets the rows, which lack their writes.
+  void defer_speculative_operations(DeferredOperations operations);
   const DeferredOperations& get_deferred_operations() const { return deferred_; }
   DeferredOperations take_deferred_operations() { return std::exchange(deferred_, {}); }
 

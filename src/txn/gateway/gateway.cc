@@ -326,6 +326,7 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
       if (is_waiting) complete_round(*attempt, Phase::ended, *attempt->error);
     } else if (is_waiting && reply.round_number() == attempt->round_number) {
       proto::RoundResult result = decode_results(reply.results());
+      result.set_is_speculative(reply.is_speculative());
       const bool has_ended = attempt->is_commit_sent ||
                              (!attempt->has_savepoint &&
                               std::ranges::any_of(result.parts(), &proto::PartResult::has_error));

@@ -61,6 +61,7 @@ std::optional<Error> encode_round(const proto::Round& round, proto::RoundRequest
   request.set_commit(round.commit());
   request.set_is_schema_change(round.is_schema_change());
   request.set_record_outcome(round.record_outcome());
+  request.set_may_speculate(round.may_speculate());
   request.set_has_savepoint(round.has_savepoint());
   request.set_lock_timeout_us(round.lock_timeout_us());
   return std::nullopt;

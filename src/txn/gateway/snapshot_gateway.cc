@@ -175,7 +175,8 @@ class SnapshotGateway::Transaction final : public kv::Transaction {
     TimePoint idle_deadline = TimePoint::max();
 
     std::optional<SnapshotReader> reader;
-    bool has_read = false;  // The client has the result of a read.
+    bool has_read = false;        // The client has the result of a read.
+    bool is_speculating = false;  // Its reads have no locks yet.
     ReadRecord record;
     WritePredictor::Reads reads;
   };
@@ -219,6 +220,7 @@ class SnapshotGateway::Transaction final : public kv::Transaction {
     const proto::ReadOptions& options = state.round.read_options();
     if (may_write_later() && gateway_.predictor_.take_expected_retry(state.reads)) {
       mode_ = Mode::locking;
+      state.round.clear_may_speculate();
       return forward_round();
     }
     if (options.max_staleness_us() != 0 && allows_staleness_ && !expects_write()) {
@@ -282,11 +284,14 @@ class SnapshotGateway::Transaction final : public kv::Transaction {
     mode_ = Mode::provisional;
     proto::Round round = state.round;
     round.set_commit(false);
+    // A transaction that only reads must not fail a validation.
+    if (may_switch) round.clear_may_speculate();
     if (may_switch) {
       round.set_has_savepoint(true);  // So that the earlier locks outlast a site's refusal.
       for (proto::Part& part : *round.mutable_parts()) part.set_may_decline(true);
     }
     run_attempt(std::move(round), [this, may_switch](proto::RoundResult result) {
+      state_->is_speculating = result.is_speculative();
       if (std::ranges::any_of(result.parts(), [](const proto::PartResult& part) {
             return part.error().code() == declined_read_code;
           })) {
@@ -302,6 +307,7 @@ class SnapshotGateway::Transaction final : public kv::Transaction {
   // The locks keep the earlier reads true until the timestamp, which must be within their leases.
   void switch_to_snapshot() {
     State& state = *state_;
+    if (std::exchange(state.is_speculating, false)) return lock_before_switch();
     if (!state.has_read && mode_ == Mode::provisional) replace_attempt();
     state.step = Step::collecting_clocks;
     start_reader().collect_clocks([this](std::optional<Failure> failure) {
@@ -316,6 +322,17 @@ class SnapshotGateway::Transaction final : public kv::Transaction {
         replace_attempt();
         finish_switch();
       });
+    });
+  }
+
+  // A round that does not speculate validates the earlier ones, and takes their locks.
+  void lock_before_switch() {
+    state_->step = Step::validating;
+    attempt_->run_round({}, [this](Result<proto::RoundResult> result) {
+      if (!result.has_value()) return fail(std::move(result.error()));
+      state_->step = Step::none;
+      state_->on_result && !state_->round.has_read_options() ? dispatch_round()
+                                                             : switch_to_snapshot();
     });
   }
 

@@ -79,6 +79,7 @@ struct RoundProgress {
   std::optional<LockWait> wait;
   bool has_stalled = false;  // The wait has lasted max_priority_timeout_with_locks.
   bool is_deadlock_victim = false;
+  std::uint32_t differing_result_number = 0;  // As in proto::ExecuteReply.
   absl::InlinedVector<bool, 16> is_reserved;  // By operation.
   // A run of the next operation that waits for its missing locks.
   std::unique_ptr<OperationRun> unvalidated_run;

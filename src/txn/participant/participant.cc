@@ -40,6 +40,12 @@ const proto::LoggedLocks& parse_locks(const kv::SealedWrites& sealed, proto::Log
   return locks;
 }
 
+void add_voted_writes(const kv::SealedWrites& sealed, proto::ExecuteReply& reply) {
+  if (sealed.writes.size() + sealed.locks.size() > max_voted_write_bytes) return;
+  reply.mutable_voted_writes()->set_writes(sealed.writes);
+  reply.mutable_voted_writes()->set_locks(sealed.locks);
+}
+
 }  // namespace
 
 Participant::Participant(LeaderContext& context, const kv::RowReader& store,
@@ -139,7 +145,10 @@ void Participant::on_round_finished(Branch& branch) {
 
 void Participant::on_round_aborted(Branch& branch, const Error& error) {
   proto::ExecuteReply& reply = send_abort_reply(branch.id, branch.round_number, error);
-  if (error.code == error_code::deadlock_detected) {
+  if (branch.round && branch.round->differing_result_number != 0) {
+    reply.set_differing_result_number(branch.round->differing_result_number);
+    send_abort_to_participants(branch);
+  } else if (error.code == error_code::deadlock_detected) {
     reply.set_lock_report(report_needed_locks(branch, lock_table_));
     reply.set_is_deadlock_victim(branch.round->is_deadlock_victim);
     send_abort_to_participants(branch);
@@ -205,6 +214,9 @@ void Participant::send_round_reply(TransactionId id) {
   if (!branch->round->request.prepare() && context_.is_version_active(ClusterVersion::v0_3)) {
     const bool has_rows = get_home_site(id) != context_.site && context_.contention.caches_rows;
     reply.set_lock_report(report_held_locks(*branch, lock_table_, has_rows ? &rows_ : nullptr));
+  }
+  if (branch->state == State::prepared && branch->round->request.needs_writes()) {
+    add_voted_writes(*context_.log.find_prepared_writes(id), reply);
   }
   reply.set_lock_count(rounds_.get_row_lock_count(*branch));
   reply.set_has_writes(!branch->workspace || !branch->workspace->writes.empty());

@@ -246,17 +246,24 @@ bool RoundExecutor::remove_expected_results(Branch& branch) {
   proto::PartResult expected;
   auto& results = *round.result.mutable_results();
   const auto is_equal = [](const auto& first, const auto& second) {
-    return first.row_count() == second.row_count() && first.data() == second.data();
+    return first.row_count() == second.row_count() && first.data() == second.data() &&
+           first.resume_key() == second.resume_key();
   };
-  if (parse_message(round.request.expected_results(), expected) &&
-      expected.results_size() <= results.size() &&
-      std::equal(expected.results().begin(), expected.results().end(), results.begin(), is_equal)) {
+  const bool is_valid = parse_message(round.request.expected_results(), expected);
+  const auto equal_count =
+      std::ranges::mismatch(expected.results(), results, is_equal).in1 - expected.results().begin();
+  if (is_valid && equal_count == expected.results_size()) {
     results.DeleteSubrange(0, expected.results_size());
     return true;
   }
   Error error =
       make_site_error(context_.site, "could not confirm the result of an earlier statement");
-  if (round.result.has_error() && round.result.error().code() != error_code::stale_catalog) {
+  const std::string& code = round.result.error().code();
+  if (round.request.is_speculative() && code != error_code::query_canceled) {
+    round.differing_result_number = equal_count + 1;
+    error.detail = "The statement was answered from a mirror, and its rows have since changed.";
+    error.hint = "Retry the transaction.";
+  } else if (round.result.has_error() && code != error_code::stale_catalog) {
     error = kv::decode_error(round.result.error());
   }
   listener_.on_round_aborted(branch, error);

@@ -11,6 +11,7 @@
 
 #include "base/check.h"
 #include "kv/transaction_service.h"
+#include "support/memory_row_store.h"
 #include "txn/coordinator/coordinator.h"
 #include "unit/protocol/fake_site_log.h"
 #include "unit/protocol/protocol_format.h"
@@ -87,7 +88,9 @@ struct Roles {
         tuner({}, own_site, site_count, {}, 1, now),
         participant(context, log.store, executor),
         delivery(context),
-        coordinator(context, participant, delivery, tuner, executor, std::move(send_to_gateway)) {
+        speculator(context, versions, executor, log.clock_bound),
+        coordinator(context, participant, delivery, tuner, speculator, executor,
+                    std::move(send_to_gateway)) {
     context.clock.start_at(log.clock_bound + 1, now);
     participant.restore_prepared(log.end_term());
   }
@@ -96,6 +99,12 @@ struct Roles {
   tuner::Tuner tuner;
   Participant participant;
   CommitDelivery delivery;
+  // There are no mirrors, so the speculator reads nothing.
+  support::RowContents disk;
+  support::DiskEnvironment disk_environment{{}, {}, context.random};
+  support::MemoryRowStore rows{disk, disk_environment};
+  mvcc::VersionStore versions{rows};
+  Speculator speculator;
   Coordinator coordinator;
 };
 
