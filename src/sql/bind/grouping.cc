@@ -93,6 +93,7 @@ class GroupBuilder {
     group_.results = std::move(aggregation_.results);
     if (aggregation_.sets.size() > 1) return group_by_sets(std::move(input));
     std::vector<ComputedColumn> columns;
+    columns.reserve(aggregation_.grouping_calls.size());
     for (const GroupingCall& call : aggregation_.grouping_calls) {
       columns.push_back({call.result, compute_grouping(call, aggregation_.sets.front())});
     }
@@ -166,6 +167,7 @@ class GroupBuilder {
   // Repeats each row for each set, with NULL for the keys outside that set, and groups once.
   LogicalNode group_by_sets(LogicalNode input) {
     std::vector<Expression> values;
+    values.reserve(group_.keys.size());
     for (const ComputedColumn& key : group_.keys) values.push_back(key.value);
     context_.project_values(input, values);
     logical::Values sets{.rows = std::vector<std::vector<Expression>>(aggregation_.sets.size())};

@@ -38,7 +38,7 @@ void append_sort_key(std::span<const SortKey> keys, std::span<const Value> value
 
 void ExternalSorter::add_record(std::string_view key, std::string_view payload) {
   frame_.charge_row(key.size() + payload.size());
-  entries_.push_back({0, arena_.copy_bytes(key, payload).data(),
+  entries_.push_back({0, arena_.copy_bytes(key, payload).begin(),
                       static_cast<std::uint32_t>(key.size()),
                       static_cast<std::uint32_t>(payload.size())});
   if (entries_.size() > min_excess_count && (entries_.size() - min_excess_count) / 2 > limit_) {

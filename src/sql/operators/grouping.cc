@@ -244,7 +244,8 @@ bool GroupTable::produce_sorted_groups(RowConsumer consumer) {
   return sorter_.visit_sorted(add_record) && produce_group(key_row, states_.begin(), consumer);
 }
 
-bool GroupTable::produce_group(std::string_view key_row, States states, RowConsumer consumer) {
+bool GroupTable::produce_group(std::string_view key_row, const States& states,
+                               RowConsumer consumer) {
   frame_.load_columns(key_columns_, key_row);
   return produce_results(states, consumer);
 }

@@ -62,7 +62,7 @@ class GroupTable {
   void begin_payload(std::string_view key, std::string_view key_row);
   void spill_groups();
   bool produce_sorted_groups(RowConsumer consumer);
-  bool produce_group(std::string_view key_row, States states, RowConsumer consumer);
+  bool produce_group(std::string_view key_row, const States& states, RowConsumer consumer);
   bool produce_results(States states, RowConsumer consumer);
 
   Frame& frame_;

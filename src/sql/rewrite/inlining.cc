@@ -85,6 +85,7 @@ void inline_common_tables(LogicalPlan& plan, LogicalNode& node) {
     if (reference == nullptr || has_volatile_expression(node.inputs[0])) return;
     const ColumnIds& columns = reference->get_if<logical::TableReference>()->columns;
     std::vector<ComputedColumn> copies;
+    copies.reserve(columns.size());
     for (std::size_t index = 0; index < columns.size(); ++index) {
       copies.push_back({columns[index], make_column(with->columns[index], with->types[index])});
     }
