@@ -18,6 +18,7 @@ constexpr Duration min_peer_timeout = 700ms;
 // It outlasts three retransmissions in a row.
 constexpr int lossy_timeout_factor = 4;
 constexpr Duration site_loss_duration = 5s;  // After the last report of a lossy link.
+constexpr Duration max_report_lag = 3 * sample_interval;
 constexpr Duration transfer_retry_interval = 3s;
 // If leadership itself makes a node slow, each node in turn would hand over. So a node that has
 // done so is not chosen for speed for this long, which doubles with each repetition.
@@ -87,6 +88,18 @@ bool NodeMonitor::is_connected(SiteId site, bool is_leader) const {
          (remote.heard_nodes & get_node_bit(address_.node)) != 0;
 }
 
+// A follower cannot see that heartbeats arrive late, as the leader can by their echoes. So it has a
+// better link to a site only if the leader's link also fails the follower's test.
+bool NodeMonitor::has_lost_site_of(const proto::NodeReport& follower) const {
+  for (SiteId site = 1; site <= remote_sites_.size(); ++site) {
+    if ((follower.connected_sites() & txn::get_site_bit(site)) != 0 &&
+        !is_recent(remote_sites_[site - 1].two_way_time + max_report_lag)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void NodeMonitor::receive_report(NodeAddress source, proto::NodeReport report) {
   if (source.site != address_.site || report.node_links_size() != report_.node_links_size() ||
       report.site_links_size() != report_.site_links_size()) {
@@ -100,8 +113,10 @@ void NodeMonitor::receive_report(NodeAddress source, proto::NodeReport report) {
 }
 
 void NodeMonitor::receive_heartbeat(SiteId source, const proto::Heartbeat& heartbeat) {
-  remote_sites_[source - 1].heartbeat_time = now_;
-  remote_sites_[source - 1].heard_nodes = heartbeat.heard_nodes();
+  RemoteSite& remote = remote_sites_[source - 1];
+  remote.heartbeat_time = now_;
+  remote.heard_nodes = heartbeat.heard_nodes();
+  if ((remote.heard_nodes & get_node_bit(address_.node)) != 0) remote.two_way_time = now_;
 }
 
 void NodeMonitor::advance_time(TimePoint now, const raft::Status& status) {
@@ -236,8 +251,9 @@ void NodeMonitor::check_leadership() {
   }
   const std::optional<Successor> successor =
       selector_->select_successor(reports, callbacks_.get_sync_duration(), now_);
-  if (!successor || now_ < next_transfer_time_ || !callbacks_.transfer_leadership(*successor))
-    return;
+  if (!successor || now_ < next_transfer_time_) return;
+  if (!successor->is_for_speed && !has_lost_site_of(*reports[successor->node - 1])) return;
+  if (!callbacks_.transfer_leadership(*successor)) return;
   next_transfer_time_ = now_ + transfer_retry_interval;
   if (!successor->is_for_speed) return;
   const bool is_repeated = now_ < hold_down_end_time_ + max_hold_down_duration;

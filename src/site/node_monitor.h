@@ -71,6 +71,8 @@ class NodeMonitor {
   };
   struct RemoteSite {
     TimePoint heartbeat_time;
+    TimePoint two_way_time;  // Of the last heartbeat that said that its leader hears this node.
+
     NodeMask heard_nodes = 0;  // The nodes of this site that its leader hears.
     NodeId measured_leader{};
     LinkLossMeter loss;
@@ -82,6 +84,7 @@ class NodeMonitor {
   bool is_majority(NodeMask nodes) const;
   const proto::NodeReport* find_report(NodeId node) const;
   bool is_connected(SiteId site, bool is_leader) const;
+  bool has_lost_site_of(const proto::NodeReport& follower) const;
 
   void update_leader_contact(const raft::Status& status);
   bool can_others_serve() const;

@@ -112,6 +112,9 @@ void FaultInjector::inject_fault(FaultKind kind, Node& node, SiteId other_site) 
     case FaultKind::cut_node_link: {
       record_node_fault("cut one link of node", node, duration);
       Node& peer = draw_node(random.draw_chance(0.6) ? site : other_site);
+      // The peer may be a leader, and hand over.
+      if (peer.machine.address.site != site)
+        record_node_fault("cut one link of node", peer, duration);
       return cut_links({&node}, {&peer}, duration);
     }
     case FaultKind::isolate_site:

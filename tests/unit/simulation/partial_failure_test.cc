@@ -172,6 +172,17 @@ TEST_F(PartialFailureTest, RetransmissionStallsOfALossySiteCauseNoElection) {
   EXPECT_EQ(cluster.get_cluster().find_leader(1), leader);
 }
 
+TEST_F(PartialFailureTest, LateMessagesFromAnotherSiteCauseNoMove) {
+  const Node* leader = cluster.get_cluster().find_leader(3);
+  // The link delivers at half the rate of the sender, so the delay keeps growing.
+  for (int step = 1; step <= 60; ++step) {
+    const TimePoint arrival_time = cluster.get_context().get_time() + step * 100ms;
+    cluster.add_link_fault(1, 3, {.hold_until = arrival_time}, 100ms);
+    run_for(100ms);
+    ASSERT_EQ(cluster.get_cluster().find_leader(3), leader);
+  }
+}
+
 TEST_F(PartialFailureTest, SiteThatCannotHearIsTreatedAsFastAsASilentOne) {
   SqlClient& holder = connect_client(1, true);
   SqlClient& waiter = connect_client(2, true);
