@@ -21,6 +21,8 @@ constexpr std::size_t max_indexed_round_count = 3;
 constexpr std::uint32_t min_urgent_retry_count = 3;
 constexpr std::size_t max_urgent_site_count = 2;
 constexpr std::size_t min_urgent_transaction_count = 4;
+// After this many retries on its own session, no other session can take a transaction over.
+constexpr std::uint32_t min_own_retry_count = 2;
 constexpr std::uint32_t min_common_count = 3;
 constexpr std::uint32_t max_common_count = 64;
 constexpr std::size_t max_compared_round_count = 32;
@@ -109,14 +111,14 @@ bool RetryTracker::claim_transaction(Attempt& attempt, std::uint64_t hash, Match
        ++count, ++entry) {
     Transaction& transaction = transactions_.at(entry->second);
     if (transaction.match >= match || transaction.abort_time < min_abort_time) continue;
+    const bool is_own = transaction.signature.session_hash == attempt.signature.session_hash;
     const std::size_t round_count = attempt.signature.round_hashes.size();
     // A first statement that many transactions share, such as the read of a tariff, identifies
     // none.
-    const bool is_ambiguous =
-        round_count == 1 && transaction.signature.round_hashes.size() > 1 &&
-        transaction.signature.session_hash != attempt.signature.session_hash &&
-        has_common_first_round(attempt);
-    if (is_ambiguous || round_count < transaction.min_round_count) continue;
+    const bool is_ambiguous = round_count == 1 && transaction.signature.round_hashes.size() > 1 &&
+                              has_common_first_round(attempt);
+    if (!is_own && (is_ambiguous || transaction.own_retry_count >= min_own_retry_count)) continue;
+    if (round_count < transaction.min_round_count) continue;
     if (Transaction* mistaken = find_claimed_transaction(attempt)) {
       mistaken->match = Match::none;
       mistaken->running_attempt = {};
@@ -180,6 +182,8 @@ RememberedLocks* RetryTracker::record_abort(const Attempt& attempt, TimePoint no
     transaction->signature = attempt.signature;
     add_to_index(attempt.serial_time, attempt.signature);
   } else {
+    const bool is_own = transaction->signature.session_hash == attempt.signature.session_hash;
+    transaction->own_retry_count = is_own ? transaction->own_retry_count + 1 : 0;
     remove_from_index(attempt.first_serial_time, transaction->signature);
     auto earlier_hashes = std::exchange(transaction->signature, attempt.signature).round_hashes;
     // The remembered locks are those of the attempt that got furthest.
@@ -187,7 +191,8 @@ RememberedLocks* RetryTracker::record_abort(const Attempt& attempt, TimePoint no
       transaction->signature.round_hashes = std::move(earlier_hashes);
     }
     add_to_index(attempt.first_serial_time, transaction->signature);
-    transaction->is_unpredictable |= attempt.has_diverged;
+    if (attempt.has_diverged) transaction->locks = {};
+    transaction->is_unpredictable |= attempt.has_diverged && attempt.has_requested_locks;
   }
   transaction->abort_time = now;
   transaction->backoff = backoff;

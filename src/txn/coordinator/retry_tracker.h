@@ -90,9 +90,10 @@ class RetryTracker {
     TimePoint abort_time;
     Backoff backoff;
     std::uint32_t abort_count = 0;
-    AttemptSignature signature;  // Of the last aborted attempt.
+    std::uint32_t own_retry_count = 0;  // Its latest consecutive retries on the same session.
+    AttemptSignature signature;         // Of the last aborted attempt.
     RememberedLocks locks;
-    bool is_unpredictable = false;  // Its attempts lock different rows.
+    bool is_unpredictable = false;  // Its remembered locks have been wrong.
     Match match = Match::none;      // Of the attempt that has claimed it since the last abort.
     LogicalTime running_attempt{};  // Attempt::serial_time of that attempt, until it ends.
     // Once an attempt has diverged from it, the next must match in this many rounds.

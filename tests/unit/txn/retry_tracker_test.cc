@@ -122,6 +122,21 @@ TEST_F(RetryTrackerTest, OwnSessionWinsAmongIdenticalTransactions) {
   EXPECT_EQ(identical.first_start_time, identical.start_time);
 }
 
+TEST_F(RetryTrackerTest, ClientThatRetriesOnItsOwnSessionKeepsItsAgeHoweverSlowItIs) {
+  const Attempt first = begin_attempt(1, booking, 7);
+  abort_attempt(first);
+  for (int count = 0; count < 2; ++count) abort_attempt(begin_attempt(1, booking, 7));
+  const Attempt identical = begin_attempt(2, booking, 7);
+  EXPECT_EQ(identical.retry_count, 0);
+  abort_attempt(identical);
+  EXPECT_EQ(begin_attempt(1, booking, 7).first_start_time, first.start_time);
+}
+
+TEST_F(RetryTrackerTest, LocksAreRememberedAgainAfterARetryMovesToOtherKeys) {
+  abort_attempt(begin_attempt(1, booking, 7));
+  EXPECT_NE(tracker.record_abort(begin_attempt(1, booking, 8), now, {}), nullptr);
+}
+
 TEST_F(RetryTrackerTest, AbandonedTransactionIsForgotten) {
   abort_attempt(begin_attempt(1, booking, 7));
   now += 3s;
