@@ -12,6 +12,7 @@
 #include "base/time.h"
 #include "cli/backup/backup_directory.h"
 #include "cli/commands.h"
+#include "cli/common/log_follower.h"
 #include "cli/common/parallel.h"
 #include "cli/common/sql_connection.h"
 #include "cli/connection_options.h"
@@ -67,8 +68,7 @@ SiteFileSummary copy_site(const std::string& connection_string, SiteId site,
 }
 
 bool is_caused_by_failover(const Error& error) {
-  return error.is_retryable() || error.code.starts_with("08") || error.code.starts_with("57P") ||
-         error.code == error_code::object_not_in_prerequisite_state;
+  return is_transient_error(error) || error.code == error_code::object_not_in_prerequisite_state;
 }
 
 struct Cut {
@@ -79,8 +79,7 @@ struct Cut {
 // A failed backup may have marked only some sites. Its id would give their old state, so the new id
 // is above that of every site.
 Cut choose_cut(const std::string& connection_string) {
-  const auto site_count = static_cast<SiteId>(
-      std::stoul(SqlConnection(connection_string).execute("SELECT interlock_site_count()")[0][0]));
+  const auto site_count = fetch_site_count(connection_string);
   std::vector<std::uint64_t> ids(site_count);
   run_in_parallel(site_count, [&](std::size_t index) {
     SqlConnection connection(connection_string);

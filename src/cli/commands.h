@@ -9,6 +9,7 @@
 namespace interlock::cli {
 
 struct LocalClusterOptions;
+struct RecoveryOptions;
 
 void add_node_commands(CLI::App& application);  // init, certify, bootstrap, restore, node
 void add_local_commands(CLI::App& application);
@@ -16,9 +17,14 @@ void add_proxy_command(CLI::App& application);
 void add_demo_command(CLI::App& application);
 void add_import_command(CLI::App& application);
 void add_backup_command(CLI::App& application);
+void add_archive_command(CLI::App& application);
+void add_changes_command(CLI::App& application);
 void add_status_command(CLI::App& application);
 
 // Adds the options that `local up` and `demo` share. `options` must outlive `command`.
 void add_local_cluster_options(CLI::App& command, LocalClusterOptions& options);
+
+// Adds --archive and --to-time, which need the option `backup`. `options` must outlive `command`.
+void add_recovery_options(CLI::App& command, CLI::Option* backup, RecoveryOptions& options);
 
 }  // namespace interlock::cli

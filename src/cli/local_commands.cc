@@ -72,8 +72,10 @@ class LocalCommandBuilder {
   void add_up_command() const {
     CLI::App* command = add_subcommand("up", "Create or restart a cluster, and wait until ready");
     add_local_cluster_options(*command, arguments_->options);
-    command->add_option("--restore", arguments_->options.backup_directory,
-                        "Start the new cluster from the backup in this directory");
+    CLI::Option* backup =
+        command->add_option("--restore", arguments_->options.backup_directory,
+                            "Start the new cluster from the backup in this directory");
+    add_recovery_options(*command, backup, arguments_->options.recovery);
     command->callback([arguments = arguments_] {
       const auto cluster = LocalCluster::configure(arguments->data_directory, arguments->options);
       cluster.start();

@@ -31,6 +31,8 @@ int main(int argc, char** argv) {
   interlock::cli::add_status_command(application);
   interlock::cli::add_import_command(application);
   interlock::cli::add_backup_command(application);
+  interlock::cli::add_archive_command(application);
+  interlock::cli::add_changes_command(application);
   interlock::cli::add_proxy_command(application);
 
   try {

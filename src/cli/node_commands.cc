@@ -26,6 +26,7 @@ struct NodeArguments {
   std::string data_directory;
   bool is_recovery_forced = false;
   std::string backup_directory;
+  RecoveryOptions recovery;
   std::string partition_file;
 
   node::NodeOptions load_options() const {
@@ -107,6 +108,16 @@ void issue_certificate(const NodeArguments& arguments) {
 
 }  // namespace
 
+void add_recovery_options(CLI::App& command, CLI::Option* backup, RecoveryOptions& options) {
+  CLI::Option* archive = command.add_option("--archive", options.archive_directory,
+                                            "The directory that `interlock archive` wrote");
+  CLI::Option* time =
+      command.add_option("--to-time", options.time,
+                         "Replay the archive until this time, with a UTC offset, or latest");
+  archive->needs(backup, time);
+  time->needs(archive);
+}
+
 void add_node_commands(CLI::App& application) {
   add_init_command(application);
   const auto arguments = std::make_shared<NodeArguments>();
@@ -124,10 +135,15 @@ void add_node_commands(CLI::App& application) {
   CLI::App* restore = application.add_subcommand(
       "restore", "As bootstrap, but the new cluster's node starts from a backup");
   add_node_options(*restore, *arguments);
-  restore->add_option("--backup", arguments->backup_directory, "The backup's directory")
-      ->required();
-  restore->callback(
-      [arguments] { restore_node(arguments->backup_directory, arguments->load_options()); });
+  CLI::Option* backup =
+      restore->add_option("--backup", arguments->backup_directory, "The backup's directory")
+          ->required();
+  add_recovery_options(*restore, backup, arguments->recovery);
+  restore->callback([arguments] {
+    const node::NodeOptions options = arguments->load_options();
+    restore_node(arguments->backup_directory, options,
+                 arguments->recovery.find_target(options.config.sites.size()));
+  });
 
   CLI::App* run = application.add_subcommand("node", "Run one node until SIGTERM or SIGINT");
   add_node_options(*run, *arguments);

@@ -37,6 +37,8 @@ inline constexpr std::string_view get_next_backup_id = "get_next_backup_id";
 // Arguments: a backup id and a page index, which ascends from 0. Returns one value: a
 // proto::BackupPage in Base64, or NULL after the last.
 inline constexpr std::string_view read_backup_page = "read_backup_page";
+// Argument: a proto::LogPageRequest in Base64. Returns one value: a proto::LogPage in Base64.
+inline constexpr std::string_view read_log_page = "read_log_page";
 
 }  // namespace site_call
 }  // namespace interlock::kv

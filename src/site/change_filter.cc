@@ -11,6 +11,8 @@
 namespace interlock::site {
 namespace {
 
+constexpr std::size_t max_copy_bytes = std::size_t{16} << 20;
+
 std::string filter_writes(std::string_view writes, const kv::KeySpaceSet& key_spaces) {
   std::string result;
   kv::visit_writes(writes, [&](const kv::Write& write) {
@@ -88,6 +90,22 @@ proto::EntryPayload filter_prepares(std::span<const std::shared_ptr<const mvcc::
                 prepare->sealed.locks, key_spaces, output);
   }
   return output;
+}
+
+void copy_rows(const kv::RowReader& rows, const proto::CopyRequest& request,
+               proto::CopyReply& reply) {
+  const kv::KeyRange range{request.begin(),
+                           kv::get_key_space_range(kv::get_key_space(request.begin())).end};
+  const std::size_t max_bytes = std::min<std::size_t>(request.max_bytes(), max_copy_bytes);
+  std::string& batch = *reply.mutable_rows();
+  rows.scan_rows(range, kv::ScanOrder::ascending, [&](std::string_view key, std::string_view row) {
+    if (batch.size() > max_bytes) {
+      reply.set_next_key(std::string(key));
+      return false;
+    }
+    kv::append_write(batch, {kv::WriteKind::put, key, row});
+    return true;
+  });
 }
 
 }  // namespace interlock::site

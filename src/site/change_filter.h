@@ -6,10 +6,12 @@
 #include <vector>
 
 #include "kv/key_space_set.h"
+#include "kv/row_store.h"
 #include "mvcc/version_batch.h"
+#include "proto/changes.pb.h"
 #include "proto/records.pb.h"
 
-// Reduces log records to what a reader of the change stream needs. Thread-safe.
+// Reduces log records and rows to what a reader of the change stream needs. Thread-safe.
 namespace interlock::site {
 
 // Merges the encoded log entries `payloads` into one, with only the writes and reservations of
@@ -20,5 +22,9 @@ proto::EntryPayload filter_entries(std::span<const std::shared_ptr<const std::st
 // Returns an entry with the records of those `prepares` that write to `key_spaces`.
 proto::EntryPayload filter_prepares(std::span<const std::shared_ptr<const mvcc::WriteSet>> prepares,
                                     const kv::KeySpaceSet& key_spaces);
+
+// Sets the rows and the next key of `reply`.
+void copy_rows(const kv::RowReader& rows, const proto::CopyRequest& request,
+               proto::CopyReply& reply);
 
 }  // namespace interlock::site

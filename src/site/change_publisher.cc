@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/serialization.h"
-#include "kv/write_batch.h"
 #include "site/change_filter.h"
 
 namespace interlock::site {
@@ -18,28 +17,11 @@ constexpr Duration retention_interval = 100ms;
 constexpr Duration retention_timeout = 15min;
 constexpr std::size_t max_batch_bytes = std::size_t{2} << 20;  // A larger entry travels alone.
 constexpr std::size_t max_unconsumed_bytes = std::size_t{24} << 20;
-constexpr std::size_t max_copy_bytes = std::size_t{16} << 20;
 constexpr std::size_t max_running_copy_count = 2;
 
 void set_position(proto::ChangeBatch& batch, raft::LogPosition position) {
   batch.mutable_position()->set_term(position.term);
   batch.mutable_position()->set_index(position.index);
-}
-
-void copy_rows(const kv::RowReader& rows, const proto::CopyRequest& request,
-               proto::CopyReply& reply) {
-  const kv::KeyRange range{request.begin(),
-                           kv::get_key_space_range(kv::get_key_space(request.begin())).end};
-  const std::size_t max_bytes = std::min<std::size_t>(request.max_bytes(), max_copy_bytes);
-  std::string& batch = *reply.mutable_rows();
-  rows.scan_rows(range, kv::ScanOrder::ascending, [&](std::string_view key, std::string_view row) {
-    if (batch.size() > max_bytes) {
-      reply.set_next_key(std::string(key));
-      return false;
-    }
-    kv::append_write(batch, {kv::WriteKind::put, key, row});
-    return true;
-  });
 }
 
 }  // namespace
@@ -81,9 +63,9 @@ void ChangePublisher::receive_subscription(NodeAddress reader,
   stream.consumed_bytes = std::max(stream.consumed_bytes, subscription.consumed_bytes());
   stream.heard_time = context_.now;
   const LogIndex reported_index = subscription.position().index();
-  positions_[reader] = {
-      reported_index != 0 ? reported_index : resources_.raft_log.get_status().applied_index,
-      context_.now};
+  record_position(
+      std::uint64_t{reader.site} << 32 | reader.node,
+      reported_index != 0 ? reported_index : resources_.raft_log.get_status().applied_index);
   stream.reader_time = Duration(subscription.reader_time_us());
 }
 

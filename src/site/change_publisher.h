@@ -40,6 +40,11 @@ class ChangePublisher {
       : resources_(std::move(resources)), context_(resources_.context) {}
 
   void receive_message(NodeAddress source, proto::StreamMessage message);
+  // Keeps the entries after `index` for some minutes, or until the next call for `reader_id`.
+  void record_position(std::uint64_t reader_id, LogIndex index) {
+    positions_[reader_id] = {index, context_.now};
+  }
+  const Resources& get_resources() const { return resources_; }
   // Call it at get_next_deadline().
   void publish_changes();
   TimePoint get_next_deadline() const {
@@ -89,7 +94,7 @@ class ChangePublisher {
   txn::LeaderContext& context_;
   absl::btree_map<NodeAddress, std::shared_ptr<Stream>> streams_;
   // What each reader last reported, and when. It outlasts the stream, for a reader that is cut off.
-  absl::btree_map<NodeAddress, std::pair<LogIndex, TimePoint>> positions_;
+  absl::btree_map<std::uint64_t, std::pair<LogIndex, TimePoint>> positions_;
   TimePoint next_publish_time_;
   std::deque<std::pair<NodeAddress, proto::CopyRequest>> copy_requests_;  // One for each reader.
   std::size_t running_copy_count_ = 0;

@@ -96,10 +96,12 @@ void install_snapshot(const fs::path& rows_path, const InitialSnapshot& snapshot
         [&](auto on_written) { writer->write_chunk(std::move(chunk), std::move(on_written)); });
   });
   callbacks.wait_for_callback([&](auto on_installed) { writer->install(std::move(on_installed)); });
-  kv::Checkpoint checkpoint = store->get_checkpoint();
-  checkpoint.state = snapshot.convert_state(checkpoint.state);
-  callbacks.wait_for_callback(
-      [&](auto on_durable) { store->save_checkpoint(checkpoint, std::move(on_durable)); });
+  const auto save_checkpoint = [&](const kv::Checkpoint& checkpoint) {
+    callbacks.wait_for_callback(
+        [&](auto on_durable) { store->save_checkpoint(checkpoint, std::move(on_durable)); });
+  };
+  save_checkpoint(
+      snapshot.complete_rows(*store, [&] { save_checkpoint(store->get_checkpoint()); }));
 }
 
 File lock_directory(const fs::path& path) {

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "kv/row_store.h"
 #include "storage/io/file.h"
 
 namespace interlock::storage {
@@ -24,8 +25,10 @@ using ChunkConsumer = std::function<void(std::string chunk)>;
 struct InitialSnapshot {
   // Passes the chunks of a kv::SnapshotReader to its argument, in order.
   std::function<void(const ChunkConsumer&)> read_chunks;
-  // Returns the checkpoint's state as the new node must start with it.
-  std::function<std::string(std::string_view state)> convert_state;
+  // Returns the checkpoint with which the new node must start. It may write to the installed
+  // `rows`, and call `wait_for_flush` to limit their memory.
+  std::function<kv::Checkpoint(kv::RowStore& rows, const std::function<void()>& wait_for_flush)>
+      complete_rows;
 };
 
 // Creates the data directory of a founding member of a new site. Only such a directory can

@@ -1,5 +1,6 @@
 #include "cli/backup/restore.h"
 
+#include <absl/time/time.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 
@@ -58,16 +59,34 @@ void verify_backup(const std::filesystem::path& backup_directory, SiteId site_co
                   [&](std::size_t index) { verify_site(backup_directory, site_count, index + 1); });
 }
 
-void restore_node(const std::filesystem::path& backup_directory, const node::NodeOptions& options) {
+std::optional<RecoveryTarget> RecoveryOptions::find_target(SiteId site_count) const {
+  if (!archive_directory) return std::nullopt;
+  RecoveryTarget target = find_recovery_target(*archive_directory, site_count, time);
+  fmt::print("Restoring the state of {}.\n",
+             absl::FormatTime("%Y-%m-%d %H:%M:%E3S+00",
+                              absl::FromUnixMicros(target.time.time_since_epoch().count()),
+                              absl::UTCTimeZone()));
+  return target;
+}
+
+void restore_node(const std::filesystem::path& backup_directory, const node::NodeOptions& options,
+                  const std::optional<RecoveryTarget>& target) {
   const storage::NodeIdentity identity = node::make_identity(options);
   const SiteId site = options.address.site;
   verify_site(backup_directory, identity.site_count, site);
-  const std::uint64_t fingerprint = compute_fingerprint(read_manifest(backup_directory));
+  // Nodes that were restored to different times must refuse each other.
+  const std::uint64_t fingerprint = compute_fingerprint(read_manifest(backup_directory)) ^
+                                    (target ? target->timestamp.get_value() << 2 : 0);
   const storage::InitialSnapshot snapshot{
       [&](const storage::ChunkConsumer& consume_chunk) {
         visit_chunks(backup_directory, identity.site_count, site, consume_chunk);
       },
-      [&](std::string_view state) { return site::reset_lineage(state, fingerprint); }};
+      [&](kv::RowStore& rows, const std::function<void()>& wait_for_flush) {
+        kv::Checkpoint checkpoint =
+            target ? replay_archive(*target, site, rows, wait_for_flush) : rows.get_checkpoint();
+        checkpoint.state = site::reset_lineage(checkpoint.state, fingerprint);
+        return checkpoint;
+      }};
   try {
     storage::initialize_data_directory(options.data_directory, identity, snapshot);
   } catch (const storage::StorageError& error) {

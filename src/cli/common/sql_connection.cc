@@ -132,4 +132,8 @@ void SqlConnection::check_sent(int status) const {
   if (status != 1) throw make_connection_error(connection_.get());
 }
 
+bool is_transient_error(const Error& error) {
+  return error.is_retryable() || error.code.starts_with("08") || error.code.starts_with("57P");
+}
+
 }  // namespace interlock::cli

@@ -8,6 +8,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/error.h"
+
 namespace interlock::cli {
 
 struct ColumnDescription {
@@ -49,5 +51,8 @@ class SqlConnection {
 
   std::unique_ptr<PGconn, decltype(&PQfinish)> connection_;
 };
+
+// True if `error` may end by itself, as after a failover.
+bool is_transient_error(const Error& error);
 
 }  // namespace interlock::cli

@@ -90,6 +90,7 @@ void LocalCluster::create(const ClusterDirectory& directory, const LocalClusterO
   const SiteId site_count = options.site_count.value_or(
       backup ? SiteId(read_manifest(*backup).size()) : default_site_count);
   if (backup) verify_backup(*backup, site_count);
+  const std::optional<RecoveryTarget> target = options.recovery.find_target(site_count);
   node::ClusterConfig config;
   config.sites =
       make_local_sites(site_count, options.nodes_per_site.value_or(default_nodes_per_site),
@@ -101,7 +102,7 @@ void LocalCluster::create(const ClusterDirectory& directory, const LocalClusterO
   run_in_parallel(addresses.size(), [&](std::size_t index) {
     const node::NodeOptions node{config, addresses[index],
                                  get_node_path(directory, addresses[index])};
-    backup ? restore_node(*backup, node) : node::initialize_data_directory(node);
+    backup ? restore_node(*backup, node, target) : node::initialize_data_directory(node);
   });
   storage::replace_file(directory.get_path() / round_trip_file_name, format_round_trip_range({}));
 }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/backup/restore.h"
 #include "cli/common/cluster_directory.h"
 #include "cli/common/node_health.h"
 #include "cli/local/daemon.h"
@@ -23,6 +24,7 @@ struct LocalClusterOptions {
   std::optional<std::uint16_t> base_port;
   std::vector<std::string> settings;            // KEY=VALUE
   std::optional<std::string> backup_directory;  // Only for a new cluster.
+  RecoveryOptions recovery;
 };
 
 // A cluster on this machine: one process for each node, and a WAN proxy between the sites. All its

@@ -39,6 +39,10 @@ kv::KeyRange get_key_range(KeySpace key_space) {
   return make_prefix_range(make_key_prefix(key_space));
 }
 
+bool is_table_key(std::string_view key) {
+  return key.starts_with(static_cast<char>(first_table_key_space >> 56));
+}
+
 kv::KeyRange get_catalog_range() { return get_key_range(catalog_key_space); }
 
 kv::KeyRange get_catalog_range(CatalogRowKind kind) {
@@ -61,6 +65,10 @@ std::string make_catalog_version_key() { return make_catalog_key(CatalogRowKind:
 
 std::string make_standalone_marker_key() {
   return make_catalog_key(CatalogRowKind::standalone_marker);
+}
+
+std::string make_truncation_marker_key(std::uint64_t table_id) {
+  return make_catalog_key(CatalogRowKind::truncation_marker, encode_table_id(table_id));
 }
 
 std::string make_table_key(std::uint64_t table_id) {

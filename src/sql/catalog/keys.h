@@ -15,6 +15,8 @@ namespace interlock::sql {
 KeySpace make_key_space(std::uint64_t random_bits);
 std::string make_key_prefix(KeySpace key_space);
 kv::KeyRange get_key_range(KeySpace key_space);
+// True for a key of a table or an index.
+bool is_table_key(std::string_view key);
 
 enum class CatalogRowKind : char {
   catalog_version = 'c',
@@ -24,6 +26,7 @@ enum class CatalogRowKind : char {
   table = 't',
   user = 'u',
   table_version = 'v',
+  truncation_marker = 'T',
   view = 'w',
 };
 
@@ -40,6 +43,8 @@ std::string make_catalog_version_key();
 // Never has a row. A schema change that is all of its transaction erases it, which records that
 // fact in the prepared writes of every site.
 std::string make_standalone_marker_key();
+// Never has a row either. TRUNCATE erases it, which tells the readers of the change stream.
+std::string make_truncation_marker_key(std::uint64_t table_id);
 std::string make_table_key(std::uint64_t table_id);
 std::string make_table_version_key(std::uint64_t table_id);
 std::string make_routine_key(std::string_view name);

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sql/catalog/keys.h"
 #include "sql/ddl/commands.h"
 #include "sql/ddl/sequence_commands.h"
 #include "sql/ddl/table_change.h"
@@ -133,6 +134,9 @@ Task<> truncate_tables(SchemaContext& context) {
       if (!needs_new_id) change.drop_key_space(index.key_space);
       index.key_space = context.draw_key_space();
       index.state = IndexState::ready;
+    }
+    if (context.get_session().get_cluster_version() >= ClusterVersion::v0_3) {
+      change.writes[make_truncation_marker_key(table.id)] = std::nullopt;
     }
     table.version = context.draw_id();
     change.put_table(table);
