@@ -36,6 +36,20 @@ groups:
         annotations:
           summary: "A client of site {{ $labels.site }} has retried one transaction for {{ $value | humanizeDuration }}."
 
+      - alert: InterlockMirrorLags
+        expr: max by (site) (interlock_mirror_lag_seconds) > 5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A mirror at site {{ $labels.site }} is {{ $value | humanizeDuration }} behind, so statements go to its source."
+
+      - alert: InterlockMirrorIsNotReady
+        expr: max by (site) (interlock_unready_mirrors) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.site }} has not finished {{ $value }} mirrors."
+
       - alert: InterlockCertificateExpires
         expr: interlock_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

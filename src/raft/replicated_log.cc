@@ -102,7 +102,10 @@ class Driver final : public ReplicatedLog {
   bool record_stop() override { return consensus_.request_stop(); }
 
   const Log& get_log() const override { return node_.log; }
-  void retain_entries(LogIndex index) override { reader_index_ = index; }
+  void retain_entries(LogIndex index, LogIndex required_index) override {
+    reader_index_ = index;
+    required_index_ = required_index;
+  }
 
   Status get_status() const override {
     return {.role = consensus_.get_role(),
@@ -148,7 +151,7 @@ class Driver final : public ReplicatedLog {
     if (acquired_term_ != 0 && (consensus_.get_leader() == nullptr || acquired_term_ != term)) {
       acquired_term_ = 0;
       confirmed_sequence_ = 0;
-      reader_index_ = UINT64_MAX;
+      retain_entries(UINT64_MAX, UINT64_MAX);
       state_machine_.on_leadership_lost();
     }
     const NodeId leader = consensus_.get_leader_id();
@@ -175,8 +178,10 @@ class Driver final : public ReplicatedLog {
   void release_entries() {
     Log& log = node_.log;
     const Leader* leader = consensus_.get_leader();
-    applier_.compact_log(leader ? std::min(leader->get_retained_index(), reader_index_)
-                                : log.get_last_index());
+    if (applier_.get_checkpoint_index() <= required_index_) {
+      applier_.compact_log(leader ? std::min(leader->get_retained_index(), reader_index_)
+                                  : log.get_last_index());
+    }
     log.shrink_cache(applier_.get_applied_index(), node_.options.max_cache_bytes);
     if (leader == nullptr) log.shrink_cache(log.get_last_index(), get_max_log_memory_bytes());
   }
@@ -190,6 +195,7 @@ class Driver final : public ReplicatedLog {
   std::vector<std::pair<NodeId, proto::RaftMessage>> inbox_;
   std::optional<TimePoint> last_call_time_;
   LogIndex reader_index_ = UINT64_MAX;
+  LogIndex required_index_ = UINT64_MAX;
 
   // What the state machine has been told.
   Term acquired_term_ = 0;

@@ -74,8 +74,9 @@ class ReplicatedLog {
   virtual Status get_status() const = 0;
   // For reading applied entries with a LogCursor.
   virtual const Log& get_log() const = 0;
-  // Keeps the entries after `index` as for a follower that is catching up, until this term ends.
-  virtual void retain_entries(LogIndex index) = 0;
+  // Keeps the entries after `index` as for a follower that is catching up, and those after
+  // `required_index` whatever their size. Both last until the next call or the end of the term.
+  virtual void retain_entries(LogIndex index, LogIndex required_index) = 0;
 };
 
 // Does not call `state_machine`. The references must outlive the log; store callbacks that run

@@ -15,6 +15,7 @@ constexpr Duration idle_publish_interval = 25ms;
 constexpr Duration subscription_timeout = 3s;
 constexpr Duration retention_interval = 100ms;
 constexpr Duration retention_timeout = 15min;
+constexpr Duration max_required_age = 1s;
 constexpr std::size_t max_batch_bytes = std::size_t{2} << 20;  // A larger entry travels alone.
 constexpr std::size_t max_unconsumed_bytes = std::size_t{24} << 20;
 constexpr std::size_t max_running_copy_count = 2;
@@ -126,7 +127,14 @@ void ChangePublisher::retain_unread_entries() {
   for (const auto& [reader, position] : positions_) {
     retained_index = std::min(retained_index, position.first);
   }
-  resources_.raft_log.retain_entries(retained_index);
+  // One large entry can exceed any limit, and must not cut off a reader that keeps up.
+  LogIndex required_index = UINT64_MAX;
+  for (const auto& [reader, stream] : streams_) {
+    if (context_.now - stream->current_time < max_required_age) {
+      required_index = std::min(required_index, stream->position.index);
+    }
+  }
+  resources_.raft_log.retain_entries(retained_index, required_index);
 }
 
 void ChangePublisher::publish_prepares(const std::shared_ptr<Stream>& stream) {
@@ -173,7 +181,10 @@ void ChangePublisher::publish_entries(const StreamList& streams) {
   set_position(batch, position);
   batch.set_max_timestamp(resources_.versions.get_max_timestamp());
   batch.set_log_bytes(byte_count);
-  for (const auto& stream : streams) stream->position = position;
+  for (const auto& stream : streams) {
+    stream->position = position;
+    if (position.index == applied_index) stream->current_time = context_.now;
+  }
   if (payloads.empty()) {
     proto::EntryPayload entry;
     entry.set_closed_timestamp(closed_timestamp);

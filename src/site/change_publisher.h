@@ -73,6 +73,7 @@ class ChangePublisher {
     std::uint64_t sent_bytes = 0;
     std::uint64_t consumed_bytes = 0;
     TimePoint sent_time;
+    TimePoint current_time;  // When its position was last the applied one.
     TimePoint heard_time;
     Duration reader_time{};  // As of heard_time.
   };

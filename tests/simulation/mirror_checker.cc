@@ -81,7 +81,7 @@ void MirrorChecker::take_samples(const Node& node, SiteId source) {
   if (!node.process) return;
   const mirror::MirrorSet& mirrors = node.process->get_mirrors();
   const mirror::MirrorStatus status = mirrors.get_status(source);
-  if (status.oldest_timestamp > status.closed_timestamp) return;
+  if (status.closed_timestamp == 0 || status.oldest_timestamp > status.closed_timestamp) return;
   const LogicalTime timestamp = draw_choice<LogicalTime>(
       context_.random,
       {status.oldest_timestamp, status.resolved_timestamp, status.closed_timestamp,

@@ -28,7 +28,8 @@ fs::path get_site_directory(const fs::path& directory, SiteId site) {
 std::vector<fs::path> list_segments(const fs::path& site_directory) {
   std::vector<fs::path> paths;
   if (!fs::exists(site_directory)) return paths;
-  for (const fs::path path : fs::directory_iterator(site_directory)) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(site_directory)) {
+    const fs::path& path = entry.path();
     if (path.extension() == ".pages" && std::isdigit(path.filename().native().front()) != 0) {
       paths.push_back(path);
     }

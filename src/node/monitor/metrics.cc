@@ -15,6 +15,7 @@ namespace {
 
 constexpr std::string_view abort_causes_view = "interlock_abort_causes";
 constexpr std::string_view in_doubt_view = "interlock_in_doubt";
+constexpr std::string_view mirrors_view = "interlock_mirrors";
 
 // A metric with one sample for each row of a view.
 struct ViewMetric {
@@ -155,6 +156,23 @@ void add_in_doubt_metrics(MetricWriter& writer, const proto::TextTable& table) {
                     max_age_ms / 1000);
 }
 
+void add_mirror_metrics(MetricWriter& writer, const proto::TextTable& table) {
+  int unready_count = 0;
+  double max_lag_ms = 0;
+  for (const proto::TextRow& row : table.rows()) {
+    if (const std::optional<double> lag_ms = get_column_number(mirrors_view, row, "lag_ms")) {
+      max_lag_ms = std::max(max_lag_ms, *lag_ms);
+    } else {
+      ++unready_count;
+    }
+  }
+  writer.add_metric("interlock_unready_mirrors",
+                    "Pairs of a mirrored table and another site that have no complete copy here.",
+                    unready_count);
+  writer.add_metric("interlock_mirror_lag_seconds", "The largest lag of the other mirrors.",
+                    max_lag_ms / 1000);
+}
+
 bool is_leader(const NodeReport& report) {
   return report.replica.status.raft.role == raft::Role::leader;
 }
@@ -164,8 +182,11 @@ bool is_leader(const NodeReport& report) {
 std::vector<ViewKey> list_metric_views(const NodeReport& report) {
   if (!is_leader(report)) return {};
   const SiteId site = report.address.site;
-  return {
-      {site, sites_view}, {site, timeouts_view}, {site, abort_causes_view}, {site, in_doubt_view}};
+  return {{site, sites_view},
+          {site, timeouts_view},
+          {site, abort_causes_view},
+          {site, in_doubt_view},
+          {site, mirrors_view}};
 }
 
 std::string format_metrics(const NodeReport& report, const ViewCache& views,
@@ -182,6 +203,8 @@ std::string format_metrics(const NodeReport& report, const ViewCache& views,
   }
   const auto in_doubt = views.get_view({report.address.site, in_doubt_view});
   if (is_leader(report) && in_doubt.has_value()) add_in_doubt_metrics(writer, **in_doubt);
+  const auto mirrors = views.get_view({report.address.site, mirrors_view});
+  if (is_leader(report) && mirrors.has_value()) add_mirror_metrics(writer, **mirrors);
   return writer.take_text();
 }
 
