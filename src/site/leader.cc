@@ -72,7 +72,8 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
                     tuner_,
                     backup_,
                     resources.row_store,
-                    resources.mirror_controller} {
+                    resources.mirror_controller,
+                    exporter_} {
   resources.failure_detector.record_leadership_start(term, context_.now);
   // A new cluster has no nodes of an earlier release to wait for.
   if (resources.state.is_initial())

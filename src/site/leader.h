@@ -10,6 +10,7 @@
 #include "site/change_publisher.h"
 #include "site/leader_log.h"
 #include "site/lineage_guard.h"
+#include "site/log_exporter.h"
 #include "site/mirror_controller.h"
 #include "site/node_monitor.h"
 #include "site/replica.h"
@@ -101,6 +102,7 @@ class Leader {
   txn::SnapshotService snapshots_;
   BackupSource backup_;
   ChangePublisher publisher_;
+  LogExporter exporter_{publisher_};
   const SiteCallHandler call_handler_;
 
   txn::LogicalTime proposed_clock_bound_ = 0;

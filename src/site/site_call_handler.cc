@@ -160,6 +160,11 @@ void SiteCallHandler::run_call(const proto::SiteCall& call, const Callback& on_r
   }
   if (call.name() == kv::site_call::read_backup_page)
     return read_backup_page(backup, call, on_result);
+  if (call.name() == kv::site_call::read_log_page && call.arguments_size() == 1) {
+    return exporter.read_page(call.arguments(0), [on_result](Result<std::string> page) {
+      page.has_value() ? on_result(make_value_table(*page)) : on_result(std::move(page.error()));
+    });
+  }
   if (std::optional<Error> error = run_tuner_command(tuner, call)) {
     return on_result(std::move(*error));
   }

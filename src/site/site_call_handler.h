@@ -6,6 +6,7 @@
 #include "kv/row_store.h"
 #include "proto/operation.pb.h"
 #include "site/backup_source.h"
+#include "site/log_exporter.h"
 #include "site/mirror_controller.h"
 #include "site/node_monitor.h"
 #include "tuner/tuner.h"
@@ -31,6 +32,7 @@ struct SiteCallHandler {
   BackupSource& backup;
   const kv::RowStore& row_store;
   const MirrorController& mirror_controller;
+  LogExporter& exporter;
 };
 
 }  // namespace interlock::site
