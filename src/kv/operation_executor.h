@@ -56,6 +56,21 @@ class TransactionView : public WorkMeter {
   // takes no lock, so it only serves to choose the bounds of a scan. Requires Operation.is_bulk.
   virtual std::string find_split_key(const KeyRange& range, std::uint64_t row_count) = 0;
 
+  // These serve a program that may omit rows which others have locked. It looks for candidates with
+  // the first two, which take no lock and may see rows that are out of date. It then claims one,
+  // which is read_row(), but finds the row absent if its lock would have to wait.
+  virtual bool peek_row(std::string_view key, std::string& row) {
+    return read_row(key, Access::shared, row);
+  }
+  virtual void peek_rows(const KeyRange& range, ScanOrder order, RowVisitor visitor) {
+    scan_rows(range, Access::shared, order, visitor);
+  }
+  virtual bool claim_row(std::string_view key, Access access, std::string& row) {
+    return read_row(key, access, row);
+  }
+  // Makes the operation fail with 55P03 instead of waiting for a lock that it has not declared.
+  virtual void refuse_waits() {}
+
   virtual void put_row(std::string_view key, std::string_view row) = 0;
   virtual void erase_row(std::string_view key) = 0;
   // Erases `range` at commit, after the other writes. It takes no lock and reads do not see it, so

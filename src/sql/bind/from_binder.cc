@@ -259,14 +259,15 @@ class FromBinder {
 };
 
 // A routine and a WITH query do not inherit the locking clause of the query that uses them.
-void lock_scans(LogicalNode& node, const ScopeRange& range) {
+void lock_scans(LogicalNode& node, const ScopeRange& range, bool is_exclusive, LockWait lock_wait) {
   if (auto* scan = node.get_if<logical::Scan>()) {
-    scan->is_for_update |=
-        scan->first_column >= range.first_column && scan->first_column < range.end_column;
+    if (scan->first_column < range.first_column || scan->first_column >= range.end_column) return;
+    scan->is_for_update |= is_exclusive;
+    scan->lock_wait = std::max(scan->lock_wait, lock_wait);
   } else if (node.get_if<logical::With>() != nullptr) {
-    lock_scans(node.inputs[1], range);
+    lock_scans(node.inputs[1], range, is_exclusive, lock_wait);
   } else if (node.get_if<logical::Call>() == nullptr) {
-    for (LogicalNode& input : node.inputs) lock_scans(input, range);
+    for (LogicalNode& input : node.inputs) lock_scans(input, range, is_exclusive, lock_wait);
   }
 }
 
@@ -278,8 +279,9 @@ FromClause bind_from(BindContext& context, NodeList items) {
 
 void apply_locking_clause(BindContext& context, const PgQuery__LockingClause& clause,
                           const Scope& scope, LogicalNode& node) {
-  refuse_if(clause.wait_policy == PG_QUERY__LOCK_WAIT_POLICY__LockWaitSkip, "SKIP LOCKED");
-  refuse_if(clause.wait_policy == PG_QUERY__LOCK_WAIT_POLICY__LockWaitError, "NOWAIT");
+  LockWait lock_wait = LockWait::wait;
+  if (clause.wait_policy == PG_QUERY__LOCK_WAIT_POLICY__LockWaitSkip) lock_wait = LockWait::skip;
+  if (clause.wait_policy == PG_QUERY__LOCK_WAIT_POLICY__LockWaitError) lock_wait = LockWait::fail;
   std::vector<const ScopeRange*> ranges;
   for (const Node* relation : NodeList(clause.locked_rels, clause.n_locked_rels)) {
     const std::string_view name = relation->range_var->relname;
@@ -292,8 +294,8 @@ void apply_locking_clause(BindContext& context, const PgQuery__LockingClause& cl
   }
   // A transaction that has written keeps its shared locks, which is all that FOR SHARE asks.
   context.shared->is_write |= !ranges.empty();
-  if (clause.strength < PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORNOKEYUPDATE) return;
-  for (const ScopeRange* range : ranges) lock_scans(node, *range);
+  const bool is_exclusive = clause.strength >= PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORNOKEYUPDATE;
+  for (const ScopeRange* range : ranges) lock_scans(node, *range, is_exclusive, lock_wait);
 }
 
 LogicalNode zip_rows(BindContext& context, std::vector<LogicalNode> inputs,

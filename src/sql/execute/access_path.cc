@@ -109,6 +109,10 @@ class PathChooser {
       const auto implies = [&](const auto& pattern) {
         return is_implied(pattern, conditions_[index]);
       };
+      if (request_.tests_all_conditions && !is_site_condition(request_.conditions[index])) {
+        remainder.push_back(request_.conditions[index]);
+        continue;
+      }
       if (std::ranges::all_of(path.patterns, implies) ||
           &request_.conditions[index] == best_.implied_disjunction) {
         continue;

@@ -67,7 +67,8 @@ struct AccessRequest {
   std::vector<Expression> conditions;
   // The path may use these to narrow its keys, or ignore them: the caller tests them again.
   std::vector<Expression> optional_conditions;
-  std::vector<SortKey> order;  // SortKey::column is a column of the table.
+  std::vector<SortKey> order;         // SortKey::column is a column of the table.
+  bool tests_all_conditions = false;  // Also those that the spans imply.
   bool prefers_order = false;  // The scan may end early, so the order is worth another index.
 };
 

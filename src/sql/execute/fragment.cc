@@ -6,6 +6,7 @@
 
 #include "base/serialization.h"
 #include "proto/catalog.pb.h"
+#include "proto/program.pb.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/tree_summary.h"
 #include "sql/types/row_encoding.h"
@@ -23,14 +24,14 @@ concept OneOf = (std::same_as<std::remove_const_t<T>, Candidates> || ...);
 template <typename T>
 auto list_fields(T& value) {
   if constexpr (OneOf<T, Scan>) {
-    return std::tie(value.table, value.first_column, value.is_for_update);
+    return std::tie(value.table, value.first_column, value.is_for_update, value.lock_wait);
   } else if constexpr (OneOf<T, Recursion>) {
     return std::tie(value.columns, value.input_columns, value.table_index, value.is_distinct);
   } else if constexpr (OneOf<T, Filter, Project, Sort, Unique>) {
     auto& [a] = value;
     return std::tie(a);
   } else if constexpr (OneOf<T, LogicalNode, ComputedColumn, Type, Values, Unnest, Join, Append,
-                             TableReference>) {
+                             TableReference, TableColumns, Fragment::Write>) {
     auto& [a, b] = value;
     return std::tie(a, b);
   } else if constexpr (OneOf<T, SortKey, Group, Limit>) {
@@ -90,6 +91,11 @@ class Encoder {
     encode_expression(expression, encoded);
     append_bytes(output_, serialize_message(encoded));
   }
+  void write(const ProgramDefinition& definition) {
+    proto::Program encoded;
+    encode_definition(definition, encoded);
+    append_bytes(output_, serialize_message(encoded));
+  }
   template <typename T>
   void write(const T& structure) {
     std::apply([this](const auto&... fields) { (write(fields), ...); }, list_fields(structure));
@@ -132,6 +138,11 @@ class Decoder {
     if (!parse_message(consume_bytes(input_), encoded)) throw_malformed_encoding();
     expression = decode_expression(encoded);
   }
+  void read(ProgramDefinition& definition) {
+    proto::Program encoded;
+    if (!parse_message(consume_bytes(input_), encoded)) throw_malformed_encoding();
+    definition = decode_definition(encoded);
+  }
   template <typename T>
   void read(T& structure) {
     std::apply([this](auto&... fields) { (read(fields), ...); }, list_fields(structure));
@@ -144,13 +155,14 @@ class Decoder {
 
 }  // namespace
 
-const Scan& Fragment::get_first_scan() const {
+const Scan* Fragment::find_first_scan() const {
+  if (write) return nullptr;
   const LogicalNode& root = plan.root;
   const bool is_pipeline = root.get_if<Group>() == nullptr && root.get_if<Sort>() == nullptr;
   const auto* scan =
       find_pipeline_source(is_pipeline ? root : root.inputs.at(0), true).get_if<Scan>();
   if (scan == nullptr) throw_malformed_encoding();
-  return *scan;
+  return scan;
 }
 
 void encode_fragment(const Fragment& fragment, std::string& output) {
@@ -161,6 +173,7 @@ void encode_fragment(const Fragment& fragment, std::string& output) {
   encoder.write(plan.frame_size);
   encoder.write(fragment.parameters);
   encoder.write(fragment.partial_columns);
+  encoder.write(fragment.write);
   const TreeSummary summary = summarize_tree(plan, plan.root);
   encoder.write(std::vector(summary.subqueries.begin(), summary.subqueries.end()));
   for (const std::uint32_t index : summary.subqueries) encoder.write(plan.subqueries[index]);
@@ -175,6 +188,7 @@ Fragment decode_fragment(std::string_view input, TableFinder find_table) {
   decoder.read(plan.frame_size);
   decoder.read(fragment.parameters);
   decoder.read(fragment.partial_columns);
+  decoder.read(fragment.write);
   std::vector<std::uint32_t> subqueries;
   decoder.read(subqueries);
   for (const std::uint32_t index : subqueries) {
@@ -198,7 +212,8 @@ Fragment convert_to_fragment(std::shared_ptr<const Table> table, ProgramDefiniti
       node.index += first_column;
     });
   });
-  plan.root = {Scan{{std::move(table), first_column}, definition.is_for_update}};
+  plan.root = {
+      Scan{{std::move(table), first_column}, definition.is_for_update, definition.lock_wait}};
   if (definition.filter) plan.root = make_filter(std::move(plan.root), {*definition.filter});
 
   std::vector<ComputedColumn> columns;

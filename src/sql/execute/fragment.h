@@ -18,12 +18,20 @@ namespace interlock::sql {
 // starts at a Scan, the first scan, and may end in one Sort or Group. So the site can pause at a
 // key of that scan and keep no state: the gateway sorts or groups the pages again.
 struct Fragment {
-  const logical::Scan& get_first_scan() const;
+  // Returns null for a write.
+  const logical::Scan* find_first_scan() const;
 
   LogicalPlan plan;
   ColumnIds parameters;  // The columns that the gateway supplies, in ascending order.
   // If the root is a Group: the columns of its partial rows, which are among the result's.
   ColumnIds partial_columns;
+  // If set, the root may have any form, and never pauses. The site runs this update or delete on
+  // each row of `target` that the root returns, with the result columns as parameters.
+  struct Write {
+    TableColumns target;
+    ProgramDefinition definition;
+  };
+  std::optional<Write> write;
   // If set, the gateway has chosen the index, and supplies the spans. Never encoded.
   std::optional<ScanMethod> given_method;
 };

@@ -1,7 +1,8 @@
 #include "sql/execute/fragment_run.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "kv/transaction_service.h"
-#include "sql/execute/table_scan.h"
 #include "sql/operators/row_operators.h"
 
 namespace interlock::sql {
@@ -14,34 +15,66 @@ class SiteCompiler final : public PlanCompiler {
       : PlanCompiler(fragment.plan),
         fragment_(fragment),
         root_(fragment.plan.root),
-        first_scan_(&fragment.get_first_scan()) {}
+        first_scan_(fragment.find_first_scan()) {}
 
   OperatorPointer compile_root(ColumnId bound_column) {
     const ColumnIds& columns = fragment_.plan.result_columns;
+    if (fragment_.write) {
+      const logical::Modify modify{fragment_.write->target};
+      return compile(root_, make_input_demand({modify}, {{columns.begin(), columns.end()}}));
+    }
     const auto* group = root_.get_if<logical::Group>();
     if (group == nullptr) {
       const bool is_sort = root_.get_if<logical::Sort>() != nullptr;
       const Demand demand{{columns.begin(), columns.end()}, bound_column, is_sort};
-      if (!fragment_.given_method || !is_sort) return compile(root_, demand);
+      if (!fragment_.given_method || !is_sort || find_skipping_scan(root_) != nullptr)
+        return compile(root_, demand);
       // The gateway has found no index in this order.
       return make_sort(compile(root_.inputs[0], make_input_demand(root_, {demand.columns})),
                        {root_.get_if<logical::Sort>()->keys, columns, bound_column, true});
     }
     GroupPlan plan{.group = *group, .partial_outputs = fragment_.partial_columns};
     const Demand demand = make_input_demand(root_, {});
-    if (!fragment_.given_method) {
+    if (!fragment_.given_method || first_scan_->lock_wait != LockWait::wait) {
       return make_grouping(compile(root_.inputs[0], demand), std::move(plan));
     }
     return make_grouping_scan(plan_scan(root_.inputs[0], demand), std::move(plan));
   }
 
   OperatorPointer compile(const LogicalNode& node, const Demand& demand) override {
+    const logical::Scan* scan = find_skipping_scan(node);
+    if (scan != nullptr && claimed_scans_.insert(scan).second)
+      return compile_claim(node, *scan, demand);
     const LogicalNode& source = node.get_if<logical::Filter>() != nullptr ? node.inputs[0] : node;
     if (source.get_if<logical::Scan>() == nullptr) return compile_node(node, demand);
     return make_table_scan(plan_scan(node, demand));
   }
 
  private:
+  // Returns the SKIP LOCKED scan whose rows `node` filters, joins or sorts, if there is one.
+  static const logical::Scan* find_skipping_scan(const LogicalNode& node) {
+    const LogicalNode& input = node.get_if<logical::Sort>() != nullptr ? node.inputs[0] : node;
+    const auto* scan = find_pipeline_source(input, true).get_if<logical::Scan>();
+    return scan != nullptr && scan->lock_wait == LockWait::skip ? scan : nullptr;
+  }
+
+  // The claim comes last, so that it locks only the rows that a limit above it takes.
+  OperatorPointer compile_claim(const LogicalNode& node, const logical::Scan& scan, Demand demand) {
+    for (ColumnId column = scan.first_column; scan.contains(column); ++column) {
+      demand.columns.insert(column);
+    }
+    demand.row_bound.reset();
+    const auto* sort = node.get_if<logical::Sort>();
+    OperatorPointer input =
+        sort != nullptr && fragment_.given_method
+            ? make_sort(compile(node.inputs[0], make_input_demand(node, demand)),
+                        {sort->keys, select_output_columns(node, demand.columns)})
+            : compile(node, demand);
+    claimed_scans_.erase(&scan);
+    return make_row_claim(std::move(input), scan,
+                          scan.is_for_update ? kv::Access::exclusive : kv::Access::shared);
+  }
+
   // `node` is a Scan, or a Filter directly above one.
   ScanPlan plan_scan(const LogicalNode& node, const Demand& demand) const {
     const auto& scan = *find_pipeline_source(node, false).get_if<logical::Scan>();
@@ -68,6 +101,8 @@ class SiteCompiler final : public PlanCompiler {
           !plan.is_first_scan && (demand.may_stop_early || demand.lookup);
     }
     plan.method.access = scan.is_for_update ? kv::Access::exclusive : kv::Access::shared;
+    plan.method.peeks = scan.lock_wait == LockWait::skip;
+    plan.refuses_waits = scan.lock_wait == LockWait::fail;
     return plan;
   }
 
@@ -84,11 +119,14 @@ class SiteCompiler final : public PlanCompiler {
                                  Probe) override {
     return input;
   }
-  bool ends_pages(const LogicalNode& sort) const override { return &sort == &root_; }
+  bool ends_pages(const LogicalNode& sort) const override {
+    return &sort == &root_ && claimed_scans_.empty();
+  }
 
   const Fragment& fragment_;
   const LogicalNode& root_;
   const logical::Scan* first_scan_;
+  absl::flat_hash_set<const logical::Scan*> claimed_scans_;  // By a node that is being compiled.
 };
 
 }  // namespace
@@ -98,9 +136,47 @@ CompiledFragment::CompiledFragment(const Fragment& fragment)
       result_columns_(fragment.plan.result_columns),
       has_given_spans_(fragment.given_method.has_value()),
       is_grouped_(fragment.plan.root.get_if<logical::Group>() != nullptr) {
+  if (fragment.write) {
+    write_.emplace(fragment.write->target.table, fragment.write->definition);
+    first_written_column_ = fragment.write->target.first_column;
+  }
   SiteCompiler compiler(fragment);
   bound_column_ = compiler.allocate_column();
   plan_ = compiler.finish_plan(compiler.compile_root(bound_column_));
+}
+
+// Returns the primary key of each row to write, with its result columns. All reads come first,
+// because they must not see the statement's own writes.
+std::vector<KeyValue> CompiledFragment::collect_targets(SiteFrame& frame) const {
+  std::vector<KeyValue> targets;
+  KeyTable keys;
+  std::size_t byte_count = 0;
+  plan_.root->start_and_run(frame, [&] {
+    KeyValue target;
+    encode_key(write_->table->get_primary_key(),
+               std::span(frame.values).subspan(first_written_column_), target.key);
+    if (!keys.insert_key(target.key).is_new) return true;
+    frame.save_columns(result_columns_, target.value);
+    byte_count += target.key.size() + target.value.size();
+    check_byte_count(byte_count, "the set of rows to modify");
+    targets.push_back(std::move(target));
+    return true;
+  });
+  return targets;
+}
+
+proto::OperationResult CompiledFragment::write_targets(std::vector<KeyValue> targets,
+                                                       DecodedArguments& arguments,
+                                                       kv::TransactionView& view) const {
+  ProgramRun run{*write_->table, write_->definition, write_->codec, arguments, view};
+  for (KeyValue& target : targets) {
+    std::string_view values = target.value;
+    for (const ColumnId column : result_columns_)
+      consume_value(values, arguments.parameters[column]);
+    arguments.spans.assign(1, {std::move(target.key), {}});
+    run.definition.kind == ProgramKind::update ? run_update(run) : run_erase(run);
+  }
+  return std::move(run.result);
 }
 
 proto::OperationResult CompiledFragment::run(const proto::Operation& operation,
@@ -122,6 +198,11 @@ proto::OperationResult CompiledFragment::run(const proto::Operation& operation,
   frame.missing_row_count = limit;
   if (std::in_range<std::int64_t>(limit)) frame.values[bound_column_] = Value(limit);
 
+  if (write_) {
+    std::vector<KeyValue> targets = collect_targets(frame);
+    arguments.parameters = std::move(frame.values);
+    return write_targets(std::move(targets), arguments, view);
+  }
   proto::OperationResult result;
   if (limit == 0) return result;
   std::string& data = *result.mutable_data();

@@ -7,6 +7,8 @@
 #include "sql/execute/fragment.h"
 #include "sql/execute/operation_format.h"
 #include "sql/execute/plan_compiler.h"
+#include "sql/execute/program_run.h"
+#include "sql/execute/table_scan.h"
 
 namespace interlock::sql {
 
@@ -21,7 +23,13 @@ class CompiledFragment {
                              kv::QueryResources& resources) const;
 
  private:
+  std::vector<KeyValue> collect_targets(SiteFrame& frame) const;
+  proto::OperationResult write_targets(std::vector<KeyValue> targets, DecodedArguments& arguments,
+                                       kv::TransactionView& view) const;
+
   CompiledPlan plan_;
+  std::optional<DecodedProgram> write_;
+  ColumnId first_written_column_ = 0;
   ColumnIds parameters_;
   ColumnIds result_columns_;
   ColumnId bound_column_ = 0;  // Holds Arguments::limit.

@@ -93,6 +93,8 @@ AccessRequest make_access_request(const logical::Scan& scan, Conditions conditio
   AccessRequest request{.table = scan.table,
                         .conditions = std::move(conditions),
                         .order = demand.order,
+                        // An index entry that is read without a lock may not match its row.
+                        .tests_all_conditions = scan.lock_wait == LockWait::skip,
                         .prefers_order = demand.may_stop_early};
   if (demand.lookup) request.optional_conditions = demand.lookup->conditions;
   for (Conditions* list : {&request.conditions, &request.optional_conditions}) {

@@ -48,6 +48,7 @@ class PlanCompiler {
   CompiledPlan finish_plan(OperatorPointer root);
 
   ColumnId allocate_column() { return frame_size_++; }
+  std::uint32_t get_frame_size() const { return frame_size_; }
   const LogicalPlan& get_plan() const { return plan_; }
   TreeSummary summarize(const LogicalNode& node) const { return summarize_tree(plan_, node); }
 

@@ -130,6 +130,8 @@ void Program::build_operation(const Arguments& arguments, Environment& environme
       return;
     operation.clear_reservation();
   }
+  // A declared lock would wait.
+  if (definition_.lock_wait != LockWait::wait) return;
   const bool is_backfill = definition_.kind == ProgramKind::backfill;
   // Only the site can find how much of a range a limit leaves to be locked.
   const bool is_limited =
@@ -186,8 +188,12 @@ FragmentProgram::FragmentProgram(const Fragment& fragment) : parameters_(fragmen
   prototype_.mutable_program()->push_back(static_cast<char>(Opcode::run_fragment));
   encode_fragment(fragment, *prototype_.mutable_program());
   const TreeSummary summary = summarize_tree(fragment.plan, fragment.plan.root);
-  uses_environment_ = summary.uses_environment;
-  is_for_update_ = fragment.get_first_scan().is_for_update;
+  // A write's constraints may use it too.
+  uses_environment_ = summary.uses_environment || fragment.write.has_value();
+  if (const logical::Scan* scan = fragment.find_first_scan();
+      scan && scan->lock_wait == LockWait::wait) {
+    declared_access_ = scan->is_for_update ? kv::Access::exclusive : kv::Access::shared;
+  }
   absl::btree_map<std::uint64_t, std::uint64_t> versions;
   for (const logical::Scan* scan : summary.scans) versions[scan->table->id] = scan->table->version;
   for (const auto& [id, version] : versions) {
@@ -209,7 +215,9 @@ void FragmentProgram::build_operation(const Arguments& arguments, SiteId site,
   const std::span<const KeySpan> spans = arguments.spans;
   operation.set_is_bulk(spans.empty() || spans.size() > max_inline_key_count ||
                         !std::ranges::all_of(spans, &KeySpan::is_point));
-  declare_span_locks(spans, arguments.limit != no_row_limit, is_for_update_, operation);
+  if (!declared_access_) return;
+  declare_span_locks(spans, arguments.limit != no_row_limit,
+                     declared_access_ == kv::Access::exclusive, operation);
 }
 
 void decode_result_rows(const proto::OperationResult& result, std::vector<Row>& rows) {

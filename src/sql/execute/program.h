@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "kv/operation_executor.h"
 #include "proto/operation.pb.h"
 #include "sql/catalog/descriptors.h"
 #include "sql/execute/key_span.h"
@@ -91,7 +92,7 @@ class FragmentProgram {
   proto::Operation prototype_;  // With the program and the version checks.
   std::vector<std::uint32_t> parameters_;
   bool uses_environment_ = false;
-  bool is_for_update_ = false;  // The first scan.
+  std::optional<kv::Access> declared_access_;  // Of the first scan, unless it declares no lock.
 };
 
 // Appends the output rows of `result` to `rows`. For a write, OperationResult.row_count is the

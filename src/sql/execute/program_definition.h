@@ -36,8 +36,9 @@ struct ProgramDefinition {
   ProgramKind kind = ProgramKind::select;
   // The position in Table::indexes of the index that Arguments::spans belong to.
   std::uint32_t index_position = 0;
-  bool is_descending = false;  // Visit the keys in reverse order.
-  bool is_for_update = false;  // A select takes exclusive locks.
+  bool is_descending = false;           // Visit the keys in reverse order.
+  bool is_for_update = false;           // A select takes exclusive locks.
+  LockWait lock_wait = LockWait::wait;  // Of a select. Any other needs cluster version 2.
   // Leave out the conjuncts that the spans imply: they would prevent a reservation.
   std::optional<Expression> filter;
   // The select list or the RETURNING list. If `is_aggregate`, the group keys.

@@ -14,7 +14,10 @@ bool SpanReader::visit_rows(std::span<const KeySpan> spans) {
   std::string value;
   for (std::size_t index = 0; index < spans.size() && !is_stopped_ && pause_key_.empty(); ++index) {
     const KeySpan& span = spans[method_.is_descending ? spans.size() - 1 - index : index];
-    if (span.is_point() && is_primary && spans.size() > 1) {
+    if (method_.peeks) {
+      if (!span.is_point()) view_.peek_rows({span.begin, span.end}, order, visit);
+      if (span.is_point() && view_.peek_row(span.begin, value)) visit_entry(span.begin, value);
+    } else if (span.is_point() && is_primary && spans.size() > 1) {
       add_to_chunk(span.begin, get_index_entry_value(span.begin));
     } else if (is_primary && !visit_chunk()) {
       break;
@@ -30,8 +33,15 @@ bool SpanReader::visit_rows(std::span<const KeySpan> spans) {
 }
 
 bool SpanReader::visit_entry(std::string_view key, std::string_view value) {
-  if (method_.index_position != 0) return add_to_chunk(key, value);
-  is_stopped_ = !visitor_(key, value);
+  if (method_.index_position == 0) {
+    is_stopped_ = !visitor_(key, value);
+  } else if (method_.peeks) {
+    const std::string primary_key = get_primary_key_of_entry(table_, value);
+    std::string row;
+    is_stopped_ = view_.peek_row(primary_key, row) && !visitor_(primary_key, row);
+  } else {
+    return add_to_chunk(key, value);
+  }
   return !is_stopped_ && check_pause(key);
 }
 

@@ -19,6 +19,7 @@ struct ScanMethod {
   bool is_descending = false;
   kv::Access access = kv::Access::shared;
   bool locks_visited_keys_only = false;
+  bool peeks = false;  // It takes no lock.
 };
 
 // Visits the table rows that spans of one index select, for one run of a scan.

@@ -36,6 +36,7 @@ class TableScan final : public Operator {
     if (!plan_.path) spans = frame.given_spans;
     if (!computed.empty()) spans = computed.front().spans;
 
+    if (plan_.refuses_waits) frame.view.refuse_waits();
     ScanMethod method = plan_.method;
     const bool has_limit = plan_.ends_at_result_limit && frame.missing_row_count != no_row_limit;
     method.locks_visited_keys_only |= has_limit;
@@ -73,6 +74,37 @@ class TableScan final : public Operator {
 
   ScanPlan plan_;
   RowCodec codec_;
+};
+
+class RowClaim final : public UnaryOperator {
+ public:
+  RowClaim(OperatorPointer input, TableColumns table, kv::Access access)
+      : UnaryOperator(std::move(input), Continuation::may_fail),
+        table_(std::move(table)),
+        codec_(*table_.table, std::vector(table_.table->columns.size(), true)),
+        access_(access) {}
+
+ private:
+  bool produce_rows(Frame& frame, RowConsumer consumer) const override {
+    const auto peeked_row =
+        std::span(frame.values).subspan(table_.first_column, table_.table->columns.size());
+    Row current_row(peeked_row.size());
+    std::string key;
+    std::string encoded_row;
+    const auto is_equal = [](const Value& left, const Value& right) {
+      return compare_values(left, right) == 0;
+    };
+    return input_->run(frame, [&] {
+      encode_key(table_.table->get_primary_key(), peeked_row, key);
+      if (!static_cast<SiteFrame&>(frame).view.claim_row(key, access_, encoded_row)) return true;
+      codec_.decode_row(key, encoded_row, current_row);
+      return !std::ranges::equal(peeked_row, current_row, is_equal) || consumer();
+    });
+  }
+
+  TableColumns table_;
+  RowCodec codec_;
+  kv::Access access_;
 };
 
 class GroupingScan final : public Operator {
@@ -158,6 +190,10 @@ class GroupingScan final : public Operator {
 
 OperatorPointer make_table_scan(ScanPlan plan) {
   return std::make_unique<TableScan>(std::move(plan));
+}
+
+OperatorPointer make_row_claim(OperatorPointer input, TableColumns table, kv::Access access) {
+  return std::make_unique<RowClaim>(std::move(input), std::move(table), access);
 }
 
 OperatorPointer make_grouping_scan(ScanPlan scan, GroupPlan group) {

@@ -37,11 +37,15 @@ struct ScanPlan {
   std::vector<Expression> conditions;  // Localized.
   std::optional<AccessPath> path;      // If absent, the spans are SiteFrame::given_spans.
   std::shared_ptr<const KeyLookup> lookup;
+  bool refuses_waits = false;
   bool is_first_scan = false;
   bool ends_at_result_limit = false;  // No operator above it needs all of its rows.
 };
 
 OperatorPointer make_table_scan(ScanPlan plan);
+// Locks the row of `table` in each row of `input`, whose scan peeks and decodes all columns. It
+// omits a row that another transaction has locked, or that has changed since the scan.
+OperatorPointer make_row_claim(OperatorPointer input, TableColumns table, kv::Access access);
 // As make_grouping() over make_table_scan(), but on several threads while there are few groups.
 // `group` returns partial rows and has no subquery, and `scan` reads the given spans.
 OperatorPointer make_grouping_scan(ScanPlan scan, GroupPlan group);

@@ -39,6 +39,9 @@ struct ComputedColumn {
 
 enum class ConflictAction : std::uint8_t { fail = 0, do_nothing = 1, do_update = 2 };
 
+// What a scan does about a row that another transaction has locked. The values are sent to sites.
+enum class LockWait : std::uint8_t { wait = 0, skip = 1, fail = 2 };
+
 struct Assignment {
   std::uint32_t column = 0;  // A position in Table::columns.
   Expression value;          // Cast to the column's type.
@@ -60,6 +63,7 @@ inline constexpr double default_row_count = 1000;
 // keys and the sites, and a Sort below a Limit may select the index too.
 struct Scan : TableColumns {
   bool is_for_update = false;
+  LockWait lock_wait = LockWait::wait;
   double row_count = default_row_count;  // Of the table; estimated only where it orders a join.
 };
 

@@ -33,7 +33,7 @@ const std::vector<ComputedColumn>* find_computed_columns(const LogicalNode& node
 
 class ColocationCheck {
  public:
-  ColocationCheck(const LogicalPlan& plan, const logical::Scan& first_scan,
+  ColocationCheck(const LogicalPlan& plan, const logical::Scan* first_scan,
                   const ColumnSet& free_columns)
       : plan_(plan), first_scan_(first_scan), free_columns_(free_columns) {}
 
@@ -71,7 +71,7 @@ class ColocationCheck {
 
  private:
   bool check_scan(const logical::Scan& scan, const SiteValues& required) {
-    const bool is_first = &scan == &first_scan_;
+    const bool is_first = &scan == first_scan_;
     if (scan.table->fixed_site != 0) {
       if (!is_first)
         add_site(make_constant(Value(std::int64_t{scan.table->fixed_site}), TypeId::integer));
@@ -138,7 +138,7 @@ class ColocationCheck {
   }
 
   const LogicalPlan& plan_;
-  const logical::Scan& first_scan_;
+  const logical::Scan* first_scan_;
   const ColumnSet& free_columns_;
   const std::vector<ComputedColumn> no_columns_;
   SiteValues known_;
@@ -149,7 +149,7 @@ class ColocationCheck {
 
 std::optional<std::vector<Expression>> find_required_sites(const LogicalPlan& plan,
                                                            const LogicalNode& root,
-                                                           const logical::Scan& first_scan,
+                                                           const logical::Scan* first_scan,
                                                            const ColumnSet& free_columns) {
   ColocationCheck check(plan, first_scan, free_columns);
   if (!check.check_node(root, {})) return std::nullopt;

@@ -12,10 +12,11 @@ namespace interlock::sql {
 // column equals that of an earlier scan, or its site is known before the execution.
 //
 // Returns the latter sites as expressions over `free_columns`. Each must turn out to be the only
-// site of `first_scan`. Returns nullopt if some scan may need any site.
+// site of `first_scan`. Returns nullopt if some scan may need any site. Without `first_scan`, they
+// must all be one site.
 std::optional<std::vector<Expression>> find_required_sites(const LogicalPlan& plan,
                                                            const LogicalNode& root,
-                                                           const logical::Scan& first_scan,
+                                                           const logical::Scan* first_scan,
                                                            const ColumnSet& free_columns);
 
 }  // namespace interlock::sql

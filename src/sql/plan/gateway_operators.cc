@@ -36,6 +36,34 @@ class ExternalScan final : public Operator {
   logical::ExternalScan scan_;
 };
 
+class Choice final : public Operator {
+ public:
+  Choice(std::function<bool(Frame&)> can_run, OperatorPointer preferred,
+         OperatorPointer alternative)
+      : can_run_(std::move(can_run)),
+        preferred_(std::move(preferred)),
+        alternative_(std::move(alternative)) {}
+
+  void discard_rows(Frame& frame) const override { get_chosen(frame)->discard_rows(frame); }
+
+ private:
+  const Operator*& get_chosen(Frame& frame) const { return frame.get_state<const Operator*>(this); }
+
+  Continuation start_inputs(Frame& frame) const override {
+    const Operator* chosen = (can_run_(frame) ? preferred_ : alternative_).get();
+    get_chosen(frame) = chosen;
+    return chosen->start(frame);
+  }
+
+  bool produce_rows(Frame& frame, RowConsumer consumer) const override {
+    return get_chosen(frame)->run(frame, consumer);
+  }
+
+  std::function<bool(Frame&)> can_run_;
+  OperatorPointer preferred_;
+  OperatorPointer alternative_;
+};
+
 class RoutineCall final : public Operator {
  public:
   explicit RoutineCall(CallPlan plan) : plan_(std::move(plan)) {}
@@ -76,6 +104,11 @@ Value call_session_function(const SessionFunction& function, Frame& frame, Row a
   return Execution::from(frame).get_from_context<Value>([&](StatementContext& context) {
     return context.call_session_function(function, std::move(arguments));
   });
+}
+
+OperatorPointer make_choice(std::function<bool(Frame&)> can_run, OperatorPointer preferred,
+                            OperatorPointer alternative) {
+  return std::make_unique<Choice>(std::move(can_run), std::move(preferred), std::move(alternative));
 }
 
 OperatorPointer make_routine_call(CallPlan plan) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "sql/operators/operator.h"
@@ -10,6 +11,11 @@ namespace interlock::sql {
 OperatorPointer make_external_scan(logical::ExternalScan scan);
 
 Value call_session_function(const SessionFunction& function, Frame& frame, Row arguments);
+
+// Where rows are depends on the parameters, so each start chooses: `preferred` if `can_run` is
+// true.
+OperatorPointer make_choice(std::function<bool(Frame&)> can_run, OperatorPointer preferred,
+                            OperatorPointer alternative);
 
 struct CallPlan {
   logical::Call call;

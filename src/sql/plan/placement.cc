@@ -4,6 +4,7 @@
 #include "sql/operators/grouping.h"
 #include "sql/operators/row_operators.h"
 #include "sql/operators/row_sources.h"
+#include "sql/parse/nodes.h"
 #include "sql/plan/colocation.h"
 #include "sql/plan/gateway_operators.h"
 #include "sql/plan/read_ahead.h"
@@ -64,6 +65,16 @@ OperatorPointer GatewayCompiler::compile_in_parts(const LogicalNode& node, const
   return compile_node(node, demand);
 }
 
+Fragment GatewayCompiler::make_fragment(LogicalNode root, const TreeSummary& summary) const {
+  Fragment fragment{.plan = {.root = std::move(root), .frame_size = get_frame_size()},
+                    .parameters = {summary.free_columns.begin(), summary.free_columns.end()}};
+  for (const std::uint32_t index : summary.subqueries) {
+    fragment.plan.subqueries.resize(index + 1);
+    fragment.plan.subqueries[index] = get_plan().subqueries[index];
+  }
+  return fragment;
+}
+
 OperatorPointer GatewayCompiler::place_fragment(const LogicalNode& node, const Demand& demand) {
   const auto* sort = node.get_if<logical::Sort>();
   const auto* group = node.get_if<logical::Group>();
@@ -87,15 +98,10 @@ OperatorPointer GatewayCompiler::place_fragment(const LogicalNode& node, const D
   }
   std::optional<std::vector<Expression>> required_sites =
       site_count_ == 1 ? std::vector<Expression>()
-                       : find_required_sites(get_plan(), root, *scan, summary.free_columns);
+                       : find_required_sites(get_plan(), root, scan, summary.free_columns);
   if (!required_sites) return nullptr;
 
-  Fragment fragment{.plan = {.root = root, .frame_size = get_plan().frame_size},
-                    .parameters = {summary.free_columns.begin(), summary.free_columns.end()}};
-  for (const std::uint32_t index : summary.subqueries) {
-    fragment.plan.subqueries.resize(index + 1);
-    fragment.plan.subqueries[index] = get_plan().subqueries[index];
-  }
+  Fragment fragment = make_fragment(root, summary);
   Conditions conditions = get_scan_conditions(pipeline);
   const bool knows_spans =
       std::erase_if(conditions, has_subquery) == 0 && (sort == nullptr || !demand.row_bound);
@@ -158,6 +164,8 @@ bool GatewayCompiler::convert_list(std::vector<Expression>& expressions, const T
 SiteReadPlan GatewayCompiler::plan_read(const logical::Scan& scan, Conditions conditions,
                                         const Demand& demand,
                                         Conditions optional_conditions) const {
+  refuse_if(scan.lock_wait != LockWait::wait && version_ < ClusterVersion::v0_3,
+            "SKIP LOCKED or NOWAIT before every node is upgraded");
   AccessRequest request = make_access_request(scan, {}, demand);
   request.conditions = std::move(conditions);
   std::ranges::move(optional_conditions, std::back_inserter(request.optional_conditions));
@@ -182,7 +190,7 @@ OperatorPointer GatewayCompiler::place_select(const LogicalNode& node, const Dem
   ColumnIds columns = select_output_columns(input, needed);
   const bool is_result = arrange_as_result(node, columns);
 
-  ProgramDefinition definition{.is_for_update = scan->is_for_update};
+  ProgramDefinition definition{.is_for_update = scan->is_for_update, .lock_wait = scan->lock_wait};
   for (const ColumnId column : columns) {
     definition.outputs.push_back(pipeline.expand(refer_to_column(column, *scan)));
   }
@@ -248,7 +256,7 @@ OperatorPointer GatewayCompiler::place_partial_filter(const LogicalNode& node,
   SiteReadPlan plan =
       plan_read(*scan, std::move(site_conditions), input_demand, std::move(optional_conditions));
   plan.columns = select_output_columns(node, input_demand.columns);
-  ProgramDefinition definition{.is_for_update = scan->is_for_update};
+  ProgramDefinition definition{.is_for_update = scan->is_for_update, .lock_wait = scan->lock_wait};
   for (const ColumnId column : plan.columns) {
     localize_columns(definition.outputs.emplace_back(refer_to_column(column, *scan)), *scan);
   }
@@ -272,8 +280,10 @@ OperatorPointer GatewayCompiler::place_group(const LogicalNode& node) {
   if (scan == nullptr) return nullptr;
   FlatPipeline pipeline(node.inputs[0]);
   SubqueryExtractor subqueries(*this);
-  ProgramDefinition definition{
-      .is_for_update = scan->is_for_update, .is_aggregate = true, .aggregates = group->aggregates};
+  ProgramDefinition definition{.is_for_update = scan->is_for_update,
+                               .lock_wait = scan->lock_wait,
+                               .is_aggregate = true,
+                               .aggregates = group->aggregates};
   for (const ComputedColumn& key : group->keys) definition.outputs.push_back(key.value);
   Conditions conditions = pipeline.get_conditions();
   bool is_convertible = convert_list(conditions, *scan, subqueries);

@@ -24,6 +24,7 @@ class GatewayCompiler final : public PlanCompiler {
     ColumnIds columns;
     std::vector<Expression> outputs;  // One for each of `columns`, localized.
     ColumnSet input_columns;
+    bool passes_input_columns = false;  // The consumer uses some, and not only `outputs`.
   };
 
   // Each place_ method returns null if `node` does not have its form.
@@ -42,6 +43,8 @@ class GatewayCompiler final : public PlanCompiler {
                                  SubqueryExtractor& subqueries);
   OperatorPointer place_series_insert(const LogicalNode& node, ProgramDefinition definition,
                                       const ColumnIds& columns);
+  OperatorPointer add_write_fragment(const LogicalNode& node, const Returning& returning,
+                                     OperatorPointer alternative);
   OperatorPointer place_modify(const LogicalNode& node, const Returning& returning);
   OperatorPointer compile_keyed_modify(const LogicalNode& node, Returning returning);
 
@@ -55,6 +58,7 @@ class GatewayCompiler final : public PlanCompiler {
                          Conditions optional_conditions = {}) const;
   // If `columns` of `node` are exactly the statement's result, orders them so and returns true.
   bool arrange_as_result(const LogicalNode& node, ColumnIds& columns) const;
+  Fragment make_fragment(LogicalNode root, const TreeSummary& summary) const;
   ColumnIds allocate_partial_columns(const logical::Group& group);
 
   void configure_lookup(JoinPlan& join, bool may_stop_early) const override;

@@ -44,10 +44,23 @@ PlanTrace::Step describe_program(const Program& program) {
           .is_write = is_write};
 }
 
+PlanTrace::Step describe_write_fragment(const Fragment& fragment) {
+  const auto& [target, definition] = *fragment.write;
+  std::vector<std::string_view> names;
+  for (const logical::Scan* scan : summarize_tree(fragment.plan, fragment.plan.root).scans) {
+    if (scan->first_column != target.first_column) names.emplace_back(scan->table->name);
+  }
+  return {.action = fmt::format("{} {}, reading at the same site {}",
+                                definition.kind == ProgramKind::update ? "Update" : "Delete from",
+                                target.table->name, fmt::join(names, ", ")),
+          .lock_mode = "exclusive",
+          .is_write = true};
+}
+
 PlanTrace::Step describe_fragment(const Fragment& fragment, const AccessPath& path) {
   const LogicalNode& root = fragment.plan.root;
   const bool is_group = root.get_if<logical::Group>() != nullptr;
-  const logical::Scan* first_scan = &fragment.get_first_scan();
+  const logical::Scan* first_scan = fragment.find_first_scan();
   std::vector<std::string_view> names;
   for (const logical::Scan* scan : summarize_tree(fragment.plan, root).scans) {
     if (scan != first_scan) names.emplace_back(scan->table->name);

@@ -56,6 +56,7 @@ class PlanTrace {
 
 // These return a step with no operations.
 PlanTrace::Step describe_program(const Program& program);
+PlanTrace::Step describe_write_fragment(const Fragment& fragment);
 // `path` is that of the first scan.
 PlanTrace::Step describe_fragment(const Fragment& fragment, const AccessPath& path);
 

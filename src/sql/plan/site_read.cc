@@ -7,6 +7,7 @@
 #include "sql/operators/external_sorter.h"
 #include "sql/operators/row_operators.h"
 #include "sql/plan/execution.h"
+#include "sql/plan/gateway_operators.h"
 
 namespace interlock::sql {
 namespace {
@@ -348,29 +349,6 @@ class FragmentRead final : public SiteRead {
   bool is_grouped_;
 };
 
-// Where rows are depends on the parameters, so each execution chooses.
-class PlacementChoice final : public Operator {
- public:
-  PlacementChoice(const FragmentRead& read, OperatorPointer at_site, OperatorPointer alternative)
-      : read_(read), at_site_(std::move(at_site)), alternative_(std::move(alternative)) {}
-
- private:
-  Continuation start_inputs(Frame& frame) const override {
-    const Operator* chosen =
-        (read_.choose_sites(Execution::from(frame)) ? at_site_ : alternative_).get();
-    frame.get_state<const Operator*>(this) = chosen;
-    return chosen->start(frame);
-  }
-
-  bool produce_rows(Frame& frame, RowConsumer consumer) const override {
-    return frame.get_state<const Operator*>(this)->run(frame, consumer);
-  }
-
-  const FragmentRead& read_;  // In at_site_.
-  OperatorPointer at_site_;
-  OperatorPointer alternative_;
-};
-
 }  // namespace
 
 void consume_result_row(Frame& frame, const ColumnIds& columns, std::string_view& data) {
@@ -397,8 +375,9 @@ OperatorPointer make_fragment_read(
   auto read = std::make_unique<FragmentRead>(std::move(plan), fragment, knows_spans,
                                              std::move(required_sites));
   const FragmentRead& reference = *read;
-  return std::make_unique<PlacementChoice>(reference, add_last_step(std::move(read)),
-                                           std::move(alternative));
+  return make_choice(
+      [&reference](Frame& frame) { return reference.choose_sites(Execution::from(frame)); },
+      add_last_step(std::move(read)), std::move(alternative));
 }
 
 }  // namespace interlock::sql

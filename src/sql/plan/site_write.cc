@@ -8,6 +8,7 @@
 #include "sql/operators/row_sources.h"
 #include "sql/operators/spool.h"
 #include "sql/plan/execution.h"
+#include "sql/plan/gateway_operators.h"
 #include "sql/plan/site_read.h"
 #include "sql/types/cast.h"
 
@@ -51,31 +52,11 @@ class SiteWrite : public Operator {
   };
   using Submissions = std::vector<Submission>;
 
-  SiteWrite(Program program, ColumnIds columns, ColumnIds input_columns = {})
-      : program_(std::move(program)),
-        table_(program_.get_table()),
-        columns_(std::move(columns)),
-        input_columns_(std::move(input_columns)) {}
+  SiteWrite(ColumnIds columns, ColumnIds input_columns)
+      : columns_(std::move(columns)), input_columns_(std::move(input_columns)) {}
 
   virtual void submit_writes(Execution& execution, Submissions& submissions) const = 0;
 
-  void add_operation(const EvaluationContext& context, SiteId site, Arguments arguments,
-                     SiteOperations& operations) const {
-    arguments.parameters = context.parameters;
-    operations.push_back({site});
-    program_.build_operation(arguments, context.environment, operations.back().operation);
-  }
-
-  std::optional<PlanTrace::Step> begin_step(const Execution& execution) const {
-    if (!execution.trace) return std::nullopt;
-    PlanTrace::Step step = describe_program(program_);
-    step.owner = this;
-    step.fixed_site = table_.fixed_site;
-    return step;
-  }
-
-  const Program program_;
-  const Table& table_;
   const ColumnIds columns_;
   const ColumnIds input_columns_;
 
@@ -119,11 +100,66 @@ class SiteWrite : public Operator {
   }
 };
 
-class RowInsert final : public SiteWrite, public CountedWrite {
+class FragmentWrite final : public SiteWrite {
+ public:
+  FragmentWrite(const Fragment& fragment, Expression site, ColumnIds columns)
+      : SiteWrite(std::move(columns), {}),
+        program_(fragment),
+        description_(describe_write_fragment(fragment)),
+        site_(std::move(site)) {}
+
+ private:
+  void submit_writes(Execution& execution, Submissions& submissions) const override {
+    SiteOperations operations(1);
+    auto& [site, operation] = operations.front();
+    site = static_cast<SiteId>(execution.evaluate(site_).get_integer());
+    program_.build_operation({.parameters = execution.values}, site, "",
+                             execution.get_context().environment, operation);
+    std::optional<PlanTrace::Step> step;
+    if (execution.trace) {
+      step = description_;
+      step->owner = this;
+      step->sites.insert(site);
+    }
+    submissions.push_back({execution.submit(std::move(operations), std::move(step))});
+  }
+
+  FragmentProgram program_;
+  PlanTrace::Step description_;
+  Expression site_;
+};
+
+class ProgramWrite : public SiteWrite {
+ protected:
+  ProgramWrite(Program program, ColumnIds columns, ColumnIds input_columns = {})
+      : SiteWrite(std::move(columns), std::move(input_columns)),
+        program_(std::move(program)),
+        table_(program_.get_table()) {}
+
+  void add_operation(const EvaluationContext& context, SiteId site, Arguments arguments,
+                     SiteOperations& operations) const {
+    arguments.parameters = context.parameters;
+    operations.push_back({site});
+    program_.build_operation(arguments, context.environment, operations.back().operation);
+  }
+
+  std::optional<PlanTrace::Step> begin_step(const Execution& execution) const {
+    if (!execution.trace) return std::nullopt;
+    PlanTrace::Step step = describe_program(program_);
+    step.owner = this;
+    step.fixed_site = table_.fixed_site;
+    return step;
+  }
+
+  const Program program_;
+  const Table& table_;
+};
+
+class RowInsert final : public ProgramWrite, public CountedWrite {
  public:
   RowInsert(OperatorPointer input, std::vector<logical::RowTemplate> templates, Program program,
             ColumnIds columns)
-      : SiteWrite(std::move(program), std::move(columns)),
+      : ProgramWrite(std::move(program), std::move(columns)),
         input_(std::move(input)),
         templates_(std::move(templates)) {
     for (const logical::RowTemplate& row : templates_) {
@@ -267,10 +303,10 @@ class RowInsert final : public SiteWrite, public CountedWrite {
   bool has_subquery_ = false;
 };
 
-class SeriesInsert final : public SiteWrite {
+class SeriesInsert final : public ProgramWrite {
  public:
   SeriesInsert(logical::Series series, Expression site, Program program, ColumnIds columns)
-      : SiteWrite(std::move(program), std::move(columns)),
+      : ProgramWrite(std::move(program), std::move(columns)),
         series_(std::move(series)),
         site_(std::move(site)) {}
 
@@ -295,11 +331,11 @@ class SeriesInsert final : public SiteWrite {
   Expression site_;
 };
 
-class KeyedWrite final : public SiteWrite {
+class KeyedWrite final : public ProgramWrite {
  public:
   KeyedWrite(OperatorPointer input, ColumnId first_column, ColumnIds input_columns, Program program,
              ColumnIds columns)
-      : SiteWrite(std::move(program), std::move(columns), std::move(input_columns)),
+      : ProgramWrite(std::move(program), std::move(columns), std::move(input_columns)),
         input_(std::move(input)),
         first_column_(first_column) {}
 
@@ -385,6 +421,22 @@ OperatorPointer make_keyed_write(OperatorPointer input, ColumnId first_column,
                                  ColumnIds input_columns, Program program, ColumnIds columns) {
   return std::make_unique<KeyedWrite>(std::move(input), first_column, std::move(input_columns),
                                       std::move(program), std::move(columns));
+}
+
+OperatorPointer make_fragment_write(const Fragment& fragment, std::vector<Expression> sites,
+                                    ColumnIds columns, OperatorPointer alternative) {
+  auto write = std::make_unique<FragmentWrite>(fragment, sites.front(), std::move(columns));
+  const auto is_one_site = [sites = std::move(sites)](Frame& frame) {
+    const Value first = frame.evaluate(sites.front());
+    return first.get_kind() == ValueKind::integer && first.get_integer() >= 1 &&
+           first.get_integer() <= Execution::from(frame).site_count &&
+           std::ranges::all_of(sites, [&](const Expression& expression) {
+             const Value site = frame.evaluate(expression);
+             return site.get_kind() == ValueKind::integer &&
+                    site.get_integer() == first.get_integer();
+           });
+  };
+  return make_choice(is_one_site, std::move(write), std::move(alternative));
 }
 
 }  // namespace interlock::sql

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "sql/execute/fragment.h"
 #include "sql/execute/program.h"
 #include "sql/operators/operator.h"
 
@@ -22,5 +23,9 @@ OperatorPointer make_series_insert(logical::Series series, Expression site, Prog
 // are any, each row has its own operation.
 OperatorPointer make_keyed_write(OperatorPointer input, ColumnId first_column,
                                  ColumnIds input_columns, Program program, ColumnIds columns);
+
+// Runs `fragment`, which writes, if all of `sites` are one site, and otherwise `alternative`.
+OperatorPointer make_fragment_write(const Fragment& fragment, std::vector<Expression> sites,
+                                    ColumnIds columns, OperatorPointer alternative);
 
 }  // namespace interlock::sql

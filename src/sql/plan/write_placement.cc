@@ -1,8 +1,10 @@
 // The part of GatewayCompiler that places INSERT, UPDATE and DELETE.
 
+#include "sql/execute/reservation_rule.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/operators/row_operators.h"
 #include "sql/parse/nodes.h"
+#include "sql/plan/colocation.h"
 #include "sql/plan/placement.h"
 #include "sql/plan/site_write.h"
 
@@ -53,6 +55,7 @@ OperatorPointer GatewayCompiler::place_write(const LogicalNode& node, const Dema
       add_used_columns(returning.outputs.back(), used_columns);
     } else {
       used_columns.insert(column);
+      returning.passes_input_columns = true;
       continue;
     }
     returning.columns.push_back(column);
@@ -78,7 +81,8 @@ OperatorPointer GatewayCompiler::place_write(const LogicalNode& node, const Dema
     placed = compile_insert(write, std::move(returning), subqueries);
   } else {
     placed = place_modify(write, returning);
-    if (!placed) placed = compile_keyed_modify(write, std::move(returning));
+    if (!placed) placed = compile_keyed_modify(write, returning);
+    placed = add_write_fragment(write, returning, std::move(placed));
   }
   return subqueries.add_subqueries(std::move(placed));
 }
@@ -147,6 +151,53 @@ OperatorPointer GatewayCompiler::place_series_insert(const LogicalNode& node,
   if (!conditions.empty()) definition.filter = make_and(std::move(conditions));
   return subqueries.add_subqueries(make_series_insert(
       *series, std::move(site), Program(insert.table, std::move(definition)), columns));
+}
+
+// For a write with joins or subqueries, in case all their rows are at one site.
+OperatorPointer GatewayCompiler::add_write_fragment(const LogicalNode& node,
+                                                    const Returning& returning,
+                                                    OperatorPointer alternative) {
+  if (version_ < ClusterVersion::v0_3 || returning.passes_input_columns ||
+      summarize(node).scans.size() < 2) {
+    return alternative;
+  }
+  const auto& modify = *node.get_if<logical::Modify>();
+  ProgramDefinition definition = define_modification(modify, returning.outputs);
+  logical::Project project;
+  for (Assignment& assignment : definition.assignments) {
+    Expression& value = assignment.value;
+    if (contains_kind(value, ExpressionKind::subquery)) {
+      const ColumnId column = allocate_column();
+      project.columns.push_back({column, std::exchange(value, make_column(column, value.type))});
+    }
+    localize_columns(value, modify);
+  }
+  // A second round costs less than an exclusive lock on a counter that could be reserved.
+  if (find_pipeline_source(node.inputs[0], false).get_if<logical::Scan>() != nullptr &&
+      project.columns.empty() && ReservationRule::derive_rule(*modify.table, definition))
+    return alternative;
+  LogicalNode root = node.inputs[0];
+  if (!project.columns.empty()) root = make_logical_node(std::move(project), std::move(root));
+  TreeSummary summary = summarize(root);
+  std::optional<std::vector<Expression>> sites =
+      site_count_ == 1 ? std::vector{make_constant(Value(1), TypeId::integer)}
+                       : find_required_sites(get_plan(), root, nullptr, summary.free_columns);
+  if (summary.needs_gateway || !sites || sites->empty()) return alternative;
+
+  const ColumnSet outputs = get_output_set(root);
+  ColumnIds input_columns;
+  for (const ColumnId column : find_used_parameters(definition)) {
+    if (outputs.contains(column)) {
+      input_columns.push_back(column);
+    } else {
+      summary.free_columns.insert(column);
+    }
+  }
+  Fragment fragment = make_fragment(std::move(root), summary);
+  fragment.plan.result_columns = std::move(input_columns);
+  fragment.write = {modify, std::move(definition)};
+  return make_fragment_write(fragment, std::move(*sites), returning.columns,
+                             std::move(alternative));
 }
 
 // For rows that their site can select and change by itself, in one round.

@@ -139,7 +139,8 @@ void limit_group(LogicalPlan& plan, LogicalNode& node) {
            aggregate.argument.kind == Kind::column && scan->contains(aggregate.argument.index) &&
            has_ordered_index(*scan, conditions, aggregate.argument.index);
   };
-  if (scan == nullptr || scan->is_for_update || has_volatile_expression(input) ||
+  if (scan == nullptr || scan->is_for_update || scan->lock_wait != LockWait::wait ||
+      has_volatile_expression(input) ||
       (group->aggregates.size() > 1 && std::ranges::any_of(conditions, has_subquery)) ||
       !std::ranges::all_of(group->aggregates, is_indexed_extreme)) {
     return;

@@ -83,6 +83,9 @@ struct RoundProgress {
   absl::InlinedVector<bool, 16> is_reserved;  // By operation.
   // A run of the next operation that waits for its missing locks.
   std::unique_ptr<OperationRun> unvalidated_run;
+  // As in OperationRun, while `steps` are the missing locks of a run.
+  KeySet claimed_keys;
+  bool refuses_waits = false;
   proto::PartResult result;  // Its size is the index of the next operation.
   std::size_t result_byte_count = 0;
   std::string encoded_result;  // Once the round has finished; only the error of `result` remains.
@@ -110,9 +113,10 @@ struct Branch {
   absl::InlinedVector<std::string, 4> version_keys;
   WriteCharge write_charge;
   std::vector<UpgradeCandidate> upgrade_candidates;
-  bool has_committed = false;     // With or without writes here.
-  bool has_large_rows = false;    // Its lock reports omit all rows.
-  TimePoint expected_abort_time;  // From a TimeoutNotice.
+  std::vector<std::string> claimed_keys;  // Some rows that it has locked with SKIP LOCKED.
+  bool has_committed = false;             // With or without writes here.
+  bool has_large_rows = false;            // Its lock reports omit all rows.
+  TimePoint expected_abort_time;          // From a TimeoutNotice.
 
   LogicalTime lease = 0;  // The largest that was promised.
   bool has_lost_locks = false;

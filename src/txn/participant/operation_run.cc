@@ -161,6 +161,29 @@ class View final : public kv::TransactionView {
     return split_key;
   }
 
+  bool peek_row(std::string_view key, std::string& row) override {
+    check_not_aborted();
+    if (workspace_.locks.covers_key(key, kv::Access::shared) || find_written_row(key) != nullptr) {
+      return read_row(key, kv::Access::shared, row);
+    }
+    return !workspace_.skipped_keys.contains(key) && read_committed_row(key, row);
+  }
+
+  void peek_rows(const kv::KeyRange& range, kv::ScanOrder order, kv::RowVisitor visitor) override {
+    if (inline_rows_ != nullptr) return request_worker();
+    if (range.begin < range.end) merge_scan(range, order, visitor);
+  }
+
+  bool claim_row(std::string_view key, kv::Access access, std::string& row) override {
+    if (!workspace_.locks.covers_key(key, access)) {
+      if (workspace_.skipped_keys.contains(key)) return false;
+      run_.claimed_keys.emplace(key);
+    }
+    return read_row(key, access, row);
+  }
+
+  void refuse_waits() override { run_.refuses_waits = true; }
+
   void put_row(std::string_view key, std::string_view row) override {
     write_row(key, std::string(row));
   }
@@ -293,6 +316,7 @@ class View final : public kv::TransactionView {
     lock.set_key(range.begin);
     lock.set_end_key(range.end);
     lock.set_is_exclusive(access == kv::Access::exclusive);
+    if (run_.missing_locks.size() > 2 * max_row_lock_count) escalate_locks(run_.missing_locks);
     return false;
   }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <atomic>
 #include <optional>
 #include <string>
@@ -15,6 +17,8 @@
 
 namespace interlock::txn {
 
+using KeySet = absl::btree_set<std::string, std::less<>>;
+
 // What one transaction holds at one site. While a worker thread runs one of its operations, the
 // replica thread touches only `is_aborted`.
 struct Workspace {
@@ -26,6 +30,7 @@ struct Workspace {
   HeldLocks locks;
   WriteBuffer writes;
   UndoLog undo_log;
+  KeySet skipped_keys;  // The running operation cannot claim these rows (lock_refusal.h).
   std::atomic<bool> is_aborted = false;  // The transaction, or only its running round.
 };
 
@@ -45,6 +50,8 @@ struct OperationRun {
   std::optional<std::vector<UnlockedRead>> unlocked_reads{std::in_place};
   kv::WriteTracker::SlotMask unlocked_key_spaces = 0;  // Those of all unlocked reads and scans.
   std::optional<std::uint64_t> initial_batch_count;    // Of the store's WriteTracker, on a worker.
+  KeySet claimed_keys;  // Those of `missing_locks` that it would rather omit than wait for.
+  bool refuses_waits = false;
   std::optional<Error> error;
   proto::OperationResult result;
   WriteBuffer writes;

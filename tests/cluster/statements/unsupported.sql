@@ -1,7 +1,5 @@
 -- A statement, then "=>" and a part of its error message.
 SELECT 1 INTO t => SELECT INTO;
-SELECT id FROM slots FOR UPDATE NOWAIT => NOWAIT;
-SELECT id FROM slots FOR UPDATE SKIP LOCKED => SKIP LOCKED;
 SELECT id FROM slots TABLESAMPLE SYSTEM (1) => TABLESAMPLE;
 SELECT '1'::inet => inet;
 SELECT 'a' COLLATE "de-x-icu" => collation;
