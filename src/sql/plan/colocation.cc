@@ -60,6 +60,7 @@ class ColocationCheck {
       if (join != nullptr) add_requirements(join->conditions, required);
     }
     for (const auto& [id, value] : computed != nullptr ? *computed : no_columns_) learn(id, value);
+    if (const auto* group = node.get_if<logical::Group>()) learn_extremes(*group);
     bool are_subqueries_local = true;
     visit_expressions(node, [&](const Expression& expression) {
       are_subqueries_local = are_subqueries_local && check_subqueries(expression);
@@ -131,6 +132,16 @@ class ColocationCheck {
     const std::optional<SiteValue> known = find_value(value);
     known_.erase(column);
     if (known) known_[column] = *known;
+  }
+
+  // The least or greatest of values that are all equal is that value.
+  void learn_extremes(const logical::Group& group) {
+    for (std::size_t index = 0; index < group.results.size(); ++index) {
+      const Aggregate& aggregate = group.aggregates[index];
+      if (aggregate.kind == AggregateKind::min || aggregate.kind == AggregateKind::max) {
+        learn(group.results[index], aggregate.argument);
+      }
+    }
   }
 
   void add_site(const Expression& site) {
