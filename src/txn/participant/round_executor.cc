@@ -11,6 +11,7 @@
 #include "kv/transaction_service.h"
 #include "txn/errors.h"
 #include "txn/participant/lock_plan.h"
+#include "txn/participant/lock_refusal.h"
 
 namespace interlock::txn {
 namespace {
@@ -93,6 +94,7 @@ RoundExecutor::RoundExecutor(LeaderContext& context, const BranchMap& branches,
 
 void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
   branch.workspace->is_aborted = false;
+  branch.workspace->skipped_keys.clear();
   branch.rank = decode_rank(request.rank());
   if (has_priority(branch.rank))
     lock_table_.set_priority(branch.id, get_lock_priority(branch.rank));
@@ -358,6 +360,23 @@ bool RoundExecutor::acquire_locks(Branch& branch) {
       decline_round(branch);
       return false;
     }
+    if (is_claim_step(round)) {
+      if (status == LockStatus::waiting) {
+        add_wakeups(lock_table_.cancel_wait(branch.id));
+        skip_claim(branch, branches_);
+        continue;
+      }
+      record_claim(branch);
+    }
+    if (status == LockStatus::waiting && round.refuses_waits) {
+      add_wakeups(lock_table_.cancel_wait(branch.id));
+      *round.result.mutable_error() =
+          kv::encode_error(Error(error_code::lock_not_available,
+                                 fmt::format("could not obtain lock on row in relation \"{}\"",
+                                             describe_key(step.request.key).table_name)));
+      finish_round(branch);
+      return false;
+    }
     if (status == LockStatus::waiting) {
       suspend_round(branch, Suspension::lock_wait);
       waits_.begin_wait(branch, round.request.other_lock_count() + get_row_lock_count(branch));
@@ -509,12 +528,14 @@ void RoundExecutor::resume_delayed_rounds() {
 bool RoundExecutor::accept_run(Branch& branch, OperationRun run) {
   RoundProgress& round = *branch.round;
   if (!run.missing_locks.empty()) {
+    begin_claims(round, run);
     plan_missing_locks(branch, std::exchange(run.missing_locks, {}));
     upgrades_.revise_steps(branch);
     if (run.can_be_validated)
       round.unvalidated_run = std::make_unique<OperationRun>(std::move(run));
     return true;
   }
+  end_claims(branch);
   round.result_byte_count += run.result.data().size();
   if (round.result_byte_count > kv::max_transaction_bytes) run.error = make_result_size_error();
   if (run.error) {
