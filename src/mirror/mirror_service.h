@@ -38,6 +38,8 @@ class MirrorEnvironment {
   // Returns the store for the rows of `source`, which outlives the service. Returns null if there
   // is none, unless `may_create`.
   virtual kv::RowStore* open_store(SiteId source, bool may_create) = 0;
+  // Copies pause while it is false, so that derived data does not fill the disk.
+  virtual bool has_free_space() const { return true; }
   virtual void log_event(std::string_view message) = 0;
 };
 

@@ -202,6 +202,12 @@ void SiteMirror::continue_copy() {
     return;
   }
   if (auto request = copier_->start_request(position_.index(), environment_.get_time(), random_)) {
+    const bool was_paused = std::exchange(is_copy_paused_, !environment_.has_free_space());
+    if (is_copy_paused_ && !was_paused) {
+      environment_.log_event(fmt::format(
+          "pausing the copy of site {}'s mirrored tables: the disk is nearly full", source_));
+    }
+    if (is_copy_paused_) return;  // The request times out, and then starts again.
     proto::StreamMessage message;
     *message.mutable_copy_request() = std::move(*request);
     environment_.send_stream_message({source_, source_node_}, std::move(message));

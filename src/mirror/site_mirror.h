@@ -69,6 +69,7 @@ class SiteMirror {
   std::uint64_t erased_generation_ = 0;
   // Until the next start point, earlier prepares may still write to dropped key spaces.
   bool has_dropped_key_spaces_ = true;
+  bool is_copy_paused_ = false;
   bool is_saving_checkpoint_ = false;
   std::uint64_t unsaved_bytes_ = 0;
   MirrorStatus status_;

@@ -13,6 +13,9 @@ namespace interlock::node {
 namespace {
 
 constexpr std::size_t min_share_bytes = std::size_t{32} << 20;
+// Copies leave this much of the disk free, or this share of it if that is less.
+constexpr std::uintmax_t reserved_disk_bytes = std::uintmax_t{8} << 30;
+constexpr std::uintmax_t reserved_disk_divisor = 20;
 
 // Returns one source's share of a budget for all of a node's mirrors.
 std::size_t divide_budget(std::size_t byte_count, SiteId site_count) {
@@ -62,6 +65,11 @@ kv::RowStore* MirrorThread::open_store(SiteId source, bool may_create) {
     stores_.push_back(open_directory());
   }
   return stores_.back().get();
+}
+
+bool MirrorThread::has_free_space() const {
+  const std::filesystem::space_info disk = std::filesystem::space(directory_);
+  return disk.available >= std::min(reserved_disk_bytes, disk.capacity / reserved_disk_divisor);
 }
 
 void MirrorThread::log_event(std::string_view message) { spdlog::info("{}", message); }

@@ -34,6 +34,7 @@ class MirrorThread final : private mirror::MirrorEnvironment {
     send_message_(destination, std::move(message));
   }
   kv::RowStore* open_store(SiteId source, bool may_create) override;
+  bool has_free_space() const override;
   void log_event(std::string_view message) override;
 
   const std::filesystem::path directory_;

@@ -1,5 +1,6 @@
 """Mirrors are built, followed, dropped and rebuilt on a running cluster."""
 import shutil
+import time
 
 import pytest
 
@@ -68,6 +69,21 @@ def test_mirror_is_built_and_dropped_online(create_cluster):
         for options, code in (("mirrored = 'sometimes'", "22023"), ("site_column = 'id'", "0A000")):
             assert connection.execute_batch(
                 [f"ALTER TABLE slots SET ({options})"]).error_code == code
+
+
+def test_stale_reads_of_all_sites_outlast_the_retention_of_versions(create_cluster):
+    cluster = create_cluster()
+    create_slots(cluster, ", mirrored = true")
+    check_mirror(cluster, 10 * ROW_COUNT)
+    wait_for_mirrors(cluster)
+    with connect_to_site(cluster, 1) as writer, connect_to_site(cluster, 1) as reader:
+        reader.fetch_rows(STALE)
+        cluster.run_command("partition", site=2)
+        end_time = time.monotonic() + 12
+        while time.monotonic() < end_time:
+            writer.fetch_rows("UPDATE slots SET holder = 'changed' WHERE site IN (1, 3) AND id = 1")
+            assert reader.fetch_rows("SELECT count(*) FROM slots")[0][0] == str(3 * ROW_COUNT)
+            time.sleep(0.5)
 
 
 @pytest.mark.parametrize("on_followers", ["true", "false"])

@@ -165,6 +165,14 @@ void SnapshotService::hold_blocked_timestamps() {
       own_held_timestamps_.insert(vote - 1);
     }
   }
+  // Stale reads use the mirror of a site that is cut off, at the last timestamp that it resolved.
+  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+    const LogicalTime mirrored = get_mirrored_timestamp(site);
+    if (mirrored == 0 || context_.failure_detector.get_health(site) == SiteHealth::healthy)
+      continue;
+    const LogicalTime heard = resolved_timestamps_[site];
+    own_held_timestamps_.insert(heard == 0 ? mirrored : std::min(heard, mirrored));
+  }
 }
 
 void SnapshotService::send_status() {
