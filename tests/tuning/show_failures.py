@@ -14,12 +14,14 @@ from simulator import REPOSITORY, Run, add_simulator_options, run_scenarios
 
 SHORT = "workload=interactive initial_timeout_ms=1 seconds=120"
 LONG = "workload=contended initial_timeout_ms=5000 seconds=120"
-SOLO = "workload=contended initial_timeout_ms=100 seconds=300 warmup=200"
+SOLO = "workload=contended initial_timeout_ms=100 seconds=200 warmup=120"
+STORM = "mode=off retry_backoff=0 seconds=30 warmup=10"
 # By column: the title, and the label, colour and settings of each line.
 FAILURES = {
     "Too short: interactive, from 1 ms": [
         # Clients that retry without backoff make this run slow to simulate, so it ends early.
-        ("fixed, no backoff", "tab:red", f"{SHORT} mode=off retry_backoff=0 seconds=40"),
+        ("fixed, no backoff", "tab:red", f"{SHORT} {STORM}"),
+        ("the same, no priority", "tab:orange", f"{SHORT} {STORM} priority=0 remembered_locks=0"),
         ("tuned", "tab:blue", f"{SHORT} warmup=80"),
     ],
     "Too long: contended, from 5 s": [
