@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "tuner/trial_score.h"
 
@@ -10,9 +11,10 @@ namespace {
 
 constexpr TimeoutsMs congested_timeouts_ms = {300, 25, 25, 27, 30, 33, 37, 42, 48, 55};
 
-// The shares of the in-flight time in retries between which the prior moves.
-constexpr double light_retry_share = 0.03;
-constexpr double heavy_retry_share = 0.12;
+// The shares of the in-flight time in retries between which the prior moves. Shorter timeouts
+// raise the share themselves, so the first must be well above that of the main job at its peak, 2%.
+constexpr double light_retry_share = 0.05;
+constexpr double heavy_retry_share = 0.15;
 // A few clients that conflict are no congestion.
 constexpr double prior_in_flight_seconds = 30;
 
@@ -22,14 +24,18 @@ constexpr double max_weight = 0.25;
 }  // namespace
 
 TablePrior::TablePrior(bool is_table_learned) {
-  if (!is_table_learned) congestion_ = 0;
+  if (is_table_learned) return;
+  congestion_ = 0;
+  last_retry_share_ = 0;
 }
 
 TimeoutsMs TablePrior::update_table(const TimeoutsMs& table, const ReportTotals& totals,
                                     bool has_clear_gain, const SearchSpace& space) {
+  const double share = totals.retry_seconds / (totals.in_flight_seconds + prior_in_flight_seconds);
+  // A stall of one site fills one trial with retries too, so congestion must show in two.
+  const double previous_share = std::exchange(last_retry_share_, share).value_or(share);
   const double retry_share =
-      std::clamp(totals.retry_seconds / (totals.in_flight_seconds + prior_in_flight_seconds),
-                 light_retry_share, heavy_retry_share);
+      std::clamp(std::min(share, previous_share), light_retry_share, heavy_retry_share);
   const double congestion =
       std::log(retry_share / light_retry_share) / std::log(heavy_retry_share / light_retry_share);
   const double change = std::abs(congestion - congestion_.value_or(congestion));

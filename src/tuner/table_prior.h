@@ -29,6 +29,7 @@ class TablePrior {
 
  private:
   std::optional<double> congestion_;  // From 0, for the default table, to 1.
+  std::optional<double> last_retry_share_;
 };
 
 }  // namespace interlock::tuner
