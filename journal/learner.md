@@ -2,7 +2,8 @@
 
 **Problem.** Find each site's table from measured throughput, within a minute or two, when one window's
 noise (2 to 3%) is as large as most changes' effect, and when a site gains by making its neighbours lose.
-Current figures are in `docs/tuning.md`. Unless stated, these are from the tuning simulation.
+This is the learner of 0.2.0, and [tuner_with_priority.md](tuner_with_priority.md) has what changed since. Unless stated,
+figures are from the tuning simulation of commit 9cc0c6b.
 
 ## Learners compared
 

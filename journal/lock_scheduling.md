@@ -4,7 +4,7 @@
 16,300/s in the tuning simulation: 35 ms of waiting for wagons in each 147 ms. The aim was 18,000/s.
 
 Figures are from `build/simulate_tuning` with static tables, one seed, 10 to 16 s, so differences
-under 1% are noise. The settings are in `tests/tuning/scenario.h`; every option is still there.
+under 1% are noise. The options are in `tests/tuning/scenario.h` of commit 9cc0c6b.
 
 ## When each part starts
 

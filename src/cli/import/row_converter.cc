@@ -137,9 +137,9 @@ RowConverter::Value RowConverter::convert_field(const CsvField& field, Oid type)
     case ValueKind::integer:
       return remove_zero_fraction(read_number(text)[decimal_mark_index_].value());
     case ValueKind::decimal:
-      return read_number(text)[decimal_mark_index_].value();
+      return read_number(text)[decimal_mark_index_];
     case ValueKind::date:
-      return read_date(text)[date_order_index_].value();
+      return read_date(text)[date_order_index_];
     default:
       return std::string(text);
   }
