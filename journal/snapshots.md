@@ -59,5 +59,6 @@ paged has no planted defect.
 - `WriteTracker` stays. A writer's scan with `LIMIT` and its undeclared locks still validate against current rows.
 - The downgrade of an in-doubt additive schema change stays. Snapshots help only readers, and writers need the table too.
 - Followers do not take over other sites' scans. Leaders had the capacity in every run.
-- A streamed statement that reaches a new site after it has sent rows, and meets an uncertain write there, gets 40001.
-  In a transaction block it does not.
+- A statement that streamed rows and then reached a further site got 40001 on every try under load, because it could no
+  longer start over. A join now withholds its first 2 MiB, and then starts over with every site's clock. One that ends in a
+  sort or a grouping does so only if it ran a round while withholding; otherwise it can still get that error.

@@ -50,6 +50,11 @@ class Transaction {
   // has_savepoint, that may be the error of its parts, or it may still succeed.
   virtual void cancel() = 0;
 
+  // True if it reads a snapshot whose timestamp may prove too early at a site that it has not read
+  // yet. A round then fails with stale_catalog. That cannot recur in an attempt that inherits this
+  // one's deadline.
+  virtual bool has_tentative_timestamp() const { return false; }
+
   // Valid once a round has succeeded. An empty round is enough.
   virtual TransactionId get_id() const = 0;
 };

@@ -3,6 +3,7 @@
 #include "sql/execute/raw_operations.h"
 #include "sql/plan/execution.h"
 #include "sql/plan/placement.h"
+#include "sql/plan/result_sender.h"
 
 namespace interlock::sql {
 namespace {
@@ -16,6 +17,7 @@ struct ExecutablePlan : CompiledPlan {
   bool returns_rows = false;
   bool is_copy_from = false;
   bool is_write = false;
+  LateReads late_reads{};
   const CountedWrite* counted_write = nullptr;  // The root, if it is one.
 };
 
@@ -29,10 +31,11 @@ void run_plan(const ExecutablePlan& plan, Execution& execution) {
   }
   StatementResult& result = execution.result;
   execution.returns_rows = plan.returns_rows && !execution.trace;
+  ResultSender sender(execution, plan.late_reads);
   plan.root->start_and_run(execution, [&] {
     ++result.row_count;
     if (!execution.returns_rows) return true;
-    execution.send_full_page();
+    sender.send_full_page();
     const std::size_t size = result.rows.get_bytes().size();
     result.rows.add_row(execution.values, plan.result_columns);
     execution.charge_row(result.rows.get_bytes().size() - size);
@@ -92,6 +95,7 @@ class PlannedStatement final : public Statement {
     for (const auto& [key, row] : logical.definitions) {
       plan->definition_checks.push_back(make_check_operation(key, row));
     }
+    plan->late_reads = predict_late_reads(logical);
     plan->returns_rows = description_.returns_rows;
     plan->is_write = description_.effect != StatementEffect::read;
     visit_tree(logical.root, [&](const LogicalNode& node) {

@@ -65,6 +65,10 @@ class StatementContext : public RoundRunner {
   // Sends leading rows of the result, of about 256 KiB; StatementResult has the rest. Returns once
   // the client can take more. For a cursor, other statements may run meanwhile, but no write.
   virtual Task<> send_rows(RowPage page) = 0;
+  // True if a read of a further site could still require the statement to run again, which
+  // send_rows() would make impossible. After an Error with stale_catalog, it is false.
+  virtual bool has_tentative_snapshot() const { return false; }
+  virtual std::size_t get_round_count() const { return 0; }  // Of this statement.
   // Runs `slice`, of about 20 ms, on another thread. It must own its state, and must not throw.
   // After a cancel, statement_timeout or the deadline this throws Error, without waiting for it.
   virtual Task<> run_on_worker(std::function<void()> slice) = 0;

@@ -65,7 +65,7 @@ void PendingStatement::collect_result() {
 }
 
 void PendingStatement::receive_results(Result<OperationResults> results) {
-  has_run_round_ = true;
+  ++round_count_;
   if (!results.has_value() && savepoint_count_ != 0 && can_recover_from(results.error())) {
     round_error_ = std::make_unique<Error>(std::move(results.error()));
     state_ = State::has_results;
@@ -148,6 +148,11 @@ Task<> PendingStatement::send_rows(RowPage page) {
   state_ = State::succeeded;
   Suspension suspension{{}, &suspended_};
   co_await suspension;
+}
+
+bool PendingStatement::has_tentative_snapshot() const {
+  return cursor_ == nullptr && session_.is_single_query() &&
+         session_.get_scheduler().has_tentative_snapshot();
 }
 
 Task<> PendingStatement::run_on_worker(std::function<void()> slice) {

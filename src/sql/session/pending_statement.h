@@ -44,7 +44,7 @@ class PendingStatement final : public StatementContext {
   Continuation get_continuation() const { return continuation_; }
   MergedRound::Range get_operation_range() const { return operation_range_; }
   TaskOrder get_task_order() const { return task_order_; }  // Requires State::awaiting_task.
-  bool has_run_round() const { return has_run_round_; }
+  bool has_run_round() const { return round_count_ != 0; }
   bool is_suspended() const { return task_ && !task_.is_done(); }  // Requires State::succeeded.
   Cursor* get_cursor() const { return cursor_; }
   const StatementDescription& get_description() const { return statement_->get_description(); }
@@ -70,6 +70,8 @@ class PendingStatement final : public StatementContext {
   Task<> end_savepoint(std::uint64_t savepoint, bool rolls_back) override;
   bool can_recover_from(const Error& error) const override;
   Task<> send_rows(RowPage page) override;
+  bool has_tentative_snapshot() const override;
+  std::size_t get_round_count() const override { return round_count_; }
   Task<> run_on_worker(std::function<void()> slice) override;
   kv::QueryResources& get_query_resources() override;
   Task<Value> call_session_function(const SessionFunction& function, Row arguments) override;
@@ -111,7 +113,7 @@ class PendingStatement final : public StatementContext {
   std::shared_ptr<const Statement> statement_;
   bool is_whole_transaction_;
   Cursor* cursor_;
-  bool has_run_round_ = false;
+  std::size_t round_count_ = 0;
   bool can_request_round_ = true;
   bool has_large_read_ = false;  // One of its reads has stopped after a page.
   std::uint32_t savepoint_count_ = 0;

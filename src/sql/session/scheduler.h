@@ -61,6 +61,9 @@ class Scheduler {
   bool is_failure_local() const;
   // True if nothing that the client has received depends on the running attempt.
   bool can_restart() const { return can_restart_; }
+  bool has_tentative_snapshot() const {
+    return can_restart_ && transaction_ && transaction_->has_tentative_timestamp();
+  }
   bool has_sent_round() const { return has_sent_round_; }  // In this attempt.
 
   void discard_statements();

@@ -122,6 +122,10 @@ class SnapshotGateway::Transaction final : public kv::Transaction {
     dispatch_round();
   }
 
+  bool has_tentative_timestamp() const override {
+    return state_ && state_->reader && state_->reader->is_tentative();
+  }
+
   TransactionId get_id() const override { return attempt_->get_id(); }
 
   LogicalTime get_timestamp() const { return state_->reader->get_timestamp(); }

@@ -33,6 +33,9 @@ class SnapshotReader {
   // Returns 0 until the timestamp is fixed.
   LogicalTime get_timestamp() const { return is_fixed_ ? timestamp_ : LogicalTime{}; }
 
+  // True if a site that has not been read may have writes that the fixed timestamp must not miss.
+  bool is_tentative() const { return is_fixed_ && collected_sites_ == 0 && site_count_ > 1; }
+
   // Fixes the timestamp at the largest clock of the sites that answer.
   void collect_clocks(Callback on_done);
   // Fixes the newest timestamp at which the sites of `round` need not wait, if one is new enough.

@@ -84,6 +84,28 @@ TEST_F(SnapshotTest, LargeReadHoldsNoLock) {
             "0");
 }
 
+TEST_F(SnapshotTest, StreamedStatementReachesAFurtherSiteThatHasNewerWrites) {
+  cluster.run_setup("INSERT INTO items SELECT 1, n, 0 FROM generate_series(2, 6000) AS n");
+  SqlClient& local_writer = cluster.add_client(3);
+  fetch_value(local_writer, sum_query);
+  for (const std::string order : {"", " ORDER BY a.site, a.id"}) {
+    // Site 3 commits this write just before the read starts, and site 1 has not heard its clock.
+    cluster.isolate_site(3, 300ms);
+    run_for(200ms);
+    EXPECT_EQ(fetch_value(local_writer, "UPDATE items SET amount = amount + 1 WHERE site = 3"),
+              "UPDATE 1");
+    const Response response = cluster.run_query(
+        reader,
+        "SELECT b.amount, repeat('x', 1000) FROM items a, LATERAL (SELECT amount FROM items WHERE "
+        "site = a.id / 6000 * 2 + 1 AND id <= a.id ORDER BY id LIMIT 1) b WHERE a.site = 1" +
+            order);
+    ASSERT_TRUE(response.is_success()) << response.error_message;
+    ASSERT_EQ(response.results.at(0).rows.size(), 6000);
+    EXPECT_EQ(response.results[0].rows.back().at(0), order.empty() ? "5" : "6");
+    run_for(5s);
+  }
+}
+
 TEST_F(SnapshotTest, WriteAfterASnapshotNeedsTheSameResults) {
   const std::string write = "UPDATE items SET amount = 8 WHERE site = 3; COMMIT";
   const std::string count_query = "BEGIN; SELECT count(*) FROM items";
