@@ -50,7 +50,7 @@ struct RowSlice {
   // Visits rows until `output` has grown by about a slice, and removes them from `unread`.
   template <typename Visitor>
   void visit_rows(const std::string& output, const Visitor& visitor) const {
-    constexpr std::size_t slice_bytes = std::size_t{64} << 10;
+    constexpr std::size_t slice_bytes = std::size_t{16} << 10;
     sql::Row row;
     for (const std::size_t end = output.size() + slice_bytes;
          !unread.empty() && output.size() < end;) {
