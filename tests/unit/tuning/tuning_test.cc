@@ -59,8 +59,10 @@ TEST(TuningTest, ShortTimeoutsCollapseIfAllRowsShareOneTable) {
             0.5 * measure_static_rate(settings + " timeouts=150"));
 }
 
+// With priority, selfish sites need minutes to collapse, because a longer timeout gains them less.
 TEST(TuningTest, BiasPreventsTheCollapseOfSelfishSites) {
-  const std::string settings = "initial_timeout_ms=100 seconds=80 joint_trials=0";
+  const std::string settings =
+      "initial_timeout_ms=100 seconds=80 joint_trials=0" + without_priority;
   EXPECT_LT(simulate(settings + " mode=selfish").get_commit_rate(50, 80),
             0.7 * simulate(settings).get_commit_rate(50, 80));
 }
