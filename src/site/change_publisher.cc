@@ -154,7 +154,7 @@ void ChangePublisher::publish_prepares(const std::shared_ptr<Stream>& stream) {
     set_position(batch, start_point.position);
     stream->start_point.reset();
   }
-  encode_and_send({stream}, std::move(batch), [prepares = std::move(prepares), stream] {
+  encode_and_send({stream}, batch, [prepares = std::move(prepares), stream] {
     return filter_prepares(prepares, stream->key_spaces);
   });
 }
@@ -192,7 +192,7 @@ void ChangePublisher::publish_entries(const StreamList& streams) {
     for (const auto& stream : streams) send_batch(*stream, batch, closed_timestamp);
     return;
   }
-  encode_and_send(streams, std::move(batch),
+  encode_and_send(streams, batch,
                   [payloads = std::move(payloads), stream = streams.front(), closed_timestamp] {
                     proto::EntryPayload entry = filter_entries(payloads, stream->key_spaces);
                     entry.set_closed_timestamp(
@@ -201,13 +201,13 @@ void ChangePublisher::publish_entries(const StreamList& streams) {
                   });
 }
 
-void ChangePublisher::encode_and_send(const StreamList& streams, proto::ChangeBatch batch,
+void ChangePublisher::encode_and_send(const StreamList& streams, const proto::ChangeBatch& batch,
                                       std::function<proto::EntryPayload()> make_entry) {
   struct Job {
     std::vector<proto::ChangeBatch> batches;  // One for each stream.
     LogicalTime closed_timestamp = 0;
   };
-  const auto job = std::make_shared<Job>(Job{std::vector(streams.size(), std::move(batch))});
+  const auto job = std::make_shared<Job>(Job{std::vector(streams.size(), batch)});
   for (const auto& stream : streams) stream->is_busy = true;
   context_.run_in_background(
       txn::WorkKind::serialization,

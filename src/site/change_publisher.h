@@ -86,7 +86,7 @@ class ChangePublisher {
   // `streams` have one position and one set of key spaces.
   void publish_entries(const StreamList& streams);
   // Sends `batch` to `streams`, with the entry that `make_entry` returns on a worker thread.
-  void encode_and_send(const StreamList& streams, proto::ChangeBatch batch,
+  void encode_and_send(const StreamList& streams, const proto::ChangeBatch& batch,
                        std::function<proto::EntryPayload()> make_entry);
   void send_batch(Stream& stream, proto::ChangeBatch batch, LogicalTime closed_timestamp);
   void start_copies();
