@@ -131,7 +131,11 @@ class HistoryChecker {
         has_committed_write ? read.send_time : transaction.snapshot_time.value_or(read.send_time);
     for (const TransactionNumber writer : final_writers) {
       if (writer >= transactions_.size() || is_observed[writer] || writer == reader) continue;
-      if (is_acknowledged_before(writer, freshness_time)) {
+      const bool may_lag = transaction.mirror_time && transaction.outcome != Outcome::committed &&
+                           transactions_[writer].home_site != transaction.home_site;
+      if (is_acknowledged_before(writer, may_lag
+                                             ? std::min(freshness_time, *transaction.mirror_time)
+                                             : freshness_time)) {
         throw Violation("stale read: T{} missed the acknowledged write of T{} to {}", reader,
                         writer, item_name);
       }

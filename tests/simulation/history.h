@@ -66,6 +66,10 @@ struct Transaction {
   // If set, its reads may miss the writes that were acknowledged after this, unless it commits a
   // write. Otherwise each read must see those that were acknowledged before it was sent.
   std::optional<TimePoint> snapshot_time;
+  SiteId home_site = 0;
+  // If set, its statements may speculate. Unless it commits, they may then also miss the writes
+  // that other home sites acknowledged after this.
+  std::optional<TimePoint> mirror_time;
 };
 
 struct History {

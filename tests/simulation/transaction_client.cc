@@ -12,6 +12,8 @@ namespace {
 constexpr Duration answer_bound = 30s;
 // For a client that was itself idle until near or past `answer_bound`.
 constexpr Duration late_batch_bound = 5s;
+// Of the snapshot of speculative statements, unless a fault delays messages or changes clocks.
+constexpr Duration max_mirror_age = 1s;
 
 Step make_fixed_step(std::string text) {
   return {.start = [text = std::move(text)] { return Statement{text}; }};
@@ -169,6 +171,11 @@ Task<> TransactionClient::run_transaction(TransactionNumber number, std::vector<
   std::optional<TimePoint>& snapshot_time =
       workload_.get_history().transactions[number].snapshot_time;
   if (!snapshot_time) snapshot_time = start_time;
+  workload_.get_history().transactions[number].home_site = client_.get_site();
+  if (scenario_.has_mirrors && ending != Ending::implicit_commit) {
+    workload_.get_history().transactions[number].mirror_time =
+        scenario_.fault_kinds.empty() ? start_time - max_mirror_age : TimePoint::min();
+  }
   has_interrupted_ = false;
   Response response;
   bool has_commit = false;

@@ -45,6 +45,15 @@ bool may_write(const PendingStatement& statement) {
   return statement.get_description().effect != StatementEffect::read;
 }
 
+// True for an error, an empty result or a row count of 0. A client may act on it without a COMMIT,
+// so it must not rest on speculative results, even if only the gateway's part of a plan derived it.
+bool has_negative_result(PendingStatement& statement) {
+  if (!statement.has_run_round()) return false;
+  return statement.get_state() == State::failed ||
+         (statement.get_state() == State::succeeded && statement.get_result().row_count == 0 &&
+          statement.get_result().rows.size() == 0);
+}
+
 }  // namespace
 
 void Scheduler::start_statement(std::shared_ptr<const Statement> statement, Row parameters,
@@ -105,8 +114,22 @@ Task<> Scheduler::run_dependencies() {
 }
 
 Task<> Scheduler::finish_statements() {
-  while (has_unfinished_statement()) co_await serve_request(false);
-  deliver_results(false);
+  do {
+    while (has_unfinished_statement() || needs_validation()) co_await serve_request(false);
+    deliver_results(false);
+  } while (needs_validation());
+}
+
+bool Scheduler::needs_validation() const {
+  return is_speculating_ && !statements_.empty() && has_negative_result(*statements_.front());
+}
+
+// A round without operations does not speculate.
+Task<> Scheduler::validate_speculation() {
+  proto::Round empty_round;
+  empty_round.set_record_outcome(is_id_revealed_);
+  Result<proto::RoundResult> result = co_await run_attempt_round(std::move(empty_round));
+  if (!result.has_value()) report_failure(result.error());
 }
 
 Task<> Scheduler::commit(bool withholds_last_result) {
@@ -129,8 +152,10 @@ Task<> Scheduler::commit(bool withholds_last_result) {
 
 Task<> Scheduler::serve_request(bool withholds_last_result) {
   PendingStatement& last = *statements_.back();
-  if (last.get_state() == State::awaiting_task &&
-      last.get_task_order() == PendingStatement::TaskOrder::before_next_round) {
+  if (needs_validation()) {
+    co_await validate_speculation();
+  } else if (last.get_state() == State::awaiting_task &&
+             last.get_task_order() == PendingStatement::TaskOrder::before_next_round) {
     co_await last.run_requested_task();
   } else if (!next_round_.is_empty()) {
     co_await run_merged_round(false);
@@ -155,8 +180,10 @@ Task<> Scheduler::run_merged_round(bool should_commit) {
   proto::Round round = merged.take_round();
   round.set_commit(should_commit);
   round.set_record_outcome(is_id_revealed_);
+  round.set_may_speculate(may_speculate(round));
   Result<proto::RoundResult> result = co_await run_attempt_round(std::move(round));
-  if (!result.has_value() && !has_operations) report_failure(result.error());
+  // Speculative results that are still pending may be why the round failed.
+  if (!result.has_value() && (!has_operations || is_speculating_)) report_failure(result.error());
 
   const Error* first_error = result.has_value() ? nullptr : &result.error();
   for (const std::unique_ptr<PendingStatement>& statement : statements_) {
@@ -173,6 +200,16 @@ Task<> Scheduler::run_merged_round(bool should_commit) {
   if (can_restart_ && first_error != nullptr && first_error->code == error_code::stale_catalog) {
     report_failure(*first_error);
   }
+}
+
+// A statement outside a block has no COMMIT of its own at which the client could expect 40001.
+bool Scheduler::may_speculate(const proto::Round& round) const {
+  const Settings& settings = session_.get_settings();
+  return !round.commit() && !round.parts().empty() &&
+         session_.get_transaction().get_status() == TransactionStatus::in_block &&
+         !settings.get_transaction_modes().is_read_only &&
+         settings.get_transaction_timeout() <= kv::transaction_timeout &&
+         session_.get_engine().transactions.get_cluster_version() >= ClusterVersion::v0_3;
 }
 
 void Scheduler::start_round(kv::Transaction& transaction, proto::Round round,
@@ -200,6 +237,7 @@ Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round
   interrupt_wait_ = [&transaction] { transaction.cancel(); };
   Result<proto::RoundResult> result = co_await finished;
   interrupt_wait_ = nullptr;
+  if (result.has_value()) is_speculating_ = result->is_speculative();
   has_attempt_ended_ =
       !result.has_value() ||
       (!survives_errors && std::ranges::any_of(result->parts(), &proto::PartResult::has_error));
@@ -250,6 +288,7 @@ void Scheduler::deliver_results(bool withholds_last_result) {
       --unresumed_count_;
       first.resume();
     }
+    if (needs_validation()) return;
     if (first.get_state() == State::failed) report_failure(first.get_error());
     if (first.get_state() != State::succeeded) return;
     if (withholds_last_result && statements_.size() == 1) return;
@@ -292,6 +331,7 @@ void Scheduler::abort() {
   transaction_.reset();
   has_written_ = false;
   has_sent_round_ = false;
+  is_speculating_ = false;
   can_restart_ = true;
   is_id_revealed_ = false;
   has_attempt_ended_ = false;

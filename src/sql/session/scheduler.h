@@ -102,6 +102,9 @@ class Scheduler {
   bool can_commit_with_round() const;
   Task<> wait_until_deadline(const Future<bool>& event);
   bool has_unfinished_statement() const;
+  bool may_speculate(const proto::Round& round) const;
+  bool needs_validation() const;
+  Task<> validate_speculation();
   Task<> serve_request(bool withholds_last_result);
   Task<> run_merged_round(bool should_commit);
   void start_round(kv::Transaction& transaction, proto::Round round,
@@ -117,6 +120,7 @@ class Scheduler {
   TimePoint start_time_;      // Of transaction_.
   bool has_written_ = false;  // In this attempt.
   bool has_sent_round_ = false;
+  bool is_speculating_ = false;  // No site has validated the attempt's results yet.
   bool can_restart_ = true;
   bool is_id_revealed_ = false;
   bool has_thrown_ = false;

@@ -141,9 +141,10 @@ void Coordinator::receive_status_request(const proto::GatewayAddress& gateway,
 }
 
 // The gateway repeats its request until the round ends, so a part that has not started is not lost.
+// A request without a part has operations from before the savepoint, which must not fail.
 void Coordinator::interrupt_round(Transaction& transaction) {
   for (const SiteState& site : transaction.sites) {
-    if (site.is_reply_pending && site.round_number > 0)
+    if (site.is_reply_pending && site.round_number > 0 && site.part_index >= 0)
       add_lease_request(transaction, site).set_interrupt(true);
   }
 }

@@ -1,0 +1,128 @@
+// Statements of site 1's clients on a mirrored table, whose rows are at sites 2 and 3.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/error_codes.h"
+#include "simulation/scripted_cluster.h"
+
+namespace interlock::simulation {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr Duration round_trip = 80ms;
+constexpr std::string_view locking_read =
+    "SELECT amount FROM items WHERE site = 2 AND id = 1 FOR UPDATE";
+
+class SpeculationTest : public testing::Test {
+ protected:
+  SpeculationTest() {
+    cluster.run_setup(
+        "CREATE TABLE items (site integer, id integer, amount integer CHECK (amount >= 0), "
+        "note text, PRIMARY KEY (site, id)) WITH (site_column = 'site', mirrored = true)");
+    cluster.run_setup("INSERT INTO items VALUES (2, 1, 10), (2, 2, 0), (3, 1, 30)");
+    for (SqlClient* user : {&client, &home_client, &remote_client})
+      run_query(*user, "SELECT * FROM items");
+    cluster.get_context().loop.run_for(3s);
+    run_query(client, "BEGIN");
+  }
+
+  // Expects success, and returns the result of the last statement.
+  StatementResult run_query(SqlClient& user, std::string_view text) {
+    const Response response = cluster.run_query(user, std::string(text));
+    EXPECT_EQ(response.error_message, "") << text;
+    return response.results.empty() ? StatementResult() : response.results.back();
+  }
+
+  // Also expects that `client` has the answer without a round trip to another site.
+  StatementResult run_at_home(std::string_view text) {
+    const TimePoint start_time = cluster.get_context().get_time();
+    StatementResult result = run_query(client, text);
+    EXPECT_LT(cluster.get_context().get_time() - start_time, round_trip / 4) << text;
+    return result;
+  }
+
+  ScriptedCluster cluster{1, 3, round_trip};
+  SqlClient& client = cluster.add_client(1);
+  SqlClient& home_client = cluster.add_client(1);
+  SqlClient& remote_client = cluster.add_client(2);
+};
+
+TEST_F(SpeculationTest, OnlyCommitWaitsForOtherSites) {
+  EXPECT_THAT(run_at_home(locking_read).rows, ElementsAre(Row{"10"}));
+  run_at_home("UPDATE items SET amount = amount - 1 WHERE site = 3 AND id = 1");
+  run_at_home("INSERT INTO items VALUES (3, 2, 5)");
+  EXPECT_THAT(run_at_home("SELECT amount FROM items WHERE site = 3 ORDER BY id DESC").rows,
+              ElementsAre(Row{"5"}, Row{"29"}));
+  const TimePoint start_time = cluster.get_context().get_time();
+  run_query(client, "COMMIT");
+  EXPECT_LT(cluster.get_context().get_time() - start_time, 2 * round_trip);
+  EXPECT_THAT(run_query(remote_client, "SELECT sum(amount) FROM items").rows,
+              ElementsAre(Row{"44"}));
+}
+
+TEST_F(SpeculationTest, ChangedResultFailsCommitAndIsCounted) {
+  run_at_home(locking_read);
+  run_query(remote_client, "UPDATE items SET amount = 7 WHERE site = 2 AND id = 1");
+  EXPECT_EQ(cluster.run_query(client, "COMMIT").error_code, error_code::serialization_failure);
+  EXPECT_THAT(
+      run_query(home_client, "SELECT validation_failures FROM interlock_speculation WHERE site = 1")
+          .rows,
+      ElementsAre(Row{"1"}));
+  // Another session's read of that row now takes its lock at once.
+  run_query(home_client, "BEGIN");
+  EXPECT_THAT(run_query(home_client, locking_read).rows, ElementsAre(Row{"7"}));
+}
+
+TEST_F(SpeculationTest, ChangedRowWithSameResultCommits) {
+  run_at_home("UPDATE items SET amount = amount * 2 WHERE site = 2 AND id = 1");
+  run_query(remote_client, "UPDATE items SET amount = 7 WHERE site = 2 AND id = 1");
+  run_query(client, "COMMIT");
+  EXPECT_THAT(run_query(client, locking_read).rows, ElementsAre(Row{"14"}));
+}
+
+TEST_F(SpeculationTest, LaterConstraintViolationIsRetryable) {
+  run_at_home("UPDATE items SET amount = amount - 10 WHERE site = 2 AND id = 1");
+  run_query(remote_client, "UPDATE items SET amount = 9 WHERE site = 2 AND id = 1");
+  EXPECT_EQ(cluster.run_query(client, "COMMIT").error_code, error_code::serialization_failure);
+}
+
+TEST_F(SpeculationTest, SoldOutNeedsItsSite) {
+  run_query(remote_client, "UPDATE items SET amount = 1 WHERE site = 2 AND id = 2");
+  EXPECT_EQ(
+      run_query(client,
+                "UPDATE items SET amount = amount - 1 WHERE site = 2 AND id = 2 AND amount > 0")
+          .command_tag,
+      "UPDATE 1");
+}
+
+TEST_F(SpeculationTest, EmptyResultOfGatewayJoinNeedsItsSites) {
+  run_query(remote_client, "UPDATE items SET amount = 30 WHERE site = 2 AND id = 1");
+  run_at_home("UPDATE items SET note = 'first' WHERE site = 3 AND id = 1");
+  const Response response =
+      cluster.run_query(client,
+                        "SELECT 1 FROM items a, items b WHERE a.site = 2 AND a.id = 1 AND "
+                        "b.site = 3 AND b.id = 1 AND a.amount = b.amount");
+  EXPECT_TRUE(response.error_code == error_code::serialization_failure ||
+              response.results.at(0).rows.size() == 1);
+}
+
+TEST_F(SpeculationTest, ReadsWriteThatHomeSiteAcknowledged) {
+  run_at_home(locking_read);
+  run_query(client, "ROLLBACK");
+  run_query(home_client, "UPDATE items SET amount = 7 WHERE site = 2 AND id = 1");
+  run_query(client, "BEGIN");
+  EXPECT_THAT(run_query(client, locking_read).rows, ElementsAre(Row{"7"}));
+}
+
+TEST_F(SpeculationTest, RollbackToSavepointKeepsEarlierSpeculativeWrite) {
+  run_at_home("UPDATE items SET amount = 1 WHERE site = 2 AND id = 1");
+  for (const char* text : {"SAVEPOINT s", "UPDATE items SET amount = 2 WHERE site = 2 AND id = 1",
+                           "ROLLBACK TO s", "COMMIT"}) {
+    run_query(client, text);
+  }
+  EXPECT_THAT(run_query(client, locking_read).rows, ElementsAre(Row{"1"}));
+}
+
+}  // namespace
+}  // namespace interlock::simulation
