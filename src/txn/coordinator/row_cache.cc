@@ -1,8 +1,5 @@
 #include "txn/coordinator/row_cache.h"
 
-#include <google/protobuf/io/coded_stream.h>
-#include <google/protobuf/wire_format_lite.h>
-
 #include <algorithm>
 #include <exception>
 #include <utility>
@@ -17,8 +14,7 @@ namespace {
 
 using proto::ReportedLock;
 
-// These bound the work on the replica thread, and keep the site's next request a small one.
-constexpr std::size_t max_deferred_bytes = std::size_t{32} << 10;
+// Bounds the work on the replica thread.
 constexpr kv::Work max_work_per_part = std::chrono::microseconds(500);
 
 ReportedLock* find_cached_row(proto::LockReport& rows, std::string_view key) {
@@ -174,21 +170,6 @@ void RowCache::defer_speculative_operations(DeferredOperations operations) {
   replace_rows({});
   deferred_ = std::move(operations);
   deferred_.is_speculative = true;
-}
-
-bool is_plain_part(std::string_view encoded_part) {
-  using google::protobuf::internal::WireFormatLite;
-  if (encoded_part.size() > max_deferred_bytes) return false;
-  google::protobuf::io::CodedInputStream input(
-      reinterpret_cast<const std::uint8_t*>(encoded_part.data()),
-      static_cast<int>(encoded_part.size()));
-  while (const std::uint32_t tag = input.ReadTag()) {
-    const int field = WireFormatLite::GetTagFieldNumber(tag);
-    const bool is_plain =
-        field == proto::Part::kSiteFieldNumber || field == proto::Part::kOperationsFieldNumber;
-    if (!is_plain || !WireFormatLite::SkipField(&input, tag)) return false;
-  }
-  return true;
 }
 
 }  // namespace interlock::txn

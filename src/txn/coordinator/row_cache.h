@@ -8,17 +8,9 @@
 #include "kv/operation_executor.h"
 #include "proto/lock_report.pb.h"
 #include "proto/operation.pb.h"
+#include "txn/deferred_operations.h"
 
 namespace interlock::txn {
-
-// Operations that were answered at the home site, and have yet to run at their own.
-struct DeferredOperations {
-  // An encoded proto::Part. The concatenation of two encoded parts has the operations of both.
-  std::string part;
-  std::string results;  // An encoded proto::PartResult, which the site must reproduce.
-  bool has_writes = false;
-  bool is_speculative = false;  // Some of the results were computed without locks.
-};
 
 // The rows that one transaction has locked at one remote site, as of that site's last reply and
 // under the writes that were deferred since. Nobody else can change them, so an operation that
@@ -46,9 +38,5 @@ class RowCache {
   std::optional<proto::LockReport> rows_;  // Parsed on first use.
   DeferredOperations deferred_;
 };
-
-// True if deferred operations may be put at the start of `encoded_part`. They may not if the part
-// has an instruction for all of its operations, such as a savepoint.
-bool is_plain_part(std::string_view encoded_part);
 
 }  // namespace interlock::txn

@@ -13,7 +13,7 @@
 #include "kv/operation_executor.h"
 #include "mvcc/version_store.h"
 #include "proto/gateway.pb.h"
-#include "txn/coordinator/row_cache.h"
+#include "txn/deferred_operations.h"
 #include "txn/leader_context.h"
 #include "txn/speculation/loss_tracker.h"
 #include "txn/speculation/recent_writes.h"

@@ -14,6 +14,12 @@ constexpr Duration round_trip = 80ms;
 constexpr std::string_view locking_read =
     "SELECT amount FROM items WHERE site = 2 AND id = 1 FOR UPDATE";
 
+Scenario make_scenario() {
+  Scenario scenario = make_healthy_scenario(3, 3, round_trip);
+  scenario.has_mirrors = true;
+  return scenario;
+}
+
 class SpeculationTest : public testing::Test {
  protected:
   SpeculationTest() {
@@ -42,7 +48,7 @@ class SpeculationTest : public testing::Test {
     return result;
   }
 
-  ScriptedCluster cluster{1, 3, round_trip};
+  ScriptedCluster cluster{1, make_scenario()};
   SqlClient& client = cluster.add_client(1);
   SqlClient& home_client = cluster.add_client(1);
   SqlClient& remote_client = cluster.add_client(2);
@@ -69,9 +75,12 @@ TEST_F(SpeculationTest, ChangedResultFailsCommitAndIsCounted) {
       run_query(home_client, "SELECT validation_failures FROM interlock_speculation WHERE site = 1")
           .rows,
       ElementsAre(Row{"1"}));
-  // Another session's read of that row now takes its lock at once.
   run_query(home_client, "BEGIN");
   EXPECT_THAT(run_query(home_client, locking_read).rows, ElementsAre(Row{"7"}));
+  EXPECT_THAT(
+      run_query(remote_client, "SELECT refused_losing FROM interlock_speculation WHERE site = 1")
+          .rows,
+      ElementsAre(Row{"1"}));
 }
 
 TEST_F(SpeculationTest, ChangedRowWithSameResultCommits) {
