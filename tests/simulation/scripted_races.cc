@@ -14,10 +14,16 @@ constexpr LinkFault cut{.loss_probability = 1};
 // A node whose clock runs this slowly notices no failure.
 constexpr double stalled_clock_rate = 0.0001;
 
+Scenario make_scenario() {
+  Scenario scenario = make_healthy_scenario(3, 3, 80ms);
+  scenario.has_mirrors = true;
+  return scenario;
+}
+
 // Three sites with one row each, all of which start at 0.
 class Race {
  public:
-  explicit Race(std::uint64_t seed) : cluster_(seed, 3) {
+  explicit Race(std::uint64_t seed) : cluster_(seed, make_scenario()) {
     cluster_.run_setup(
         "CREATE TABLE items (site integer PRIMARY KEY, amount integer) WITH (site_column = "
         "'site')");
@@ -40,6 +46,27 @@ class Race {
     leader.machine.clock.set_rate(1);
     while (!response) run_for(10ms);
     if (get_amount(*response) == 0) throw Violation("stale read: a deposed leader answered");
+  }
+
+  // Nor may it answer from its mirrors, which lack what its successor has acknowledged.
+  void speculate_at_deposed_leader() {
+    cluster_.run_setup("ALTER TABLE items SET (mirrored = true)");
+    run_for(3s);
+    Node& leader = get_leader(1);
+    SqlClient& reader = connect(1, true);
+    SqlClient& writer = connect(1, false);
+    const std::string query = make_query(2) + " FOR UPDATE";
+    for (const std::string& text : {std::string("BEGIN"), query, std::string("ROLLBACK; BEGIN")}) {
+      cluster_.run_query(reader, text);
+    }
+    leader.machine.clock.set_rate(stalled_clock_rate);
+    cluster_.add_node_fault({&leader}, cluster_.list_nodes(3), cut, 6s);
+    write_rows(writer, "2");
+    const std::optional<Response>& response = cluster_.start_query(reader, query);
+    run_for(1s);
+    leader.machine.clock.set_rate(1);
+    while (!response) run_for(10ms);
+    if (get_amount(*response) == 0) throw Violation("stale read: a deposed leader speculated");
   }
 
   // Site 1's next leader commits below a snapshot that is above the old leader's bound.
@@ -157,12 +184,13 @@ class Race {
   ScriptedCluster cluster_;
 };
 
-constexpr std::array<void (*)(Race&), 5> races = {
+constexpr std::array<void (*)(Race&), 6> races = {
     [](Race& race) { race.read_at_deposed_leader(); },
     [](Race& race) { race.read_above_bound(); },
     [](Race& race) { race.read_after_lost_lock(/*switches_to_snapshot=*/false); },
     [](Race& race) { race.read_after_lost_lock(/*switches_to_snapshot=*/true); },
     [](Race& race) { race.read_after_late_decision(); },
+    [](Race& race) { race.speculate_at_deposed_leader(); },
 };
 
 }  // namespace

@@ -99,6 +99,16 @@ class SpeculativeView final : public kv::TransactionView {
   }
   void erase_row(std::string_view key) override { write_row(key, std::nullopt); }
 
+  // The results of SKIP LOCKED and NOWAIT depend on the site's locks.
+  bool peek_row(std::string_view, std::string&) override { throw_refusal(Refusal::unavailable); }
+  void peek_rows(const kv::KeyRange&, kv::ScanOrder, kv::RowVisitor) override {
+    throw_refusal(Refusal::unavailable);
+  }
+  bool claim_row(std::string_view, kv::Access, std::string&) override {
+    throw_refusal(Refusal::unavailable);
+  }
+  void refuse_waits() override { throw_refusal(Refusal::unavailable); }
+
   void scan_rows_unlocked(const kv::KeyRange&, kv::RowVisitor) override {
     throw_refusal(Refusal::large);
   }

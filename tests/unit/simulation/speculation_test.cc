@@ -96,6 +96,18 @@ TEST_F(SpeculationTest, LaterConstraintViolationIsRetryable) {
   EXPECT_EQ(cluster.run_query(client, "COMMIT").error_code, error_code::serialization_failure);
 }
 
+TEST_F(SpeculationTest, SkipLockedAndNowaitSeeLocksOfTheirSite) {
+  for (const char* text : {"BEGIN", "SAVEPOINT s"}) run_query(remote_client, text);
+  run_query(remote_client, locking_read);
+  EXPECT_THAT(
+      run_query(client, "SELECT id FROM items WHERE site = 2 ORDER BY id FOR UPDATE SKIP LOCKED")
+          .rows,
+      ElementsAre(Row{"2"}));
+  run_query(home_client, "BEGIN");
+  EXPECT_EQ(cluster.run_query(home_client, std::string(locking_read) + " NOWAIT").error_code,
+            "55P03");
+}
+
 TEST_F(SpeculationTest, SoldOutNeedsItsSite) {
   run_query(remote_client, "UPDATE items SET amount = 1 WHERE site = 2 AND id = 2");
   EXPECT_EQ(
