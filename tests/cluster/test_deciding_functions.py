@@ -80,3 +80,8 @@ def test_notices_reach_the_client_and_endless_loop_is_canceled(cluster):
             connection.execute(
                 "DO $$ BEGIN LOOP BEGIN LOOP END LOOP; EXCEPTION WHEN OTHERS THEN END; END LOOP; "
                 "END $$")
+
+
+def test_explain_counts_the_commit_after_a_local_last_round(cluster, book):
+    assert cluster.execute(f"EXPLAIN SELECT {book}(1, 0, 2)")[-2:] == [
+        ("  Prepare the commit",), ("WAN rounds from site 1, commit included: 2",)]

@@ -122,14 +122,14 @@ void PlanTrace::end_round(Continuation continuation, const OperationResults& res
   }
   wan_round_count_ += is_wan_round ? 1 : 0;
   last_continuation_ = continuation;
+  can_last_round_prepare_ = is_wan_round && continuation == Continuation::cannot_fail;
   if (++round_count_ > max_listed_round_count) return;
   lines_.push_back(fmt::format("Round {} ({})", round_count_, is_wan_round ? "WAN" : "local"));
   lines_.insert(lines_.end(), step_lines.begin(), step_lines.end());
 }
 
 std::vector<std::string> PlanTrace::get_lines(std::uint64_t row_count) const {
-  const bool needs_commit_round =
-      has_remote_write_ && last_continuation_ != Continuation::cannot_fail;
+  const bool needs_commit_round = has_remote_write_ && !can_last_round_prepare_;
   std::vector<std::string> lines = lines_;
   if (round_count_ > max_listed_round_count) {
     lines.push_back(format_count(round_count_ - max_listed_round_count, "more round"));

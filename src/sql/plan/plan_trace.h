@@ -49,6 +49,7 @@ class PlanTrace {
   std::size_t round_count_ = 0;
   std::size_t wan_round_count_ = 0;
   bool has_remote_write_ = false;
+  bool can_last_round_prepare_ = false;
   bool depends_on_data_ = false;
   bool is_incomplete_ = false;
   Continuation last_continuation_ = Continuation::cannot_fail;
