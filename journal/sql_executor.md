@@ -110,3 +110,6 @@ and no fiber, so the executor neither added to this path nor took from it.
 A run cannot see the lock table, so it claims rows and is repeated without those whose lock would wait. The claim is an operator above
 the filters, joins and sort. In the scan it would lock every candidate of `ORDER BY ... LIMIT 1`. To save a run for each of the other
 consumers of a queue, the first conflict also skips the rows that they have claimed.
+
+With 16 `pgbench` clients claiming wagons at one station 100 ms away, by one `UPDATE` with a `SKIP LOCKED` subquery, one run of 8 s on
+the loaded machine committed 131 claims a second, with no abort. One round trip allows 160. A join of five tables at that site took 101 ms.
