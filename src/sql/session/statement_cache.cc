@@ -14,7 +14,7 @@ namespace {
 
 // A parse tree and a plan take about 100 times the bytes of their text.
 constexpr std::size_t max_generation_text_bytes = std::size_t{256} << 10;
-constexpr std::size_t max_cached_text_bytes = max_generation_text_bytes;
+constexpr std::size_t max_cached_text_bytes = std::size_t{64} << 10;
 constexpr double max_row_count_ratio = 4;
 
 // Describes a statement that the session executes, or plans only when it runs.
