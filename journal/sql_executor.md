@@ -60,6 +60,12 @@ Each statement runs in `READ ONLY DEFERRABLE` through `psql`, and the peak is th
   input of 6 million rows was searched 40 million times, at 6 µs each.
 - The last row is still a join by key at the site, whose reads fill the store's caches.
 
+That table tried to hash at each eightfold of the left rows, up to 8 right rows for each. A join of two tables of 3 million rows then
+just missed one attempt, searched 2 million keys, and took 8 to 24 s. It now tries at each fourfold, up to 16 rows.
+
+A list of 15,000 row keys runs in linear time, but takes 100 to 170 ms, nearly half of it in the parser's protocol buffers. Caching
+larger statements did not help, because the list also exceeds the normalizer's limit of literals.
+
 ## Client paths
 
 One run of `tools/benchmark_paths --runs 1 --seconds 2` on an otherwise idle 32-core machine, as a ratio to PostgreSQL. The figures of

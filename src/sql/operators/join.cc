@@ -19,7 +19,7 @@ constexpr std::size_t partition_count = 32;
 constexpr int max_partition_depth = 2;
 constexpr std::size_t max_chunk_bytes = std::size_t{4} << 20;
 // Searching for one key costs about as much as scanning this many rows.
-constexpr std::size_t rows_per_lookup = 8;
+constexpr std::size_t rows_per_lookup = 16;
 
 void set_null(Frame& frame, const ColumnIds& columns) {
   for (const ColumnId column : columns) frame.values[column] = Value();
@@ -242,7 +242,7 @@ class HashJoin final : public Operator {
 };
 
 // Reads the right rows for a chunk of left rows at a time. There are no statistics, so it learns
-// from the left rows whether a scan is cheaper: each time that their number has grown eightfold, it
+// from the left rows whether a scan is cheaper: each time that their number has grown fourfold, it
 // tries to hash the whole right input, and gives up if that is much larger.
 class LookupJoin final : public Operator {
  public:
@@ -271,7 +271,7 @@ class LookupJoin final : public Operator {
       frame.save_columns(plan_.left_columns, last_row);
       left_row_count += chunk.get_record_count();
       if (left_row_count >= next_scan_attempt) {
-        next_scan_attempt = 8 * left_row_count;
+        next_scan_attempt = 4 * left_row_count;
         const bool is_built =
             whole_table.emplace(frame, plan_)
                 .build(
