@@ -43,6 +43,7 @@ class Checker:
                                       for item in transactions if item.outcome == "unknown"),
             "aborted_with_reads": sum(any(operation.lists for operation in item.operations)
                                       for item in transactions if item.outcome == "aborted"),
+            "stale_transactions": sum(item.max_staleness_seconds > 0 for item in transactions),
             "refused_sales": sum(take.is_refused for item in transactions
                                  for take in item.select_operations("take")),
             "statuses": collections.Counter(answer.status for answer in self._answers),

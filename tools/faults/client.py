@@ -18,7 +18,10 @@ ACTIVE_GROUP_COUNT = 4  # One is replaced each second, which keeps the lists sho
 MAX_OPERATION_COUNT = 8
 MAX_TRANSACTIONS_PER_CLIENT = 10**6
 CHECK_VIOLATION = "23514"
+DIVISION_BY_ZERO = "22012"
 UNKNOWN_OUTCOME_CODES = ("40003", "closed", "timeout")
+# Each needs cluster version 2.
+FEATURES = ("savepoints", "read_only", "stale_reads", "mirrors")
 
 
 @dataclass(frozen=True)
@@ -27,6 +30,7 @@ class Target:
     endpoints: list[list[str]]  # host:port of each node of each site.
     table_prefix: str
     start_time: float
+    features: tuple[str, ...] = ()  # A subset of FEATURES.
 
     @property
     def sites(self) -> range:
@@ -69,6 +73,9 @@ class Client:
                         self._ask_status(connection, self._random.choice(self._recent_ids))
         return self._records
 
+    def _draw_feature(self, feature: str, probability: float) -> bool:
+        return feature in self._target.features and self._random.random() < probability
+
     def _draw_group(self) -> int:
         first_group = int(get_time() - self._target.start_time)
         if self._random.random() < 0.1:  # Also revisit what was written before a long outage.
@@ -89,6 +96,9 @@ class Client:
                           Operation("append", ledger_site, group, draw.randrange(LISTS_PER_GROUP))]
         elif shape < 0.35:
             operations = [Operation("audit", site, group), Operation("scan", ledger_site, group)]
+        elif self._draw_feature("read_only", 0.35):
+            operations = [Operation("scan", self._draw_site(), group)
+                          for _ in range(draw.randint(1, 4))]
         else:
             operations = [
                 Operation("scan", self._draw_site(), group) if draw.random() < 0.25 else
@@ -123,6 +133,26 @@ class Client:
             case "audit":
                 return f"SELECT available FROM {stocks} {in_group}"
 
+    def _build_undone_writes(self, operation: Operation) -> list[str]:
+        """Returns a savepoint, and writes to the rows of `operation` that no read may see."""
+        writes = [Operation("append", *operation.list_key, value=-1),
+                  Operation("take", *operation.group_key, value=1),
+                  Operation("append", self._draw_site(), operation.group, value=-1)]
+        return ["SAVEPOINT undone", *(
+            self._build_statement(write, allows_guard=True)
+            for write in self._random.sample(writes, self._random.randint(1, len(writes))))]
+
+    def _draw_beginning(self, transaction: Transaction, is_read_only: bool) -> list[str]:
+        statements = ["BEGIN"]
+        may_lock_rows = bool(transaction.select_operations("read"))
+        if is_read_only and not may_lock_rows and self._draw_feature("read_only", 0.4):
+            statements = [self._random.choice(["BEGIN READ ONLY", "BEGIN READ ONLY DEFERRABLE"])]
+        if self._draw_feature("stale_reads", 0.4 if is_read_only else 0.1):
+            transaction.max_staleness_seconds = self._random.choice([1, 3, 30])
+            statements.append(
+                f"SET LOCAL interlock.max_staleness = '{transaction.max_staleness_seconds}s'")
+        return statements
+
     @staticmethod
     def _store_result(operation: Operation, result: Result) -> None:
         if operation.kind == "take":
@@ -151,12 +181,16 @@ class Client:
         draw = self._random
         is_pipelined = draw.random() < 0.5
         is_one_round = draw.random() < 0.6
-        prefix = ["BEGIN"]
-        if draw.random() < 0.5:
+        has_savepoints = self._draw_feature("savepoints", 0.25)
+        is_read_only = not has_savepoints and not transaction.select_operations("append")
+        if is_read_only and self._draw_feature("read_only", 0.3):
+            return self._send_reads_without_block(connection, transaction, is_pipelined)
+        prefix = self._draw_beginning(transaction, is_read_only)
+        if draw.random() < 0.5 and not (is_read_only and self._draw_feature("read_only", 0.8)):
             answer = connection.execute_batch([*prefix, "SELECT pg_current_xact_id()"])
             if answer.error_code:
                 return answer
-            transaction.server_id = int(str(answer.results[1].rows[0][0]))
+            transaction.server_id = int(str(answer.results[-1].rows[0][0]))
             self._recent_ids.append(transaction.server_id)
             prefix = []
 
@@ -165,6 +199,15 @@ class Client:
                    else [*([operation] for operation in transaction.operations), []])
         for operations in batches:
             is_last = operations is batches[-1]
+            if has_savepoints and draw.random() < 0.7:
+                prefix += self._build_undone_writes(draw.choice(transaction.operations))
+                if draw.random() < 0.5:
+                    answer = connection.execute_batch([*prefix, "SELECT 1 / 0"], is_pipelined)
+                    if answer.error_code != DIVISION_BY_ZERO:
+                        assert answer.error_code, f"{prefix} and a division by zero succeeded"
+                        return answer
+                    prefix = []
+                prefix += ["ROLLBACK TO undone"] + ["RELEASE undone"] * (draw.random() < 0.5)
             # A guard's result would be lost with an unknown outcome, so it never shares COMMIT's.
             statements = [self._build_statement(operation, not is_last) for operation in operations]
             for operation in operations:
@@ -184,6 +227,16 @@ class Client:
                     transaction.outcome = "unknown"
             if answer.error_code:
                 break
+        return answer
+
+    def _send_reads_without_block(self, connection: Connection, transaction: Transaction,
+                                  is_pipelined: bool) -> Answer:
+        answer = connection.execute_batch([self._build_statement(operation, allows_guard=False)
+                                           for operation in transaction.operations], is_pipelined)
+        for operation, result in zip(transaction.operations, answer.results):
+            self._store_result(operation, result)
+        if not answer.error_code:
+            transaction.outcome = "committed"
         return answer
 
     def _ask_status(self, connection: Connection, server_id: int) -> None:

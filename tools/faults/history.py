@@ -65,6 +65,7 @@ class Transaction:
     error_code: str = ""  # A SQLSTATE, "closed" or "timeout".
     error_message: str = ""
     server_id: int | None = None  # From pg_current_xact_id().
+    max_staleness_seconds: int = 0
 
     def __post_init__(self) -> None:
         operations: list[Any] = self.operations

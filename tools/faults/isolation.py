@@ -88,7 +88,9 @@ class IsolationChecker:
 
     def _get_freshness_time(self, reader: Transaction, operation: Operation) -> float:
         """A read sees what was acknowledged before this. Only a writer's reads are current."""
-        return operation.start_time if self.has_stored_writes(reader) else reader.start_time
+        if self.has_stored_writes(reader):
+            return operation.start_time
+        return reader.start_time - reader.max_staleness_seconds
 
     def _check_read(self, read: Read) -> Iterator[Anomaly]:
         final = self._lists[read.key]

@@ -19,9 +19,10 @@ LEFTOVER_TIMEOUT_SECONDS = 30
 STATUS_BATCH_SIZE = 100
 
 
-def create_target(endpoints: list[list[str]]) -> Target:
+def create_target(endpoints: list[list[str]], features: tuple[str, ...]) -> Target:
     """Creates the tables for one run."""
-    target = Target(endpoints, f"history_{uuid.uuid4().hex[:8]}", get_time())
+    target = Target(endpoints, f"history_{uuid.uuid4().hex[:8]}", get_time(), features)
+    storage = "site_column = 'site'" + (", mirrored = true" if "mirrors" in features else "")
     lists, stocks = f"{target.table_prefix}_lists", f"{target.table_prefix}_stocks"
     stock_rows = ", ".join(f"({site}, {group}, {get_capacity(site, group)})"
                            for site in target.sites for group in range(GROUP_COUNT))
@@ -29,11 +30,11 @@ def create_target(endpoints: list[list[str]]) -> Target:
         for statement in (
                 f"CREATE TABLE {lists} (site integer, group_id integer, id integer, "
                 "indexed_group_id integer, elements text, PRIMARY KEY (site, group_id, id)) "
-                "WITH (site_column = 'site')",
+                f"WITH ({storage})",
                 f"CREATE INDEX IF NOT EXISTS {lists}_index ON {lists} (indexed_group_id)",
                 f"CREATE TABLE {stocks} (site integer, group_id integer, "
                 "available integer CHECK (available >= 0), PRIMARY KEY (site, group_id)) "
-                "WITH (site_column = 'site')",
+                f"WITH ({storage})",
                 f"INSERT INTO {stocks} VALUES {stock_rows}"):
             connection.fetch_rows(statement)
     return target

@@ -18,13 +18,14 @@ class RunOptions:
     process_count: int = 4
     booking_clients: int = 300  # For each site. With 0, others may supply the booking load.
     rows_per_site: int = 400_000
+    features: tuple[str, ...] = ()  # A subset of client.FEATURES.
 
 
 @contextlib.contextmanager
 def record_history(endpoints: list[list[str]], options: RunOptions,
                    directory: Path) -> Iterator[None]:
     """Requires the booking tables. Every site must serve again when the block ends."""
-    target = recorder.create_target(endpoints)
+    target = recorder.create_target(endpoints, options.features)
     workload_options = build_workload_options(endpoints, options.rows_per_site)
     initial_totals = workload.read_totals(workload_options)
     load = BookingLoad(endpoints, options.rows_per_site,
