@@ -132,6 +132,7 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
         gateway.abort_attempt(*this, std::move(*size_error));
       }
       on_result = std::move(callback);
+      is_interrupted = false;
       gateway.start_round(*this);
     }
     void inherit_deadline(const kv::Transaction& earlier) override {
@@ -139,6 +140,10 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
     }
     void cancel() override {
       if (phase == Phase::idle) return;
+      if (phase == Phase::unsent && round.has_savepoint()) {
+        is_interrupted = true;
+        return;
+      }
       if (phase == Phase::sent && has_savepoint) {
         is_interrupted = true;
         return gateway.send_probe(*this);
@@ -157,7 +162,7 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
     std::uint32_t round_number = 0;
     bool is_commit_sent = false;
     bool has_savepoint = false;   // As in the last round that was sent.
-    bool is_interrupted = false;  // That round was canceled.
+    bool is_interrupted = false;  // The outstanding round was canceled.
     proto::RoundRequest round;    // Until it is sent.
     std::function<void(Result<proto::RoundResult>)> on_result;
     std::optional<Error> error;
@@ -218,8 +223,7 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
     attempt.phase = Phase::sent;
     attempt.is_commit_sent = attempt.round.commit();
     attempt.has_savepoint = attempt.round.has_savepoint();
-    attempt.is_interrupted = false;
-    attempt.next_probe_time = now + probe_delay;
+    attempt.next_probe_time = now + (attempt.is_interrupted ? resend_interval : probe_delay);
     attempt.progress_deadline =
         now + progress_timeout + get_transfer_allowance(estimate_size(attempt.round));
 

@@ -244,7 +244,10 @@ LogicalTime Participant::extend_lease(Branch& branch) {
 void Participant::receive_lease_request(const proto::LeaseRequest& request) {
   if (request.interrupt()) {
     Branch* branch = find_branch(branches_, TransactionId{request.transaction_id()});
-    if (branch != nullptr && branch->round_number == request.round_number()) {
+    if (branch == nullptr || branch->round_number != request.round_number()) return;
+    // Deferred operations belong to statements that have already succeeded, so interrupting them
+    // would abort the transaction. The gateway repeats its request for the operations that follow.
+    if (branch->round && branch->round->request.expected_results().empty()) {
       rounds_.interrupt_round(*branch);
     }
     return;

@@ -223,6 +223,27 @@ TEST_F(ContentionTest, DeferredWritesObeySavepoints) {
   EXPECT_THAT(run_query(client, make_read(2)), ElementsAre(Row{"5"}));
 }
 
+TEST_F(ContentionTest, CancelUnderASavepointKeepsEarlierDeferredWrites) {
+  SqlClient& client = connect_client(1);
+  SqlClient& other = connect_client(2);
+  run_query(client, "SET lock_timeout = '10s';" + make_update(1));
+  run_query(client, "BEGIN;" + make_update(1) + ";" + make_read(2));
+  // The deferred write must wait for this shared lock, so the cancel arrives while it runs.
+  run_query(other, "BEGIN;" + make_update(2, 2) + ";" + make_read(2));
+  ASSERT_LT(measure_latency(client, make_update(2, 1, 5)), max_local_latency);
+  run_query(client, "SAVEPOINT s");
+  const auto& response = cluster.start_query(client, make_update(2, 3, 9) + "; SELECT pg_sleep(5)");
+  run_for(200ms);
+  client.request_cancel();
+  run_for(200ms);
+  run_query(other, "ROLLBACK");
+  run_for(1s);
+  ASSERT_EQ(response.value_or(Response()).error_code, "57014");
+  run_query(client, "ROLLBACK TO s; COMMIT");
+  EXPECT_THAT(run_query(client, "SELECT amount FROM items WHERE site = 2 ORDER BY id"),
+              ElementsAre(Row{"5"}, Row{"0"}, Row{"0"}));
+}
+
 TEST_F(ContentionTest, ForUpdateOfARowThatIsHeldSharedTakesItsLockAtOnce) {
   SqlClient& client = connect_client(1);
   SqlClient& other = connect_client(2);

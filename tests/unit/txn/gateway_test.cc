@@ -110,6 +110,21 @@ TEST_F(GatewayTest, CommitSurvivesFailoverAndCancellation) {
   EXPECT_EQ(outcome, "ok");
 }
 
+TEST_F(GatewayTest, CancelUnderASavepointKeepsAnAttemptThatWaitsForItsId) {
+  proto::Round round;
+  round.set_has_savepoint(true);
+  transaction->run_round(round, [this](Result<proto::RoundResult> result) {
+    outcome = result.has_value() ? "ok" : result.error().code;
+  });
+  transaction->cancel();
+  proto::GatewayReply reply;
+  reply.set_first_id(to_integer(id));
+  receive_reply(reply);
+  advance_time(1s);
+  EXPECT_EQ(outcome, std::nullopt);
+  EXPECT_TRUE(requests.back().status().interrupt());
+}
+
 TEST_F(GatewayTest, UnansweredCommitIsUnknownBy29Seconds) {
   start_round(true);
   report_status(proto::TRANSACTION_UNKNOWN);
