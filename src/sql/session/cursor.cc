@@ -23,8 +23,8 @@ Cursor::Cursor(Session& session, CursorOptions options)
       options_(options),
       memory_(session.get_engine().environment.get_query_resources().get_memory()) {}
 
-void Cursor::add_page(RowPage rows, std::unique_ptr<PendingStatement> rest) {
-  add_rows(std::move(rows), rows_.empty());
+void Cursor::add_page(const RowPage& rows, std::unique_ptr<PendingStatement> rest) {
+  add_rows(rows, rows_.empty());
   statement_ = std::move(rest);
   is_complete_ = statement_ == nullptr;
   deadline_timer_ = {};
@@ -37,7 +37,7 @@ void Cursor::add_page(RowPage rows, std::unique_ptr<PendingStatement> rest) {
       });
 }
 
-void Cursor::add_rows(RowPage rows, bool must_succeed) {
+void Cursor::add_rows(const RowPage& rows, bool must_succeed) {
   const std::size_t byte_count = memory_.get_size() + estimate_buffer_bytes(rows);
   if (must_succeed) {
     memory_.resize(byte_count);

@@ -32,10 +32,10 @@ class Cursor {
   Cursor(Session& session, CursorOptions options);
 
   // Takes rows of the result. `rest` is the suspended statement, or null after the last rows.
-  void add_page(RowPage rows, std::unique_ptr<PendingStatement> rest);
+  void add_page(const RowPage& rows, std::unique_ptr<PendingStatement> rest);
   // Takes rows of a statement that runs to its end by itself. Throws Error (53200) if the node
   // lacks the memory, unless `must_succeed`.
-  void add_rows(RowPage rows, bool must_succeed);
+  void add_rows(const RowPage& rows, bool must_succeed);
   void mark_complete() { is_complete_ = true; }
 
   bool is_suspended() const { return statement_ != nullptr; }

@@ -294,11 +294,11 @@ void Scheduler::deliver_results(bool withholds_last_result) {
     if (withholds_last_result && statements_.size() == 1) return;
     if (first.has_run_round()) can_restart_ = false;
     if (Cursor* cursor = first.get_cursor()) {
-      RowPage rows = std::move(first.get_result().rows);
+      const RowPage rows = std::move(first.get_result().rows);
       const bool is_suspended = first.is_suspended();
       std::unique_ptr<PendingStatement> statement = std::move(statements_.front());
       statements_.pop_front();
-      cursor->add_page(std::move(rows), is_suspended ? std::move(statement) : nullptr);
+      cursor->add_page(rows, is_suspended ? std::move(statement) : nullptr);
       continue;
     }
     session_.get_client().deliver_result(first.get_description(), std::move(first.get_result()));
