@@ -30,4 +30,5 @@ A call that stores a remote result at the home site needs a separate WAN round t
 that the remaining statements touch only the home site needs values that are not known yet. A prototype
 instead recorded which rounds of a plan have ever had a remote operation, asked for the votes in the last of
 those, and repeated the statement if that was wrong. It saved that round trip (318 ms, then about 220 ms), but
-changes the commit protocol and was not simulated enough to be merged.
+changes the commit protocol and was not simulated enough to be merged. It is in commits 4ab3d41, 42e29a6 and ea452e5,
+which are in the history but not in the tree.

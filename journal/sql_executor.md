@@ -119,3 +119,14 @@ consumers of a queue, the first conflict also skips the rows that they have clai
 
 With 16 `pgbench` clients claiming wagons at one station 100 ms away, by one `UPDATE` with a `SKIP LOCKED` subquery, one run of 8 s on
 the loaded machine committed 131 claims a second, with no abort. One round trip allows 160. A join of five tables at that site took 101 ms.
+
+## TPC-C's consistency checks, and the timeout
+
+Eight of the conditions, on 4 warehouses (1.2 million order lines) at one node, as the median of 3 runs alternating with
+PostgreSQL 15, on a machine with a load of 65: 2,142 ms in all against 1,028 ms, or 2.08 times where the target is 2.
+Condition 4, a grouping of all order lines, took 1.35 times; condition 7, their join to the orders, 3.7 times (817 against
+219 ms). The likely cause, not profiled, is that a join runs on one worker, while PostgreSQL runs it in parallel.
+
+A cross join, a sort and a `DISTINCT` that cannot finish each ended 2 ms after a `statement_timeout` of 1 s.
+
+The sanitizers' fiber annotations were first keyed on GCC's macros, which Clang 19 does not define, so they never ran.

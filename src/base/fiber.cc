@@ -1,5 +1,6 @@
 #include "base/fiber.h"
 
+#include <absl/base/config.h>
 #include <sanitizer/asan_interface.h>
 #include <sanitizer/tsan_interface.h>
 
@@ -54,7 +55,7 @@ struct Unwinding {};
 // Tells a sanitizer about each change of stack.
 class SanitizerNotifier {
  public:
-#if defined(__SANITIZE_ADDRESS__)
+#if defined(ABSL_HAVE_ADDRESS_SANITIZER)
   void begin_entry(const context::stack_context& stack) {
     __sanitizer_start_switch_fiber(&caller_state_, static_cast<char*>(stack.sp) - stack.size,
                                    stack.size);
@@ -70,7 +71,7 @@ class SanitizerNotifier {
   void* fiber_state_ = nullptr;
   const void* caller_stack_ = nullptr;
   std::size_t caller_size_ = 0;
-#elif defined(__SANITIZE_THREAD__)
+#elif defined(ABSL_HAVE_THREAD_SANITIZER)
   ~SanitizerNotifier() { __tsan_destroy_fiber(fiber_); }
   [[gnu::always_inline]] void begin_entry(const context::stack_context&) {
     caller_ = __tsan_get_current_fiber();
