@@ -139,8 +139,16 @@ class SpeculativeView final : public kv::TransactionView {
   }
 
   void check_version(const proto::VersionCheck& check) {
-    const PossibleRows possible = find_possible_rows(check.key());
-    if (possible.rows.size() != 1 || possible.rows.front() != check.expected_value()) {
+    auto cached = source_.version_rows.find(check.key());
+    if (cached == source_.version_rows.end()) {
+      PossibleRows possible = find_possible_rows(check.key());
+      if (possible.rows.size() != 1 || !possible.rows.front()) throw_refusal(Refusal::unavailable);
+      cached = source_.version_rows.emplace(check.key(), std::move(*possible.rows.front())).first;
+    }
+    std::vector<const mvcc::Change*> later_changes;
+    source_.recent_writes.find_changes({check.key()}, source_.snapshot.get_read_point().timestamp,
+                                       later_changes);
+    if (!later_changes.empty() || cached->second != check.expected_value()) {
       throw_refusal(Refusal::unavailable);
     }
   }

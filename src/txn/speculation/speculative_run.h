@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <functional>
 #include <optional>
@@ -28,12 +29,16 @@ struct SpeculativeRow {
 };
 using SpeculativeWrites = absl::btree_map<std::string, SpeculativeRow, std::less<>>;
 
+// The rows of version checks that have no conflict in one snapshot. Every operation reads one.
+using VersionRows = absl::flat_hash_map<std::string, std::string>;
+
 // What the home site knows about one site's rows. A *pending change* is a conflict of `snapshot`,
 // or one of `recent_writes` above its timestamp.
 struct SpeculationSource {
   const mvcc::Snapshot& snapshot;
   const kv::KeySpaceSet& key_spaces;  // The snapshot is right only for these.
   const RecentWrites& recent_writes;
+  VersionRows& version_rows;  // A cache, which belongs to `snapshot`.
 };
 
 // Why a statement does not speculate.

@@ -97,8 +97,9 @@ std::optional<Refusal> Speculator::run_part(const proto::EncodedPart& encoded, b
   if (exceeds_limit() || !is_plain_part(encoded.part()) || !parse_message(encoded.part(), part_)) {
     return Refusal::large;
   }
-  const SpeculationSource source{*snapshot.sites[site.site].snapshot,
-                                 *snapshot.sites[site.site].key_spaces, recent_writes_[site.site]};
+  const ClusterSnapshot::Site& rows = snapshot.sites[site.site];
+  const SpeculationSource source{*rows.snapshot, *rows.key_spaces, recent_writes_[site.site],
+                                 rows.version_rows};
   std::vector<OperationSignature>& signatures = part_signatures_.emplace_back();
   proto::PartResult part_result;
   for (const proto::Operation& operation : part_.operations()) {

@@ -26,6 +26,7 @@ struct ClusterSnapshot {
   struct Site {
     std::unique_ptr<mvcc::Snapshot> snapshot;  // Null if the site cannot be read.
     std::shared_ptr<const kv::KeySpaceSet> key_spaces;
+    mutable VersionRows version_rows;
   };
   LogicalTime timestamp{};
   TimePoint creation_time;

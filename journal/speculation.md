@@ -1,0 +1,44 @@
+# Speculative statements
+
+**Problem.** A booking that is sent statement by statement pays a round trip for each remote statement, and holds its
+locks meanwhile: 3,901/s for `statements` and 2,604/s for `orm` in 0.2.0, against 16,000/s as one batch.
+
+## Decisions
+
+**At the home leader, as deferred operations.** The row cache already ran operations at the coordinator and sent them later
+with their expected results. Speculation fills the same buffer from the mirrors, so validation, lock order, ranks and the
+commit round needed no new code. The leader is also the only node that knows every commit of its site, and that always has
+mirrors. The cost is one more message to the leader for each statement, and CPU time on its replica thread. Running on the
+gateway's thread was not built: it needs mirrors on every node, and the recent writes there.
+
+**"Could change the result" is decided by running the operation again.** Operations are opaque. Refusing every row with a
+pending change would refuse a large share of the `UPDATE`s of the wagon pool, although `UPDATE 1` cannot change. So an
+operation runs once for each combination of possible values. A reservation checks an interval instead, because a popular
+slot has dozens of pending deltas. With this, 1 of 268,161 rounds of `statements` was refused for a pending change.
+
+**Every newer change that is known counts as pending,** not only those that safety requires (prepares with a vote up to the
+timestamp, and the home site's commits). The others would fail the validation a round trip later.
+
+**Votes carry their writes.** The alternative was to wait until each mirror has the prepares of the home site's
+acknowledged commits. They trail the votes by the publishing interval, so nearly every transaction would wait about 10 ms
+of its 115. Not measured. Votes carry writes only for a minute after a statement last tried to speculate.
+
+**Negative results are confirmed twice over.** An operation that fails or has no rows goes to its site, which gives the
+true answer. But a join, a foreign key or `RAISE` can derive a negative result at the gateway from positive ones. The
+scheduler then validates the transaction before it reports that.
+
+**A transaction that speculated and only read is validated under shared locks,** not on a snapshot as designed. Reads
+speculate only if the `WritePredictor` expects a write, so this is rare, and read-only work keeps its guarantee of no aborts
+for changed rows.
+
+## Failures
+
+- The simulation found one defect: a cancel within a savepoint also interrupted the requests that validated earlier statements,
+  so `ROLLBACK TO` failed with 25P02. The first fix exempted only the preliminary round. That was too narrow: a site without a part
+  validates in the client's own round. Requests without a part are now never interrupted.
+- `SKIP LOCKED` and `NOWAIT` have default implementations in `kv::TransactionView` that ignore locks, so they would have
+  speculated silently. A new method of that interface needs a decision in `SpeculativeView`.
+- Random seeds did not catch a leader that skips its confirmation, so it has a scripted race. They did not catch a new leader that
+  ignores the commits of earlier terms either, and that rule has **no planted defect**: it needs a handover that is faster than a
+  delayed change stream, which no fault produces yet.
+
