@@ -47,8 +47,8 @@ little: 100 ms or less gains 3 to 4% on `sale`, but multiplies the aborts on sha
 
 **The default table stays.** Under light load it fails a quarter as many attempts as a table near 60 ms (1% against
 4% for clients that never retry), and `booking` never leaves it. The short table (300, then 25 rising to 55) became a
-prior, which the tuner approaches as the time spent in retries grows from 3% to 12%. Timeouts per commit would be a
-worse signal, because a short table raises them itself.
+prior, which the tuner approaches as the time spent in retries grows from 5% to 15%. Time in retries is
+the signal because it is zero for clients that never retry.
 
 ## What each change gained
 
@@ -56,20 +56,24 @@ worse signal, because a short table raises them itself.
 |---|---|
 | Backlog term, entry 0, comparisons, no ageing; before priority existed | `corridor` 3,659 and `sale` 2,599 from 60 to 100 s, where 0.2.0 had fallen below 900. `trains` still decayed, to 903 |
 | The backlog term alone, with priority | Nothing measurable: 86% against 85% of the best table over 32 workloads, and 99% against 99% over 13 |
-@ABLATION@
+| The same without priority, `scale=0.15`, two seeds | Nothing either. With and without it: `trains` 313, 187 and 312, 204; `sale` 2,573, 2,601 and 2,627, 2,893; `corridor` 7,622, 7,566 and 7,814, 7,561 |
 | The prior | `contended` reaches 3,770/s in its second 10 s, against 3,250 |
 | Noise from the spread between sites, and a full step only for a repeated gain | Shape 14: 1,121 to 1,171. Shape 8: none |
 | Half-size changes where trials are noise, and backoff between lost comparisons | Shape 14: 1,261. Shape 8: 9,623 to 9,844, of 10,388 |
 | Counting only attempts with the same keys as retries | Clients that never retry, offered 2,000/s: 4% of attempts failed, now 1% |
 | Abandoning a trial when reachability changes | From 5 s with a 20 s partition: 21% of the best table at 68 to 80 s, now over 85% |
 
-The backlog term stays because it is the only part of the score that sees a client that is lost for good, which
-still happens when a retry is not recognized.
+So the backlog term is unproven. It stays because nothing else in the score can see a client that is lost for good,
+but no workload tried has a table that prevents that and that the first term misses.
 
 ## What failed
 
 - **Ignoring the first 0.8 standard errors of a gain** stopped the search. Distances adapt until a gain is about one
   standard error, so that was nearly all of the signal.
+- **The prior sustains itself.** Short timeouts cause retries: `booking` at 300 clients aborts 1% of its attempts under
+  the default table, and 25% under the short one, which costs 13% of its rate. With a threshold of 3% and one trial, a
+  2 s stall of one site (17% in that trial) moved every table there. Trials bring a large load back in 15 s, but a small
+  one has too much noise. The threshold is now 5% in two trials in a row. A signal that the table does not affect would be better.
 - **A fixed pull of 8% towards the prior** held a noise-free optimum of 100 ms at 131 ms. The pull now grows with the
   noise, and is skipped after a clear gain.
 - **Poisson noise** is far too low on a saturated row. On shape 14 one site's gain reached 1.9, "clear" gains came in
@@ -78,6 +82,19 @@ still happens when a retry is not recognized.
   trial. The plan now carries that state.
 - **An idle site counted as similar to every site,** which is how one site's load lowered all tables to 1 ms. A site
   now changes its table only while its own waits time out, and work at the home site counts as a tenth of a round.
+
+## Fresh shapes
+
+Shapes 1001 to 1030 were run twice against the same static tables, before and after the threshold changed for the
+reason above. No constant was chosen from them.
+
+| | Mean of the best table | Below 95% of the better of default and flat |
+|---|---|---|
+| Threshold 3%, one trial | 98.8% | Shape 1019: 91.8%. The default table won a comparison by chance, and the queue never drained |
+| Threshold 5%, two trials | 99.0% | Shape 1008: 94.4%. Shape 1009: 94.96% |
+
+Which shape misses is chance. The other figures of `docs/tuning.md` were measured with the first threshold, and the
+prior now moves one trial later. 32 sites and doubled round trips (`--section faults`) were not measured again.
 
 ## What remains
 
