@@ -42,3 +42,25 @@ archive had received by the given time, so no node's wall clock matters.
 | A commit record has whole rows for its reservations, which lack an earlier transaction's later decision. Printed in timestamp order, they would lose that delta | Review | The feed corrects the rows that it still buffers |
 
 The first comparison also sampled timestamp 0, where two planted defects failed for an irrelevant reason. It no longer does.
+
+## Measurements
+
+`docs/mirrors.md` has the figures at 12,000 bookings a second. Of the 145 to 240 µs that mirrors add to a booking, the
+mirror threads take about 70, the replica threads 40 to 50, and flushes and workers the rest. The runs are too short to
+include the compactions of a mirror under lasting load.
+
+| Run | Result |
+|---|---|
+| 3 sites of 1 node, 40 million rows a site, on a busy machine | Ready in 57 s, with 760 MiB for each mirror and 418 MiB of memory a node. Sums read from the mirrors matched |
+| 8 sites of 40 million rows | Not run: the 56 mirrors need about 43 GiB, more than the test machine's disk |
+| One copy a node, 8 sites of 3 nodes, 4 million rows | No result: it had not finished after 95 s, where one copy a site takes about 50 s. The cause was not established |
+
+One copy a site is the default. Each copy costs the same, so one a node would add 450 to 700 µs a booking, against a
+budget of 300. That is an estimate, not a measurement. The default's price is that a node that becomes leader first builds its mirrors.
+
+## Open
+
+- The stale search misses its 3 ms under load. It crosses between threads six times (timestamp, read, worker), and a
+  loaded loop spaces its turns by 0.5 ms. The gateway could choose the timestamp and read the thread-safe `MirrorSet`
+  itself.
+- Dropping the four mirrors one after another kept 15 cores busy with compactions for several seconds.
