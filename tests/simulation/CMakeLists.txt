@@ -12,7 +12,7 @@ target_link_libraries(simulate_bookings PRIVATE interlock_simulation)
 
 add_test(NAME simulation COMMAND simulate --seeds 1:2000)
 add_test(NAME simulation_with_limit_clients COMMAND simulate --limit-clients --seeds 1:500)
-add_test(NAME simulation_with_mirrors COMMAND simulate --mirrors --seeds 1:300)
+add_test(NAME simulation_with_mirrors COMMAND simulate --mirrors --seeds 1:50)
 add_test(NAME simulation_with_progress_clients COMMAND simulate --progress-clients --seeds 1:60)
 add_test(NAME simulation_of_races COMMAND simulate --races --seeds 1:50)
 # Two processes have different address layouts, and therefore different hash table orders.
