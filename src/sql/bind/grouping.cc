@@ -170,6 +170,9 @@ class GroupBuilder {
     values.reserve(group_.keys.size());
     for (const ComputedColumn& key : group_.keys) values.push_back(key.value);
     context_.project_values(input, values);
+    for (Aggregate& aggregate : group_.aggregates) {
+      if (is_volatile(aggregate.argument)) context_.project_values(input, {&aggregate.argument, 1});
+    }
     logical::Values sets{.rows = std::vector<std::vector<Expression>>(aggregation_.sets.size())};
     for (std::size_t index = 0; index < values.size(); ++index) {
       const Expression is_member = add_set_column(sets, [&](const GroupingSet& set) {

@@ -208,8 +208,14 @@ class SelectBinder {
     ColumnSet level_columns;
     const auto join_level = [&] {
       if (level.empty()) return;
-      query_.node = make_join(logical::JoinKind::inner, std::move(query_.node),
-                              zip_rows(context_, std::exchange(level, {})));
+      LogicalNode rows = zip_rows(context_, std::exchange(level, {}));
+      if (has_volatile_expression(rows) && !is_single_row(query_.node)) {
+        // The gate makes the join lateral, so a volatile call runs for each input row.
+        Expression marker = make_constant(Value(true), TypeId::boolean);
+        context_.project_values(query_.node, {&marker, 1});
+        rows = make_gate(std::move(rows), {marker});
+      }
+      query_.node = make_join(logical::JoinKind::inner, std::move(query_.node), std::move(rows));
       level_columns.clear();
     };
     for (LogicalNode& call : set_returning_calls_) {

@@ -6,13 +6,24 @@
 #include "sql/bind/from_binder.h"
 #include "sql/bind/query_binder.h"
 #include "sql/bind/select_binder.h"
+#include "sql/bind/system_objects.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/parser.h"
+#include "sql/parse/quoting.h"
 
 namespace interlock::sql {
 namespace {
 
 bool is_default(const Node& node) { return node.node_case == PG_QUERY__NODE__NODE_SET_TO_DEFAULT; }
+
+Expression bind_default(const BindContext& context, const Column& column, const std::string& text) {
+  const ParsedStatement parsed = parse_query("SELECT " + text).front();
+  BindContext nested = context.make_nested("default of " + column.name, nullptr);
+  const Scope scope;
+  ExpressionBinder binder(nested, scope, {"DEFAULT", true});
+  return binder.cast_for_column(
+      binder.bind_expression(*parsed.node->select_stmt->target_list[0]->res_target->val), column);
+}
 
 // A default that calls a session function or a routine is stored only as text.
 Expression get_default(const BindContext& context, const Column& column) {
@@ -20,12 +31,36 @@ Expression get_default(const BindContext& context, const Column& column) {
   if (column.default_text.empty() || column.identity != Identity::none) {
     return make_constant({}, column.type);
   }
-  const ParsedStatement parsed = parse_query("SELECT " + column.default_text).front();
-  BindContext nested = context.make_nested("default of " + column.name, nullptr);
-  const Scope scope;
-  ExpressionBinder binder(nested, scope, {"DEFAULT", true});
-  return binder.cast_for_column(
-      binder.bind_expression(*parsed.node->select_stmt->target_list[0]->res_target->val), column);
+  return bind_default(context, column, column.default_text);
+}
+
+// The executor assigns identity values after it has evaluated the row, too late for a currval() or
+// lastval() in it. Such a row calls nextval() instead, in column order.
+void order_sequence_calls(const BindContext& context, const Table& table,
+                          logical::RowTemplate& row) {
+  bool reads_sequence = false;
+  for (const Expression& value : row.columns) {
+    visit_nodes(value, [&](const Expression& node) {
+      if (node.kind != ExpressionKind::subquery) return;
+      const SessionFunction* function = context.get_plan().subqueries[node.index].function;
+      reads_sequence |=
+          function != nullptr && (function->name == "currval" || function->name == "lastval");
+    });
+  }
+  if (!reads_sequence) return;
+  for (const std::uint32_t position : std::exchange(row.identity_columns, {})) {
+    const Column& column = table.columns[position];
+    if (column.is_hidden) {
+      row.identity_columns.push_back(position);
+      continue;
+    }
+    row.columns[position] = bind_default(
+        context, column,
+        !column.default_text.empty()
+            ? column.default_text
+            : fmt::format("nextval(pg_get_serial_sequence({}, {}))",
+                          quote_literal(quote_identifier(table.name)), quote_literal(column.name)));
+  }
 }
 
 // Returns the value of one column in SET, which may have the form (a, b) = (1, 2) or
@@ -236,6 +271,7 @@ class WriteBinder {
         values[index] = cast_inserted_value(binder, binder.bind_expression(*items[index]), index);
       }
       insert.templates.push_back(make_row_template(context_, *table_, targets_, std::move(values)));
+      if (lists.size() == 1) order_sequence_calls(context_, *table_, insert.templates.back());
       for (const Expression& value : insert.templates.back().columns) {
         context_.budget.count_copy(value);
       }

@@ -21,6 +21,13 @@ bool uses_only(const Expression& expression, const ColumnSet& columns,
          std::ranges::none_of(used, [&](ColumnId id) { return other_columns.contains(id); });
 }
 
+// Such a tree must not read ahead, which shares one result between reads with equal arguments.
+bool computes_volatile_value(const LogicalNode& node) {
+  bool is_found = false;
+  visit_expressions(node, [&](const Expression& root) { is_found |= is_volatile(root); });
+  return is_found || std::ranges::any_of(node.inputs, computes_volatile_value);
+}
+
 // Moves the equalities between the two inputs from the join's conditions to its keys.
 void extract_keys(JoinPlan& join, const ColumnSet& left_columns, const ColumnSet& right_columns) {
   std::erase_if(join.conditions, [&](const Expression& condition) {
@@ -170,8 +177,7 @@ bool PlanCompiler::benefits_from_read_ahead(std::span<const Expression> expressi
       if (node.kind != ExpressionKind::subquery) return;
       const Subquery& subquery = plan_.subqueries[node.index];
       const TreeSummary summary = summarize(subquery.query);
-      has_volatile_subquery |=
-          summary.has_side_effects || (subquery.function != nullptr && node.value.is_true());
+      has_volatile_subquery |= summary.has_side_effects || node.value.is_true();
       reads_for_each_row |=
           subquery.inputs.size() > subquery.operand_count && !summary.scans.empty();
     });
@@ -283,7 +289,8 @@ OperatorPointer PlanCompiler::compile_join(const LogicalNode& node, const Demand
   if (std::ranges::any_of(right_summary.free_columns, is_left_column)) {
     right_demand.may_stop_early = demand.may_stop_early || join.kind >= logical::JoinKind::semi;
     plan.right = compile(right, right_demand);
-    if (!right_summary.scans.empty() && !right_summary.has_side_effects) {
+    if (!right_summary.scans.empty() && !right_summary.has_side_effects &&
+        !computes_volatile_value(right)) {
       plan.left = add_read_ahead(std::move(plan.left), left, left_demand,
                                  [input = plan.right.get()](Frame& frame) {
                                    input->start_and_run(frame, [] { return true; });

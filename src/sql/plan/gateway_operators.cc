@@ -101,6 +101,11 @@ OperatorPointer make_external_scan(logical::ExternalScan scan) {
 
 Value call_session_function(const SessionFunction& function, Frame& frame, Row arguments) {
   if (frame.is_dry_run) return {};
+  if (function.name == "setval") {
+    // No rollback undoes it, so it must not overtake a queued operation that may fail.
+    const auto scope = add_later_work(frame, Continuation::more_rounds);
+    Execution::from(frame).wait_for_queue();
+  }
   return Execution::from(frame).get_from_context<Value>([&](StatementContext& context) {
     return context.call_session_function(function, std::move(arguments));
   });

@@ -43,6 +43,18 @@ ColumnIds list_partial_row(const logical::Group& group, const ColumnIds& partial
 
 }  // namespace
 
+bool has_subquery_with_side_effects(const LogicalPlan& plan, const Expression& expression) {
+  return has_subquery(expression) &&
+         summarize_tree(plan, LogicalNode{logical::Filter{{expression}}}).has_side_effects;
+}
+
+bool must_run_to_end(const LogicalNode& statement) {
+  return statement.get_if<logical::Insert>() != nullptr ||
+         statement.get_if<logical::Modify>() != nullptr ||
+         statement.get_if<logical::Call>() != nullptr ||
+         std::ranges::any_of(statement.inputs, must_run_to_end);
+}
+
 GatewayCompiler::GatewayCompiler(const LogicalPlan& plan, ClusterVersion version, SiteId site_count)
     : PlanCompiler(plan),
       version_(version),
@@ -289,7 +301,8 @@ OperatorPointer GatewayCompiler::place_group(const LogicalNode& node) {
   bool is_convertible = convert_list(conditions, *scan, subqueries);
   visit_expressions(definition, [&](Expression& expression) {
     expression = pipeline.expand(std::move(expression));
-    is_convertible = is_convertible && convert_expression(expression, *scan, subqueries);
+    is_convertible = is_convertible && !has_subquery_with_side_effects(get_plan(), expression) &&
+                     convert_expression(expression, *scan, subqueries);
   });
   if (!is_convertible || !pipeline.is_valid()) return nullptr;
 
@@ -343,7 +356,7 @@ OperatorPointer GatewayCompiler::compile_call(const LogicalNode& node, const Dem
                            summary.subqueries.end());
     if (&statement != &node.inputs.back() || !call.returns_rows) {
       plan.statements.push_back(compile(statement, {}));
-    } else if (call.returns_set || summary.has_side_effects) {
+    } else if (call.returns_set || (summary.has_side_effects && must_run_to_end(statement))) {
       plan.last_statement = compile(statement, {demand.columns});
     } else {
       plan.last_statement = compile_leading_rows(statement, {demand.columns}, 1);

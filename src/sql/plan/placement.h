@@ -71,4 +71,11 @@ class GatewayCompiler final : public PlanCompiler {
   bool allows_paging_;
 };
 
+// Such a subquery must not run before its statement, which may have no row that evaluates it.
+bool has_subquery_with_side_effects(const LogicalPlan& plan, const Expression& expression);
+
+// For a routine's statement with side effects, of which only the first row is needed. Returns false
+// if they are all in its expressions, which PostgreSQL does not evaluate for later rows.
+bool must_run_to_end(const LogicalNode& statement);
+
 }  // namespace interlock::sql

@@ -41,7 +41,8 @@ OperatorPointer GatewayCompiler::compile_procedure(const LogicalNode& node) {
     const LogicalNode& input = node.inputs[step.index];
     const TreeSummary summary = summarize(input);
     const Demand demand{{step.columns.begin(), step.columns.end()}};
-    const bool needs_all_rows = is_loop || step.targets.empty() || summary.has_write;
+    const bool needs_all_rows =
+        is_loop || step.targets.empty() || (summary.has_write && must_run_to_end(input));
     statements[step.index] = {
         .root = needs_all_rows
                     ? compile(input, demand)

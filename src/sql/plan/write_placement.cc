@@ -68,7 +68,8 @@ OperatorPointer GatewayCompiler::place_write(const LogicalNode& node, const Dema
     return table->contains(column) || returning.input_columns.contains(column);
   };
   const auto convert_output = [&](Expression& output) {
-    return subqueries.extract(output, is_row_column) &&
+    return !has_subquery_with_side_effects(get_plan(), output) &&
+           subqueries.extract(output, is_row_column) &&
            convert_expression(output, *table, subqueries);
   };
   if (!pipeline.is_valid() || !pipeline.get_conditions().empty() ||
@@ -96,6 +97,8 @@ OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returni
                                .conflict_index_position = insert.conflict_index_position};
   if (!insert.conditions.empty()) definition.filter = make_and(insert.conditions);
   visit_expressions(definition, [&](Expression& expression) {
+    refuse_if(has_subquery_with_side_effects(get_plan(), expression),
+              "a volatile call in ON CONFLICT DO UPDATE");
     convert_conflict_expression(expression, insert, subqueries);
   });
   definition.outputs = std::move(returning.outputs);
@@ -212,7 +215,10 @@ OperatorPointer GatewayCompiler::place_modify(const LogicalNode& node, const Ret
       define_modification(*node.get_if<logical::Modify>(), returning.outputs);
   for (Assignment& assignment : definition.assignments) {
     assignment.value = pipeline.expand(std::move(assignment.value));
-    if (!convert_expression(assignment.value, *scan, subqueries)) return nullptr;
+    if (has_subquery_with_side_effects(get_plan(), assignment.value) ||
+        !convert_expression(assignment.value, *scan, subqueries)) {
+      return nullptr;
+    }
   }
   if (!pipeline.is_valid()) return nullptr;
   SiteReadPlan plan = plan_read(*scan, std::move(conditions), {});

@@ -63,6 +63,15 @@ void expose_call(LogicalPlan& plan, LogicalNode& statement) {
   statement.inputs.front() = std::move(subquery.query);
 }
 
+// True if `node` reads `reference` exactly once, row by row, and a Limit may stop it early.
+bool is_limited_source(const LogicalNode& node, const LogicalNode& reference, bool is_limited) {
+  if (&node == &reference) return is_limited;
+  const bool is_limit = node.get_if<logical::Limit>() != nullptr;
+  return (is_limit || node.get_if<logical::Project>() != nullptr ||
+          node.get_if<logical::Filter>() != nullptr) &&
+         is_limited_source(node.inputs.front(), reference, is_limited || is_limit);
+}
+
 void inline_common_tables(LogicalPlan& plan, LogicalNode& node) {
   for (LogicalNode& input : node.inputs) inline_common_tables(plan, input);
   const auto* with = node.get_if<logical::With>();
@@ -82,7 +91,12 @@ void inline_common_tables(LogicalPlan& plan, LogicalNode& node) {
     visit_tree(node.inputs[1], [&](LogicalNode& member) {
       if (is_reference(member)) reference = &member;
     });
-    if (reference == nullptr || has_volatile_expression(node.inputs[0])) return;
+    if (reference == nullptr) return;
+    if (has_volatile_expression(node.inputs[0])) {
+      // As in PostgreSQL, only the rows that are read are computed. No condition passes a Limit.
+      if (!is_limited_source(node.inputs[1], *reference, false)) return;
+      node.inputs[0] = make_logical_node(logical::Limit{}, std::move(node.inputs[0]));
+    }
     const ColumnIds& columns = reference->get_if<logical::TableReference>()->columns;
     std::vector<ComputedColumn> copies;
     copies.reserve(columns.size());

@@ -211,9 +211,15 @@ class Pushdown {
     const auto is_invariant = [](const Expression& condition) {
       return !contains_kind(condition, ExpressionKind::column) && !is_volatile(condition);
     };
+    // A subquery is evaluated once, so it is not a volatile expression even if it writes.
+    const auto has_effects = [&](const Expression& condition) {
+      if (!has_subquery(condition)) return is_volatile(condition);
+      LogicalNode use{logical::Filter{{condition}}};
+      return is_volatile(condition) || find_effects(plan_, use).is_volatile();
+    };
     Conditions gate;
     if (std::ranges::any_of(conditions, is_invariant) &&
-        (has_volatile_expression(node) || std::ranges::any_of(conditions, is_volatile))) {
+        (has_volatile_expression(node) || std::ranges::any_of(conditions, has_effects))) {
       gate = take_conditions(conditions, is_invariant);
     }
     JoinGraph graph{.conditions = std::move(conditions)};

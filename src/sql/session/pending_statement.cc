@@ -66,7 +66,7 @@ void PendingStatement::collect_result() {
 
 void PendingStatement::receive_results(Result<OperationResults> results) {
   ++round_count_;
-  if (!results.has_value() && savepoint_count_ != 0 && can_recover_from(results.error())) {
+  if (!results.has_value() && !savepoint_settings_.empty() && can_recover_from(results.error())) {
     round_error_ = std::make_unique<Error>(std::move(results.error()));
     state_ = State::has_results;
     return;
@@ -171,14 +171,19 @@ Task<std::uint64_t> PendingStatement::add_savepoint() { return request_task(star
 // The operations of earlier statements have been sent, so the savepoint does not cover them.
 Task<std::uint64_t> PendingStatement::start_savepoint() {
   Scheduler& scheduler = session_.get_scheduler();
-  if (savepoint_count_++ == 0) had_savepoints_ = scheduler.has_savepoints();
+  if (savepoint_settings_.empty()) had_savepoints_ = scheduler.has_savepoints();
+  savepoint_settings_.push_back(session_.get_settings().take_snapshot());
   co_return scheduler.add_savepoint();
 }
 
 Task<> PendingStatement::end_savepoint(std::uint64_t savepoint, bool rolls_back) {
   Scheduler& scheduler = session_.get_scheduler();
-  if (rolls_back) scheduler.roll_back_to_savepoint(savepoint);
-  if (--savepoint_count_ == 0 && !had_savepoints_) scheduler.release_savepoints();
+  if (rolls_back) {
+    scheduler.roll_back_to_savepoint(savepoint);
+    session_.get_settings().restore_snapshot(savepoint_settings_.back());
+  }
+  savepoint_settings_.pop_back();
+  if (savepoint_settings_.empty() && !had_savepoints_) scheduler.release_savepoints();
   co_return;
 }
 

@@ -4,11 +4,13 @@
 #include <exception>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/task.h"
 #include "sql/plan/statement.h"
 #include "sql/plan/statement_context.h"
 #include "sql/session/merged_round.h"
+#include "sql/session/settings.h"
 
 namespace interlock::sql {
 
@@ -116,7 +118,8 @@ class PendingStatement final : public StatementContext {
   std::size_t round_count_ = 0;
   bool can_request_round_ = true;
   bool has_large_read_ = false;  // One of its reads has stopped after a page.
-  std::uint32_t savepoint_count_ = 0;
+  // The settings at each open savepoint of this statement, the outermost first.
+  std::vector<std::shared_ptr<const Settings::Snapshot>> savepoint_settings_;
   bool had_savepoints_ = false;  // The transaction had one before the first of this statement.
   std::unique_ptr<Error> round_error_;  // For run_operations() to throw.
   State state_ = State::failed;

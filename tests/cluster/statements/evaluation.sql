@@ -20,6 +20,25 @@ SELECT count(*) FROM (SELECT increment() FROM customers) s;
 SELECT count(*) FROM customers, increment();
 SELECT EXISTS (SELECT increment() FROM customers);
 SELECT n FROM counters;
+CREATE FUNCTION list_increments() RETURNS SETOF integer BEGIN ATOMIC SELECT increment(); END;
+SELECT list_increments() FROM customers;
+SELECT count(*) FROM (SELECT generate_series(1, least(increment(), 2)) FROM customers) s;
+SELECT * FROM customers WHERE false AND id = (SELECT increment());
+UPDATE slots SET available = (SELECT increment()) WHERE site = 2 AND id = 99999;
+DELETE FROM slots WHERE site = 2 AND id = 99999 RETURNING (SELECT increment());
+SELECT n FROM counters;
+SELECT sum((SELECT increment())) FROM slots WHERE id = 99999;
+SELECT n, sum(increment()) FROM generate_series(1, 3) n GROUP BY ROLLUP (n);
+SELECT count(DISTINCT (SELECT gen_random_uuid() FROM customers WHERE id = least(n, 1)))
+  FROM generate_series(1, 5) n;
+SELECT count(DISTINCT token) FROM generate_series(1, 5) n,
+  LATERAL (SELECT gen_random_uuid() AS token FROM customers WHERE id = least(n, 1) LIMIT 1) s;
+WITH w AS (SELECT n, increment() FROM generate_series(1, 9) n) SELECT * FROM w WHERE n > 2 LIMIT 2;
+WITH RECURSIVE w(n) AS (SELECT increment() UNION ALL SELECT increment() FROM w) SELECT * FROM w LIMIT 3;
+CREATE FUNCTION get_first() RETURNS integer BEGIN ATOMIC SELECT increment() FROM customers; END;
+SELECT get_first();
+DO $$ DECLARE x integer; BEGIN SELECT increment() INTO x FROM customers; END $$;
+SELECT n FROM counters;
 INSERT INTO counters VALUES (1000) RETURNING get_volatile(), get_stable();
 -- A VOLATILE function sees the rows that its statement has written so far.
 CREATE TABLE invoices (id integer PRIMARY KEY, number integer);
@@ -45,6 +64,9 @@ SELECT coalesce(current_setting('app.role'), set_config('app.role', 'fallback', 
 SELECT set_config('app.role', name, false) FROM customers WHERE id = 99;
 SHOW app.role;
 SELECT set_config('app.role', name, false) FROM customers WHERE id < 4 ORDER BY id;
+SHOW app.role;
+DO $$ BEGIN PERFORM set_config('app.role', 'undone', false); RAISE 'failed';
+  EXCEPTION WHEN others THEN NULL; END $$;
 SHOW app.role;
 DROP TABLE counters CASCADE;
 DROP FUNCTION make_token, subtract_self, divide;

@@ -132,3 +132,15 @@ INSERT INTO small VALUES (DEFAULT) RETURNING id;
 SELECT setval('small_id_seq', 32767);
 INSERT INTO small VALUES (DEFAULT);
 ROLLBACK;
+-- A row sees the value that its own identity column has drawn.
+CREATE TABLE threads (id serial, root_id bigint);
+INSERT INTO threads (root_id) VALUES (currval('threads_id_seq')) RETURNING *;
+INSERT INTO threads (root_id) VALUES (lastval()) RETURNING *;
+INSERT INTO threads (root_id) VALUES (1) RETURNING *;
+CREATE TABLE "Posts" (id integer GENERATED ALWAYS AS IDENTITY, root_id bigint);
+INSERT INTO "Posts" (root_id) VALUES (lastval()) RETURNING *;
+-- setval() does not run after a write that fails.
+ALTER TABLE threads ADD CHECK (root_id > 0);
+DO $$ BEGIN UPDATE threads SET root_id = 0; PERFORM setval('threads_id_seq', 50); END $$;
+SELECT nextval('threads_id_seq');
+DROP TABLE threads, "Posts";
