@@ -5,7 +5,6 @@
 namespace interlock::pgwire {
 namespace {
 
-using testing::ElementsAre;
 using SchedulingTest = ConnectionTest;
 
 std::string decrement_at(int site) {
