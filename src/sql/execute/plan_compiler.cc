@@ -327,6 +327,7 @@ OperatorPointer PlanCompiler::compile_append(const LogicalNode& node, const Dema
   }
   std::vector<OperatorPointer> inputs;
   inputs.reserve(append.input_columns.size());
+  inputs.reserve(append.input_columns.size());
   for (const ColumnIds& columns : append.input_columns) {
     inputs.push_back(
         compile(node.inputs[inputs.size()],
