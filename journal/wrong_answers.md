@@ -2,7 +2,7 @@
 
 ## Method
 
-318 new cases, each a statement or a short transaction, ran on 3 sites and on PostgreSQL 15, through the simple and the
+346 new cases, each a statement or a short transaction, ran on 3 sites and on PostgreSQL 15, through the simple and the
 extended protocol. After each case the comparison also read every table and the next value of a sequence, which shows
 a function that ran too often or too seldom. The cases cover literals, volatile and writing functions, savepoints,
 reservations, READ ONLY and sequences, with views, WITH, windows, cursors, PL/pgSQL, SKIP LOCKED, JSON and arrays.
@@ -12,7 +12,7 @@ Below, `w(x)` inserts a row and returns `x`, and `t` has several rows.
 
 ## Fixed
 
-The right values are in `tests/cluster/statements/evaluation.sql` and `sequence.sql`.
+The right values are in `tests/cluster/statements/evaluation.sql`, `sequence.sql` and `unsupported.sql`.
 
 | Input | Result before | Cause |
 |---|---|---|
@@ -25,12 +25,14 @@ The right values are in `tests/cluster/statements/evaluation.sql` and `sequence.
 | `SELECT sum(w(n)) FROM t GROUP BY ROLLUP (n)` | It wrote once for each grouping set | The argument was evaluated after the rows were repeated |
 | `set_config()` in a block whose handler runs | The setting stayed | The block's savepoint had no settings |
 | `setval()` in a routine, after an UPDATE that fails | The sequence moved | The UPDATE was only queued |
+| `DECLARE c CURSOR FOR SELECT w(n) FROM t`, then one FETCH | It wrote for all rows | A query that writes runs to its end. It now gets 0A000 |
 
 ## Open
 
 | Input | Interlock | PostgreSQL |
 |---|---|---|
-| `BEGIN; DECLARE c CURSOR FOR SELECT w(n) FROM t; FETCH 1 c; COMMIT` | Writes for all rows, at DECLARE. `nextval` and errors come early too | Writes for the fetched row |
+| `BEGIN; DECLARE c CURSOR FOR SELECT nextval('s') FROM t; FETCH 1 c` | Computes a page at DECLARE, so values are drawn and errors raised early | Computes the fetched row |
+| A cursor on `SELECT w(n) FROM t FOR UPDATE`, or a portal's row limit on `SELECT w(n) FROM t` (from the source) | Writes for all rows | Writes for the fetched rows |
 | `WITH c AS (SELECT w(n) FROM t) SELECT * FROM c LIMIT 1`, if `c` is MATERIALIZED, joined or read twice (from the source) | Writes for all rows | Writes for the rows read |
 | `WITH c AS (UPDATE t ... RETURNING n) SELECT w(n) INTO x FROM c` | Calls `w` for all rows | Calls it once |
 | `SELECT * FROM t WHERE id = 99 AND n = (SELECT w(1))`, without such an id | Writes | Does not, with this plan |
