@@ -26,9 +26,11 @@ void SiteMirror::configure_mirror(const kv::KeySpaceSet& key_spaces, NodeId sour
   }
   const bool is_changed = key_spaces != key_spaces_ || source_node != source_node_;
   if (source_node != source_node_) copier_->cancel_request();
+  // The stream writes rows of a key space before its start point, when it has no copy yet.
+  const bool has_removed_key_spaces = !std::ranges::includes(key_spaces, key_spaces_);
   key_spaces_ = key_spaces;
   source_node_ = source_node;
-  if (copier_->retain_key_spaces(key_spaces_)) {
+  if (copier_->retain_key_spaces(key_spaces_) || has_removed_key_spaces) {
     has_dropped_key_spaces_ = true;
     update_ready_key_spaces();
     if (key_spaces_.empty()) {
