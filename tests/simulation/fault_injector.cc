@@ -112,9 +112,8 @@ void FaultInjector::inject_fault(FaultKind kind, Node& node, SiteId other_site) 
     case FaultKind::cut_node_link: {
       record_node_fault("cut one link of node", node, duration);
       Node& peer = draw_node(random.draw_chance(0.6) ? site : other_site);
-      // The peer may be a leader, and hand over.
       if (peer.machine.address.site != site)
-        record_node_fault("cut one link of node", peer, duration);
+        record_fault_while_leading(peer, context_.get_time() + duration);
       return cut_links({&node}, {&peer}, duration);
     }
     case FaultKind::isolate_site:
@@ -194,6 +193,17 @@ void FaultInjector::record_fault(std::string_view name, SiteId site, SiteId othe
 void FaultInjector::record_node_fault(std::string_view name, const Node& node, Duration duration) {
   context_.trace_event("the next fault affects {}", node.machine.address);
   record_fault(name, node.machine.address.site, node.machine.address.site, duration);
+}
+
+// A leader that has lost a link to another site may hand over, which aborts its site's
+// transactions. While `node` is a follower, its site must stay available.
+void FaultInjector::record_fault_while_leading(const Node& node, TimePoint end_time) {
+  if (context_.get_time() >= end_time) return;
+  const SiteId site = node.machine.address.site;
+  const Duration step = 20ms;
+  if (cluster_.find_leader(site) == &node) cluster_.record_fault(site, site, context_.get_time());
+  context_.loop.schedule_task(
+      step, [this, &node, end_time] { record_fault_while_leading(node, end_time); });
 }
 
 void FaultInjector::crash_node(Node& node, Duration duration) {

@@ -30,6 +30,7 @@ class FaultInjector {
   void record_fault(std::string_view name, SiteId site, SiteId other_site, Duration duration);
   void record_node_fault(std::string_view name, const Node& node, Duration duration);
 
+  void record_fault_while_leading(const Node& node, TimePoint end_time);
   void crash_node(Node& node, Duration duration);
   void stop_node_gracefully(Node& node, Duration duration);
   void replace_disk(Node& node, bool is_empty, Duration duration);
