@@ -79,7 +79,19 @@ void RetryTracker::record_round(Attempt& attempt, const proto::RoundRequest& rou
     const auto& expected_hashes = transaction->signature.round_hashes;
     const bool is_expected = hashes.size() > expected_hashes.size() ||
                              hashes.back() == expected_hashes[hashes.size() - 1];
-    if (is_expected && !attempt.has_diverged) return;
+    if (is_expected && !attempt.has_diverged) {
+      // A retry with a common first round may have been aborted in it, and recorded a second time.
+      // The next round identifies the earlier record, which has its real age.
+      if (transaction->match == Match::keys && hashes.size() > expected_hashes.size() &&
+          hashes.size() <= max_indexed_round_count) {
+        const auto oldest = index_.lower_bound({hashes.back(), LogicalTime{}});
+        if (oldest != index_.end() &&
+            *oldest < std::pair(hashes.back(), attempt.first_serial_time)) {
+          claim_by_keys(attempt);
+        }
+      }
+      return;
+    }
     if (!std::exchange(attempt.has_diverged, true)) transaction->min_round_count = hashes.size();
     transaction->match = Match::partial;
   }

@@ -102,6 +102,22 @@ TEST_F(RetryTrackerTest, FirstStatementThatIsKnownToBeCommonClaimsNothing) {
   EXPECT_EQ(retry.retry_count, 1);
 }
 
+TEST_F(RetryTrackerTest, AbortInACommonFirstRoundDoesNotResetTheAge) {
+  for (std::uint64_t key = 20; key < 23; ++key) {
+    Attempt attempt = begin_attempt(key, booking, 7);
+    add_round(attempt, key);
+    tracker.record_completion(attempt);
+  }
+  Attempt first = begin_attempt(1, booking, 7);
+  add_round(first, 23);
+  abort_attempt(first);
+  abort_attempt(begin_attempt(2, booking, 7));
+  Attempt third = begin_attempt(3, booking, 7);
+  EXPECT_GT(third.first_start_time, first.start_time);
+  add_round(third, 23);
+  EXPECT_EQ(third.first_start_time, first.start_time);
+}
+
 TEST_F(RetryTrackerTest, RankIsNotPassedOnAmongTransactionsThatOnlyResembleTheRetry) {
   Attempt first = begin_attempt(1, booking, 7);
   add_round(first, 20);
