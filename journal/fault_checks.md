@@ -193,3 +193,44 @@ client reported an error, and an empty replacement served after 12 s without loa
 
 **Not covered:** that `DROP USER` ends connections, full or damaged disks, connection floods and forced
 recovery. Only their own tests check them.
+
+## The check of snapshots, savepoints, priorities and mirrors
+
+Each of these had been tested mostly alone. The history clients now mix savepoints with undone writes, reads without
+locks, stale reads and mirrored tables. The promises checked are the table of `docs/guarantees.md`.
+
+**Simulation,** on 14c44a1 with the first fix below: 65,000 fresh seeds. About 32,000 were plain, 14,500 had
+`--limit-clients`, 8,500 had `--progress-clients`, and 10,000 had `--mirrors`, alone or combined. None gave a wrong result.
+
+| Seed | Failure | Cause | Outcome |
+|---|---|---|---|
+| 11065 on d9578fc | ROLLBACK TO gave 25P02 after a cancel | The cancel interrupted a deferred write of an earlier statement, which aborts the transaction | Fixed. So is a sibling found by reading: a cancel while the attempt waits for its id |
+| 3903270 and 3200604 | `starvation` of a client that reconnects for each retry | Its first statement was common, so it claimed nothing. An abort in that round made a second, younger record, which the next attempt continued | Fixed: the second round takes the oldest record |
+| 4101245 | `diverged mirror` | Rows of an index that was created and dropped before the stream's start point were never erased. No read could see them | Fixed; only the simulation tests it |
+| 5 of about 560 on d0088fc | `diverged mirror` | Idle mirrors were rebuilt without end | Gone with 837f7d2 |
+| 12135 and 12484 on 689ca42 | `unavailable` | A leader handed over because another site's messages were late, or because its link was cut | The first was fixed by c2882ba; for the second, see the reviews |
+| 402, in an experiment | COMMIT gave 40003 after 28.5 s | The node, cut off for 2 s, received its commit record inside a snapshot, so it never had the results. The leader said "committed" all along | Not fixed. It is within the documented limit, but a COMMIT without results could succeed at once |
+
+A changed rule changes a seed's whole run, so a seed that passes afterwards shows little. The starvation fix was
+therefore switched on in the middle of the two failing runs, at 8 different times, and each then passed. Over 1,200
+seeds, the transfers on new connections that took more than 40% of the starvation bound fell from 26 to 14, of about
+15,000. Recognition on another connection is still a guess, and such transfers keep the longest tail.
+
+**Separate machines,** on the same commit: 3 sites of 3 servers, 80 to 120 ms apart, 300 booking clients a site, all
+tables mirrored. In 140 s, a leader, two whole sites and then all servers lost power; a node and a site were paused; and a site was
+cut off both ways and one way. 29,508 transactions and 471,978 acknowledged bookings had no anomaly. The slowest answer
+took 2.7 s. During four site outages, 53 to 66% of the transactions limited to reachable sites committed; a quarter of
+all transactions in this workload end in lock timeouts.
+
+**Rolling upgrade** from 0.2.0 to d0088fc, on one machine: 3 sites of 3 nodes, 8,242 transactions and 18,173 bookings, no anomaly.
+Clients saw 40P01, 40001, 23514, and 57P01 from their own node; connections closed without an error only when a node was
+killed on purpose. No node activated version 2 while the last old node was running or down, and all 9 did after its upgrade.
+
+**Reviews of changed tests**
+
+- *A cut link counts as a fault at both sites.* Justified only while the far node leads its site, because only a leader
+  hands over. The simulation now excuses that site only then.
+- *Freshness is measured from the start of a transaction that commits no write.* It is exactly today's promise, and writers
+  keep the stricter rule. It is weaker than 0.2.0's manual, which promised it for each read.
+- *The tuner's tests are weaker than those of 0.2.0.* Selfish sites must fall below 0.7 of the rate, with priority off, instead of 0.5.
+  The partition lasts 20 s instead of 95 s, and the rate is measured 43 s after it instead of 15 s, so learning during a partition is not tested.

@@ -161,3 +161,17 @@ def test_correct_history_is_accepted(name):
 def test_anomaly_is_found_after_saving_and_loading(tmp_path, expected_kinds, records):
     append_records(tmp_path / "history.jsonl", records)
     assert find_kinds(list(read_records(tmp_path))) == expected_kinds
+
+
+@pytest.mark.parametrize("fields, expected_kinds", [
+    ({"max_staleness_seconds": 1}, set()),
+    ({"max_staleness_seconds": 1, "times": (2.5, 3)}, {"stale_read"}),
+    ({"may_speculate": True, "outcome": "aborted", "home_site": 2}, set()),
+    ({"may_speculate": True, "outcome": "aborted", "home_site": 1}, {"stale_read"}),
+    ({"may_speculate": True, "outcome": "committed", "home_site": 2}, {"stale_read"}),
+    ({"may_speculate": True, "outcome": "aborted", "home_site": 2, "times": (2.5, 3)},
+     {"stale_read"})])
+def test_read_may_be_stale_only_as_documented(fields, expected_kinds):
+    assert find_kinds([make_transaction(1, append(0, 1), home_site=1),
+                       make_transaction(2, read(0, []), **{"times": (1.5, 3)} | fields),
+                       make_final_state([1])]) == expected_kinds

@@ -147,6 +147,7 @@ class Client:
         may_lock_rows = bool(transaction.select_operations("read"))
         if is_read_only and not may_lock_rows and self._draw_feature("read_only", 0.4):
             statements = [self._random.choice(["BEGIN READ ONLY", "BEGIN READ ONLY DEFERRABLE"])]
+        transaction.may_speculate = "mirrors" in self._target.features and statements == ["BEGIN"]
         if self._draw_feature("stale_reads", 0.4 if is_read_only else 0.1):
             transaction.max_staleness_seconds = self._random.choice([1, 3, 30])
             statements.append(
@@ -168,7 +169,7 @@ class Client:
         number = next(self._numbers)
         transaction = Transaction(number, self._draw_operations(number), start_time=get_time(),
                                   endpoint=connection.endpoint,
-                                  connect_time=connection.connect_time)
+                                  connect_time=connection.connect_time, home_site=self._home_site)
         answer = self._send_batches(connection, transaction)
         transaction.end_time = get_time()
         transaction.error_code, transaction.error_message = answer.error_code, answer.error_message

@@ -66,6 +66,8 @@ class Transaction:
     error_message: str = ""
     server_id: int | None = None  # From pg_current_xact_id().
     max_staleness_seconds: int = 0
+    home_site: int = 0
+    may_speculate: bool = False  # It is a block on mirrored tables, and not READ ONLY.
 
     def __post_init__(self) -> None:
         operations: list[Any] = self.operations

@@ -7,6 +7,8 @@ from dataclasses import dataclass
 
 from faults.history import FinalState, GroupKey, ListKey, Operation, Transaction, get_capacity
 
+MAX_SPECULATION_STALENESS_SECONDS = 1
+
 Anomaly = tuple[str, str]  # A kind and a description.
 
 
@@ -86,21 +88,26 @@ class IsolationChecker:
             if any(are_stored) and not all(are_stored):
                 yield "partial_write", str(transaction)
 
-    def _get_freshness_time(self, reader: Transaction, operation: Operation) -> float:
-        """A read sees what was acknowledged before this. Only a writer's reads are current."""
+    def _must_see(self, reader: Transaction, operation: Operation, writer: Transaction) -> bool:
+        """True if `writer` was acknowledged in time. Only a writer's reads are current."""
+        if writer.outcome != "committed":
+            return False
         if self.has_stored_writes(reader):
-            return operation.start_time
-        return reader.start_time - reader.max_staleness_seconds
+            return writer.end_time < operation.start_time
+        staleness_seconds = reader.max_staleness_seconds
+        if (reader.may_speculate and reader.outcome != "committed"
+                and writer.home_site != reader.home_site):
+            staleness_seconds = max(staleness_seconds, MAX_SPECULATION_STALENESS_SECONDS)
+        return writer.end_time < reader.start_time - staleness_seconds
 
     def _check_read(self, read: Read) -> Iterator[Anomaly]:
         final = self._lists[read.key]
-        freshness_time = self._get_freshness_time(read.transaction, read.operation)
         kind = None
         if not read.has_own_writes:
             kind = "missed_own_write"
         elif read.elements != final[:len(read.elements)]:
             kind = "uncommitted_read"
-        elif any(writer.outcome == "committed" and writer.end_time < freshness_time
+        elif any(self._must_see(read.transaction, read.operation, writer)
                  for writer in self._list_writers(read.key, final[len(read.elements):])):
             kind = "stale_read"
         if kind:
@@ -161,9 +168,8 @@ class IsolationChecker:
                 continue
             sales = self._sales[audit.group_key]
             sold = get_capacity(*audit.group_key) - audit.available
-            freshness_time = self._get_freshness_time(transaction, audit)
             if sold < sum(amount for seller, amount in sales
-                          if seller.outcome == "committed" and seller.end_time < freshness_time):
+                          if self._must_see(transaction, audit, seller)):
                 yield "stale_read", f"an acknowledged sale is missing from {transaction}"
             ledger = list(list_reads(transaction))
             seen = {writer.number for read in ledger
