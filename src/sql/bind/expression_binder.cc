@@ -262,7 +262,12 @@ Expression ExpressionBinder::bind_column(const PgQuery__ColumnRef& reference) {
     return bind_parameter(parameter - context_.parameter_names.begin());
   }
   if (range_name.empty()) {
-    refuse_if(scope_.find_range(name) != nullptr, "a whole-row reference");
+    for (const Scope* scope : list_scopes()) {
+      const ScopeRange* range = scope->find_range(name);
+      if (range == nullptr) continue;
+      refuse_if(!range->is_scalar, "a whole-row reference");
+      return use_column(range->columns.front());
+    }
     throw_error(error_code::undefined_column, "column \"{}\" does not exist", name);
   }
   if (scope_.find_range(range_name) == nullptr) {

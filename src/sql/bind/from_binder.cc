@@ -217,7 +217,9 @@ class FromBinder {
     if (range.ordinality != 0) result.names.emplace_back("ordinality");
     result.node = zip_rows(context_, std::move(nodes),
                            range.ordinality != 0 ? &result.outputs.emplace_back() : nullptr);
-    return add_query(std::move(result), std::move(name), range.alias);
+    FromClause from = add_query(std::move(result), std::move(name), range.alias);
+    from.scope.ranges.front().is_scalar = from.scope.columns.size() == 1;
+    return from;
   }
 
   FromClause bind_join(const PgQuery__JoinExpr& node) {

@@ -30,6 +30,7 @@ struct ScopeRange {
   // The ids from `first_column` to before `end_column` belong to this range.
   ColumnId first_column = 0;
   ColumnId end_column = 0;
+  bool is_scalar = false;  // A function with one column, which `name` also refers to.
 };
 
 // The column names that an expression can use.

@@ -110,3 +110,7 @@ DROP VIEW cheap;
 DROP VIEW cheap CASCADE;
 DROP VIEW IF EXISTS cheap_routes;
 SELECT * FROM cheap_routes;
+-- The alias of a scalar function stands for its value, whatever the name of its column.
+SELECT e ->> 'n', e, (SELECT e -> 'n') FROM jsonb_array_elements('[{"n": 1}, {"n": 2}]') e;
+SELECT e, count(*) FROM jsonb_array_elements_text('["a", "a", "b"]') e GROUP BY e;
+SELECT n, g FROM generate_series(0, 2) n LEFT JOIN LATERAL generate_series(1, n) g (x) ON true;
