@@ -42,3 +42,28 @@ for changed rows.
   ignores the commits of earlier terms either, and that rule has **no planted defect**: it needs a handover that is faster than a
   delayed change stream, which no fault produces yet.
 
+## Measurements
+
+One machine with 32 cores runs 8 x 3 nodes, the clients and the delay proxy: 4 million rows a site, 300 clients a site (200 for
+`corridor`), 10 s after 4 s of warm-up. Each figure is one run, so differences under 10% mean little. Every run's data was correct.
+
+| Commits/s | Not mirrored | Mirrored | + indexes built by a worker | + `node.gateway_threads=3` | Target |
+|---|---|---|---|---|---|
+| `statements` | 3,873 | 11,095 and 9,771 | 11,517 and 9,825 | 11,676 | 14,000 |
+| The same offered at 12,000/s (p99) | | 9,605 (2.8 s) | 10,246 (2.2 s) | | p99 of 450 ms |
+| `orm --pool-scale 10` | | 6,480 | 6,973 | 8,076 | 14,000 |
+| `orm` | 4,461 | 5,105 | 5,651 | 5,794 | 8,200 |
+| `upgrade` | | | 5,151 | | 8,200 |
+| `corridor` | | 8,932 | 8,949 | | 9,500 |
+
+Every target is missed. The lower `statements` figures are from clusters that had run other workloads before; why is not known.
+
+- **`statements` is limited by CPU time, not by the protocol.** No validation failed, and under 0.1% of the rounds were refused. The median is about
+  200 ms instead of 115, because each of 8 statements queues at the leader's replica thread, which is about 80% busy, and at the node's only SQL thread.
+- In a profile before both optimizations, speculation took 43% of the replica thread: 22% for row reads and 14% for conflicts, with 11% for decoding
+  versions. Caching version rows was not measured by itself. Building the indexes on a worker gains 0 to 10%, and costs about a core in all.
+- **`orm` is also limited by contention.** 18% of the transactions that speculated failed their validation, and another 14% met a pending change and took
+  locks for all of their remaining statements.
+
+**Next.** Run speculative rounds off the replica thread: they need only the snapshot, `RecentWrites` and the transaction's own writes. That also keeps a row
+that is not in memory from blocking the thread, which was not tried at 40 million rows. Then resume speculation after a locked read.

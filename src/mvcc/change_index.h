@@ -30,9 +30,10 @@ class ChangeIndex {
   std::vector<const Change*> find_changes(KeySpan span);
   const std::vector<const Change*>& get_erased_ranges() const { return erased_ranges_; }
 
- private:
+  // Makes each later search a single one. Searches call it once they add up.
   void merge_batches();
 
+ private:
   std::function<bool(const Version&)> is_included_;
   std::vector<const std::vector<Change>*> batches_;
   std::vector<const Change*> erased_ranges_;

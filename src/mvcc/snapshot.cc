@@ -22,20 +22,28 @@ void Snapshot::visit_conflicts(
   for (const Change* change : find_conflicts(span)) visitor(*change->version, change->write.key);
 }
 
-std::vector<const Change*> Snapshot::find_conflicts(KeySpan span) const {
-  if (!conflicting_changes_) {
-    ChangeIndex& index =
-        conflicting_changes_.emplace(std::bind_front(&Snapshot::is_conflict, this));
-    for (const auto& batch : sources_.prepares) index.add_batch(*batch);
-    for (const auto& batch : sources_.commits) {
-      if (batch->get_max_timestamp() > point_.timestamp) index.add_batch(*batch);
-    }
+ChangeIndex& Snapshot::get_conflicting_changes() const {
+  if (conflicting_changes_) return *conflicting_changes_;
+  ChangeIndex& index = conflicting_changes_.emplace(std::bind_front(&Snapshot::is_conflict, this));
+  for (const auto& batch : sources_.prepares) index.add_batch(*batch);
+  for (const auto& batch : sources_.commits) {
+    if (batch->get_max_timestamp() > point_.timestamp) index.add_batch(*batch);
   }
-  std::vector<const Change*> changes = conflicting_changes_->find_changes(span);
-  for (const Change* erasure : conflicting_changes_->get_erased_ranges()) {
+  return index;
+}
+
+std::vector<const Change*> Snapshot::find_conflicts(KeySpan span) const {
+  ChangeIndex& index = get_conflicting_changes();
+  std::vector<const Change*> changes = index.find_changes(span);
+  for (const Change* erasure : index.get_erased_ranges()) {
     if (is_overlapping(*erasure, span)) changes.push_back(erasure);
   }
   return changes;
+}
+
+void Snapshot::build_indexes() const {
+  get_conflicting_changes().merge_batches();
+  get_visible_changes().merge_batches();
 }
 
 void Snapshot::visit_uncertain_versions(absl::FunctionRef<void(const Version&)> visitor) const {

@@ -58,6 +58,8 @@ class Snapshot final : public kv::RowReader {
                        absl::FunctionRef<void(const Version&, std::string_view key)> visitor) const;
   // Returns the changes that visit_conflicts() reports. They are valid as long as this object.
   std::vector<const Change*> find_conflicts(KeySpan span) const;
+  // Does the work ahead that many reads would otherwise do.
+  void build_indexes() const;
   // Visits every undecided or committed version that is uncertain, whatever it changes.
   void visit_uncertain_versions(absl::FunctionRef<void(const Version&)> visitor) const;
 
@@ -72,6 +74,7 @@ class Snapshot final : public kv::RowReader {
   using Changes = std::span<const Change* const>;
 
   bool is_conflict(const Version& version) const;
+  ChangeIndex& get_conflicting_changes() const;
   ChangeIndex& get_visible_changes() const;
   // Returns the changes in `range`, grouped by key. `matches` keeps them alive.
   std::vector<Changes> group_changes(const kv::KeyRange& range,

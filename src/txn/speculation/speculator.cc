@@ -11,8 +11,8 @@ namespace {
 
 using Refusal = SpeculationRefusal;
 
-// Mirrors advance at this interval, and a snapshot that is shared builds its indexes once.
-constexpr Duration snapshot_interval = 10ms;
+// A snapshot that is shared builds its indexes once.
+constexpr Duration snapshot_interval = 15ms;
 constexpr Duration snapshot_retry_interval = 1ms;
 // While a mirror is busy, new transactions use the last snapshot, up to this age.
 constexpr Duration max_initial_snapshot_age = 50ms;
@@ -126,16 +126,37 @@ std::shared_ptr<const ClusterSnapshot> Speculator::get_current_snapshot() {
     return !snapshots_.empty() &&
            context_.now - snapshots_.back()->creation_time <= max_initial_snapshot_age;
   };
-  if (context_.now >= next_snapshot_time_) {
+  if (context_.now >= next_snapshot_time_ && (!is_indexing_ || !has_recent_snapshot())) {
     auto snapshot = std::make_shared<ClusterSnapshot>();
     const bool is_complete = fill_snapshot(*snapshot);
     next_snapshot_time_ =
         context_.now + (is_complete ? snapshot_interval : snapshot_retry_interval);
-    if (!snapshot->sites.empty() && (is_complete || !has_recent_snapshot())) {
+    const bool is_usable = !snapshot->sites.empty();
+    if (is_usable && !has_recent_snapshot()) {
       snapshots_.push_back(std::move(snapshot));
+    } else if (is_usable && is_complete) {
+      index_in_background(snapshot);
     }
   }
   return has_recent_snapshot() ? snapshots_.back() : nullptr;
+}
+
+// Under load, decoding and searching the versions would take a fifth of the replica thread's time.
+void Speculator::index_in_background(const std::shared_ptr<ClusterSnapshot>& snapshot) {
+  is_indexing_ = true;
+  context_.run_in_background(
+      WorkKind::snapshot,
+      [snapshot] {
+        for (const ClusterSnapshot::Site& site : snapshot->sites) {
+          if (site.snapshot) site.snapshot->build_indexes();
+        }
+      },
+      [this, snapshot] {
+        is_indexing_ = false;
+        if (snapshots_.empty() || snapshots_.back()->creation_time < snapshot->creation_time) {
+          snapshots_.push_back(snapshot);
+        }
+      });
 }
 
 bool Speculator::fill_snapshot(ClusterSnapshot& snapshot) {
