@@ -33,7 +33,7 @@ The right values are in `tests/cluster/statements/evaluation.sql`, `sequence.sql
 |---|---|---|
 | `BEGIN; DECLARE c CURSOR FOR SELECT nextval('s') FROM t; FETCH 1 c` | Computes a page at DECLARE, so values are drawn and errors raised early | Computes the fetched row |
 | A cursor on `SELECT w(n) FROM t FOR UPDATE`; from the source, also a portal's row limit on `SELECT w(n) FROM t` | Writes for all rows | Writes for the fetched rows |
-| `WITH c AS (SELECT w(n) FROM t) SELECT * FROM c LIMIT 1`, if `c` is MATERIALIZED, joined or read twice (the last two from the source) | Writes for all rows | Writes for the rows read |
+| `WITH c AS (SELECT w(n) FROM t) SELECT * FROM c LIMIT 1`, if `c` is MATERIALIZED, joined or read twice (the last two from the source) | 0A000 | Writes for the rows read |
 | `WITH c AS (UPDATE t ... RETURNING n) SELECT w(n) INTO x FROM c` | Calls `w` for all rows | Calls it once |
 | `SELECT * FROM t WHERE id = 99 AND n = (SELECT w(1))`, without such an id | Writes | Does not, with this plan |
 | In READ ONLY: `DO $$ BEGIN IF false THEN DELETE FROM t; END IF; END $$`, or `SELECT w(1) WHERE false` | 25006, which no handler catches | Succeeds |

@@ -307,7 +307,7 @@ void CommandProcessor::write_portal_page(Portal& portal, ResultPage& page) {
   }
   if (page.is_first) portal.cursor = std::make_shared<sql::Cursor>(session_, sql::CursorOptions());
   // A write may have committed already, and the last page was in memory anyway.
-  portal.cursor->add_rows(std::move(page.result.rows),
+  portal.cursor->add_rows(page.result.rows,
                           page.is_last || description.effect != sql::StatementEffect::read);
   if (!page.is_last) return;
   portal.cursor->mark_complete();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/expression/expression_builder.h"
+#include "sql/parse/nodes.h"
 #include "sql/rewrite/effects.h"
 
 namespace interlock::sql {
@@ -72,6 +73,19 @@ bool is_limited_source(const LogicalNode& node, const LogicalNode& reference, bo
          is_limited_source(node.inputs.front(), reference, is_limited || is_limit);
 }
 
+// A WITH query that stays is computed whole, where PostgreSQL computes only the rows that are read.
+// That differs if it calls a function that writes, and a Limit stops reading it.
+void refuse_partial_reads_of_writes(LogicalPlan& plan, LogicalNode& node) {
+  const auto* with = node.get_if<logical::With>();
+  if (with == nullptr || with->is_eager || find_effects(plan, node.inputs[0]).write_counts.empty())
+    return;
+  visit_tree_and_subqueries(plan, node.inputs[1], [&](LogicalNode& member) {
+    refuse_if(member.get_if<logical::Limit>() != nullptr &&
+                  find_effects(plan, member).referenced_common_tables.contains(with->table_index),
+              "LIMIT over a materialized WITH query that calls a function that writes");
+  });
+}
+
 void inline_common_tables(LogicalPlan& plan, LogicalNode& node) {
   for (LogicalNode& input : node.inputs) inline_common_tables(plan, input);
   const auto* with = node.get_if<logical::With>();
@@ -128,6 +142,8 @@ void inline_routines(LogicalPlan& plan) {
 void inline_common_tables(LogicalPlan& plan) {
   for (Subquery& subquery : plan.subqueries) inline_common_tables(plan, subquery.query);
   inline_common_tables(plan, plan.root);
+  visit_tree_and_subqueries(plan, plan.root,
+                            [&](LogicalNode& node) { refuse_partial_reads_of_writes(plan, node); });
 }
 
 }  // namespace interlock::sql

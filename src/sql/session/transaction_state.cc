@@ -69,6 +69,7 @@ const std::shared_ptr<const Catalog>& TransactionState::pin_catalog(
   const TransactionModes modes = settings_.get_transaction_modes();
   const bool may_run_long =
       modes.is_deferrable || settings_.get_transaction_timeout() > kv::transaction_timeout;
+  // NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): `current` belongs to the engine.
   if (!may_run_long || catalog_) return current;
   if (!pinned_catalog_ || scheduler_.can_restart()) pinned_catalog_ = current;
   return pinned_catalog_;

@@ -30,3 +30,6 @@ WITH RECURSIVE t (n) AS (SELECT 1 UNION SELECT n FROM t) CYCLE n SET c USING p T
 DECLARE c CURSOR WITH HOLD FOR WITH d AS (DELETE FROM slots RETURNING id) TABLE d => query writes;
 INSERT INTO slots (site, id) VALUES (1, 1) ON CONFLICT (site, id)
   DO UPDATE SET route = (SELECT set_config('app.route', 'R1', false)) => ON CONFLICT;
+CREATE FUNCTION erase(n integer) RETURNS integer
+  AS 'DELETE FROM slots WHERE id = n RETURNING n' LANGUAGE sql;  WITH c AS MATERIALIZED
+  (SELECT erase(g) FROM generate_series(1, 5) g) SELECT * FROM c LIMIT 2 => LIMIT over;
