@@ -73,9 +73,10 @@ class ProcedureBinder {
       builder_.declare_variable(fmt::format("${}", arguments.size()), arguments.back());
     }
     for (const auto& [name, type] : signature_.results) {
-      const std::optional<std::size_t> input =
-          needs_value() ? std::nullopt : signature_.output_parameters[results_.size()];
-      results_.push_back({name, input ? arguments[*input] : builder_.allocate_variable(type)});
+      const bool is_input = !needs_value() && signature_.output_parameters[results_.size()];
+      results_.push_back(
+          {name, is_input ? arguments[signature_.output_parameters[results_.size()].value_or(0)]
+                          : builder_.allocate_variable(type)});
       if (!needs_value()) builder_.declare_variable(name, results_.back().value, signature_.name);
     }
     if (!signature_.is_strict) return;

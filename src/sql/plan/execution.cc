@@ -64,7 +64,10 @@ Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& co
     std::uint32_t& row_id_count = context.get_environment().row_id_count;
     row_id_count = std::max(row_id_count, environment.row_id_count);
     if (self.exception_) std::rethrow_exception(self.exception_);
-    if (self.fiber_.is_done()) co_return;
+    if (self.fiber_.is_done()) {
+      if (self.round_history != nullptr) self.round_history->record_completion();
+      co_return;
+    }
     if (self.make_task_ == nullptr) continue;
 
     Task<> task = (*std::exchange(self.make_task_, nullptr))(context);
@@ -198,9 +201,17 @@ void Execution::forget_reads() {
 void Execution::run_round(Continuation later_work) {
   must_not_fail = is_write && later_work == Continuation::cannot_fail;
   OperationResults results(is_dry_run ? queued_operations_.size() : 0);
+  const std::size_t index = round_count_++;
+  const bool is_remote = round_history != nullptr &&
+                         std::ranges::any_of(queued_operations_, [&](const SiteOperation& queued) {
+                           return queued.site != home_site;
+                         });
+  if (is_remote) round_history->record_remote_round(index);
   if (!is_dry_run) {
     results = get_from_context<OperationResults>([&](StatementContext& context) {
       has_waited_ = true;
+      if (is_remote && round_history->is_last_remote_round(index))
+        context.predict_last_remote_round();
       return context.run_operations(std::move(queued_operations_), later_work);
     });
   }

@@ -14,6 +14,7 @@
 #include "base/task.h"
 #include "sql/execute/plan_compiler.h"
 #include "sql/plan/plan_trace.h"
+#include "sql/plan/round_history.h"
 #include "sql/plan/statement.h"
 
 namespace interlock::sql {
@@ -97,8 +98,9 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   const SiteId site_count;
   Row copied_values;  // The rows of COPY FROM, concatenated.
   bool returns_rows = false;
-  bool is_write = false;             // The statement writes.
-  std::unique_ptr<PlanTrace> trace;  // Only for EXPLAIN.
+  bool is_write = false;                  // The statement writes.
+  std::unique_ptr<PlanTrace> trace;       // Only for EXPLAIN.
+  RoundHistory* round_history = nullptr;  // Of a plan that writes.
   std::vector<ReadMemo*> read_memos;
   ReadMemo* probe_memo = nullptr;  // Takes new reads while is_probing.
 
@@ -119,6 +121,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   std::vector<RequestPointer> queued_requests_;
   std::size_t queued_bytes_ = 0;
   std::size_t submitted_count_ = 0;
+  std::size_t round_count_ = 0;
   int savepoint_count_ = 0;
   std::optional<Error> task_error_;
   bool has_paused_read_ = false;

@@ -17,6 +17,7 @@ struct ExecutablePlan : CompiledPlan {
   bool is_copy_from = false;
   bool is_write = false;
   const CountedWrite* counted_write = nullptr;  // The root, if it is one.
+  std::unique_ptr<RoundHistory> round_history = std::make_unique<RoundHistory>();
 };
 
 void run_plan(const ExecutablePlan& plan, Execution& execution) {
@@ -58,6 +59,7 @@ class PlannedStatement final : public Statement {
     execution->copied_values = std::move(copied_values);
     execution->is_write = plan->is_write;
     if (explain_mode_ != ExplainMode::none) co_return co_await explain(execution, context);
+    if (plan->is_write) execution->round_history = plan->round_history.get();
     co_await Execution::run(execution, context);
     co_return std::move(execution->result);
   }

@@ -70,6 +70,10 @@ class StatementContext : public RoundRunner {
   virtual Task<> run_on_worker(std::function<void()> slice) = 0;
   virtual kv::QueryResources& get_query_resources() = 0;
 
+  // Predicts that the rounds after the next one need only the home site. If they do need another,
+  // run_operations() may throw stale_catalog, which makes the session repeat the statement.
+  virtual void predict_last_remote_round() {}
+
   virtual Task<Value> call_session_function(const SessionFunction& function, Row arguments) = 0;
   virtual Task<std::vector<Row>> read_virtual_table(const VirtualTable& table) = 0;
 

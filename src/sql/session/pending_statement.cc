@@ -65,6 +65,7 @@ void PendingStatement::collect_result() {
 }
 
 void PendingStatement::receive_results(Result<OperationResults> results) {
+  is_last_remote_round_ = false;
   has_run_round_ = true;
   if (!results.has_value() && savepoint_count_ != 0 && can_recover_from(results.error())) {
     round_error_ = std::make_unique<Error>(std::move(results.error()));
@@ -113,6 +114,14 @@ Task<> PendingStatement::run_requested_task() {
 
 Task<OperationResults> PendingStatement::run_operations(SiteOperations operations,
                                                         Continuation continuation) {
+  const auto is_remote = [&](const SiteOperation& operation) {
+    return operation.site != get_home_site();
+  };
+  if (session_.get_scheduler().has_early_votes() && std::ranges::any_of(operations, is_remote)) {
+    Error error(error_code::stale_catalog, "the statement needs a site that has already voted");
+    error.hint = "Retry the transaction.";
+    throw std::move(error);
+  }
   request_round(std::move(operations), continuation);
   Suspension suspension{{}, &suspended_};
   co_await suspension;

@@ -44,6 +44,9 @@ class PendingStatement final : public StatementContext {
   Continuation get_continuation() const { return continuation_; }
   MergedRound::Range get_operation_range() const { return operation_range_; }
   TaskOrder get_task_order() const { return task_order_; }  // Requires State::awaiting_task.
+  bool is_last_remote_round() const {
+    return is_last_remote_round_;
+  }  // Requires State::awaiting_round.
   bool has_run_round() const { return has_run_round_; }
   bool is_suspended() const { return task_ && !task_.is_done(); }  // Requires State::succeeded.
   Cursor* get_cursor() const { return cursor_; }
@@ -65,6 +68,7 @@ class PendingStatement final : public StatementContext {
   Task<> sleep_for(Duration duration) override;
   Environment& get_environment() override;
   void add_notice(std::string message) override;
+  void predict_last_remote_round() override { is_last_remote_round_ = true; }
   void add_warning(std::string message) override;
   Task<std::uint64_t> add_savepoint() override;
   Task<> end_savepoint(std::uint64_t savepoint, bool rolls_back) override;
@@ -112,6 +116,7 @@ class PendingStatement final : public StatementContext {
   bool is_whole_transaction_;
   Cursor* cursor_;
   bool has_run_round_ = false;
+  bool is_last_remote_round_ = false;
   bool can_request_round_ = true;
   bool has_large_read_ = false;  // One of its reads has stopped after a page.
   std::uint32_t savepoint_count_ = 0;

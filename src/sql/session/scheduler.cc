@@ -94,6 +94,14 @@ bool Scheduler::can_commit_with_round() const {
   });
 }
 
+// A wrong prediction repeats the attempt, so that must be possible.
+bool Scheduler::can_vote_early() const {
+  return is_committing_implicitly_ && can_restart_ && statements_.size() == 1 &&
+         statements_.front()->is_last_remote_round() && !next_round_.is_paged() &&
+         !rollback_tracker_.has_savepoints() &&
+         session_.get_engine().transactions.get_cluster_version() >= ClusterVersion::v0_3;
+}
+
 bool Scheduler::has_unfinished_statement() const {
   if (statements_.empty()) return false;
   return !next_round_.is_empty() || statements_.front()->get_state() != State::succeeded ||
@@ -110,6 +118,7 @@ Task<> Scheduler::finish_statements() {
 }
 
 Task<> Scheduler::commit(bool withholds_last_result) {
+  is_committing_implicitly_ = withholds_last_result;
   while (!can_commit_with_round()) co_await serve_request(withholds_last_result);
   if (next_round_.is_empty()) deliver_results(withholds_last_result);
   if (has_sent_round_ && next_round_.is_empty() && withholds_last_result &&
@@ -150,10 +159,13 @@ Task<> Scheduler::run_merged_round(bool should_commit) {
       if (statement->get_state() == State::failed) report_failure(statement->get_error());
     }
   }
+  const bool votes_early = !should_commit && can_vote_early();
+  has_early_votes_ |= votes_early;
   MergedRound merged = std::exchange(next_round_, {});
   const bool has_operations = !merged.is_empty();
   proto::Round round = merged.take_round();
   round.set_commit(should_commit);
+  round.set_votes_early(votes_early);
   round.set_record_outcome(is_id_revealed_);
   Result<proto::RoundResult> result = co_await run_attempt_round(std::move(round));
   if (!result.has_value() && !has_operations) report_failure(result.error());
@@ -282,6 +294,7 @@ void Scheduler::discard_statements() {
   statements_.clear();
   unresumed_count_ = 0;
   has_thrown_ = false;
+  is_committing_implicitly_ = false;
   if (!next_round_.is_empty()) next_round_ = {};
   statement_timer_ = {};
   cancel_reason_.reset();
@@ -296,6 +309,7 @@ void Scheduler::abort() {
   is_id_revealed_ = false;
   has_attempt_ended_ = false;
   has_committed_ = false;
+  has_early_votes_ = false;
   rollback_tracker_.reset_sites();
 }
 

@@ -70,6 +70,7 @@ class Scheduler {
   void restart();
 
   bool has_attempt_ended() const { return has_attempt_ended_; }
+  bool has_early_votes() const { return has_early_votes_; }  // In this attempt.
   bool has_savepoints() const { return rollback_tracker_.has_savepoints(); }
 
   // These require that no statement has operations in the next round.
@@ -97,6 +98,7 @@ class Scheduler {
   void start_statement_timer();
   bool is_commit_observable() const { return has_written_ || is_id_revealed_; }
   bool can_commit_with_round() const;
+  bool can_vote_early() const;
   Task<> wait_until_deadline(const Future<bool>& event);
   bool has_unfinished_statement() const;
   Task<> serve_request(bool withholds_last_result);
@@ -116,6 +118,8 @@ class Scheduler {
   bool has_sent_round_ = false;
   bool can_restart_ = true;
   bool is_id_revealed_ = false;
+  bool is_committing_implicitly_ = false;  // No statement follows the pending ones.
+  bool has_early_votes_ = false;
   bool has_thrown_ = false;
   bool has_committed_ = false;      // Observably, so its statements must not be interrupted.
   bool has_attempt_ended_ = false;  // A round has reported that the sites released its locks.

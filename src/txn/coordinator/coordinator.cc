@@ -238,7 +238,7 @@ void Coordinator::start_round(Transaction& transaction) {
     return abort_transaction(transaction, kv::encode_error(*error));
   }
   // A last round requests all that it needs anyway.
-  if (!transaction.request.commit()) {
+  if (!transaction.request.commit() && !transaction.request.votes_early()) {
     const RememberedLocks* locks = retries_.take_remembered_locks(transaction.attempt);
     // Locks at the home site alone would save no round trip.
     if (locks != nullptr && std::ranges::any_of(locks->get_parts(), [this](const auto& part) {
@@ -295,6 +295,7 @@ bool Coordinator::plan_preliminary_round(Transaction& transaction) {
 void Coordinator::request_locks(Transaction& transaction, const proto::EncodedPart& locks) {
   if (!context_.is_reachable(locks.site()) || context_.is_suspected(locks.site())) return;
   SiteState& site = enlist_site(transaction, locks.site());
+  if (site.is_vote_requested) return;
   site.get_row_cache().defer_locks(locks.part());
   site.has_urgent_operations = true;
   site.lock_count = std::max(site.lock_count, locks.lock_count());
@@ -313,9 +314,16 @@ void Coordinator::run_cached_parts(Transaction& transaction) {
   }
 }
 
-bool Coordinator::needs_request(const Transaction& transaction, const SiteState& site) {
+// To the other sites, early votes look like a commit round whose home part ends late.
+bool Coordinator::needs_vote(const Transaction& transaction, const SiteState& site) const {
+  const proto::RoundRequest& round = transaction.request;
+  return !transaction.is_preliminary_round && !site.is_vote_requested &&
+         (round.commit() || (round.votes_early() && site.site != context_.site));
+}
+
+bool Coordinator::needs_request(const Transaction& transaction, const SiteState& site) const {
   return site.part_index >= 0 || site.has_urgent_operations ||
-         (transaction.request.commit() && !transaction.is_preliminary_round && site.has_writes);
+         (site.has_writes && needs_vote(transaction, site));
 }
 
 void Coordinator::send_requests(Transaction& transaction) {
@@ -386,6 +394,9 @@ std::optional<Error> Coordinator::enlist_sites(Transaction& transaction) {
       return Error(error_code::internal_error,
                    fmt::format("the round has an unknown or repeated site={}", site_id));
     }
+    if (site != nullptr && site->is_vote_requested) {
+      return make_site_error(site_id, "has voted, and takes no further operation");
+    }
     if (!context_.is_reachable(site_id)) return make_unreachable_error(site_id);
     enlist_site(transaction, site_id).part_index = index;
     transaction.results.Add();
@@ -419,7 +430,8 @@ void Coordinator::send_execute(Transaction& transaction, SiteState& site, Durati
   execute.set_serial(transaction.serial);
   execute.set_round_number(++site.round_number);
   execute.set_participant_term(site.term);
-  execute.set_prepare(round.commit() && !transaction.is_preliminary_round);
+  site.is_vote_requested = needs_vote(transaction, site);
+  execute.set_prepare(site.is_vote_requested);
   execute.set_rank(static_cast<std::uint64_t>(transaction.rank));
   execute.set_remaining_us(std::max(transaction.deadline - context_.now, Duration{}).count());
   execute.set_needs_writes(execute.prepare() && speculator_.needs_writes());

@@ -101,6 +101,7 @@ class Coordinator {
     LogicalTime lease = 0;
     std::uint32_t lock_count = 0;
     bool has_writes = false;
+    bool is_vote_requested = false;  // It takes no further request.
     TimePoint request_arrival_time;  // Until then, a probe may overtake the request.
     TimePoint next_probe_time;
     TimePoint progress_deadline;
@@ -166,7 +167,8 @@ class Coordinator {
   std::optional<Error> enlist_sites(Transaction& transaction);
   void request_locks(Transaction& transaction, const proto::EncodedPart& locks);
   void run_cached_parts(Transaction& transaction);
-  static bool needs_request(const Transaction& transaction, const SiteState& site);
+  bool needs_vote(const Transaction& transaction, const SiteState& site) const;
+  bool needs_request(const Transaction& transaction, const SiteState& site) const;
   void send_requests(Transaction& transaction);
   void schedule_home_part(Transaction& transaction, Duration longest_round_trip);
   // The request may wait for `max_delay` to share a message with others.

@@ -59,6 +59,7 @@ std::optional<Error> encode_round(const proto::Round& round, proto::RoundRequest
   add_hashes(round, request);
   request.set_min_timestamp(round.min_timestamp());
   request.set_commit(round.commit());
+  request.set_votes_early(round.votes_early());
   request.set_is_schema_change(round.is_schema_change());
   request.set_record_outcome(round.record_outcome());
   request.set_may_speculate(round.may_speculate());
