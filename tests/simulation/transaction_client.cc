@@ -133,6 +133,11 @@ Task<> TransactionClient::run_random_transaction() {
   Random& random = context_.random;
   co_await client_.connect();
   const TransactionNumber number = workload_.add_transaction();
+  if (number % 16 == 0) {
+    std::vector<Step> chained = {workload_.make_chained_write(number, client_.get_site())};
+    co_await run_transaction(number, std::move(chained), 0, Ending::implicit_commit);
+    co_return;
+  }
   std::vector<Step> steps = workload_.draw_steps(number, client_.get_site());
   const bool has_savepoints = random.draw_chance(0.15);
   if (has_savepoints) workload_.add_savepoints(client_.get_site(), steps);

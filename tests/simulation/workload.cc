@@ -200,6 +200,27 @@ std::vector<Step> Workload::make_probe_steps(TransactionNumber number, Transacti
   return steps;
 }
 
+Step Workload::make_chained_write(TransactionNumber number, SiteId home_site) {
+  Item list = draw_item(home_site);
+  list.kind = ItemKind::list;
+  // Rarely, the plan's prediction that the second write is at home is wrong.
+  const Item bucket{ItemKind::bucket, context_.random.draw_chance(0.03) ? list.site : home_site,
+                    list.id};
+  return {.start =
+              [=, this] {
+                record_write(number, {list});
+                record_write(number, {bucket});
+                return Statement{
+                    "WITH appended AS (UPDATE lists SET writers = writers || $3 "
+                    "WHERE site = $1 AND id = $2 RETURNING id) "
+                    "INSERT INTO buckets (site, id, writer, id_copy) SELECT $4, id, $5, id FROM "
+                    "appended",
+                    {to_string(list.site), to_string(list.id), fmt::format(" {}", number),
+                     to_string(bucket.site), to_string(number)}};
+              },
+          .on_result = check_one_row_changed};
+}
+
 std::vector<Step> Workload::make_final_steps(TransactionNumber number) {
   std::vector<Step> steps;
   for (const ItemKind kind :

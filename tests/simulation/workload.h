@@ -42,6 +42,8 @@ class Workload {
   // Returns reads of some of the items that `writer` wrote.
   std::vector<Step> make_probe_steps(TransactionNumber number, TransactionNumber writer);
   // Returns reads that lock everything, and cover each item through every access path.
+  // One statement whose second write depends on its first, so that the first site can vote early.
+  Step make_chained_write(TransactionNumber number, SiteId home_site);
   std::vector<Step> make_final_steps(TransactionNumber number);
 
  private:

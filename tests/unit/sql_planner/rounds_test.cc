@@ -76,6 +76,23 @@ TEST_F(RoundsTest, RoutineTakesOneRoundThatCommitCanJoin) {
   EXPECT_EQ(run("SELECT f(2), f(3) + 1"), (Rounds{{{1, 2, 1, 3, 3, 1, 3}, may_fail}}));
 }
 
+TEST_F(RoundsTest, CheckThatOnlyRaisesEndsNoRound) {
+  run("CREATE PROCEDURE p() LANGUAGE plpgsql AS $$ DECLARE v int; BEGIN "
+      "FOR s IN 2..3 LOOP UPDATE t SET n = n - 1 WHERE site = s AND id = 1 AND n > 0; "
+      "IF NOT FOUND THEN RAISE 'site % is sold out', s; END IF; END LOOP; "
+      "SELECT n INTO STRICT v FROM t WHERE site = 2 AND id = 2; INSERT INTO t VALUES (1, 1); END "
+      "$$");
+  EXPECT_EQ(run("CALL p()"), (Rounds{{{1, 2, 3, 2, 1}, cannot_fail}}));
+}
+
+TEST_F(RoundsTest, ProcedureWaitsOnlyForTheVariablesThatItReads) {
+  run("CREATE FUNCTION f() RETURNS int LANGUAGE plpgsql AS $$ DECLARE a int; b int; BEGIN "
+      "SELECT n INTO a FROM t WHERE site = 2 AND id = 1; "
+      "SELECT n INTO b FROM t WHERE site = 3 AND id = 1; "
+      "INSERT INTO t VALUES (1, 1, a + b) RETURNING id INTO a; RETURN a; END $$");
+  EXPECT_EQ(run("SELECT f()"), (Rounds{{{1, 2, 3}, more_rounds}, {{1}, cannot_fail}}));
+}
+
 TEST_F(RoundsTest, RoutineStatementWaitsForTheLastRoundOfTheOneBefore) {
   run("CREATE PROCEDURE p() BEGIN ATOMIC "
       "UPDATE t SET n = (SELECT max(n) FROM t WHERE site = 3) WHERE site = 2; "
