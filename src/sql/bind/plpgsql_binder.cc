@@ -320,6 +320,7 @@ class ProcedureBinder {
                   "structure of query does not match function result type");
     }
     std::vector<Variable> targets;
+    targets.reserve(results_.size());
     Step row{StepKind::return_row};
     for (const Variable& result : results_) {
       targets.push_back(

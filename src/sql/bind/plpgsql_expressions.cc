@@ -32,7 +32,7 @@ Step make_branch(Expression condition, Steps body) {
   return {StepKind::branch, {}, make_list(std::move(condition)), std::move(body)};
 }
 
-Step make_failure(std::string_view code, std::string message) {
+Step make_failure(std::string_view code, std::string_view message) {
   Step step{StepKind::raise_error, {}, {make_text(code), make_text(message)}};
   step.values.resize(procedure::error_fields.size(), make_text(""));
   return step;

@@ -53,6 +53,6 @@ class ProcedureBuilder {
 
 procedure::Step make_assignment(const Expression& variable, Expression value);
 procedure::Step make_branch(Expression condition, Steps body);
-procedure::Step make_failure(std::string_view code, std::string message);
+procedure::Step make_failure(std::string_view code, std::string_view message);
 
 }  // namespace interlock::sql

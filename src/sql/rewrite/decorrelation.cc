@@ -129,7 +129,8 @@ void convert_semi_joins(LogicalPlan& plan, JoinGraph& graph) {
       const Expression column = make_column(plan.allocate_columns(), key->type);
       group.keys.push_back({column.index, std::exchange(*key, column)});
     }
-    if (group.keys.size() != conditions.size()) continue;
+    // A Group without keys has a row even if its input has none.
+    if (group.keys.empty() || group.keys.size() != conditions.size()) continue;
     std::ranges::move(conditions, std::back_inserter(graph.conditions));
     input = {make_logical_node(std::move(group), std::move(input.node))};
   }

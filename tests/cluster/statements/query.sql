@@ -55,6 +55,7 @@ SELECT (1, 'R0') = (SELECT 1, min(route) FROM routes), 1 > ALL (SELECT 1 WHERE f
 SELECT (1, 2) = (SELECT 1, 2 WHERE false), (1, 2) < (SELECT 1, 3);
 SELECT 1 FROM slots WHERE (site, id) = (SELECT site, id FROM bookings);
 UPDATE slots SET price = 1 WHERE (site, id) = (SELECT site, id FROM slots ORDER BY id, site LIMIT 1 FOR UPDATE);
+SELECT id FROM slots s WHERE EXISTS (WITH w AS (SELECT s.id) SELECT FROM routes WHERE route = 'R0' AND distance < 0);
 SELECT 'R1' LIKE ANY (SELECT route FROM routes), (1, NULL) IS NULL, 2 BETWEEN SYMMETRIC 3 AND 1;
 SELECT (SELECT id FROM slots) FROM customers WHERE id = 99;
 SELECT min(id), max(id), max(site) FROM slots WHERE price > 5;
