@@ -96,7 +96,7 @@ bool Scheduler::can_commit_with_round() const {
 
 // A wrong prediction repeats the attempt, so that must be possible.
 bool Scheduler::can_vote_early() const {
-  return is_committing_implicitly_ && can_restart_ && statements_.size() == 1 &&
+  return session_.is_single_query() && can_restart_ && statements_.size() == 1 &&
          statements_.front()->is_last_remote_round() && !next_round_.is_paged() &&
          !rollback_tracker_.has_savepoints() &&
          session_.get_engine().transactions.get_cluster_version() >= ClusterVersion::v0_3;
@@ -118,7 +118,6 @@ Task<> Scheduler::finish_statements() {
 }
 
 Task<> Scheduler::commit(bool withholds_last_result) {
-  is_committing_implicitly_ = withholds_last_result;
   while (!can_commit_with_round()) co_await serve_request(withholds_last_result);
   if (next_round_.is_empty()) deliver_results(withholds_last_result);
   if (has_sent_round_ && next_round_.is_empty() && withholds_last_result &&
@@ -294,7 +293,6 @@ void Scheduler::discard_statements() {
   statements_.clear();
   unresumed_count_ = 0;
   has_thrown_ = false;
-  is_committing_implicitly_ = false;
   if (!next_round_.is_empty()) next_round_ = {};
   statement_timer_ = {};
   cancel_reason_.reset();

@@ -118,7 +118,6 @@ class Scheduler {
   bool has_sent_round_ = false;
   bool can_restart_ = true;
   bool is_id_revealed_ = false;
-  bool is_committing_implicitly_ = false;  // No statement follows the pending ones.
   bool has_early_votes_ = false;
   bool has_thrown_ = false;
   bool has_committed_ = false;      // Observably, so its statements must not be interrupted.
