@@ -226,6 +226,16 @@ all transactions in this workload end in lock timeouts.
 Clients saw 40P01, 40001, 23514, and 57P01 from their own node; connections closed without an error only when a node was
 killed on purpose. No node activated version 2 while the last old node was running or down, and all 9 did after its upgrade.
 
+**With speculation and those fixes,** on 104fa4d: 39,180 more seeds, 31,580 of them with `--mirrors`, gave no wrong result. Two
+with `--mirrors --progress-clients` report `starvation`, and neither is fixed:
+
+- 11500042 is the late 40003 above, on a follower that caught up by snapshot.
+- In 11500059, an empty node reported "caught up" and crashed 6 ms later, as a second disk of its site was erased. The end of
+  its recovery was apparently not durable yet, so the site counted two empty disks and waited for a forced recovery.
+
+The faults on separate machines, repeated: 32,678 transactions and 480,108 bookings, no anomaly. While one follower was down and
+the other restarted gracefully, their site committed in every second. A second rolling upgrade, to c8c9530, was clean too.
+
 **Reviews of changed tests**
 
 - *A cut link counts as a fault at both sites.* Justified only while the far node leads its site, because only a leader
