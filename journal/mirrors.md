@@ -64,3 +64,9 @@ budget of 300. That is an estimate, not a measurement. The default's price is th
   loaded loop spaces its turns by 0.5 ms. The gateway could choose the timestamp and read the thread-safe `MirrorSet`
   itself.
 - Dropping the four mirrors one after another kept 15 cores busy with compactions for several seconds.
+
+## A test that raced the checkpoint
+
+`test_reader_that_fell_behind_is_told_so` started its reader right after 400 inserts. The first checkpoint was not yet durable,
+so the log was whole, and the reader rightly followed it until the test timed out. With a pause of 3 s it got the expected error.
+The test now waits for the checkpoint, and asserts the same.

@@ -2,6 +2,7 @@
 import contextlib
 import json
 import random
+import re
 import subprocess
 import threading
 import time
@@ -11,6 +12,7 @@ from decimal import Decimal
 import pytest
 
 from fault_support import connect_to_site, execute_with_retries, run_process
+from http_client import fetch_path, get_credentials
 from local_cluster import EXECUTABLE, wait_until
 
 HOT_ROW_COUNT = 2
@@ -188,6 +190,13 @@ def test_reader_that_fell_behind_is_told_so(create_cluster, tmp_path):
         connection.fetch_rows("CREATE TABLE numbers (id int)")
         for number in range(400):
             connection.fetch_rows(f"INSERT INTO numbers VALUES ({number})")
+
+    def read_checkpoint_index():
+        _, metrics = fetch_path(cluster, cluster.wait_for_leader(1), "/metrics",
+                                get_credentials(cluster))
+        return float(re.search(r"^interlock_raft_checkpoint_index\S* (.+)", metrics, re.M)[1])
+    # The log is truncated only after a checkpoint, which is written in the background.
+    wait_until(lambda: read_checkpoint_index() >= 100)
     result = subprocess.run([EXECUTABLE, "changes", "--data-dir", cluster.directory, "--cursor",
                              cursor], capture_output=True, text=True, timeout=60)
     assert result.returncode == 1 and "fell too far behind" in result.stderr
