@@ -65,8 +65,10 @@ budget of 300. That is an estimate, not a measurement. The default's price is th
   itself.
 - Dropping the four mirrors one after another kept 15 cores busy with compactions for several seconds.
 
-## A test that raced the checkpoint
+## A test that raced log truncation
 
-`test_reader_that_fell_behind_is_told_so` started its reader right after 400 inserts. The first checkpoint was not yet durable,
-so the log was whole, and the reader rightly followed it until the test timed out. With a pause of 3 s it got the expected error.
-The test now waits for the checkpoint, and asserts the same.
+`test_reader_that_fell_behind_is_told_so` started its reader right after 400 inserts. The log was still whole, so the reader
+rightly followed it until the test timed out. The first guess, that the checkpoint was not yet durable, was wrong: with a wait for
+the checkpoint the test still failed, at checkpoint index 400. A new leader counts the killed node as responsive for
+`quorum_timeout` (1.5 s) and retains the log for it, and the inserts finish sooner than that. The test now waits for both, and
+asserts the same.

@@ -197,6 +197,8 @@ def test_reader_that_fell_behind_is_told_so(create_cluster, tmp_path):
         return float(re.search(r"^interlock_raft_checkpoint_index\S* (.+)", metrics, re.M)[1])
     # The log is truncated only after a checkpoint, which is written in the background.
     wait_until(lambda: read_checkpoint_index() >= 100)
+    # A new leader also retains the log for the killed node until its 1.5 s quorum timeout expires.
+    time.sleep(3)
     result = subprocess.run([EXECUTABLE, "changes", "--data-dir", cluster.directory, "--cursor",
                              cursor], capture_output=True, text=True, timeout=60)
     assert result.returncode == 1 and "fell too far behind" in result.stderr
