@@ -64,3 +64,6 @@ decay from the host's noise; a run of 120 s on an idle host would.
 ## Not measured
 
 A 10-minute `long_report`, idle readers and point reads against 0.2.0, and any run with 40 million rows a site.
+
+An earlier single run of `tools/measure_reads reports` gave 11,993 bookings/s with a p99 of 370 ms, and 20 of 20 reports balanced.
+The three runs here did not repeat that p99, so the manual states theirs.
