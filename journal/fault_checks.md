@@ -236,8 +236,25 @@ with `--mirrors --progress-clients` report `starvation`, and neither is fixed:
 The faults on separate machines, repeated: 32,678 transactions and 480,108 bookings, no anomaly. While one follower was down and
 the other restarted gracefully, their site committed in every second. A second rolling upgrade, to c8c9530, was clean too.
 
+**The repeated check,** on 034b412, found no wrong result.
+
+| Run | Size | Result |
+|---|---|---|
+| Simulation | 164,180 seeds: 98,000 plain, 38,000 with limit clients, 12,300 with mirrors, 9,200 with progress clients, 1,680 with all three, 5,000 races | Seed 21725075, with all three, was killed, presumably at the limit of 120 s of CPU. Alone and with `--skip-invariants`, it passes in 88 s |
+| Separate machines, the same 10 faults | 33,319 transactions, 508,895 bookings | No anomaly. The slowest answer took 2.9 s |
+| `check_history local`, 3 sites, 21 faults of all kinds | 24,200 transactions, 237,721 bookings | No anomaly |
+| Rolling upgrade, in random order | 7,917 transactions, 215,512 bookings | No anomaly. Version 2 began only after the last node |
+
+A history that started after that upgrade failed, because a client found no row for a stock. Repeating the start 31 times gave
+22 such reads, each with a `max_staleness` that reached before the stock's insertion, which is allowed. The clients now
+choose no such staleness, and 31 more starts gave none.
+
 **Reviews of changed tests**
 
+- *A speculating transaction that does not commit may miss other sites' writes.* That is the documented rule. But the simulation
+  bounds their age only in seeds without faults, and also excuses `READ ONLY` blocks, which never speculate. The history
+  checker keeps both checks, with 1 s under faults.
+- *`test_reader_that_fell_behind_is_told_so` waits before its assertion,* which is unchanged. A wait that is too short fails the test.
 - *A cut link counts as a fault at both sites.* Justified only while the far node leads its site, because only a leader
   hands over. The simulation now excuses that site only then, and 4,000 fresh seeds passed.
 - *Freshness is measured from the start of a transaction that commits no write.* It is exactly today's promise, and writers

@@ -51,6 +51,7 @@ class Client:
         """Clients share `recent_ids`, to ask for the status of each other's transactions."""
         self._target = target
         self._index = index
+        self._creation_time = get_time()
         self._recent_ids = recent_ids
         self._random = random.Random(index)
         self._node_index, site_index = divmod(index, len(target.sites))
@@ -148,8 +149,10 @@ class Client:
         if is_read_only and not may_lock_rows and self._draw_feature("read_only", 0.4):
             statements = [self._random.choice(["BEGIN READ ONLY", "BEGIN READ ONLY DEFERRABLE"])]
         transaction.may_speculate = "mirrors" in self._target.features and statements == ["BEGIN"]
-        if self._draw_feature("stale_reads", 0.4 if is_read_only else 0.1):
-            transaction.max_staleness_seconds = self._random.choice([1, 3, 30])
+        # A staler read could precede the insertion of the stocks.
+        choices = [seconds for seconds in (1, 3, 30) if seconds < get_time() - self._creation_time]
+        if choices and self._draw_feature("stale_reads", 0.4 if is_read_only else 0.1):
+            transaction.max_staleness_seconds = self._random.choice(choices)
             statements.append(
                 f"SET LOCAL interlock.max_staleness = '{transaction.max_staleness_seconds}s'")
         return statements
