@@ -72,3 +72,10 @@ rightly followed it until the test timed out. The first guess, that the checkpoi
 the checkpoint the test still failed, at checkpoint index 400. A new leader counts the killed node as responsive for
 `quorum_timeout` (1.5 s) and retains the log for it, and the inserts finish sooner than that. The test now waits for both, and
 asserts the same.
+
+## A test that froze a stale timestamp too early
+
+`test_stale_reads_of_all_sites_outlast_the_retention_of_versions` once counted 40,000 rows of 60,000. In 17 of 40 parallel
+repetitions the partition began before site 2's mirror had passed the last insert, at site 3, 0.3 to 0.5 s earlier. Exactly that
+insert was missing each time, which is a consistent snapshot within the requested hour. The test now waits until the reader sees
+every row before it partitions.

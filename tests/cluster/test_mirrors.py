@@ -78,6 +78,9 @@ def test_stale_reads_of_all_sites_outlast_the_retention_of_versions(create_clust
     wait_for_mirrors(cluster)
     with connect_to_site(cluster, 1) as writer, connect_to_site(cluster, 1) as reader:
         reader.fetch_rows(STALE)
+        # The partition freezes the read timestamp, which must first pass site 3's insert.
+        wait_until(lambda: reader.fetch_rows("SELECT count(*) FROM slots")[0][0]
+                   == str(3 * ROW_COUNT))
         cluster.run_command("partition", site=2)
         end_time = time.monotonic() + 12
         while time.monotonic() < end_time:
