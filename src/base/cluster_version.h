@@ -9,11 +9,12 @@ namespace interlock {
 // record, send a message or store a catalog field before the version that introduced it is active.
 // The values are part of the disk and peer formats; see docs/formats.md.
 enum class ClusterVersion : std::uint32_t {
-  v0_2 = 1,
-  v0_3 = 2,
+  v1 = 1,
+  v2 = 2,
+  v3 = 3,
 };
 
-inline constexpr ClusterVersion latest_cluster_version = ClusterVersion::v0_3;
+inline constexpr ClusterVersion latest_cluster_version = ClusterVersion::v3;
 
 constexpr std::uint32_t to_integer(ClusterVersion version) {
   return static_cast<std::uint32_t>(version);
@@ -21,7 +22,7 @@ constexpr std::uint32_t to_integer(ClusterVersion version) {
 
 // A message of version 1 has no version field, which reads as 0.
 constexpr ClusterVersion decode_cluster_version(std::uint32_t field) {
-  return field == 0 ? ClusterVersion::v0_2 : ClusterVersion{field};
+  return field == 0 ? ClusterVersion::v1 : ClusterVersion{field};
 }
 
 }  // namespace interlock

@@ -291,7 +291,7 @@ void Leader::propose_records() {
 
 // Later terms start above the logged bound, and this one takes timestamps only from its clock.
 LogicalTime Leader::close_timestamp() {
-  if (!context_.is_version_active(ClusterVersion::v0_3)) return 0;
+  if (!context_.is_version_active(ClusterVersion::v2)) return 0;
   const LogicalTime closed_timestamp = std::min(context_.read_clock(), log_.get_clock_bound());
   context_.clock.move_past(closed_timestamp, context_.now);
   return closed_timestamp;
@@ -312,7 +312,7 @@ void Leader::sweep_timeouts() {
   participant_.sweep_timeouts();
   snapshots_.sweep_timeouts();
   backup_.sweep_timeouts();
-  if (log_.get_cluster_version() >= ClusterVersion::v0_3) {
+  if (log_.get_cluster_version() >= ClusterVersion::v2) {
     if (auto lineage = resources_.lineage_guard.take_record(context_.now)) {
       proto::Record record;
       *record.mutable_lineage() = std::move(*lineage);

@@ -413,7 +413,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
       is_handing_over_ = raft_log_->transfer_leadership();
       if (is_handing_over_) return;
     }
-    if (state_.get_cluster_version() >= ClusterVersion::v0_3 && raft_log_->record_stop() &&
+    if (state_.get_cluster_version() >= ClusterVersion::v2 && raft_log_->record_stop() &&
         !raft_log_->get_status().is_stop_recorded) {
       if (!stop_record_deadline_)
         stop_record_deadline_ = environment_.get_time() + stop_record_timeout;

@@ -69,7 +69,7 @@ class ReplicaEnvironment {
 struct ReplicaStatus {
   raft::Status raft;
   bool is_serving = false;  // The site has a known leader and this node has caught up.
-  ClusterVersion cluster_version = ClusterVersion::v0_2;
+  ClusterVersion cluster_version = ClusterVersion::v1;
   // It cannot reach its site's leader, and other nodes presumably can. Its clients should go there.
   bool is_isolated = false;
   std::string problem;  // The operator's mistake that keeps it from serving, if any.

@@ -32,7 +32,7 @@ proto::EntryPayload* ReplicatedState::parse_entry(std::string_view payload,
   for (const proto::Record& record : entry->records()) {
     if (record.body_case() != proto::Record::BODY_NOT_SET) continue;
     // Skipping a record would make this replica diverge from those that know it.
-    if (entry->format_version() != to_integer(ClusterVersion::v0_2) || record.ByteSizeLong() != 0) {
+    if (entry->format_version() != to_integer(ClusterVersion::v1) || record.ByteSizeLong() != 0) {
       throw_error(error_code::data_corrupted,
                   "a log entry with format_version={} has a record that this build does not know",
                   entry->format_version());

@@ -65,7 +65,7 @@ class ReplicatedState {
   mvcc::VersionStore versions_;
   absl::btree_map<TransactionId, UnacknowledgedCommit> unacknowledged_commits_;
   OutcomeHistory outcomes_;
-  ClusterVersion cluster_version_ = ClusterVersion::v0_2;
+  ClusterVersion cluster_version_ = ClusterVersion::v1;
   txn::LogicalTime clock_bound_ = 0;
   proto::TunerState tuner_state_;
   proto::SiteLineage lineage_;

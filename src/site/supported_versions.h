@@ -15,7 +15,7 @@ class SupportedVersions {
  public:
   SupportedVersions(NodeAddress own_address, std::size_t node_count, std::size_t site_count,
                     ClusterVersion own_version)
-      : by_node_(node_count, ClusterVersion::v0_2), by_site_(site_count, ClusterVersion::v0_2) {
+      : by_node_(node_count, ClusterVersion::v1), by_site_(site_count, ClusterVersion::v1) {
     record_node_version(own_address.node, own_version);
     record_site_version(own_address.site, own_version);
   }

@@ -109,8 +109,7 @@ class Tuner {
   };
 
   bool is_learning() const {
-    return options_.mode != TunerMode::off && !is_pinned_ &&
-           cluster_version_ >= ClusterVersion::v0_3;
+    return options_.mode != TunerMode::off && !is_pinned_ && cluster_version_ >= ClusterVersion::v2;
   }
   bool is_cooperating() const { return is_learning() && options_.mode == TunerMode::cooperative; }
   bool uses_joint_trials() const { return is_cooperating() && options_.joint_trials; }
@@ -145,7 +144,7 @@ class Tuner {
   std::bitset<max_site_count + 1> unreachable_sites_;
   bool has_reachability_changed_ = false;
   Duration round_trip_time_ = 100ms;
-  ClusterVersion cluster_version_ = ClusterVersion::v0_2;
+  ClusterVersion cluster_version_ = ClusterVersion::v1;
 
   TimeoutsMs table_;
   TimeoutTable active_table_;  // table_ with the change of the current window.

@@ -160,7 +160,7 @@ Task<> create_index(SchemaContext& context) {
   TableEditor editor(context, context.get_current_table(table_name));
   IndexDefinition definition = bind_index(editor.get_table(), node);
   refuse_if(definition.order != IndexOrder() &&
-                context.get_session().get_cluster_version() < ClusterVersion::v0_3,
+                context.get_session().get_cluster_version() < ClusterVersion::v2,
             "DESC or NULLS FIRST in an index while a node runs version 0.2");
   if (!context.check_new_relation(node.idxname, node.if_not_exists != 0)) co_return;
   editor.add_index(std::move(definition));

@@ -106,7 +106,7 @@ bool update_direct_dependents(SchemaContext& context, CatalogChange& change) {
 }  // namespace
 
 bool can_store_bindings(SchemaContext& context) {
-  return context.get_session().get_cluster_version() >= ClusterVersion::v0_3;
+  return context.get_session().get_cluster_version() >= ClusterVersion::v2;
 }
 
 bool has_cascade(const Node& node) {

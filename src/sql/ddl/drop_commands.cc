@@ -124,8 +124,8 @@ Task<> truncate_tables(SchemaContext& context) {
     truncated_ids.push_back(table.id);
     if (node.restart_seqs != 0) store_owned_sequences(context, table, true);
     // At cluster version 1 gateways cache identity values by table id, so a restart needs a new id.
-    const bool needs_new_id = node.restart_seqs != 0 &&
-                              context.get_session().get_cluster_version() < ClusterVersion::v0_3;
+    const bool needs_new_id =
+        node.restart_seqs != 0 && context.get_session().get_cluster_version() < ClusterVersion::v2;
     if (needs_new_id) {
       change.drop_table(table);
       table.id = context.draw_id();
@@ -135,7 +135,7 @@ Task<> truncate_tables(SchemaContext& context) {
       index.key_space = context.draw_key_space();
       index.state = IndexState::ready;
     }
-    if (context.get_session().get_cluster_version() >= ClusterVersion::v0_3) {
+    if (context.get_session().get_cluster_version() >= ClusterVersion::v2) {
       change.writes[make_truncation_marker_key(table.id)] = std::nullopt;
     }
     table.version = context.draw_id();

@@ -22,7 +22,7 @@ Task<Catalog> JobContext::read_home_catalog() {
 }
 
 Task<std::vector<std::vector<KeyValue>>> JobContext::scan_each_site(kv::KeyRange range) {
-  const proto::Operation scan = get_cluster_version() >= ClusterVersion::v0_3
+  const proto::Operation scan = get_cluster_version() >= ClusterVersion::v2
                                     ? make_unlocked_scan_operation(range)
                                     : make_scan_operation(range);
   std::vector<SiteOperations> rounds;

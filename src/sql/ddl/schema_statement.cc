@@ -81,7 +81,7 @@ class SchemaStatement final : public Statement {
   Task<StatementResult> execute(StatementContext& session, Row) const override {
     SchemaContext context(session, parsed_, environment_);
     co_await command_.execute(context);
-    if (session.get_cluster_version() == ClusterVersion::v0_2)
+    if (session.get_cluster_version() == ClusterVersion::v1)
       check_readable_at_first_version(context.get_catalog());
     co_return StatementResult{};
   }

@@ -16,7 +16,7 @@ namespace interlock::sql {
 namespace {
 
 bool has_sequences(SchemaContext& context) {
-  return context.get_session().get_cluster_version() >= ClusterVersion::v0_3;
+  return context.get_session().get_cluster_version() >= ClusterVersion::v2;
 }
 
 void require_sequences(SchemaContext& context) {

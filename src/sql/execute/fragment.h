@@ -37,7 +37,7 @@ struct Fragment {
 };
 
 // Appends an encoding of `fragment`, with only the subqueries that it evaluates. It needs
-// ClusterVersion::v0_3.
+// ClusterVersion::v2.
 void encode_fragment(const Fragment& fragment, std::string& output);
 
 using TableFinder =

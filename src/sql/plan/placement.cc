@@ -92,8 +92,8 @@ OperatorPointer GatewayCompiler::place_fragment(const LogicalNode& node, const D
   const auto* group = node.get_if<logical::Group>();
   const LogicalNode& pipeline = sort != nullptr || group != nullptr ? node.inputs[0] : node;
   const auto* scan = find_pipeline_source(pipeline, true).get_if<logical::Scan>();
-  if (version_ < ClusterVersion::v0_3 || scan == nullptr || !demand.order.empty() ||
-      demand.lookup || (group != nullptr && !has_partial_form(*group))) {
+  if (version_ < ClusterVersion::v2 || scan == nullptr || !demand.order.empty() || demand.lookup ||
+      (group != nullptr && !has_partial_form(*group))) {
     return nullptr;
   }
   // Without a limit, sorting at the sites would save nothing.
@@ -176,7 +176,7 @@ bool GatewayCompiler::convert_list(std::vector<Expression>& expressions, const T
 SiteReadPlan GatewayCompiler::plan_read(const logical::Scan& scan, Conditions conditions,
                                         const Demand& demand,
                                         Conditions optional_conditions) const {
-  refuse_if(scan.lock_wait != LockWait::wait && version_ < ClusterVersion::v0_3,
+  refuse_if(scan.lock_wait != LockWait::wait && version_ < ClusterVersion::v2,
             "SKIP LOCKED or NOWAIT before every node is upgraded");
   AccessRequest request = make_access_request(scan, {}, demand);
   request.conditions = std::move(conditions);

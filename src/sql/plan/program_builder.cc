@@ -92,7 +92,7 @@ OperatorPointer SubqueryExtractor::add_subqueries(OperatorPointer input,
 }
 
 bool is_portable(const Expression& expression, ClusterVersion version) {
-  if (version >= ClusterVersion::v0_3) return true;
+  if (version >= ClusterVersion::v2) return true;
   bool is_known = true;
   visit_nodes(expression, [&](const Expression& node) {
     is_known &=

@@ -160,7 +160,7 @@ OperatorPointer GatewayCompiler::place_series_insert(const LogicalNode& node,
 OperatorPointer GatewayCompiler::add_write_fragment(const LogicalNode& node,
                                                     const Returning& returning,
                                                     OperatorPointer alternative) {
-  if (version_ < ClusterVersion::v0_3 || returning.passes_input_columns ||
+  if (version_ < ClusterVersion::v2 || returning.passes_input_columns ||
       summarize(node).scans.size() < 2) {
     return alternative;
   }

@@ -19,7 +19,7 @@ void RollbackTracker::roll_back_to_savepoint(std::uint64_t savepoint) {
 void RollbackTracker::annotate_round(proto::Round& round, bool may_write,
                                      ClusterVersion cluster_version) {
   if (!has_savepoints_ && sites_.empty()) return;
-  if (cluster_version < ClusterVersion::v0_3) {
+  if (cluster_version < ClusterVersion::v2) {
     if (may_write) irreversible_savepoint_ = last_savepoint_;
     return;
   }

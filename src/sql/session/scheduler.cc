@@ -209,7 +209,7 @@ bool Scheduler::may_speculate(const proto::Round& round) const {
          session_.get_transaction().get_status() == TransactionStatus::in_block &&
          !settings.get_transaction_modes().is_read_only &&
          settings.get_transaction_timeout() <= kv::transaction_timeout &&
-         session_.get_engine().transactions.get_cluster_version() >= ClusterVersion::v0_3;
+         session_.get_engine().transactions.get_cluster_version() >= ClusterVersion::v2;
 }
 
 void Scheduler::start_round(kv::Transaction& transaction, proto::Round round,
@@ -367,7 +367,7 @@ void Scheduler::suspend_attempt(const Error& error) {
   // A new attempt can replace one whose results the client has not received.
   if (!can_restart_) {
     const bool has_undo_logs =
-        session_.get_engine().transactions.get_cluster_version() >= ClusterVersion::v0_3;
+        session_.get_engine().transactions.get_cluster_version() >= ClusterVersion::v2;
     lost_attempt_error_ = error.is_retryable() || has_undo_logs ? make_lost_attempt_error(error)
                                                                 : make_missing_undo_log_error();
   }

@@ -44,7 +44,7 @@ class SchemaMaintenance final : private JobContext {
 
   SiteId get_home_site() const override { return transactions_.get_home_site(); }
   SiteId get_site_count() const override { return transactions_.get_site_count(); }
-  ClusterVersion get_cluster_version() const override { return ClusterVersion::v0_3; }
+  ClusterVersion get_cluster_version() const override { return ClusterVersion::v2; }
   Environment& get_environment() override { return environment_; }
   Task<RoundResults> run_transactions(std::vector<SiteOperations> rounds) override;
   Task<> sleep_for(Duration duration) override;

@@ -19,7 +19,7 @@ using CounterStates = std::vector<proto::CounterState>;
 constexpr Duration counter_timeout = 3s;
 
 bool has_counter_commands(Session& session) {
-  return session.get_engine().transactions.get_cluster_version() >= ClusterVersion::v0_3;
+  return session.get_engine().transactions.get_cluster_version() >= ClusterVersion::v2;
 }
 
 SiteId get_home_site(Session& session) { return session.get_engine().transactions.get_home_site(); }

@@ -36,7 +36,7 @@ Task<Result<proto::RoundResult>> run_read(Engine& engine, const proto::Operation
 
 Task<std::shared_ptr<const User>> read_current_user(Engine& engine, std::string name) {
   const auto has_row_reads = [&] {
-    return engine.transactions.get_cluster_version() >= ClusterVersion::v0_3;
+    return engine.transactions.get_cluster_version() >= ClusterVersion::v2;
   };
   // A new gateway learns the cluster version from its first round.
   if (!has_row_reads()) (void)co_await run_read(engine, nullptr);

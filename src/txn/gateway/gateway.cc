@@ -448,7 +448,7 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
   proto::GatewayAddress address_;
   SnapshotGateway snapshots_{*this, options_.address.site, *this};
   Term term_ = 0;
-  ClusterVersion cluster_version_ = ClusterVersion::v0_2;
+  ClusterVersion cluster_version_ = ClusterVersion::v1;
   bool is_isolated_ = false;
 
   TransactionId first_id_{};

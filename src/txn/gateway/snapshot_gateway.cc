@@ -75,7 +75,7 @@ class SnapshotGateway::Transaction final : public kv::Transaction {
   void run_round(proto::Round round, Callback on_result) override {
     if (state_ && mode_ != Mode::locking && !has_operations(round)) round.mutable_read_options();
     const bool is_read =
-        round.has_read_options() && gateway_.service_.get_cluster_version() >= ClusterVersion::v0_3;
+        round.has_read_options() && gateway_.service_.get_cluster_version() >= ClusterVersion::v2;
     if (!state_ && (mode_ == Mode::locking || !is_read) && round.timeout_us() == 0) {
       mode_ = Mode::locking;
       return attempt_->run_round(std::move(round), std::move(on_result));

@@ -179,7 +179,7 @@ TEST_F(TunerTest, ReturnsFromALocalOptimumToTheDefaultTable) {
 }
 
 TEST_F(TunerTest, KeepsItsStoredTableUntilEveryNodeIsUpgraded) {
-  cluster_version = ClusterVersion::v0_2;
+  cluster_version = ClusterVersion::v1;
   for (proto::TunerState& state : states) state.add_timeouts_ms(7);
   start_sites({});
   cluster_version = latest_cluster_version;
