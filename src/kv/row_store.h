@@ -46,6 +46,9 @@ class RowReader {
   // True if reads of uncached rows currently take too long for the replica thread. A read on
   // another thread caches its row. Only a hint; called on the replica thread.
   virtual bool needs_prefetch() const { return false; }
+  // True while point reads often wait for the disk, so that a thread with other clients should
+  // leave them to a worker. Only a hint.
+  virtual bool has_slow_reads() const { return false; }
   virtual void scan_rows(const KeyRange& range, ScanOrder order, RowVisitor visitor) const = 0;
   // Visits `range` as at most `partition_count` partitions, which may run concurrently. Rethrows
   // an exception from `visitor`.

@@ -10,23 +10,13 @@ namespace {
 
 class Service final : public MirrorService {
  public:
-  Service(const MirrorOptions& options, MirrorEnvironment& environment)
+  Service(const MirrorOptions& options, MirrorSet& views, MirrorEnvironment& environment)
       : options_(options), environment_(environment), random_(options.seed) {
     mirrors_.resize(options.site_count + 1);
     for (SiteId site = 1; site <= options.site_count; ++site) {
       if (site == options.own_site) continue;
-      mirrors_[site] = std::make_unique<SiteMirror>(site, options_, environment, random_);
+      mirrors_[site] = std::make_unique<SiteMirror>(site, options_, views, environment, random_);
     }
-  }
-
-  MirrorStatus get_status(SiteId source) const override {
-    const SiteMirror* mirror = find_mirror(source);
-    return mirror != nullptr ? mirror->get_status() : MirrorStatus();
-  }
-
-  std::optional<LockedMirror> lock_mirror(SiteId source, LogicalTime timestamp) const override {
-    const SiteMirror* mirror = find_mirror(source);
-    return mirror != nullptr ? mirror->lock_mirror(timestamp) : std::nullopt;
   }
 
   void configure_mirrors(MirrorConfiguration configuration) override {
@@ -58,9 +48,9 @@ class Service final : public MirrorService {
 
 }  // namespace
 
-std::unique_ptr<MirrorService> create_mirror_service(const MirrorOptions& options,
+std::unique_ptr<MirrorService> create_mirror_service(const MirrorOptions& options, MirrorSet& views,
                                                      MirrorEnvironment& environment) {
-  return std::make_unique<Service>(options, environment);
+  return std::make_unique<Service>(options, views, environment);
 }
 
 }  // namespace interlock::mirror

@@ -9,6 +9,7 @@
 
 #include "kv/row_store.h"
 #include "mirror/mirror_set.h"
+#include "mvcc/version_store.h"
 #include "proto/changes.pb.h"
 
 namespace interlock::mirror {
@@ -50,14 +51,15 @@ struct MirrorConfiguration {
 };
 
 // Keeps a node's mirrors of all other sites. Thread-safe.
-class MirrorService : public MirrorSet {
+class MirrorService {
  public:
+  virtual ~MirrorService() = default;
   // Also runs the timers, so call it every configuration_interval while there are key spaces.
   virtual void configure_mirrors(MirrorConfiguration configuration) = 0;
   virtual void receive_message(NodeAddress source, proto::StreamMessage message) = 0;
 };
 
-std::unique_ptr<MirrorService> create_mirror_service(const MirrorOptions& options,
+std::unique_ptr<MirrorService> create_mirror_service(const MirrorOptions& options, MirrorSet& views,
                                                      MirrorEnvironment& environment);
 
 }  // namespace interlock::mirror

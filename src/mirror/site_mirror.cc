@@ -12,7 +12,6 @@ namespace interlock::mirror {
 namespace {
 
 constexpr std::uint32_t state_format_version = 1;
-constexpr Duration lock_timeout = 1ms;
 // Copied rows count less toward a checkpoint, because the source keeps them for ever.
 constexpr std::uint64_t copied_bytes_divisor = 8;
 
@@ -34,7 +33,6 @@ void SiteMirror::configure_mirror(const kv::KeySpaceSet& key_spaces, NodeId sour
     has_dropped_key_spaces_ = true;
     update_ready_key_spaces();
     if (key_spaces_.empty()) {
-      const std::lock_guard lock(versions_mutex_);
       versions_->reset(0);
       position_.Clear();
     }
@@ -53,7 +51,6 @@ void SiteMirror::configure_mirror(const kv::KeySpaceSet& key_spaces, NodeId sour
 
 // A state that this build cannot read leaves an empty mirror, which is then rebuilt.
 void SiteMirror::restore_checkpoint() {
-  const std::lock_guard lock(versions_mutex_);
   versions_.emplace(*rows_, options_.versions);
   copier_.emplace(*rows_, options_.max_copy_bytes);
   const kv::Checkpoint checkpoint = rows_->get_checkpoint();
@@ -122,15 +119,15 @@ void SiteMirror::apply_changes(const proto::ChangeBatch& batch, proto::EntryPayl
   if (entry.closed_timestamp() > versions_->get_closed_timestamp()) {
     status_.closed_time = std::min(now, reader_->get_closed_time(batch));
     status_.one_way_delay = reader_->get_one_way_delay();
+    versions_->set_clock_sample({entry.closed_timestamp(), status_.closed_time});
   }
-  std::vector<std::shared_ptr<const void>> garbage;  // Freed after the lock ends.
-  const std::lock_guard lock(versions_mutex_);
+  versions_->set_log_index(batch.position().index());
   for (proto::Record& record : *entry.mutable_records())
     apply_record(record, batch.max_timestamp());
   const auto& held = entry.held_timestamps();
   versions_->finish_entry(entry.closed_timestamp(),
                           {held.data(), static_cast<std::size_t>(held.size())}, now);
-  garbage = versions_->take_garbage();
+  versions_->take_garbage();
   position_ = batch.position();
   unsaved_bytes_ += batch.log_bytes();
 }
@@ -176,15 +173,13 @@ void SiteMirror::apply_start_point(const proto::ChangeBatch& batch) {
                     source_, position_.index()));
     update_ready_key_spaces();
   }
-  {
-    const std::lock_guard lock(versions_mutex_);
-    if (batch.has_gap()) versions_->reset(0);
-    while (!versions_->get_prepares().empty()) {
-      versions_->abort_prepared(versions_->get_prepares().begin()->first);
-    }
-    for (proto::PrepareRecord& prepare : std::exchange(listed_prepares_, {})) add_prepare(prepare);
-    versions_->finish_entry(0, {}, environment_.get_time());
+  if (batch.has_gap()) versions_->reset(0);
+  while (!versions_->get_prepares().empty()) {
+    versions_->abort_prepared(versions_->get_prepares().begin()->first);
   }
+  for (proto::PrepareRecord& prepare : std::exchange(listed_prepares_, {})) add_prepare(prepare);
+  versions_->set_log_index(batch.position().index());
+  versions_->finish_entry(0, {}, environment_.get_time());
   position_ = batch.position();
   start_timestamp_ = batch.max_timestamp();
   has_passed_start_point_ = true;
@@ -252,7 +247,6 @@ void SiteMirror::update_ready_key_spaces() {
   kv::KeySpaceSet complete = copier_->list_complete_key_spaces(position_.index());
   const kv::KeySpaceSet& ready = ready_key_spaces_ ? *ready_key_spaces_ : no_key_spaces;
   if (complete == ready) return;
-  const std::lock_guard lock(versions_mutex_);
   if (!std::ranges::includes(ready, complete)) {
     // The history's bases lack the copied rows, and those have no versions.
     versions_->discard_history(start_timestamp_);
@@ -269,21 +263,7 @@ void SiteMirror::publish_status() {
   status_.closed_timestamp = versions_->get_closed_timestamp();
   status_.resolved_timestamp = versions_->get_resolved_timestamp();
   status_.copied_bytes = copier_->get_copied_bytes();
-  const std::lock_guard lock(status_mutex_);
-  published_status_ = status_;
-}
-
-MirrorStatus SiteMirror::get_status() const {
-  const std::lock_guard lock(status_mutex_);
-  return published_status_;
-}
-
-std::optional<LockedMirror> SiteMirror::lock_mirror(LogicalTime timestamp) const {
-  std::unique_lock lock(versions_mutex_, lock_timeout);
-  if (!lock || !ready_key_spaces_ || versions_->get_closed_timestamp() < timestamp) {
-    return std::nullopt;
-  }
-  return LockedMirror{std::move(lock), *versions_, ready_key_spaces_};
+  views_.publish_view(source_, {status_, ready_key_spaces_ ? versions_->get_view() : nullptr});
 }
 
 }  // namespace interlock::mirror

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -15,20 +14,20 @@
 
 namespace interlock::mirror {
 
-// One node's mirror of one other site; see docs/mirrors.md. get_status() and lock_mirror() are
-// thread-safe, and the other methods run on the mirrors' thread.
+// One node's mirror of one other site; see docs/mirrors.md. It runs on the mirrors' thread.
 class SiteMirror {
  public:
-  SiteMirror(SiteId source, const MirrorOptions& options, MirrorEnvironment& environment,
-             Random& random)
-      : source_(source), options_(options), environment_(environment), random_(random) {}
+  SiteMirror(SiteId source, const MirrorOptions& options, MirrorSet& views,
+             MirrorEnvironment& environment, Random& random)
+      : source_(source),
+        options_(options),
+        views_(views),
+        environment_(environment),
+        random_(random) {}
 
   // As in MirrorConfiguration.
   void configure_mirror(const kv::KeySpaceSet& key_spaces, NodeId source_node);
   void receive_message(proto::StreamMessage& message);
-
-  MirrorStatus get_status() const;
-  std::optional<LockedMirror> lock_mirror(LogicalTime timestamp) const;
 
  private:
   void restore_checkpoint();
@@ -48,6 +47,7 @@ class SiteMirror {
 
   const SiteId source_;
   const MirrorOptions& options_;
+  MirrorSet& views_;
   MirrorEnvironment& environment_;
   Random& random_;
   const Lifetime lifetime_;
@@ -74,13 +74,8 @@ class SiteMirror {
   std::uint64_t unsaved_bytes_ = 0;
   MirrorStatus status_;
 
-  // Other threads read these two while they hold the mutex.
-  mutable std::timed_mutex versions_mutex_;
   std::optional<mvcc::VersionStore> versions_;
   std::shared_ptr<const kv::KeySpaceSet> ready_key_spaces_;
-
-  mutable std::mutex status_mutex_;
-  MirrorStatus published_status_;  // Guarded by status_mutex_.
 };
 
 }  // namespace interlock::mirror

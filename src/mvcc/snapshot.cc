@@ -1,15 +1,19 @@
 #include "mvcc/snapshot.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace interlock::mvcc {
 namespace {
+
+constexpr std::size_t max_short_decoding_bytes = std::size_t{512} << 10;
 
 std::string_view get_key(std::span<const Change* const> changes) { return changes[0]->write.key; }
 
 }  // namespace
 
 bool Snapshot::is_conflict(const Version& version) const {
+  if (version.entry > sources_.entry_count) return false;
   if (version.timestamp != 0) {
     return version.timestamp > point_.timestamp && (is_live() || point_.is_uncertain(version));
   }
@@ -22,54 +26,75 @@ void Snapshot::visit_conflicts(
   for (const Change* change : find_conflicts(span)) visitor(*change->version, change->write.key);
 }
 
-ChangeIndex& Snapshot::get_conflicting_changes() const {
-  if (conflicting_changes_) return *conflicting_changes_;
-  ChangeIndex& index = conflicting_changes_.emplace(std::bind_front(&Snapshot::is_conflict, this));
-  for (const auto& batch : sources_.prepares) index.add_batch(*batch);
-  for (const auto& batch : sources_.commits) {
-    if (batch->get_max_timestamp() > point_.timestamp) index.add_batch(*batch);
+Snapshot::SpanChanges Snapshot::collect_changes(
+    KeySpan span, const VersionList::Matches& versions,
+    absl::FunctionRef<bool(const Version&)> is_included) {
+  SpanChanges result;
+  for (const Version* version : versions) {
+    if (!is_included(*version)) continue;
+    const VersionContents& contents = version->get_contents();
+    for (const Change& change : contents.find_changes(span)) result.changes.push_back(&change);
+    for (const Change& erasure : contents.erased_ranges) {
+      if (is_overlapping(erasure, span)) result.erased_ranges.push_back(&erasure);
+    }
   }
-  return index;
+  const auto get_changed_key = [](const Change* change) { return change->write.key; };
+  if (!span.end.empty() && !std::ranges::is_sorted(result.changes, {}, get_changed_key)) {
+    std::ranges::stable_sort(result.changes, {}, get_changed_key);
+  }
+  return result;
 }
 
 std::vector<const Change*> Snapshot::find_conflicts(KeySpan span) const {
-  ChangeIndex& index = get_conflicting_changes();
-  std::vector<const Change*> changes = index.find_changes(span);
-  for (const Change* erasure : index.get_erased_ranges()) {
-    if (is_overlapping(*erasure, span)) changes.push_back(erasure);
-  }
-  return changes;
+  VersionList::Matches versions;
+  sources_.prepares->find_versions(span, versions);
+  for (const auto& epoch : sources_.epochs) epoch->commits.find_versions(span, versions);
+  auto [changes, erased_ranges] =
+      collect_changes(span, versions, std::bind_front(&Snapshot::is_conflict, this));
+  changes.insert(changes.end(), erased_ranges.begin(), erased_ranges.end());
+  return std::move(changes);
 }
 
-void Snapshot::build_indexes() const {
-  get_conflicting_changes().merge_batches();
-  get_visible_changes().merge_batches();
+Snapshot::SpanChanges Snapshot::find_visible_changes(KeySpan span) const {
+  if (is_live()) return {};
+  VersionList::Matches versions;
+  for (const auto& epoch : sources_.epochs) epoch->commits.find_versions(span, versions);
+  return collect_changes(span, versions, [this](const Version& version) {
+    return version.timestamp <= point_.timestamp && version.entry <= sources_.entry_count;
+  });
 }
 
 void Snapshot::visit_uncertain_versions(absl::FunctionRef<void(const Version&)> visitor) const {
-  for (const BatchList* batches : {&sources_.prepares, &sources_.commits}) {
-    for (const auto& batch : *batches) {
+  const auto visit_list = [&](const VersionList& list) {
+    for (const auto& batch : list.list_batches()) {
       for (const Version& version : batch->get_versions()) {
         if (is_conflict(version) && point_.is_uncertain(version)) visitor(version);
       }
     }
-  }
+  };
+  visit_list(*sources_.prepares);
+  for (const auto& epoch : sources_.epochs) visit_list(epoch->commits);
 }
 
-ChangeIndex& Snapshot::get_visible_changes() const {
-  if (visible_changes_) return *visible_changes_;
-  ChangeIndex& index = visible_changes_.emplace(
-      [this](const Version& version) { return version.timestamp <= point_.timestamp; });
-  if (is_live()) return index;
-  for (const auto& batch : sources_.commits) index.add_batch(*batch);
-  return index;
+bool Snapshot::has_slow_reads() const {
+  return sources_.base->has_slow_reads() || needs_long_decoding();
+}
+
+bool Snapshot::needs_long_decoding() const {
+  const auto is_read = [this](const Version& version) {
+    return is_conflict(version) ||
+           (!is_live() && version.timestamp != 0 && version.timestamp <= point_.timestamp);
+  };
+  std::size_t byte_count = sources_.prepares->get_unindexed_bytes(is_read);
+  for (const auto& epoch : sources_.epochs)
+    byte_count += epoch->commits.get_unindexed_bytes(is_read);
+  return byte_count > max_short_decoding_bytes;
 }
 
 // No transaction writes a range again once it is erased.
-bool Snapshot::is_erased(std::string_view key) const {
-  return std::ranges::any_of(visible_changes_->get_erased_ranges(), [&](const Change* erasure) {
-    return is_overlapping(*erasure, {key});
-  });
+bool Snapshot::SpanChanges::is_erased(std::string_view key) const {
+  return std::ranges::any_of(
+      erased_ranges, [&](const Change* erasure) { return is_overlapping(*erasure, {key}); });
 }
 
 // Changes to one key are logged in timestamp order, except that deltas may swap with each other.
@@ -93,28 +118,26 @@ std::optional<std::string_view> Snapshot::apply_changes(Changes changes,
 
 bool Snapshot::read_row(std::string_view key, std::string& row) const {
   const bool is_stored = sources_.base->read_row(key, row);
-  const std::optional<std::string_view> changed_row =
-      apply_changes(get_visible_changes().find_changes({key}),
-                    is_stored ? std::optional<std::string_view>(row) : std::nullopt, row);
-  if (!changed_row || is_erased(key)) return false;
+  const SpanChanges visible = find_visible_changes({key});
+  const std::optional<std::string_view> changed_row = apply_changes(
+      visible.changes, is_stored ? std::optional<std::string_view>(row) : std::nullopt, row);
+  if (!changed_row || visible.is_erased(key)) return false;
   if (changed_row->data() != row.data()) row = *changed_row;
   return true;
 }
 
 void Snapshot::read_rows(std::span<const std::string_view> keys, kv::LookupVisitor visitor) const {
-  ChangeIndex& index = get_visible_changes();
   std::string buffer;
   sources_.base->read_rows(keys, [&](std::string_view key, std::optional<std::string_view> row) {
+    const SpanChanges visible = find_visible_changes({key});
     return visitor(
-        key, is_erased(key) ? std::nullopt : apply_changes(index.find_changes({key}), row, buffer));
+        key, visible.is_erased(key) ? std::nullopt : apply_changes(visible.changes, row, buffer));
   });
 }
 
-std::vector<Snapshot::Changes> Snapshot::group_changes(const kv::KeyRange& range,
-                                                       std::vector<const Change*>& matches) const {
-  matches = get_visible_changes().find_changes({range.begin, range.end});
+std::vector<Snapshot::Changes> Snapshot::SpanChanges::group_by_key() const {
   std::vector<Changes> groups;
-  for (const Change* const& match : matches) {
+  for (const Change* const& match : changes) {
     if (groups.empty() || get_key(groups.back()) != match->write.key) {
       groups.emplace_back(&match, 1);
     } else {
@@ -128,9 +151,9 @@ void Snapshot::scan_rows(const kv::KeyRange& range, kv::ScanOrder order,
                          kv::RowVisitor visitor) const {
   if (range.begin >= range.end) return;
   const bool is_ascending = order == kv::ScanOrder::ascending;
-  std::vector<const Change*> matches;
-  std::vector<Changes> groups = group_changes(range, matches);
-  if (groups.empty() && visible_changes_->get_erased_ranges().empty()) {
+  const SpanChanges visible = find_visible_changes({range.begin, range.end});
+  std::vector<Changes> groups = visible.group_by_key();
+  if (visible.is_empty()) {
     return sources_.base->scan_rows(range, order, visitor);
   }
   if (is_ascending) std::ranges::reverse(groups);  // The next one is last.
@@ -138,7 +161,7 @@ void Snapshot::scan_rows(const kv::KeyRange& range, kv::ScanOrder order,
   std::string buffer;
   bool should_continue = true;
   const auto visit_row = [&](std::string_view key, std::optional<std::string_view> row) {
-    should_continue = !row || is_erased(key) || visitor(key, *row);
+    should_continue = !row || visible.is_erased(key) || visitor(key, *row);
   };
   const auto visit_next_group = [&](std::optional<std::string_view> stored_row) {
     visit_row(get_key(groups.back()), apply_changes(groups.back(), stored_row, buffer));
@@ -160,9 +183,9 @@ void Snapshot::scan_rows(const kv::KeyRange& range, kv::ScanOrder order,
 void Snapshot::scan_partitions(const kv::KeyRange& range, std::size_t partition_count,
                                kv::PartitionVisitor visitor) const {
   if (range.begin >= range.end) return;
-  std::vector<const Change*> matches;
-  const std::vector<Changes> groups = group_changes(range, matches);
-  if (groups.empty() && visible_changes_->get_erased_ranges().empty()) {
+  const SpanChanges visible = find_visible_changes({range.begin, range.end});
+  const std::vector<Changes> groups = visible.group_by_key();
+  if (visible.is_empty()) {
     return sources_.base->scan_partitions(range, partition_count, visitor);
   }
   struct alignas(64) Cursor {
@@ -173,7 +196,7 @@ void Snapshot::scan_partitions(const kv::KeyRange& range, std::size_t partition_
   std::vector<char> is_visited(groups.size());
   const auto visit_row = [&](std::size_t partition, std::string_view key,
                              std::optional<std::string_view> row) {
-    if (row && !is_erased(key)) visitor(partition, key, *row);
+    if (row && !visible.is_erased(key)) visitor(partition, key, *row);
   };
   sources_.base->scan_partitions(
       range, partition_count,

@@ -11,25 +11,28 @@
 namespace interlock::mvcc {
 namespace {
 
-// Decoding this much takes about a millisecond.
-constexpr std::size_t max_live_conflict_bytes = std::size_t{512} << 10;
+// An epoch without commits ends only so that its base releases the store's older memory and files.
+constexpr int idle_interval_factor = 10;
 // Larger writes are shared with the row store instead of copied.
 constexpr std::size_t large_batch_bytes = std::size_t{1} << 20;
 
 }  // namespace
 
 void VersionStore::add_prepare(TransactionId id, LogicalTime vote, kv::SealedWrites sealed) {
-  const std::shared_ptr<const WriteSet>& writes = prepares_[id] =
-      std::make_shared<WriteSet>(id, vote, std::move(sealed), entry_count_ + 1);
+  std::shared_ptr<const WriteSet>& writes = prepares_[id];
+  CHECK(writes == nullptr);
+  writes = std::make_shared<WriteSet>(id, vote, std::move(sealed), entry_count_ + 1);
   PrepareBatch& prepared = prepare_batches_[entry_count_ + 1];
   prepared.batch->add_shared(writes, 0);
   ++prepared.undecided_count;
+  undecided_votes_.insert(undecided_votes_.end(), vote);
 }
 
 std::shared_ptr<const WriteSet> VersionStore::take_prepare(TransactionId id) {
   auto prepare = prepares_.extract(id);
   CHECK(!prepare.empty());
   prepare.mapped()->decision_entry.store(entry_count_ + 1, std::memory_order_relaxed);
+  undecided_votes_.erase(undecided_votes_.find(prepare.mapped()->vote));
   const auto prepared = prepare_batches_.find(prepare.mapped()->prepare_entry);
   if (--prepared->second.undecided_count == 0) prepare_batches_.erase(prepared);
   return std::move(prepare.mapped());
@@ -68,16 +71,17 @@ void VersionStore::add_large_commit(std::shared_ptr<const WriteSet> writes, Logi
 
 void VersionStore::finish_entry(LogicalTime closed_timestamp,
                                 std::span<const std::uint64_t> held_timestamps, TimePoint now) {
-  ++entry_count_;
+  seal_entry();
   closed_timestamp_ = std::max(closed_timestamp_, closed_timestamp);
   if (!entry_writes_.empty()) rows_.apply_writes(std::exchange(entry_writes_, {}));
   if (!entry_commits_->get_versions().empty()) {
-    entry_commits_->seal();
+    entry_commits_->seal(entry_count_);
     add_batch(std::exchange(entry_commits_, std::make_shared<VersionBatch>()));
   }
   if (!has_started_) return;
-  if (epochs_.empty() || now - epochs_.back().start_time >= options_.base_interval ||
-      epochs_.back().byte_count >= large_batch_bytes) {
+  if (epochs_.empty() || epochs_.back().byte_count >= large_batch_bytes ||
+      now - epochs_.back().start_time >=
+          options_.base_interval * (epochs_.back().byte_count == 0 ? idle_interval_factor : 1)) {
     start_epoch(now);
   }
   update_holds(held_timestamps, now);
@@ -85,36 +89,64 @@ void VersionStore::finish_entry(LogicalTime closed_timestamp,
                                 recent_bytes_ > options_.max_recent_bytes)) {
     drop_oldest_epoch();
   }
+  publish_view();
+}
+
+void VersionStore::seal_entry() {
+  const auto prepared = prepare_batches_.find(++entry_count_);
+  if (prepared == prepare_batches_.end()) return;
+  prepared->second.batch->seal(entry_count_);
+  if (!epochs_.empty()) prepare_list_->add_batch(prepared->second.batch);
+}
+
+void VersionStore::publish_view() {
+  if (history_ == nullptr) {
+    VersionView::History history{.prepares = prepare_list_};
+    history.epochs.reserve(epochs_.size());
+    for (const RecentEpoch& recent : epochs_) history.epochs.push_back(recent.epoch);
+    for (const auto& [timestamp, hold] : holds_) history.holds.emplace(timestamp, hold.epoch);
+    history_ = std::make_shared<VersionView::History>(std::move(history));
+  }
+  auto view = std::make_shared<VersionView>();
+  view->history_ = history_;
+  view->entry_count_ = entry_count_;
+  view->log_index_ = log_index_;
+  view->closed_timestamp_ = closed_timestamp_;
+  view->resolved_timestamp_ = get_resolved_timestamp();
+  view->max_timestamp_ = max_timestamp_;
+  view->clock_sample_ = clock_sample_;
+  view_.store(std::move(view));
 }
 
 void VersionStore::add_batch(const std::shared_ptr<const VersionBatch>& batch) {
   max_timestamp_ = std::max(max_timestamp_, batch->get_max_timestamp());
   if (epochs_.empty()) return;
-  Epoch& epoch = epochs_.back();
-  epoch.batches.push_back(batch);
-  epoch.min_vote = std::min(epoch.min_vote, batch->get_min_vote());
-  epoch.byte_count += batch->get_byte_count();
+  epochs_.back().epoch->commits.add_batch(batch);
+  epochs_.back().byte_count += batch->get_byte_count();
   recent_bytes_ += batch->get_byte_count();
   for (auto hold = holds_.lower_bound(batch->get_min_vote()); hold != holds_.end(); ++hold) {
-    hold->second.batches.push_back(batch);
+    hold->second.epoch->commits.add_batch(batch);
   }
 }
 
 void VersionStore::start_epoch(TimePoint now) {
-  epochs_.push_back({{rows_.pin_rows()}, max_timestamp_, UINT64_MAX, 0, now});
+  if (!epochs_.empty()) epochs_.back().epoch->commits.close();
+  epochs_.push_back(
+      {std::make_shared<Epoch>(rows_.pin_rows(), max_timestamp_, clock_sample_), now});
+  garbage_.push_back(std::exchange(prepare_list_, std::make_shared<VersionList>()));
+  for (const auto& [entry, prepared] : prepare_batches_) prepare_list_->add_batch(prepared.batch);
+  history_.reset();
 }
 
 void VersionStore::drop_oldest_epoch() {
   recent_bytes_ -= epochs_.front().byte_count;
-  discard(std::move(epochs_.front()));
+  discard_epoch(std::move(epochs_.front().epoch));
   epochs_.pop_front();
 }
 
-void VersionStore::discard(History history) {
-  garbage_.push_back(std::move(history.base));
-  for (auto& batch : history.batches) {
-    if (batch->get_byte_count() >= large_batch_bytes) garbage_.push_back(std::move(batch));
-  }
+void VersionStore::discard_epoch(std::shared_ptr<const Epoch> epoch) {
+  garbage_.push_back(std::move(epoch));
+  history_.reset();
 }
 
 std::vector<std::shared_ptr<const void>> VersionStore::take_garbage() {
@@ -124,27 +156,33 @@ std::vector<std::shared_ptr<const void>> VersionStore::take_garbage() {
 void VersionStore::discard_history(LogicalTime timestamp) {
   max_timestamp_ = std::max(max_timestamp_, timestamp);
   while (!epochs_.empty()) drop_oldest_epoch();
-  for (auto& [held_timestamp, hold] : std::exchange(holds_, {})) discard(std::move(hold));
+  for (auto& [held_timestamp, hold] : std::exchange(holds_, {}))
+    discard_epoch(std::move(hold.epoch));
+  view_.store(nullptr);
 }
 
 void VersionStore::reset(LogicalTime timestamp) {
   prepares_.clear();
   prepare_batches_.clear();
+  undecided_votes_.clear();
+  clock_sample_ = {};
   closed_timestamp_ = max_timestamp_ = 0;
   discard_history(timestamp);
 }
 
 void VersionStore::start_history(TimePoint now) {
   has_started_ = true;
-  ++entry_count_;  // Seals the batch of the prepares that were restored.
+  seal_entry();  // For the prepares that were restored.
   if (epochs_.empty()) start_epoch(now);
+  publish_view();
 }
 
 void VersionStore::update_holds(std::span<const std::uint64_t> timestamps, TimePoint now) {
   for (const LogicalTime timestamp : timestamps) {
     if (!holds_.contains(timestamp)) {
       if (timestamp < get_oldest_timestamp()) continue;
-      holds_[timestamp] = {find_history(timestamp, timestamp)};
+      holds_[timestamp] = {create_held_epoch(timestamp)};
+      history_.reset();
     }
     holds_[timestamp].expiry = now + options_.hold_duration;
   }
@@ -159,86 +197,57 @@ void VersionStore::update_holds(std::span<const std::uint64_t> timestamps, TimeP
   std::vector<LogicalTime> ended_timestamps;
   for (const auto& [timestamp, hold] : holds_ | std::views::reverse) {
     if (!timestamps.empty() && hold.expiry > now) {
-      if (counted_blocks.insert(hold.base.get()).second)
-        hold.base->visit_memory_blocks(count_block);
-      for (const auto& batch : hold.batches) count_block(batch.get(), batch->get_byte_count());
+      const kv::PinnedRows& base = *hold.epoch->base;
+      if (counted_blocks.insert(&base).second) base.visit_memory_blocks(count_block);
+      for (const auto& batch : hold.epoch->commits.list_batches()) {
+        count_block(batch.get(), batch->get_byte_count());
+      }
     }
     if (hold.expiry <= now || byte_count > options_.max_held_bytes) {
       ended_timestamps.push_back(timestamp);
     }
   }
   for (const LogicalTime timestamp : ended_timestamps) {
-    discard(std::move(holds_.extract(timestamp).mapped()));
+    discard_epoch(std::move(holds_.extract(timestamp).mapped().epoch));
   }
 }
 
 LogicalTime VersionStore::get_resolved_timestamp() const {
-  LogicalTime resolved = closed_timestamp_;
-  for (const auto& [id, writes] : prepares_) {
-    if (writes->vote <= resolved) resolved = std::max<LogicalTime>(writes->vote, 1) - 1;
-  }
-  return resolved;
+  if (undecided_votes_.empty()) return closed_timestamp_;
+  return std::min<LogicalTime>(closed_timestamp_,
+                               std::max<LogicalTime>(*undecided_votes_.begin(), 1) - 1);
 }
 
-VersionStore::History VersionStore::find_history(LogicalTime timestamp,
-                                                 LogicalTime max_vote) const {
-  auto epoch = std::ranges::upper_bound(epochs_, timestamp, {}, &Epoch::max_timestamp) - 1;
-  History history{epoch->base};
-  for (; epoch != epochs_.end(); ++epoch) {
-    if (epoch->min_vote > max_vote) continue;
-    for (const auto& batch : epoch->batches) {
-      if (batch->get_min_vote() <= max_vote) history.batches.push_back(batch);
+std::shared_ptr<Epoch> VersionStore::create_held_epoch(LogicalTime timestamp) const {
+  auto recent = std::ranges::upper_bound(epochs_, timestamp, {}, [](const RecentEpoch& candidate) {
+    return candidate.epoch->max_timestamp;
+  });
+  --recent;
+  auto held = std::make_shared<Epoch>(recent->epoch->base, timestamp, ClockSample());
+  for (; recent != epochs_.end(); ++recent) {
+    for (auto& batch : recent->epoch->commits.list_batches()) {
+      if (batch->get_min_vote() <= timestamp) held->commits.add_batch(std::move(batch));
     }
   }
-  return history;
-}
-
-BatchList VersionStore::list_prepares(const ReadPoint& point) const {
-  BatchList batches;
-  batches.reserve(prepare_batches_.size());
-  for (const auto& [entry, prepared] : prepare_batches_) {
-    if (prepared.batch->get_min_vote() <= std::max(point.timestamp, point.observed_clock)) {
-      batches.push_back(prepared.batch);
-    }
-  }
-  return batches;
+  return held;
 }
 
 std::unique_ptr<Snapshot> VersionStore::create_snapshot(
     const ReadPoint& point, const kv::OperationExecutor& executor) const {
-  History history;
-  if (!epochs_.empty() && point.timestamp >= get_oldest_timestamp()) {
-    history = find_history(point.timestamp, std::max(point.timestamp, point.observed_clock));
-  } else {
-    const auto hold = holds_.find(point.timestamp);
-    if (hold == holds_.end() || point.observed_clock > point.timestamp) return nullptr;
-    history = hold->second;
-  }
-  const kv::RowReader* base = history.base.get();
-  return std::make_unique<Snapshot>(
-      point,
-      Snapshot::Sources{std::move(history.base), base, std::move(history.batches),
-                        list_prepares(point), entry_count_},
-      executor);
+  const std::shared_ptr<const VersionView> view = get_view();
+  return view ? view->create_snapshot(point, executor) : nullptr;
 }
 
 std::unique_ptr<Snapshot> VersionStore::create_live_snapshot(
     const ReadPoint& point, const kv::OperationExecutor& executor) const {
-  if (epochs_.empty() || point.timestamp < get_oldest_timestamp()) return nullptr;
-  Snapshot::Sources sources{
-      .base = &rows_, .prepares = list_prepares(point), .entry_count = entry_count_};
-  std::size_t byte_count = 0;
-  for (const auto& batch : sources.prepares) byte_count += batch->get_byte_count();
-  for (const Epoch& epoch : epochs_ | std::views::reverse) {
-    for (const auto& batch : epoch.batches) {
-      if (batch->get_max_timestamp() <= point.timestamp) continue;
-      sources.commits.push_back(batch);
-      byte_count += batch->get_byte_count();
-    }
-    if (byte_count > max_live_conflict_bytes) return nullptr;
-    if (epoch.max_timestamp <= point.timestamp) break;
-  }
-  return std::make_unique<Snapshot>(point, std::move(sources), executor);
+  const std::shared_ptr<const VersionView> view = get_view();
+  if (!view || point.timestamp < view->get_oldest_timestamp()) return nullptr;
+  auto snapshot = std::make_unique<Snapshot>(
+      point,
+      Snapshot::Sources{view->history_, &rows_, view->find_epochs(point.timestamp),
+                        view->history_->prepares.get(), entry_count_},
+      executor);
+  return snapshot->needs_long_decoding() ? nullptr : std::move(snapshot);
 }
 
 }  // namespace interlock::mvcc

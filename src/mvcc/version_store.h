@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <cstddef>
@@ -13,9 +14,10 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/published.h"
 #include "base/time.h"
 #include "kv/row_store.h"
-#include "mvcc/snapshot.h"
+#include "mvcc/version_view.h"
 
 namespace interlock::mvcc {
 
@@ -34,7 +36,7 @@ struct VersionStoreOptions {
 // Applies one site's prepares and commits to a row store, and reads that store at a timestamp; see
 // docs/snapshots.md. The store keeps only current rows. This class pins it at intervals, and keeps
 // the write sets that follow each pin, so a write costs neither a read nor an index update.
-// Not thread-safe. Reads no clock.
+// Only get_view() is thread-safe. Reads no clock.
 class VersionStore {
  public:
   using PrepareMap = absl::flat_hash_map<TransactionId, std::shared_ptr<const WriteSet>>;
@@ -50,6 +52,9 @@ class VersionStore {
   // For a commit record. Its timestamp exceeds that of every commit logged before it, so the rows
   // of its reservations in `writes` need no deltas.
   void commit_writes(TransactionId id, LogicalTime timestamp, std::string writes);
+  // These two describe the source as of the next finish_entry().
+  void set_log_index(LogIndex index) { log_index_ = index; }
+  void set_clock_sample(ClockSample sample) { clock_sample_ = sample; }
   // `closed_timestamp` is 0 if the entry has none.
   void finish_entry(LogicalTime closed_timestamp, std::span<const std::uint64_t> held_timestamps,
                     TimePoint now);
@@ -65,17 +70,16 @@ class VersionStore {
   void start_history(TimePoint now);
   bool has_started() const { return has_started_; }
 
-  // Every transaction with a timestamp up to this has its prepare or its commit applied.
+  // Returns the state after the last entry, or null if no timestamp can be read. Thread-safe.
+  std::shared_ptr<const VersionView> get_view() const { return view_.load(); }
+
+  // As in VersionView.
   LogicalTime get_closed_timestamp() const { return closed_timestamp_; }
-  // No read at or below the result meets an undecided prepare. Linear in the prepares.
   LogicalTime get_resolved_timestamp() const;
-  // No applied commit has a later timestamp.
   LogicalTime get_max_timestamp() const { return max_timestamp_; }
-  // Every timestamp from this on can be read, once it is closed.
   LogicalTime get_oldest_timestamp() const {
-    return epochs_.empty() ? max_timestamp_ : epochs_.front().max_timestamp;
+    return epochs_.empty() ? max_timestamp_ : epochs_.front().epoch->max_timestamp;
   }
-  // True if the versions for a read at `timestamp` are kept.
   bool can_read(LogicalTime timestamp) const {
     return (!epochs_.empty() && timestamp >= get_oldest_timestamp()) || holds_.contains(timestamp);
   }
@@ -93,20 +97,13 @@ class VersionStore {
   std::vector<std::shared_ptr<const void>> take_garbage();
 
  private:
-  // A base, and the batches that were applied after it.
-  struct History {
-    std::shared_ptr<const kv::PinnedRows> base;
-    BatchList batches;
-  };
-  // Its batches end at the next epoch's base.
-  struct Epoch : History {
-    LogicalTime max_timestamp = 0;      // Of the commits in the base.
-    LogicalTime min_vote = UINT64_MAX;  // Of the batches.
-    std::size_t byte_count = 0;
+  struct RecentEpoch {
+    std::shared_ptr<Epoch> epoch;
     TimePoint start_time;
+    std::size_t byte_count = 0;
   };
-  // It has only the batches with a vote up to the held timestamp.
-  struct Hold : History {
+  struct Hold {
+    std::shared_ptr<Epoch> epoch;  // As in VersionView::History.
     TimePoint expiry;
   };
 
@@ -120,20 +117,22 @@ class VersionStore {
   void add_small_commit(const Version& version);
   void add_large_commit(std::shared_ptr<const WriteSet> writes, LogicalTime timestamp);
   void add_batch(const std::shared_ptr<const VersionBatch>& batch);
+  void seal_entry();
   void start_epoch(TimePoint now);
   void drop_oldest_epoch();
-  // Returns the newest base without a commit above `timestamp`, and the later batches with a vote
-  // up to `max_vote`. Requires timestamp >= get_oldest_timestamp().
-  History find_history(LogicalTime timestamp, LogicalTime max_vote) const;
-  BatchList list_prepares(const ReadPoint& point) const;
+  std::shared_ptr<Epoch> create_held_epoch(LogicalTime timestamp) const;
   void update_holds(std::span<const std::uint64_t> timestamps, TimePoint now);
-  void discard(History history);
+  void discard_epoch(std::shared_ptr<const Epoch> epoch);
+  void publish_view();
 
   kv::RowStore& rows_;
   const VersionStoreOptions options_;
   PrepareMap prepares_;
   absl::btree_map<std::uint64_t, PrepareBatch> prepare_batches_;  // By entry.
+  absl::btree_multiset<LogicalTime> undecided_votes_;
   std::uint64_t entry_count_ = 0;
+  LogIndex log_index_ = 0;
+  ClockSample clock_sample_;
   LogicalTime closed_timestamp_ = 0;
   LogicalTime max_timestamp_ = 0;
 
@@ -142,10 +141,13 @@ class VersionStore {
   std::shared_ptr<VersionBatch> entry_commits_ = std::make_shared<VersionBatch>();
 
   bool has_started_ = false;
-  std::deque<Epoch> epochs_;  // Oldest first.
+  std::deque<RecentEpoch> epochs_;             // Oldest first.
+  std::shared_ptr<VersionList> prepare_list_;  // Of the last epoch.
   std::size_t recent_bytes_ = 0;
   absl::btree_map<LogicalTime, Hold> holds_;
   std::vector<std::shared_ptr<const void>> garbage_;
+  std::shared_ptr<const VersionView::History> history_;  // Null after a change of epochs or holds.
+  Published<VersionView> view_;
 };
 
 }  // namespace interlock::mvcc

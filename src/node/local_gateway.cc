@@ -3,13 +3,17 @@
 namespace interlock::node {
 
 LocalGateway::LocalGateway(net::EventLoop& loop, ReplicaThread& replica, const NodeOptions& options)
-    : index_(replica.add_gateway(
+    : loop_(loop),
+      replica_(replica),
+      index_(replica.add_gateway(
           loop, [this](proto::GatewayReply reply) { gateway_->receive_reply(std::move(reply)); })),
       requests_(replica.create_request_channel()) {
   gateway_ = txn::create_gateway({.address = options.address,
                                   .site_count = static_cast<SiteId>(options.config.sites.size()),
                                   .gateway_index = index_,
-                                  .seed = generate_seed()},
+                                  .seed = generate_seed(),
+                                  .mirrors = &replica.get_views(),
+                                  .executor = &replica.get_executor()},
                                  *this);
 }
 
@@ -24,6 +28,14 @@ TimePoint LocalGateway::flush_requests() {
 
 void LocalGateway::send_request(proto::GatewayRequest request) {
   requests_.push_message(std::move(request));
+}
+
+void LocalGateway::run_in_background(std::function<void()> work, std::function<void()> on_done) {
+  replica_.post_snapshot_work(
+      [this, work = std::move(work), on_done = std::move(on_done)]() mutable {
+        work();
+        loop_.post([work = std::move(work), on_done = std::move(on_done)] { on_done(); });
+      });
 }
 
 }  // namespace interlock::node

@@ -26,7 +26,11 @@ class LocalGateway final : private txn::GatewayEnvironment {
  private:
   TimePoint get_time() const override { return net::read_clock(); }
   void send_request(proto::GatewayRequest request) override;
+  void run_in_background(std::function<void()> work, std::function<void()> on_done) override;
+  void post_task(std::function<void()> task) override { loop_.post(std::move(task)); }
 
+  net::EventLoop& loop_;
+  ReplicaThread& replica_;
   const std::uint32_t index_;
   MessageChannel<proto::GatewayRequest> requests_;
   std::unique_ptr<txn::Gateway> gateway_;

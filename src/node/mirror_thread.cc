@@ -33,12 +33,13 @@ mirror::MirrorOptions make_mirror_options(SiteId own_site, SiteId site_count) {
 }  // namespace
 
 MirrorThread::MirrorThread(SiteId own_site, SiteId site_count, std::filesystem::path directory,
-                           const Settings& settings, Sender send_message)
+                           const Settings& settings, mirror::MirrorSet& views, Sender send_message)
     : directory_(std::move(directory)),
       store_options_{.memory_bytes = divide_budget(settings.mirror_memory_bytes, site_count),
                      .scan_thread_count = settings.row_store.scan_thread_count},
       send_message_(std::move(send_message)),
-      service_(mirror::create_mirror_service(make_mirror_options(own_site, site_count), *this)) {}
+      service_(
+          mirror::create_mirror_service(make_mirror_options(own_site, site_count), views, *this)) {}
 
 void MirrorThread::start() {
   thread_ = start_thread("mirror", [this] { loop_.run([this] { return get_time() + 1h; }); });

@@ -19,7 +19,7 @@ class MirrorThread final : private mirror::MirrorEnvironment {
   using Sender = std::function<void(NodeAddress destination, proto::StreamMessage)>;
 
   MirrorThread(SiteId own_site, SiteId site_count, std::filesystem::path directory,
-               const Settings& settings, Sender send_message);
+               const Settings& settings, mirror::MirrorSet& views, Sender send_message);
   ~MirrorThread() override { stop(); }
 
   mirror::MirrorService& get_service() { return *service_; }

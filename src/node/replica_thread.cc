@@ -33,11 +33,13 @@ net::PeerNetworkOptions make_network_options(const NodeOptions& options, const S
 }
 
 site::ReplicaOptions make_replica_options(const NodeOptions& options, const Settings& settings,
+                                          mirror::MirrorSet& views,
                                           mirror::MirrorService& mirrors) {
   site::ReplicaOptions result{.address = options.address,
                               .raft = settings.raft,
                               .tuner = settings.tuner,
                               .contention = settings.contention,
+                              .views = &views,
                               .mirrors = &mirrors,
                               .has_mirrors_on_followers = settings.has_mirrors_on_followers,
                               .worker_thread_count = settings.worker_thread_count,
@@ -69,15 +71,16 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
                                          make_post_function(loop_))),
       query_resources_(settings.query_memory_bytes, options.data_directory),
       executor_(sql::create_operation_executor(query_resources_)),
+      views_(address_.site, options.config.sites.size()),
       mirror_thread_(address_.site, options.config.sites.size(), directory_.get_mirrors_path(),
-                     settings, std::bind_front(&ReplicaThread::post_stream_message, this)),
+                     settings, views_, std::bind_front(&ReplicaThread::post_stream_message, this)),
       workers_(settings.worker_thread_count),
       snapshot_workers_(settings.worker_thread_count),
       prefetch_workers_(prefetch_thread_count),
       serialization_workers_(serialization_thread_count) {
-  replica_ =
-      site::create_replica(make_replica_options(options, settings, mirror_thread_.get_service()),
-                           *log_store_, *row_store_, *executor_, *this);
+  replica_ = site::create_replica(
+      make_replica_options(options, settings, views_, mirror_thread_.get_service()), *log_store_,
+      *row_store_, *executor_, *this);
 }
 
 ReplicaThread::~ReplicaThread() { stop(); }
@@ -111,6 +114,7 @@ void ReplicaThread::stop() {
   loop_.stop();
   if (thread_.joinable()) thread_.join();
   mirror_thread_.stop();
+  snapshot_workers_.stop();  // They post to the gateways' loops.
 }
 
 void ReplicaThread::read_local_rows(std::function<void(const kv::RowReader&)> read) {

@@ -44,8 +44,14 @@ class ReplicaThread final : private site::ReplicaEnvironment {
 
   // Thread-safe. Runs `read` on the replica thread, with rows that may be stale.
   void read_local_rows(std::function<void(const kv::RowReader&)> read);
-  // Thread-safe.
+  // These three are thread-safe.
+  const mirror::MirrorSet& get_views() const { return views_; }
+  kv::OperationExecutor& get_executor() { return *executor_; }
   kv::QueryResources& get_query_resources() { return query_resources_; }
+  // Thread-safe. Runs `work` on a thread for snapshot reads.
+  void post_snapshot_work(std::function<void()> work) {
+    snapshot_workers_.post_task(std::move(work));
+  }
   // Thread-safe. The report is as of the last turn.
   ReplicaReport get_report() const;
 
@@ -78,6 +84,7 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   DiskQueryResources query_resources_;
   const std::unique_ptr<kv::OperationExecutor> executor_;
   std::deque<MessageChannel<proto::GatewayReply>> reply_channels_;
+  mirror::MirrorSet views_;
   MirrorThread mirror_thread_;
   std::unique_ptr<site::Replica> replica_;
   WorkerPool workers_;  // Destroyed before the replica, whose state its work may use.

@@ -43,6 +43,15 @@ WorkerPool::WorkerPool(std::size_t thread_count)
 
 WorkerPool::~WorkerPool() = default;
 
+void WorkerPool::stop() {
+  pool_->stop();
+  pool_->join();
+}
+
+void WorkerPool::post_task(std::function<void()> task) {
+  boost::asio::post(*pool_, std::move(task));
+}
+
 void WorkerPool::start_tasks() {
   if (added_tasks_.empty()) return;
   boost::asio::post(*pool_, [&pool = *pool_, tasks = std::exchange(added_tasks_, {})]() mutable {

@@ -34,6 +34,10 @@ class WorkerPool {
   void add_task(std::function<void()> task) { added_tasks_.push_back(std::move(task)); }
   // Starts the added tasks with one wake-up. Each worker wakes the next while tasks remain.
   void start_tasks();
+  // Waits for the running tasks. No other task starts afterwards.
+  void stop();
+  // Thread-safe. Starts `task` at once.
+  void post_task(std::function<void()> task);
 
  private:
   std::unique_ptr<boost::asio::thread_pool> pool_;

@@ -20,6 +20,7 @@ void MirrorController::update_mirrors(TimePoint now, bool follows_sources) {
     for (const kv::MirroredTable& table : tables_) {
       key_spaces_.insert(table.key_spaces.begin(), table.key_spaces.end());
     }
+    resources_.views.publish_mirrored_key_spaces(key_spaces_);
   }
   const txn::FailureDetector& detector = resources_.failure_detector;
   mirror::MirrorConfiguration configuration{key_spaces_,
@@ -32,6 +33,20 @@ void MirrorController::update_mirrors(TimePoint now, bool follows_sources) {
   resources_.mirrors->configure_mirrors(std::move(configuration));
 }
 
+void MirrorController::publish_own_view(const mvcc::VersionStore& versions) const {
+  mirror::SiteView own{.versions = versions.get_view()};
+  if (own.versions) {
+    own.status = {
+        .ready_key_spaces = resources_.views.get_mirrored_key_spaces(),
+        .oldest_timestamp = versions.get_oldest_timestamp(),
+        .closed_timestamp = versions.get_closed_timestamp(),
+        .resolved_timestamp = versions.get_resolved_timestamp(),
+        .closed_time =
+            own.versions->get_closed_time(versions.get_closed_timestamp()).value_or(TimePoint())};
+  }
+  resources_.views.publish_view(resources_.site, std::move(own));
+}
+
 proto::TextTable MirrorController::get_mirror_rows(TimePoint now) const {
   proto::TextTable rows;
   if (resources_.mirrors == nullptr) return rows;
@@ -41,7 +56,7 @@ proto::TextTable MirrorController::get_mirror_rows(TimePoint now) const {
        is_current ? tables_ : resources_.executor.list_mirrored_tables(resources_.rows)) {
     for (SiteId source = 1; source <= resources_.failure_detector.get_site_count(); ++source) {
       if (source == resources_.site) continue;
-      const mirror::MirrorStatus status = resources_.mirrors->get_status(source);
+      const mirror::MirrorStatus status = resources_.views.get_status(source);
       const bool is_ready = status.is_ready() && status.closed_timestamp != 0 &&
                             status.oldest_timestamp <= status.closed_timestamp &&
                             std::ranges::includes(*status.ready_key_spaces, table.key_spaces);

@@ -18,6 +18,7 @@ class MirrorController {
   struct Resources {
     SiteId site;
     mirror::MirrorService* mirrors;  // May be null.
+    mirror::MirrorSet& views;
     const kv::RowReader& rows;
     kv::OperationExecutor& executor;
     const txn::FailureDetector& failure_detector;
@@ -30,6 +31,8 @@ class MirrorController {
   }
   // The rows must be current. Unless `follows_sources`, the mirrors keep what they have.
   void update_mirrors(TimePoint now, bool follows_sources);
+  // Call it after each change of `versions`, which are the own site's.
+  void publish_own_view(const mvcc::VersionStore& versions) const;
   // Returns the rows of the view interlock_mirrors.
   proto::TextTable get_mirror_rows(TimePoint now) const;
 

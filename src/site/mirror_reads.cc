@@ -72,16 +72,13 @@ void MirrorReads::run_job(Job& job, const mirror::MirrorSet& mirrors,
   proto::Part part;
   if (!parse_message(job.read.part(), part)) return;
   const mvcc::ReadPoint point{job.read.timestamp(), 0, job.read.collected_sites()};
-  std::optional<mirror::LockedMirror> locked =
-      mirrors.lock_mirror(job.read.site(), point.timestamp);
-  if (!locked) return;
-  const std::unique_ptr<mvcc::Snapshot> snapshot =
-      locked->versions.create_snapshot(point, executor);
-  locked->lock.unlock();
+  const std::shared_ptr<const mirror::SiteView> view = mirrors.get_view(job.read.site());
+  if (!view || view->status.closed_timestamp < point.timestamp) return;
+  const std::unique_ptr<mvcc::Snapshot> snapshot = view->versions->create_snapshot(point, executor);
   if (!snapshot) return;
   const txn::SnapshotRun run = txn::run_part_on_snapshot(
       part, *snapshot, executor,
-      {.is_canceled = &job.is_canceled, .key_spaces = locked->ready_key_spaces.get()});
+      {.is_canceled = &job.is_canceled, .key_spaces = view->status.ready_key_spaces.get()});
   // The mirror may have erased rows that the source still has.
   if (run.is_complete() && run.result.error().code() != error_code::serialization_failure) {
     job.result = serialize_message(run.result);

@@ -166,9 +166,14 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     google::protobuf::Arena arena(arena_block_.data(), arena_block_.size());
     proto::EntryPayload& entry = *ReplicatedState::parse_entry(payload, arena);
     const ClusterVersion previous_version = state_.get_cluster_version();
+    state_.get_versions().set_log_index(index);
+    if (entry.closed_timestamp() != 0) {
+      state_.get_versions().set_clock_sample({entry.closed_timestamp(), environment_.get_time()});
+    }
     state_.apply_entry(entry, environment_.get_time());
     lineage_guard_.record_applied_index(index);
     maintain_versions(index);
+    mirror_controller_.publish_own_view(state_.get_versions());
     if (state_.get_cluster_version() != previous_version) {
       environment_.log_event(
           fmt::format("cluster version {} is active", to_integer(state_.get_cluster_version())));
@@ -194,11 +199,15 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   }
 
   std::function<std::string()> capture_state() override { return state_.capture_state(); }
-  void restore_state(std::string_view state) override { state_.restore_state(state); }
+  void restore_state(std::string_view state) override {
+    state_.restore_state(state);
+    mirror_controller_.publish_own_view(state_.get_versions());
+  }
 
   void on_leadership_acquired(Term term) override {
     lineage_guard_.record_leadership_start(raft_log_->get_status(), environment_.get_time());
     state_.get_versions().start_history(environment_.get_time());
+    mirror_controller_.publish_own_view(state_.get_versions());
     const LeaderResources resources{options_,
                                     environment_,
                                     *raft_log_,
@@ -439,9 +448,9 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   FollowerReads follower_reads_{
       {options_.address.site, state_.get_versions(), row_store_, executor_, failure_detector_},
       environment_};
-  MirrorController mirror_controller_{
-      {options_.address.site, options_.mirrors, row_store_, executor_, failure_detector_}};
-  MirrorReads mirror_reads_{{options_.mirrors, executor_, environment_,
+  MirrorController mirror_controller_{{options_.address.site, options_.mirrors, *options_.views,
+                                       row_store_, executor_, failure_detector_}};
+  MirrorReads mirror_reads_{{options_.views, executor_, environment_,
                              std::bind_front(&ReplicaImpl::send_to_gateway, this),
                              std::bind_front(&ReplicaImpl::send_to_leader, this)}};
   LogIndex caught_up_index_ = UINT64_MAX;

@@ -35,6 +35,7 @@ struct ReplicaOptions {
   tuner::TunerOptions tuner;
   txn::ContentionOptions contention;
   mvcc::VersionStoreOptions versions;
+  mirror::MirrorSet* views = nullptr;        // Required. It outlives the replica.
   mirror::MirrorService* mirrors = nullptr;  // If set, it outlives the replica.
   // Off, only a site's leader keeps mirrors. On, a new leader has them at once and followers answer
   // stale reads, for about three times the CPU time and disk space (journal/mirrors.md).

@@ -12,7 +12,7 @@ constexpr Duration sample_interval = 30ms;
 constexpr Duration sample_retention = 3s;
 
 // Returns nullopt if the timestamp is too old, or an undecided prepare writes to the key space.
-std::optional<support::RowMap> read_key_space(const mvcc::VersionStore& versions,
+std::optional<support::RowMap> read_key_space(const mvcc::VersionView& versions,
                                               LogicalTime timestamp, std::uint64_t key_space,
                                               const kv::OperationExecutor& executor) {
   const auto snapshot = versions.create_snapshot({timestamp, 0, ~std::uint64_t{0}}, executor);
@@ -79,18 +79,17 @@ Task<> MirrorChecker::compare_snapshots(TimePoint end_time) {
 
 void MirrorChecker::take_samples(const Node& node, SiteId source) {
   if (!node.process) return;
-  const mirror::MirrorSet& mirrors = node.process->get_mirrors();
-  const mirror::MirrorStatus status = mirrors.get_status(source);
+  const auto view = node.process->get_mirrors().get_view(source);
+  if (!view) return;
+  const mirror::MirrorStatus& status = view->status;
   if (status.closed_timestamp == 0 || status.oldest_timestamp > status.closed_timestamp) return;
   const LogicalTime timestamp = draw_choice<LogicalTime>(
       context_.random,
       {status.oldest_timestamp, status.resolved_timestamp, status.closed_timestamp,
        status.oldest_timestamp +
            context_.random.draw_below(status.closed_timestamp - status.oldest_timestamp + 1)});
-  const std::optional<mirror::LockedMirror> locked = mirrors.lock_mirror(source, timestamp);
-  if (!locked) return;
-  for (const std::uint64_t key_space : *locked->ready_key_spaces) {
-    if (auto rows = read_key_space(locked->versions, timestamp, key_space, *executor_)) {
+  for (const std::uint64_t key_space : *status.ready_key_spaces) {
+    if (auto rows = read_key_space(*view->versions, timestamp, key_space, *executor_)) {
       samples_.push_back({node.machine.address, source, timestamp, key_space, std::move(*rows),
                           context_.get_time() + sample_retention});
     }
@@ -103,7 +102,8 @@ bool MirrorChecker::check_sample(const Sample& sample) {
   const mvcc::VersionStore& versions = leader->process->get_versions();
   if (versions.get_closed_timestamp() < sample.timestamp) return false;
   if (!versions.can_read(sample.timestamp)) return true;
-  const auto expected = read_key_space(versions, sample.timestamp, sample.key_space, *executor_);
+  const auto expected =
+      read_key_space(*versions.get_view(), sample.timestamp, sample.key_space, *executor_);
   if (!expected) return false;
   if (*expected != sample.rows) {
     throw Violation(

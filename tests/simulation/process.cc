@@ -53,13 +53,14 @@ Process::Process(Context& context, const Scenario& scenario, Network& network, M
                         std::bind_front(&Process::draw_disk_latency, this), context.random},
       log_store_(machine.disk.log, disk_environment_),
       row_store_(machine.disk.rows, disk_environment_),
-      executor_(sql::create_operation_executor()) {
+      executor_(sql::create_operation_executor()),
+      views_(machine.address.site, scenario.get_site_count()) {
   if (scenario.has_mirrors) {
     mirror::MirrorOptions options = scenario.mirror;
     options.own_site = machine.address.site;
     options.site_count = scenario.get_site_count();
     options.seed = context.random.draw_bits();
-    mirrors_ = mirror::create_mirror_service(options, *this);
+    mirrors_ = mirror::create_mirror_service(options, views_, *this);
   }
   const tuner::TunerOptions& tuner_options = scenario.get_tuner_options(machine.address.site);
   replica_ = site::create_replica({.address = machine.address,
@@ -68,13 +69,16 @@ Process::Process(Context& context, const Scenario& scenario, Network& network, M
                                    .tuner = tuner_options,
                                    .contention = scenario.contention,
                                    .versions = scenario.versions,
+                                   .views = &views_,
                                    .mirrors = mirrors_.get(),
                                    .has_mirrors_on_followers = scenario.has_mirrors_on_followers,
                                    .seed = context.random.draw_bits()},
                                   log_store_, row_store_, *executor_, *this);
   gateway_ = txn::create_gateway({.address = machine.address,
                                   .site_count = scenario.get_site_count(),
-                                  .seed = context.random.draw_bits()},
+                                  .seed = context.random.draw_bits(),
+                                  .mirrors = &views_,
+                                  .executor = executor_.get()},
                                  *this);
   server_ = pgwire::create_server({.is_authentication_enabled = false}, *gateway_, *this);
   schedule_turn(Duration(0));

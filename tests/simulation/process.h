@@ -54,8 +54,7 @@ class Process final : site::ReplicaEnvironment,
   const support::RowMap& get_rows() const { return row_store_.get_rows(); }
   const kv::RowReader& get_row_store() const { return row_store_; }
   const mvcc::VersionStore& get_versions() const { return replica_->get_versions(); }
-  // Requires Scenario::has_mirrors.
-  const mirror::MirrorSet& get_mirrors() const { return *mirrors_; }
+  const mirror::MirrorSet& get_mirrors() const { return views_; }
   support::RowMap get_mirror_rows(SiteId source) const;
 
  private:
@@ -71,6 +70,9 @@ class Process final : site::ReplicaEnvironment,
   void send_gateway_reply(proto::GatewayReply reply) override;
   void run_in_background(txn::WorkKind kind, std::function<void()> work,
                          std::function<void()> on_done) override;
+  void run_in_background(std::function<void()> work, std::function<void()> on_done) override {
+    run_in_background(txn::WorkKind::snapshot, std::move(work), std::move(on_done));
+  }
   void log_event(std::string_view message) override;
   void send_request(proto::GatewayRequest request) override;
   WallTime get_wall_time() const override;
@@ -109,6 +111,7 @@ class Process final : site::ReplicaEnvironment,
   support::MemoryRowStore row_store_;
   std::unique_ptr<kv::OperationExecutor> executor_;
   std::map<SiteId, support::MemoryRowStore> mirror_stores_;
+  mirror::MirrorSet views_;
   std::unique_ptr<mirror::MirrorService> mirrors_;
   std::unique_ptr<site::Replica> replica_;
   std::unique_ptr<txn::Gateway> gateway_;

@@ -48,6 +48,7 @@ class LayerStack {
   void read_rows(std::span<const std::string_view> keys, kv::LookupVisitor visitor);
   void scan_rows(const kv::KeyRange& range, kv::ScanOrder order, kv::RowVisitor visitor);
   bool needs_prefetch() const { return read_load_.is_high(); }
+  bool has_slow_reads() const { return read_load_.is_slow(); }
   void apply_writes(std::string batch);
   // Call it about once a second, on the thread of apply_writes(). Once deletions have ended, it
   // flushes their tombstones, which are too small to fill a buffer.

@@ -56,6 +56,8 @@ class PinnedLayers final : public kv::PinnedRows {
     });
   }
 
+  bool has_slow_reads() const override { return stack_.has_slow_reads(); }
+
   void scan_rows(const kv::KeyRange& range, kv::ScanOrder order,
                  kv::RowVisitor visitor) const override {
     const bool is_ascending = order == kv::ScanOrder::ascending;

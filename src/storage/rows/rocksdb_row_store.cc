@@ -86,6 +86,7 @@ class RocksdbRowStore final : public kv::RowStore {
   }
 
   bool needs_prefetch() const override { return layers_.needs_prefetch(); }
+  bool has_slow_reads() const override { return layers_.has_slow_reads(); }
 
   void scan_rows(const kv::KeyRange& range, kv::ScanOrder order,
                  kv::RowVisitor visitor) const override {

@@ -6,7 +6,9 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "kv/operation_executor.h"
 #include "kv/transaction_service.h"
+#include "mirror/mirror_set.h"
 #include "proto/gateway.pb.h"
 
 namespace interlock::txn {
@@ -16,6 +18,9 @@ struct GatewayOptions {
   SiteId site_count = 1;
   std::uint32_t gateway_index = 0;  // Among the gateways of this node.
   std::uint64_t seed = 0;           // Must differ after every restart.
+  // These are thread-safe, and outlive the gateway. Both are set, or it reads nothing on its node.
+  const mirror::MirrorSet* mirrors = nullptr;
+  kv::OperationExecutor* executor = nullptr;
 };
 
 class GatewayEnvironment {
@@ -24,6 +29,10 @@ class GatewayEnvironment {
   virtual TimePoint get_time() const = 0;
   // Queues `request` for site::Replica::receive_gateway_request() on this node.
   virtual void send_request(proto::GatewayRequest request) = 0;
+  // Runs `work` on a worker thread, then `on_done` on the gateway's thread, which destroys both.
+  virtual void run_in_background(std::function<void()> work, std::function<void()> on_done) = 0;
+  // Thread-safe. Runs `task` later on the gateway's thread.
+  virtual void post_task(std::function<void()> task) = 0;
 };
 
 // The client side of the commit protocol: ids, deadlines, and the outcome of a

@@ -10,7 +10,7 @@ void RecentWrites::add_commit(LogicalTime timestamp, std::string_view writes,
   auto commit = std::make_unique<mvcc::VersionBatch>();
   commit->add_copy({{}, timestamp, timestamp, writes, locks});
   commit->seal();
-  const mvcc::VersionBatch::Contents& contents = commit->get_contents();
+  const mvcc::VersionContents& contents = commit->get_versions()[0].get_contents();
   if (!contents.erased_ranges.empty()) return add_unknown_commit(timestamp);
   for (const mvcc::Change& change : contents.changes) changes_.emplace(change.write.key, &change);
   commits_.push_back(std::move(commit));
@@ -24,7 +24,7 @@ void RecentWrites::remove_commits(LogicalTime timestamp) {
   while (!commits_.empty() && commits_.front()->get_max_timestamp() <= timestamp) {
     add_unknown_commit(commits_.front()->get_max_timestamp());
     // The entries of one key are in insertion order.
-    for (const mvcc::Change& change : commits_.front()->get_contents().changes) {
+    for (const mvcc::Change& change : commits_.front()->get_versions()[0].get_contents().changes) {
       changes_.erase(changes_.lower_bound(change.write.key));
     }
     commits_.pop_front();

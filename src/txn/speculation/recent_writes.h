@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "mvcc/change_index.h"
 #include "mvcc/version_batch.h"
 
 namespace interlock::txn {

@@ -126,37 +126,17 @@ std::shared_ptr<const ClusterSnapshot> Speculator::get_current_snapshot() {
     return !snapshots_.empty() &&
            context_.now - snapshots_.back()->creation_time <= max_initial_snapshot_age;
   };
-  if (context_.now >= next_snapshot_time_ && (!is_indexing_ || !has_recent_snapshot())) {
+  if (context_.now >= next_snapshot_time_) {
     auto snapshot = std::make_shared<ClusterSnapshot>();
     const bool is_complete = fill_snapshot(*snapshot);
     next_snapshot_time_ =
         context_.now + (is_complete ? snapshot_interval : snapshot_retry_interval);
     const bool is_usable = !snapshot->sites.empty();
-    if (is_usable && !has_recent_snapshot()) {
+    if (is_usable && (is_complete || !has_recent_snapshot())) {
       snapshots_.push_back(std::move(snapshot));
-    } else if (is_usable && is_complete) {
-      index_in_background(snapshot);
     }
   }
   return has_recent_snapshot() ? snapshots_.back() : nullptr;
-}
-
-// Under load, decoding and searching the versions would take a fifth of the replica thread's time.
-void Speculator::index_in_background(const std::shared_ptr<ClusterSnapshot>& snapshot) {
-  is_indexing_ = true;
-  context_.run_in_background(
-      WorkKind::snapshot,
-      [snapshot] {
-        for (const ClusterSnapshot::Site& site : snapshot->sites) {
-          if (site.snapshot) site.snapshot->build_indexes();
-        }
-      },
-      [this, snapshot] {
-        is_indexing_ = false;
-        if (snapshots_.empty() || snapshots_.back()->creation_time < snapshot->creation_time) {
-          snapshots_.push_back(snapshot);
-        }
-      });
 }
 
 bool Speculator::fill_snapshot(ClusterSnapshot& snapshot) {
@@ -186,11 +166,12 @@ bool Speculator::fill_snapshot(ClusterSnapshot& snapshot) {
                                      std::move(mirrored_key_spaces)};
   }
   for (const SiteId site : current_sites) {
-    const auto locked = context_.mirrors->lock_mirror(site, timestamp);
-    is_complete = is_complete && locked;
-    if (!locked) continue;
-    snapshot.sites[site] = {locked->versions.create_snapshot(point, executor_),
-                            locked->ready_key_spaces};
+    const auto view = context_.mirrors->get_view(site);
+    const bool is_closed = view && view->status.closed_timestamp >= timestamp;
+    is_complete = is_complete && is_closed;
+    if (!is_closed) continue;
+    snapshot.sites[site] = {view->versions->create_snapshot(point, executor_),
+                            view->status.ready_key_spaces};
   }
   return is_complete;
 }

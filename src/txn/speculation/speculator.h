@@ -88,7 +88,6 @@ class Speculator {
 
  private:
   std::shared_ptr<const ClusterSnapshot> get_current_snapshot();
-  void index_in_background(const std::shared_ptr<ClusterSnapshot>& snapshot);
   // Returns false if a site that should be readable is not at the moment.
   bool fill_snapshot(ClusterSnapshot& snapshot);
   std::optional<SpeculationRefusal> run_parts(const proto::RoundRequest& round, bool is_retry,
@@ -102,7 +101,6 @@ class Speculator {
   kv::OperationExecutor& executor_;
   std::deque<std::shared_ptr<ClusterSnapshot>> snapshots_;  // Oldest first.
   TimePoint next_snapshot_time_;
-  bool is_indexing_ = false;
   std::deque<RecentWrites> recent_writes_;  // By SiteId.
   TimePoint recording_end_time_;
   LossTracker losses_;

@@ -225,6 +225,34 @@ TEST_F(VersionStoreTest, MemoryLimitsEndTheOldestHistoryFirst) {
   EXPECT_FALSE(versions.can_read(30));
 }
 
+TEST_F(VersionStoreTest, ViewIgnoresLaterEntries) {
+  versions.set_log_index(7);
+  commit_row(10, "a", "1");
+  const auto view = versions.get_view();
+  versions.add_prepare(make_id(), 11, {make_write(kv::WriteKind::put, "a", "3")});
+  versions.commit_writes(make_id(1), 12, make_write(kv::WriteKind::put, "a", "2"));
+  finish_entry();
+  const ReadPoint point{10, UINT64_MAX};
+  EXPECT_THAT(list_conflicts(*versions.create_snapshot(point, executor), {"a"}),
+              ElementsAre(11, 12));
+  EXPECT_THAT(list_conflicts(*view->create_snapshot(point, executor), {"a"}), IsEmpty());
+  std::string row;
+  EXPECT_TRUE(view->create_snapshot({12}, executor)->read_row("a", row));
+  EXPECT_EQ(row, "1");
+  EXPECT_EQ(view->get_log_index(), 7);
+}
+
+TEST_F(VersionStoreTest, ClosedTimeIsNeverTooLate) {
+  const TimePoint start_time = now;
+  for (std::uint64_t timestamp = 10; timestamp <= 30; timestamp += 10) {
+    versions.set_clock_sample({timestamp, now});
+    commit_row(timestamp, "a", "1");
+  }
+  EXPECT_EQ(versions.get_view()->get_closed_time(9), std::nullopt);
+  EXPECT_EQ(versions.get_view()->get_closed_time(29), start_time + 100ms);
+  EXPECT_EQ(versions.get_view()->get_closed_time(99), start_time + 200ms);
+}
+
 TEST_F(VersionStoreTest, DiscardedHistoryCannotBeRead) {
   commit_row(10, "a", "1");
   finish_entry(0s, {10});

@@ -15,6 +15,8 @@ class GatewayTest : public testing::Test, public GatewayEnvironment {
   void send_request(proto::GatewayRequest request) override {
     requests.push_back(std::move(request));
   }
+  void run_in_background(std::function<void()>, std::function<void()>) override { FAIL(); }
+  void post_task(std::function<void()>) override { FAIL(); }
 
   void receive_reply(proto::GatewayReply reply) {
     reply.set_incarnation(requests.front().gateway().incarnation());

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <shared_mutex>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "mvcc/version_batch.h"
+
+namespace interlock::mvcc {
+
+// An append-only list of batches with an index by key. The writer only appends a pointer. Readers
+// extend the index, and share it, so a list that nobody reads is never decoded. Thread-safe, with
+// one writer, which never waits for a reader's indexing.
+class VersionList {
+ public:
+  using Batches = std::vector<std::shared_ptr<const VersionBatch>>;
+  using Matches = absl::InlinedVector<const Version*, 8>;
+
+  void add_batch(std::shared_ptr<const VersionBatch> batch);
+  // No batch follows. Once all are indexed, a search for one key takes no lock.
+  void close() { is_closed_ = true; }
+
+  // Returns the batches from `first_index` on, in log order.
+  Batches list_batches(std::size_t first_index = 0) const;
+  // Appends, in log order, the versions that change `span`, and possibly others. They are valid as
+  // long as this object.
+  void find_versions(KeySpan span, Matches& matches) const;
+  // Returns the size of the versions that the next search must index, and of the large ones
+  // that are not decoded although `is_read` accepts them.
+  std::size_t get_unindexed_bytes(absl::FunctionRef<bool(const Version&)> is_read) const;
+
+ private:
+  using Ordinals = absl::InlinedVector<std::uint32_t, 8>;  // Indexes into Index::versions.
+
+  struct Posting {
+    std::uint32_t ordinal;
+    std::uint32_t previous_posting;  // With the same hash; 0 ends the chain.
+  };
+  // Most key spaces are never scanned, so their keys stay unsorted.
+  struct KeySpaceIndex {
+    std::vector<std::pair<std::string_view, std::uint32_t>> unsorted_keys;
+    absl::btree_multimap<std::string_view, std::uint32_t> sorted_keys;
+  };
+  struct Index {
+    std::vector<const Version*> versions;
+    absl::flat_hash_map<std::uint32_t, std::uint32_t> last_postings;  // By the hash of a key.
+    std::vector<Posting> postings{1};
+    absl::btree_map<std::uint64_t, KeySpaceIndex> key_spaces;
+    // Every search returns these: large versions, which sort their own keys once for all lists, and
+    // those that erase a range.
+    Ordinals wide_versions;
+  };
+
+  void update_index() const;
+  void index_version(const Version& version) const;
+  void find_key(std::string_view key, Matches& matches) const;
+  void find_range(KeySpan span, Matches& matches) const;
+  void append_matches(Ordinals& ordinals, Matches& matches) const;
+
+  mutable std::mutex batches_mutex_;
+  Batches batches_;                             // Guarded by batches_mutex_.
+  std::vector<const Version*> large_versions_;  // Likewise.
+  std::atomic<bool> has_large_versions_ = false;
+  std::atomic<std::size_t> batch_count_ = 0;
+  std::atomic<bool> is_closed_ = false;
+  mutable std::atomic<std::size_t> unindexed_bytes_ = 0;  // Without the large versions.
+
+  mutable std::shared_mutex index_mutex_;
+  mutable Index index_;  // Guarded by index_mutex_.
+  mutable std::atomic<std::size_t> indexed_batch_count_ = 0;
+};
+
+}  // namespace interlock::mvcc

@@ -1,0 +1,42 @@
+#include "mvcc/version_view.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace interlock::mvcc {
+
+std::optional<TimePoint> VersionView::get_closed_time(LogicalTime timestamp) const {
+  ClockSample sample = clock_sample_;
+  for (const auto& epoch : history_->epochs | std::views::reverse) {
+    if (sample.timestamp <= timestamp) break;
+    sample = epoch->clock_sample;
+  }
+  if (sample.timestamp == 0 || sample.timestamp > timestamp) return std::nullopt;
+  return sample.time;
+}
+
+// Most reads are recent, so this touches fewer cache lines than a binary search.
+std::span<const std::shared_ptr<const Epoch>> VersionView::find_epochs(
+    LogicalTime timestamp) const {
+  const std::span epochs = history_->epochs;
+  for (std::size_t index = epochs.size(); index-- > 0;) {
+    if (epochs[index]->max_timestamp <= timestamp) return epochs.subspan(index);
+  }
+  return {};
+}
+
+std::unique_ptr<Snapshot> VersionView::create_snapshot(
+    const ReadPoint& point, const kv::OperationExecutor& executor) const {
+  auto epochs = find_epochs(point.timestamp);
+  if (epochs.empty()) {
+    const auto hold = history_->holds.find(point.timestamp);
+    if (hold == history_->holds.end() || point.observed_clock > point.timestamp) return nullptr;
+    epochs = {&hold->second, 1};
+  }
+  return std::make_unique<Snapshot>(point,
+                                    Snapshot::Sources{history_, epochs.front()->base.get(), epochs,
+                                                      history_->prepares.get(), entry_count_},
+                                    executor);
+}
+
+}  // namespace interlock::mvcc

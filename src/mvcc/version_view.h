@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "mvcc/snapshot.h"
+
+namespace interlock::mvcc {
+
+// A VersionStore after one log entry. It keeps the store's recent history alive, so hold it only
+// for a statement. Immutable and thread-safe.
+class VersionView {
+ public:
+  // Every timestamp from this on can be read, once it is closed.
+  LogicalTime get_oldest_timestamp() const { return history_->epochs.front()->max_timestamp; }
+  // Every transaction with a timestamp up to this has its prepare or its commit applied.
+  LogicalTime get_closed_timestamp() const { return closed_timestamp_; }
+  // No read at or below this meets an undecided prepare.
+  LogicalTime get_resolved_timestamp() const { return resolved_timestamp_; }
+  // No applied commit has a later timestamp.
+  LogicalTime get_max_timestamp() const { return max_timestamp_; }
+  // The last entry of the source site's log that it reflects.
+  LogIndex get_log_index() const { return log_index_; }
+  // True if the versions for a read at `timestamp` are kept.
+  bool can_read(LogicalTime timestamp) const {
+    return timestamp >= get_oldest_timestamp() || history_->holds.contains(timestamp);
+  }
+  // Returns a time, by this node's clock, at which the source's clock had not passed `timestamp`,
+  // or nullopt if it knows none. Below the closed timestamp, it is up to an epoch too early.
+  std::optional<TimePoint> get_closed_time(LogicalTime timestamp) const;
+
+  // The caller knows that point.timestamp is closed as of get_log_index(), which is true up to
+  // get_closed_timestamp(). Returns null if the versions that it needs are gone.
+  std::unique_ptr<Snapshot> create_snapshot(const ReadPoint& point,
+                                            const kv::OperationExecutor& executor) const;
+
+ private:
+  friend class VersionStore;
+
+  // The views of one epoch share this. Its lists go on growing, so a view ignores later entries.
+  struct History {
+    std::vector<std::shared_ptr<const Epoch>> epochs;  // Oldest first; not empty.
+    // Each has only the batches with a vote up to the held timestamp.
+    absl::btree_map<LogicalTime, std::shared_ptr<const Epoch>> holds;
+    std::shared_ptr<const VersionList> prepares;  // All that were undecided in the last epoch.
+  };
+
+  // Starts at the newest base without a commit above `timestamp`. Empty if there is none.
+  std::span<const std::shared_ptr<const Epoch>> find_epochs(LogicalTime timestamp) const;
+
+  std::shared_ptr<const History> history_;
+  std::uint64_t entry_count_ = 0;
+  LogIndex log_index_ = 0;
+  LogicalTime closed_timestamp_ = 0;
+  LogicalTime resolved_timestamp_ = 0;
+  LogicalTime max_timestamp_ = 0;
+  ClockSample clock_sample_;
+};
+
+}  // namespace interlock::mvcc
