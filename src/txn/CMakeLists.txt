@@ -1,1 +1,2 @@
-interlock_add_library(txn interlock_kv interlock_lock interlock_mirror interlock_mvcc interlock_tuner)
+interlock_add_library(txn interlock_kv interlock_lock interlock_mirror interlock_mvcc interlock_tuner
+                      OpenSSL::Crypto)

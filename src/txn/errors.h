@@ -47,6 +47,13 @@ inline Error make_leader_change_error(SiteId site) {
   return make_site_error(site, "changed its leader during the transaction");
 }
 
+inline Error make_validation_error(SiteId site) {
+  Error error = make_site_error(site, "could not confirm the result of an earlier statement");
+  error.detail = "The statement was answered without locks, and its rows have since changed.";
+  error.hint = "Retry the transaction.";
+  return error;
+}
+
 inline Error make_lost_locks_error(SiteId site) {
   return make_site_error(site, "no longer holds the transaction's locks");
 }

@@ -70,6 +70,7 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
         return receive_call_reply(*reply.mutable_call());
       case proto::GatewayReply::kSnapshot:
         return snapshots_.get_client().receive_reply(std::move(*reply.mutable_snapshot()));
+      case proto::GatewayReply::kPosition:
       case proto::GatewayReply::BODY_NOT_SET:
         return;
     }

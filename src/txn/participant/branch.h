@@ -18,6 +18,7 @@
 #include "lock/lock_table.h"
 #include "proto/site.pb.h"
 #include "txn/participant/operation_run.h"
+#include "txn/participant/part_queue.h"
 #include "txn/participant/write_account.h"
 #include "txn/protocol.h"
 #include "txn/rank.h"
@@ -66,7 +67,8 @@ enum class Suspension {
 // The state of a round that is being executed.
 struct RoundProgress {
   Suspension suspension = Suspension::none;
-  proto::Execute request;             // Without its part.
+  proto::Execute request;  // Without its parts.
+  PartQueue parts;
   std::shared_ptr<proto::Part> part;  // Shared with a worker thread. Null unless it is running.
   std::size_t part_byte_count = 0;
   TimePoint deadline;
@@ -89,6 +91,7 @@ struct RoundProgress {
   proto::PartResult result;  // Its size is the index of the next operation.
   std::size_t result_byte_count = 0;
   std::string encoded_result;  // Once the round has finished; only the error of `result` remains.
+  LogicalTime vote_time = 0;
   TimePoint seal_deadline = TimePoint::max();  // While its writes wait for the WriteAccount.
 };
 

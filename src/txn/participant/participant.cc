@@ -189,6 +189,7 @@ void Participant::prepare_branch(Branch& branch) {
   proto::Record record;
   record.mutable_prepare()->set_transaction_id(to_integer(branch.id));
   record.mutable_prepare()->set_vote_time(context_.read_clock());
+  branch.round->vote_time = record.prepare().vote_time();
   record.mutable_prepare()->set_writes(std::move(sealed.writes));
   record.mutable_prepare()->set_locks(std::move(sealed.locks));
   context_.log.append_record(std::move(record), [this, id = branch.id] { send_round_reply(id); });
@@ -211,6 +212,7 @@ void Participant::send_round_reply(TransactionId id) {
   reply.set_has_failed(branch->round->result.has_error());
   reply.set_clock(context_.read_clock());
   reply.set_lease(extend_lease(*branch));
+  reply.set_vote_time(branch->round->vote_time);
   if (!branch->round->request.prepare() && context_.is_version_active(ClusterVersion::v2)) {
     const bool has_rows = get_home_site(id) != context_.site && context_.contention.caches_rows;
     reply.set_lock_report(report_held_locks(*branch, lock_table_, has_rows ? &rows_ : nullptr));
@@ -247,7 +249,7 @@ void Participant::receive_lease_request(const proto::LeaseRequest& request) {
     if (branch == nullptr || branch->round_number != request.round_number()) return;
     // Deferred operations belong to statements that have already succeeded, so interrupting them
     // would abort the transaction. The gateway repeats its request for the operations that follow.
-    if (branch->round && branch->round->request.expected_results().empty()) {
+    if (branch->round && !branch->round->parts.has_expected_results()) {
       rounds_.interrupt_round(*branch);
     }
     return;

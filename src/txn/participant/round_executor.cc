@@ -99,11 +99,15 @@ void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
   if (has_priority(branch.rank))
     lock_table_.set_priority(branch.id, get_lock_priority(branch.rank));
   branch.round = std::make_unique<RoundProgress>();
-  RoundProgress& round = *branch.round;
-  round.deadline = context_.now + Duration(request.remaining_us());
-  std::string encoded_part = std::move(*request.mutable_part());
-  round.part_byte_count = encoded_part.size();
-  round.request = std::move(request);
+  branch.round->deadline = context_.now + Duration(request.remaining_us());
+  branch.round->parts = PartQueue(request);
+  branch.round->request = std::move(request);
+  start_next_part(branch);
+}
+
+void RoundExecutor::start_next_part(Branch& branch) {
+  std::string encoded_part = branch.round->parts.take_next_part();
+  branch.round->part_byte_count = encoded_part.size();
   if (encoded_part.size() > max_inline_part_bytes)
     return start_large_part(branch, std::move(encoded_part));
   if (prefetcher_.add_round(branch.id, encoded_part))
@@ -163,6 +167,7 @@ void RoundExecutor::start_large_part(Branch& branch, std::string encoded_part) {
         if (!copy->round) return abort_malformed_round(waiting);
         copy->round->deadline = waiting.round->deadline;
         copy->round->part_byte_count = waiting.round->part_byte_count;
+        copy->round->parts = std::move(waiting.round->parts);
         waiting.round = std::move(copy->round);
         apply_savepoints(waiting);
       });
@@ -237,39 +242,25 @@ void RoundExecutor::continue_round(Branch& branch) {
       return;
     }
   }
-  if (remove_expected_results(branch)) finish_round(branch);
+  finish_part(branch);
 }
 
-// Returns false if it has aborted the round, because a result that the client has been given does
-// not stand.
-bool RoundExecutor::remove_expected_results(Branch& branch) {
+void RoundExecutor::finish_part(Branch& branch) {
   RoundProgress& round = *branch.round;
-  if (round.request.expected_results().empty()) return true;
-  proto::PartResult expected;
-  auto& results = *round.result.mutable_results();
-  const auto is_equal = [](const auto& first, const auto& second) {
-    return first.row_count() == second.row_count() && first.data() == second.data() &&
-           first.resume_key() == second.resume_key();
-  };
-  const bool is_valid = parse_message(round.request.expected_results(), expected);
-  const auto equal_count =
-      std::ranges::mismatch(expected.results(), results, is_equal).in1 - expected.results().begin();
-  if (is_valid && equal_count == expected.results_size()) {
-    results.DeleteSubrange(0, expected.results_size());
-    return true;
+  round.differing_result_number = round.parts.remove_expected_results(*round.part, round.result);
+  if (round.differing_result_number != 0) {
+    return listener_.on_round_aborted(branch, make_validation_error(context_.site));
   }
-  Error error =
-      make_site_error(context_.site, "could not confirm the result of an earlier statement");
-  const std::string& code = round.result.error().code();
-  if (round.request.is_speculative() && code != error_code::query_canceled) {
-    round.differing_result_number = equal_count + 1;
-    error.detail = "The statement was answered from a mirror, and its rows have since changed.";
-    error.hint = "Retry the transaction.";
-  } else if (round.result.has_error() && code != error_code::stale_catalog) {
-    error = kv::decode_error(round.result.error());
-  }
-  listener_.on_round_aborted(branch, error);
-  return false;
+  if (!round.parts.has_next_part()) return finish_round(branch);
+  std::unique_ptr<RoundProgress> finished =
+      std::exchange(branch.round, std::make_unique<RoundProgress>());
+  branch.round->request = std::move(finished->request);
+  branch.round->parts = std::move(finished->parts);
+  branch.round->deadline = finished->deadline;
+  if (finished->part_byte_count > max_inline_part_bytes) free_in_background(std::move(finished));
+  // Starting the next part here would deepen the stack with each one.
+  suspend_round(branch, Suspension::next_turn);
+  yielded_ids_.insert(branch.id);
 }
 
 // Encodes the result and, in the last round, the writes.
@@ -441,7 +432,7 @@ bool RoundExecutor::run_next_operation(Branch& branch) {
   RoundProgress& round = *branch.round;
   WriteBuffer& writes = branch.workspace->writes;
   const proto::Operation& operation = get_next_operation(round);
-  if (operation.program().empty() && !round.request.expected_results().empty()) {
+  if (operation.program().empty() && round.parts.has_expected_results()) {
     round.result.add_results();
     return true;
   }
@@ -584,7 +575,13 @@ void RoundExecutor::run_pending_work() {
   has_lock_turn_ended_ = false;
   while (turn_lock_budget_ > 0 && !yielded_ids_.empty()) {
     const TransactionId id = yielded_ids_.extract(yielded_ids_.begin()).value();
-    continue_round(*resume_round(id, Suspension::next_turn));
+    Branch& branch = *resume_round(id, Suspension::next_turn);
+    if (branch.round->part) {
+      continue_round(branch);
+    } else {
+      --turn_lock_budget_;
+      start_next_part(branch);
+    }
   }
   if (!delayed_rounds_.empty() && context_.now >= next_resume_time_) resume_delayed_rounds();
   while (get_next_wait_deadline() <= context_.now) {

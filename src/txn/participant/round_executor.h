@@ -97,7 +97,8 @@ class RoundExecutor {
   void revoke_reservations(Branch& branch, const std::vector<proto::Reservation>& reservations);
   void continue_round(Branch& branch);
   void finish_round(Branch& branch);
-  bool remove_expected_results(Branch& branch);
+  void start_next_part(Branch& branch);
+  void finish_part(Branch& branch);
   bool charge_sealed_writes(Branch& branch);
   void report_result(Branch& branch);
   // These return false if the round must not continue now: it waits, or it has been aborted.

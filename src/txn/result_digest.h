@@ -1,0 +1,13 @@
+#pragma once
+
+#include "proto/operation.pb.h"
+
+// A gateway remembers each result that it gave without locks, and the rows' site compares it.
+namespace interlock::txn {
+
+// Returns `result`, with its data replaced by a SHA-256 digest if that is much smaller.
+proto::OperationResult make_expected_result(const proto::OperationResult& result);
+bool is_expected_result(const proto::OperationResult& expected,
+                        const proto::OperationResult& result);
+
+}  // namespace interlock::txn
