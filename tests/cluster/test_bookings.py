@@ -29,13 +29,13 @@ def read_values(connection, queries):
     return [cursor.fetchone()[0] for cursor in commit_with_retries(connection, queries)]
 
 
-@pytest.mark.parametrize("name", workload.WORKLOADS)
-def test_reference_workload_is_correct(create_cluster, name):
+@pytest.mark.parametrize("arguments", [*workload.WORKLOADS, "service --mirrored"])
+def test_reference_workload_is_correct(create_cluster, arguments):
     cluster = create_cluster()
     result = cluster.run_client(
-        sys.executable, REPOSITORY / "tools/workload.py", "--workload", name, "--clients=10",
-        "--endpoints", ",".join(cluster.get_endpoints()), "--rows-per-site=10000", "--warmup=0",
-        "--seconds=3")
+        sys.executable, REPOSITORY / "tools/workload.py", "--workload", *arguments.split(),
+        "--endpoints", ",".join(cluster.get_endpoints()), "--rows-per-site=50000", "--warmup=0",
+        "--clients=10", "--seconds=3")
     assert json.loads(result.stdout)["correct"]
 
 
@@ -46,7 +46,7 @@ def test_opposite_lock_orders_end_in_a_lock_timeout(cluster, table_name):
     barrier = threading.Barrier(2, timeout=60)
 
     def lock_both_rows(site):
-        update = f"UPDATE {table_name} SET owner = {site} WHERE site = %s"
+        update = f"UPDATE {table_name} SET owner = {site} WHERE site = %s AND owner >= 0"
         try:
             with cluster.connect(site, autocommit=False) as connection:
                 connection.execute(update, [site])

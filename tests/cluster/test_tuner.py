@@ -22,7 +22,8 @@ def create_rows(cluster):
 
 
 def lock_row(connection, site, row_id):
-    connection.execute("UPDATE wagons SET booking = 1 WHERE site = %s AND id = %s", [site, row_id])
+    connection.execute("UPDATE wagons SET booking = 1 WHERE site = %s AND id = %s AND booking >= 0",
+                       [site, row_id])
 
 
 def read_table(cluster, site):

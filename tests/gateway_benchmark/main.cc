@@ -40,7 +40,7 @@ const std::vector<Template> templates = {
     {"UPDATE customers SET credit = credit - $3 WHERE site = $1 AND id = $2", 3},
     {"UPDATE slots SET available = available - 1 WHERE site = $1 AND id = $2", 2},
     {"UPDATE wagons SET trip_count = trip_count + 1, last_booking_id = $3 "
-     "WHERE site = $1 AND id = $2",
+     "WHERE site = $1 AND id = $2 AND last_booking_id IS DISTINCT FROM 0",
      3},
     {"INSERT INTO bookings (site, id, price) VALUES ($1, $2, $3)", 3},
     {"COMMIT", 0}};

@@ -13,6 +13,11 @@
 
 namespace interlock::tuning {
 
+// Ends the SET clause of an UPDATE that must exclude every other from its row. Assignments alone do
+// not conflict, so the condition, which is always true, reads the assigned column.
+inline const std::string exclusive_assignment =
+    "last_booking_id = 1 WHERE site = $1 AND id = $2 AND last_booking_id IS DISTINCT FROM 0";
+
 struct BookingStatement {
   simulation::Statement statement;
   // If set, the last parameter is added to the first value that this earlier batch returned.

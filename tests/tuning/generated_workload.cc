@@ -144,11 +144,10 @@ class BookingGenerator {
     if (kind.range_read == RangeRead::before_transaction) add_range_read();
     booking.add_batch("BEGIN");
     if (shape_.tariff_count > 0) {
-      booking.add_statement(
-          random.draw_chance(shape_.tariff_write_share)
-              ? "UPDATE customers SET last_booking_id = 1 WHERE site = $1 AND id = $2"
-              : "SELECT credit FROM customers WHERE site = $1 AND id = $2",
-          home_site, draw_between(random, 1, shape_.tariff_count));
+      booking.add_statement(random.draw_chance(shape_.tariff_write_share)
+                                ? "UPDATE customers SET credit = 1, " + exclusive_assignment
+                                : "SELECT credit FROM customers WHERE site = $1 AND id = $2",
+                            home_site, draw_between(random, 1, shape_.tariff_count));
     }
     if (kind.range_read == RangeRead::in_transaction) add_range_read();
     add_accesses(kind, rows, booking);
@@ -251,8 +250,7 @@ class BookingGenerator {
         booking.add_statement(
             kind.uses_reservations
                 ? "UPDATE slots SET available = available - 1 WHERE site = $1 AND id = $2"
-                : "UPDATE slots SET available = available - 1, last_booking_id = 1 "
-                  "WHERE site = $1 AND id = $2",
+                : "UPDATE slots SET available = available - 1, " + exclusive_assignment,
             site, id);
       }
     }

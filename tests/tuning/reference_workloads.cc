@@ -89,9 +89,10 @@ Booking draw_leg_booking(const LegWorkload& workload, const WorkloadOptions& opt
           .source_batch_index = read_index;
     } else {
       const bool is_exclusive = workload.pools[row.table_index].is_exclusive;
-      booking.add_statement(fmt::format("UPDATE {0} SET {1} = {1} - 1{2} {3}", table, column,
-                                        is_exclusive ? ", last_booking_id = 1" : "", key_condition),
-                            row.site, row.id);
+      booking.add_statement(
+          fmt::format("UPDATE {0} SET {1} = {1} - 1 {2}", table, column,
+                      is_exclusive ? ", " + exclusive_assignment : std::string(key_condition)),
+          row.site, row.id);
     }
     end_statement();
   }
@@ -242,10 +243,8 @@ class PopularRowWorkload {
 
   void finish_booking(Booking& booking, SiteId home_site, SiteId wagon_site,
                       std::int64_t customer_id, Random& random) const {
-    booking.add_statement(
-        "UPDATE wagons SET trip_count = trip_count + 2, last_booking_id = 1 "
-        "WHERE site = $1 AND id = $2",
-        wagon_site, draw_between(random, 1, sizes_.wagon_count));
+    booking.add_statement("UPDATE wagons SET trip_count = trip_count + 2, " + exclusive_assignment,
+                          wagon_site, draw_between(random, 1, sizes_.wagon_count));
     add_debit(booking, home_site, customer_id);
     add_booking_row(booking, home_site, random);
     booking.add_statement("COMMIT");

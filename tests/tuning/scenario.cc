@@ -57,6 +57,8 @@ Setters bind_settings(Scenario& scenario) {
        }},
       {"nodes", [&](const std::string& text) { scenario.nodes_per_site = std::stoi(text); }},
       {"scale", bind_number(scenario.scale)},
+      {"cpu_scale", bind_number(scenario.cpu_scale)},
+      {"mirrored", bind_number(scenario.is_mirrored)},
       {"round_trip_ms", bind_number(scenario.min_round_trip_ms)},
       {"seconds", bind_number(scenario.duration_s)},
       {"warmup", bind_number(scenario.warmup_s)},

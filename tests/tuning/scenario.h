@@ -18,10 +18,10 @@ struct SiteScenario {
   double client_count = 200;
   double offered_rate = 0;  // Bookings a second on a Poisson schedule. 0 is a closed loop.
   bool retries = true;
-  tuner::TunerOptions tuner;    // Read only at the start.
-  std::string pinned_timeouts;  // As for interlock_pin_timeouts(). Read only at the start.
+  tuner::TunerOptions tuner;  // Read only at the start.
 
-  // Each starts its fault when it is set.
+  // Each takes effect when it is set.
+  std::string pinned_timeouts;  // As for interlock_pin_timeouts().
   double isolation_s = 0;
   double leader_pause_s = 0;
   bool restarts_leader = false;
@@ -33,6 +33,8 @@ struct Scenario {
   // Multiplies the clients and the rows alike, which keeps the probability of a conflict and
   // reduces the cost of a run. Reported rates are divided by it.
   double scale = 1;
+  double cpu_scale = 1;           // Multiplies the CPU time of every batch.
+  bool is_mirrored = false;       // Of all tables. Read only at the start.
   double min_round_trip_ms = 80;  // The longest is 1.5 times this.
   int duration_s = 60;
   int warmup_s = 20;  // Excluded from the summary.

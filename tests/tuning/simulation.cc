@@ -18,6 +18,10 @@ using simulation::Violation;
 
 constexpr std::int64_t initial_value = 1'000'000'000;
 constexpr std::int64_t load_chunk_row_count = 20'000;
+// Of a site's busiest thread. It then serves 4,400 attempts a second of `booking`, and 2,200 of
+// `statements`.
+constexpr Duration batch_cpu_time = 25us;
+constexpr Duration statement_cpu_time = 20us;
 
 simulation::Scenario make_cluster_scenario(const Scenario& scenario) {
   simulation::Scenario cluster =
@@ -27,6 +31,7 @@ simulation::Scenario make_cluster_scenario(const Scenario& scenario) {
     cluster.site_tuners[index + 1] = scenario.sites[index].tuner;
   }
   cluster.contention = scenario.contention;
+  cluster.has_mirrors = scenario.is_mirrored;
   cluster.checks_invariants = false;
   return cluster;
 }
@@ -100,6 +105,7 @@ class Simulation {
     std::deque<Client> clients;
     std::deque<SqlClient*> idle_connections;
     TimePoint next_arrival_time;
+    TimePoint cpu_idle_time;  // When the CPU will have served its queue.
     SiteSample sample;
   };
 
@@ -109,19 +115,22 @@ class Simulation {
     create_table("slots", "available integer NOT NULL CHECK (available >= 0)", sizes.slot_count);
     create_table("wagons", "trip_count bigint NOT NULL", sizes.wagon_count);
     create_table("bookings", "slot_count integer NOT NULL", 0);
-    for (std::size_t index = 0; index < sites_.size(); ++index) {
-      const std::string& timeouts = scenario_.sites[index].pinned_timeouts;
-      if (timeouts.empty()) continue;
-      cluster_.run_setup(
-          fmt::format("SELECT interlock_pin_timeouts({}, '{}')", index + 1, timeouts));
-    }
+    while (scenario_.is_mirrored && !are_mirrors_ready()) context_.loop.run_for(200ms);
+  }
+
+  bool are_mirrors_ready() {
+    constexpr std::size_t table_count = 4;
+    const Response response =
+        cluster_.run_query(observer_, "SELECT site FROM interlock_mirrors WHERE is_ready");
+    return response.is_success() &&
+           response.results[0].rows.size() == table_count * sites_.size() * (sites_.size() - 1);
   }
 
   void create_table(std::string_view name, std::string_view column, std::int64_t row_count) {
     cluster_.run_setup(
         fmt::format("CREATE TABLE {} (site integer, id bigint, {}, last_booking_id bigint, "
-                    "PRIMARY KEY (site, id)) WITH (site_column = 'site')",
-                    name, column));
+                    "PRIMARY KEY (site, id)) WITH (site_column = 'site', mirrored = {})",
+                    name, column, scenario_.is_mirrored));
     for (std::size_t site = 1; site <= sites_.size(); ++site) {
       for (std::int64_t first_id = 1; first_id <= row_count; first_id += load_chunk_row_count) {
         cluster_.run_setup(fmt::format(
@@ -142,7 +151,14 @@ class Simulation {
         cluster_.start_task(run_client(index, site.clients.size() - 1));
       }
       inject_faults(index + 1, scenario_.sites[index]);
+      pin_timeouts(index + 1, std::exchange(scenario_.sites[index].pinned_timeouts, {}));
     }
+  }
+
+  void pin_timeouts(SiteId site, const std::string& timeouts) {
+    if (timeouts.empty()) return;
+    cluster_.start_query(cluster_.add_client(site),
+                         fmt::format("SELECT interlock_pin_timeouts({}, '{}')", site, timeouts));
   }
 
   void inject_faults(SiteId site, SiteScenario& settings) {
@@ -208,6 +224,17 @@ class Simulation {
     site.idle_connections.pop_front();
   }
 
+  // Returns the delay until `site` has served a batch. A scaled-down site has fewer batches, so
+  // each occupies its CPU for longer.
+  Duration reserve_cpu(SiteId site, std::size_t statement_count) {
+    const double cpu_ms = scenario_.cpu_scale *
+                          to_milliseconds(batch_cpu_time + statement_count * statement_cpu_time);
+    TimePoint& idle_time = sites_[site - 1].cpu_idle_time;
+    const TimePoint start_time = std::max(idle_time, context_.get_time());
+    idle_time = start_time + from_milliseconds(cpu_ms / scenario_.scale);
+    return start_time - context_.get_time() + from_milliseconds(cpu_ms);
+  }
+
   // Returns the response to the last batch that it sent.
   Task<Response> run_attempt(SqlClient& connection, const Booking& booking) {
     if (!connection.is_connected()) co_await connection.connect(simulation::Protocol::extended);
@@ -221,6 +248,7 @@ class Simulation {
         std::string& value = statements.back().parameters.back();
         value = std::to_string(std::stoll(first_values[*source_batch_index]) + std::stoll(value));
       }
+      co_await context_.sleep_for(reserve_cpu(connection.get_site(), statements.size()));
       response = co_await connection.execute_batch(std::move(statements));
       if (!response.is_success()) break;
       const std::vector<Row>& rows = response.results.back().rows;

@@ -35,9 +35,9 @@ struct SimulationResult {
   double get_latency_ms(double quantile) const;
 };
 
-// Runs SQL clients against a whole simulated cluster, in virtual time and so without any cost of
-// CPU. Throws simulation::Violation if a client receives an error that is not retryable, or if the
-// stored bookings differ from the acknowledged ones.
+// Runs SQL clients against a whole simulated cluster, in virtual time. Each batch, a retry's too,
+// first queues for its home site's CPU. Throws simulation::Violation if a client receives an error
+// that is not retryable, or if the stored bookings differ from the acknowledged ones.
 SimulationResult run_simulation(const Scenario& scenario);
 
 }  // namespace interlock::tuning

@@ -73,7 +73,7 @@ BookingClient::BookingClient(const std::string& connection_string, const Booking
                       "UPDATE slots SET available = available - 1 WHERE site = $1 AND id = $2");
   connection_.prepare("assign_wagon",
                       "UPDATE wagons SET trip_count = trip_count + 1, last_booking_id = $3 "
-                      "WHERE site = $1 AND id = $2");
+                      "WHERE site = $1 AND id = $2 AND last_booking_id IS DISTINCT FROM 0");
   connection_.prepare("insert_booking",
                       "INSERT INTO bookings (site, id, customer_site, customer_id, leg_count, "
                       "price) VALUES ($1, $2, $3, $4, $5, $6)");

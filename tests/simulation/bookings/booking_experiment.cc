@@ -129,7 +129,8 @@ class BookingExperiment {
           {"UPDATE slots SET amount = amount - 1 WHERE site = $1 AND id = $2",
            draw_key(static_cast<std::uint64_t>(std::pow(random.draw_uniform(), 4) * slot_count))});
       statements.push_back(
-          {"UPDATE wagons SET amount = amount + 1, note = 'booked' WHERE site = $1 AND id = $2",
+          {"UPDATE wagons SET amount = amount + 1, note = 'booked' WHERE site = $1 AND id = $2 "
+           "AND note IS DISTINCT FROM 'scrapped'",
            draw_key(
                random.draw_below(std::uint64_t{wagons_per_client} * options_.clients_per_site))});
     }
