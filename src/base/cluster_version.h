@@ -14,6 +14,8 @@ enum class ClusterVersion : std::uint32_t {
   v3 = 3,
 };
 
+// Stored data may be older, but no running node: a leader activates this version as it starts.
+inline constexpr ClusterVersion min_active_cluster_version = ClusterVersion::v2;
 inline constexpr ClusterVersion latest_cluster_version = ClusterVersion::v3;
 
 constexpr std::uint32_t to_integer(ClusterVersion version) {

@@ -19,8 +19,7 @@ TimePoint MaintenanceService::finish_turn(TimePoint now) {
 
 void MaintenanceService::poll_replica() {
   const site::ReplicaStatus status = replica_.get_report().status;
-  if (!status.is_serving || status.raft.role != raft::Role::leader ||
-      status.cluster_version < ClusterVersion::v2) {
+  if (!status.is_serving || status.raft.role != raft::Role::leader) {
     return maintenance_.reset();
   }
   if (!maintenance_ || term_ != status.raft.term) {

@@ -76,8 +76,8 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
                     exporter_} {
   resources.failure_detector.record_leadership_start(term, context_.now);
   // A new cluster has no nodes of an earlier release to wait for.
-  if (resources.state.is_initial())
-    log_.activate_cluster_version(resources.options.supported_version);
+  log_.activate_cluster_version(resources.state.is_initial() ? resources.options.supported_version
+                                                             : min_active_cluster_version);
   context_.clock.start_at(resources.state.get_clock_bound() + 1, context_.now);
   renew_clock_bound();
   participant_.restore_prepared(resources.state.list_prepared_ids());
@@ -291,7 +291,6 @@ void Leader::propose_records() {
 
 // Later terms start above the logged bound, and this one takes timestamps only from its clock.
 LogicalTime Leader::close_timestamp() {
-  if (!context_.is_version_active(ClusterVersion::v2)) return 0;
   const LogicalTime closed_timestamp = std::min(context_.read_clock(), log_.get_clock_bound());
   context_.clock.move_past(closed_timestamp, context_.now);
   return closed_timestamp;
@@ -312,12 +311,10 @@ void Leader::sweep_timeouts() {
   participant_.sweep_timeouts();
   snapshots_.sweep_timeouts();
   backup_.sweep_timeouts();
-  if (log_.get_cluster_version() >= ClusterVersion::v2) {
-    if (auto lineage = resources_.lineage_guard.take_record(context_.now)) {
-      proto::Record record;
-      *record.mutable_lineage() = std::move(*lineage);
-      log_.append_record(std::move(record), nullptr);
-    }
+  if (auto lineage = resources_.lineage_guard.take_record(context_.now)) {
+    proto::Record record;
+    *record.mutable_lineage() = std::move(*lineage);
+    log_.append_record(std::move(record), nullptr);
   }
   if (coordinator_.needs_new_term()) resources_.raft_log.end_term();
 }
@@ -356,7 +353,6 @@ void Leader::update_site_health() {
 }
 
 void Leader::advance_tuner() {
-  tuner_.set_cluster_version(log_.get_cluster_version());
   tuner::TunerOutput output = tuner_.advance_time(context_.now);
   for (SiteId site = 1; output.broadcast && context_.is_valid_site(site); ++site) {
     if (site != context_.site) {

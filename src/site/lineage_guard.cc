@@ -99,10 +99,7 @@ void LineageGuard::stamp_message(SiteId destination, proto::PeerMessage& message
 bool LineageGuard::admit_message(NodeAddress source, const proto::PeerMessage& message,
                                  const raft::Status& status, TimePoint now) {
   const bool is_own_site = source.site == options_.address.site;
-  if (!message.has_lineage()) {
-    if (!is_own_site) is_accepted_ = true;  // Release 0.2.0 gives no verdict.
-    return true;
-  }
+  if (!message.has_lineage()) return true;
   const proto::LineageStamp& stamp = message.lineage();
   if (!is_own_site) {
     return source.site >= 1 && source.site <= options_.site_count &&

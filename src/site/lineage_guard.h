@@ -44,7 +44,7 @@ class LineageGuard {
   bool admit_message(NodeAddress source, const proto::PeerMessage& message,
                      const raft::Status& status, TimePoint now);
 
-  // Returns what the leader must log now, if anything. Requires cluster version 2.
+  // Returns what the leader must log now, if anything.
   std::optional<proto::SiteLineage> take_record(TimePoint now);
 
   // True for a moment after a whole site has started, until another site has accepted its data.

@@ -25,10 +25,6 @@ void LogExporter::read_page(std::string_view argument,
       !absl::Base64Unescape(to_absl(argument), &bytes) || !parse_message(bytes, request)) {
     return on_page(Error(error_code::invalid_parameter_value, "the page request is malformed"));
   }
-  if (!context.is_version_active(ClusterVersion::v2)) {
-    return on_page(Error(error_code::feature_not_supported,
-                         "changes cannot be read while a node runs version 0.2"));
-  }
   const auto page = std::make_shared<proto::LogPage>();
   Payloads payloads;
   if (request.has_position()) {

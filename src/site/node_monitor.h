@@ -64,7 +64,7 @@ class NodeMonitor {
  private:
   // Another node of this site.
   struct Member {
-    std::optional<proto::NodeReport> report;  // A node of cluster version 1 sends none.
+    std::optional<proto::NodeReport> report;
     TimePoint report_time;
     bool is_lost = false;
     LinkLossMeter loss;

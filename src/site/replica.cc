@@ -93,6 +93,9 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
         receive_site_message(source, supported_version, std::move(*message.mutable_site()));
       return;
     }
+    if (supported_version < min_active_cluster_version) {
+      return report_incompatible_node(source, supported_version);
+    }
     supported_versions_.record_node_version(source.node, supported_version);
     if (message.has_raft()) {
       raft_log_->receive(source.node, std::move(*message.mutable_raft()));
@@ -313,7 +316,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     using Sender = txn::FailureDetector::Sender;
 
     // Either side would ignore fields that the other relies on, so the sites stay disconnected.
-    if (supported_version <
+    if (supported_version < min_active_cluster_version ||
+        supported_version <
             (leader_ ? leader_->get_cluster_version() : state_.get_cluster_version()) ||
         decode_cluster_version(message.cluster_version()) > options_.supported_version) {
       return report_incompatible_node(source, supported_version);
@@ -333,6 +337,12 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
 
   void report_incompatible_node(NodeAddress source, ClusterVersion supported_version) {
     if (!incompatible_nodes_.insert(source).second) return;
+    if (supported_version < min_active_cluster_version) {
+      return environment_.log_event(
+          fmt::format("ignoring site {} node {}, which runs release 0.2.0 or earlier: stop every "
+                      "node of that release, upgrade it, and start it again",
+                      source.site, source.node));
+    }
     environment_.log_event(
         fmt::format("ignoring site {} node {}, which supports cluster version {} where this node "
                     "supports {}: upgrade the older one",
@@ -422,8 +432,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
       is_handing_over_ = raft_log_->transfer_leadership();
       if (is_handing_over_) return;
     }
-    if (state_.get_cluster_version() >= ClusterVersion::v2 && raft_log_->record_stop() &&
-        !raft_log_->get_status().is_stop_recorded) {
+    if (raft_log_->record_stop() && !raft_log_->get_status().is_stop_recorded) {
       if (!stop_record_deadline_)
         stop_record_deadline_ = environment_.get_time() + stop_record_timeout;
       if (environment_.get_time() < *stop_record_deadline_) return;

@@ -10,12 +10,13 @@
 namespace interlock::site {
 
 // What one node has heard of the cluster versions that the others support. A node or site that has
-// not been heard counts as supporting only the first version, so an upgrade waits for every node.
+// not been heard counts as supporting only the minimum, so an upgrade waits for every node.
 class SupportedVersions {
  public:
   SupportedVersions(NodeAddress own_address, std::size_t node_count, std::size_t site_count,
                     ClusterVersion own_version)
-      : by_node_(node_count, ClusterVersion::v1), by_site_(site_count, ClusterVersion::v1) {
+      : by_node_(node_count, min_active_cluster_version),
+        by_site_(site_count, min_active_cluster_version) {
     record_node_version(own_address.node, own_version);
     record_site_version(own_address.site, own_version);
   }

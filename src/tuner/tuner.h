@@ -9,7 +9,6 @@
 #include <string_view>
 #include <vector>
 
-#include "base/cluster_version.h"
 #include "base/error.h"
 #include "base/ids.h"
 #include "base/random.h"
@@ -67,9 +66,6 @@ class Tuner {
   void set_site_reachable(SiteId site, bool is_reachable);
   // Sets the typical round trip to another site, the unit of all the tuner's times.
   void set_round_trip_time(Duration round_trip_time) { round_trip_time_ = round_trip_time; }
-  // Below version 2 the site keeps its table and only reports its counts, because sites of the two
-  // versions would take different steps after one joint trial.
-  void set_cluster_version(ClusterVersion version) { cluster_version_ = version; }
 
   // Does the work that is due. Call it at get_next_deadline(); an earlier call is cheap.
   [[nodiscard]] TunerOutput advance_time(TimePoint now);
@@ -108,9 +104,7 @@ class Tuner {
     double tried_timeout_ms = 0;
   };
 
-  bool is_learning() const {
-    return options_.mode != TunerMode::off && !is_pinned_ && cluster_version_ >= ClusterVersion::v2;
-  }
+  bool is_learning() const { return options_.mode != TunerMode::off && !is_pinned_; }
   bool is_cooperating() const { return is_learning() && options_.mode == TunerMode::cooperative; }
   bool uses_joint_trials() const { return is_cooperating() && options_.joint_trials; }
   SearchSpace get_search_space() const { return SearchSpace(round_trip_time_); }
@@ -144,7 +138,6 @@ class Tuner {
   std::bitset<max_site_count + 1> unreachable_sites_;
   bool has_reachability_changed_ = false;
   Duration round_trip_time_ = 100ms;
-  ClusterVersion cluster_version_ = ClusterVersion::v1;
 
   TimeoutsMs table_;
   TimeoutTable active_table_;  // table_ with the change of the current window.

@@ -17,9 +17,9 @@ def check_contents(cluster, fixture):
     assert result.stdout == (fixture / "expected.txt").read_text()
     with cluster.connect(site=2, user="clerk", password="fixture") as connection:
         assert connection.execute("SELECT count(*) FROM slots").fetchone() == (980,)
-    # The cluster activates the newest version by itself.
-    wait_until(lambda: cluster.run_client("psql", "-Xc", "CREATE TABLE upgraded (document jsonb)",
-                                          check=False).returncode == 0)
+    cluster.run_client("psql", "-Xc", "CREATE TABLE upgraded (document jsonb)")
+    wait_until(lambda: "cluster version 3 is active"
+               in (cluster.directory / "site1-node1.log").read_text())
 
 
 def read_cluster_id(data_directory):

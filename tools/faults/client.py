@@ -20,7 +20,6 @@ MAX_TRANSACTIONS_PER_CLIENT = 10**6
 CHECK_VIOLATION = "23514"
 DIVISION_BY_ZERO = "22012"
 UNKNOWN_OUTCOME_CODES = ("40003", "closed", "timeout")
-# Each needs cluster version 2.
 FEATURES = ("savepoints", "read_only", "stale_reads", "mirrors")
 
 

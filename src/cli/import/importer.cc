@@ -85,18 +85,15 @@ void advance_sequences_with_retries(const ImportSource& source, const CsvLayout&
           options.connection_strings[attempt_count % options.connection_strings.size()]);
       return advance_sequences(connection, source.quoted_table_name, layout);
     } catch (const Error& error) {
-      const bool is_old_cluster = error.code == error_code::feature_not_supported ||
-                                  error.code == error_code::undefined_function;
-      if (!is_old_cluster && attempt_count < max_attempt_count) {
+      if (attempt_count < max_attempt_count) {
         std::this_thread::sleep_for(std::chrono::milliseconds(300));
         continue;
       }
-      const std::string message = fmt::format(
+      throw_error(
+          error.code,
           "the rows are imported, but the table's sequences were not advanced ({}); run the import "
           "again",
           error.message);
-      if (!is_old_cluster) throw Error(error.code, message);
-      return fmt::print(stderr, "warning: {} after the upgrade\n", message);
     }
   }
 }

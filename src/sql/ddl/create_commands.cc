@@ -159,9 +159,6 @@ Task<> create_index(SchemaContext& context) {
   co_await wait_for_index_builds(context, is_awaited);
   TableEditor editor(context, context.get_current_table(table_name));
   IndexDefinition definition = bind_index(editor.get_table(), node);
-  refuse_if(definition.order != IndexOrder() &&
-                context.get_session().get_cluster_version() < ClusterVersion::v2,
-            "DESC or NULLS FIRST in an index while a node runs version 0.2");
   if (!context.check_new_relation(node.idxname, node.if_not_exists != 0)) co_return;
   editor.add_index(std::move(definition));
   TableEdit edit = editor.take_edit();
@@ -170,7 +167,6 @@ Task<> create_index(SchemaContext& context) {
 
 Task<> create_view(SchemaContext& context) {
   const PgQuery__ViewStmt& node = *context.get_node().view_stmt;
-  refuse_if(!can_store_bindings(context), "CREATE VIEW while a node runs version 0.2");
   const std::string_view name = get_new_relation_name(*node.view);
   View view = bind_view_definition(context.get_bind_context(), node, context.get_text());
   record_environment(context, view.bindings);
@@ -193,7 +189,6 @@ Task<> create_view(SchemaContext& context) {
 Task<> create_routine(SchemaContext& context) {
   const PgQuery__CreateFunctionStmt& node = *context.get_node().create_function_stmt;
   Routine routine = bind_routine_definition(context.get_bind_context(), node, context.get_text());
-  if (!can_store_bindings(context)) routine.bindings.reset();
   if (routine.bindings) record_environment(context, *routine.bindings);
   if (const auto existing = context.get_catalog().find_routine(routine.name)) {
     refuse_if(!std::ranges::equal(existing->parameters, routine.parameters, {},

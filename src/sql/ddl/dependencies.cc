@@ -105,10 +105,6 @@ bool update_direct_dependents(SchemaContext& context, CatalogChange& change) {
 
 }  // namespace
 
-bool can_store_bindings(SchemaContext& context) {
-  return context.get_session().get_cluster_version() >= ClusterVersion::v2;
-}
-
 bool has_cascade(const Node& node) {
   constexpr auto cascade = PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE;
   if (node.node_case == PG_QUERY__NODE__NODE_DROP_STMT) return node.drop_stmt->behavior == cascade;
@@ -120,9 +116,7 @@ bool has_cascade(const Node& node) {
 
 void update_dependents(SchemaContext& context, CatalogChange& change) {
   const Catalog& catalog = context.get_catalog();
-  if (!can_store_bindings(context) ||
-      (catalog.get_routines().empty() && catalog.get_views().empty()))
-    return;
+  if (catalog.get_routines().empty() && catalog.get_views().empty()) return;
   while (update_direct_dependents(context, change)) {
   }
 }

@@ -5,10 +5,6 @@
 
 namespace interlock::sql {
 
-// False while the cluster may have a node of version 0.2, which knows neither views nor the
-// bindings of a routine.
-bool can_store_bindings(SchemaContext& context);
-
 // Adds to `change` what it implies for the routines and views that depend on the changed objects:
 // they follow a renamed table, and CASCADE drops them with an object that they use. Without
 // CASCADE, throws dependent_objects_still_exist.

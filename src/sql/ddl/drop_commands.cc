@@ -123,21 +123,12 @@ Task<> truncate_tables(SchemaContext& context) {
     if (std::ranges::count(truncated_ids, table.id) != 0) continue;
     truncated_ids.push_back(table.id);
     if (node.restart_seqs != 0) store_owned_sequences(context, table, true);
-    // At cluster version 1 gateways cache identity values by table id, so a restart needs a new id.
-    const bool needs_new_id =
-        node.restart_seqs != 0 && context.get_session().get_cluster_version() < ClusterVersion::v2;
-    if (needs_new_id) {
-      change.drop_table(table);
-      table.id = context.draw_id();
-    }
     for (Index& index : table.indexes) {
-      if (!needs_new_id) change.drop_key_space(index.key_space);
+      change.drop_key_space(index.key_space);
       index.key_space = context.draw_key_space();
       index.state = IndexState::ready;
     }
-    if (context.get_session().get_cluster_version() >= ClusterVersion::v2) {
-      change.writes[make_truncation_marker_key(table.id)] = std::nullopt;
-    }
+    change.writes[make_truncation_marker_key(table.id)] = std::nullopt;
     table.version = context.draw_id();
     change.put_table(table);
   }

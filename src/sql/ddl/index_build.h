@@ -21,8 +21,7 @@ namespace interlock::sql {
 // The job is two rows at one site, its home. The progress row lets another driver resume, and its
 // changes show that the owner is alive. The owner row decides who may publish: a driver that has
 // recorded a rollback under its own id knows that the index will never be published, even if the
-// other sites are unreachable. A driver without these rows is *unrecorded*, as all are in cluster
-// version 1.
+// other sites are unreachable. A driver without these rows is *unrecorded*.
 //
 // The tasks throw Error.
 class IndexBuild {
@@ -35,8 +34,6 @@ class IndexBuild {
 
   // Makes this driver the owner of `job`. Returns the operation that records that at the home site.
   proto::Operation record_job(proto::IndexJob job);
-  // Continues from `job` without recording it.
-  void set_job(proto::IndexJob job) { job_ = std::move(job); }
 
   // Runs steps until the state is not `building`, and returns it.
   Task<State> run_steps();

@@ -22,9 +22,7 @@ Task<Catalog> JobContext::read_home_catalog() {
 }
 
 Task<std::vector<std::vector<KeyValue>>> JobContext::scan_each_site(kv::KeyRange range) {
-  const proto::Operation scan = get_cluster_version() >= ClusterVersion::v2
-                                    ? make_unlocked_scan_operation(range)
-                                    : make_scan_operation(range);
+  const proto::Operation scan = make_unlocked_scan_operation(range);
   std::vector<SiteOperations> rounds;
   for (SiteId site = 1; site <= get_site_count(); ++site) {
     rounds.emplace_back().push_back({site, scan});

@@ -33,8 +33,6 @@ std::optional<bool> read_mirrored_option(SchemaContext& context, NodeList option
     throw_error(error_code::invalid_parameter_value, "invalid value for boolean option \"{}\": {}",
                 mirrored_option_name, text);
   }
-  refuse_if(context.get_session().get_cluster_version() < ClusterVersion::v2,
-            "a mirrored table while a node runs version 0.2");
   return true;
 }
 

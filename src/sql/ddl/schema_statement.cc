@@ -2,7 +2,6 @@
 
 #include <optional>
 
-#include "sql/catalog/first_version.h"
 #include "sql/ddl/commands.h"
 #include "sql/ddl/sequence_commands.h"
 
@@ -81,8 +80,6 @@ class SchemaStatement final : public Statement {
   Task<StatementResult> execute(StatementContext& session, Row) const override {
     SchemaContext context(session, parsed_, environment_);
     co_await command_.execute(context);
-    if (session.get_cluster_version() == ClusterVersion::v1)
-      check_readable_at_first_version(context.get_catalog());
     co_return StatementResult{};
   }
 

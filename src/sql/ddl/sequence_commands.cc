@@ -15,18 +15,9 @@
 namespace interlock::sql {
 namespace {
 
-bool has_sequences(SchemaContext& context) {
-  return context.get_session().get_cluster_version() >= ClusterVersion::v2;
-}
-
-void require_sequences(SchemaContext& context) {
-  refuse_if(!has_sequences(context), "until every node of the cluster is upgraded, a sequence");
-}
-
 // Returns null, after a notice, if there is none and `allows_missing`.
 SequenceSet::Pointer find_sequence(SchemaContext& context, std::string_view name,
                                    bool allows_missing) {
-  require_sequences(context);
   if (auto sequence = context.get_catalog().get_sequences().find_by_name(name)) return sequence;
   if (context.has_relation(name))
     throw_error(error_code::wrong_object_type, "\"{}\" is not a sequence", name);
@@ -195,7 +186,6 @@ bool drops_owner(const CatalogChange& change, const Sequence& sequence) {
 Task<> create_sequence(SchemaContext& context) {
   const PgQuery__CreateSeqStmt& node = *context.get_node().create_seq_stmt;
   const NodeList options(node.options, node.n_options);
-  require_sequences(context);
   Sequence sequence{.id = context.draw_id(),
                     .name = std::string(get_new_relation_name(*node.sequence))};
   if (!context.check_new_relation(sequence.name, node.if_not_exists != 0)) co_return;
@@ -247,8 +237,6 @@ Task<> drop_sequences(SchemaContext& context) {
 
 void add_owned_sequence(SchemaContext& context, Table& table, std::uint32_t position,
                         std::string name, NodeList options, bool is_identity) {
-  if (options.empty() && !has_sequences(context)) return;
-  require_sequences(context);
   Column& column = table.columns[position];
   if (find_option(options, "as") != nullptr)
     throw Error(error_code::syntax_error, "conflicting or redundant options");
@@ -291,7 +279,6 @@ bool set_sequence_default(SchemaContext& context, Column& column, const Node& ex
 }
 
 void store_owned_sequences(SchemaContext& context, Table& table, bool should_restart) {
-  if (!has_sequences(context)) return;
   for (const auto& [id, original] : context.get_catalog().get_sequences().get_all()) {
     if (original->owner_table_id != table.id) continue;
     Sequence sequence = resolve_site_count(*original, context.get_session().get_site_count());
@@ -302,7 +289,6 @@ void store_owned_sequences(SchemaContext& context, Table& table, bool should_res
 }
 
 Task<> alter_identity(SchemaContext& context, Table& table, const PgQuery__AlterTableCmd& command) {
-  require_sequences(context);
   const std::uint32_t position = resolve_column(table, command.name);
   Column& column = table.columns[position];
   const bool is_drop = command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity;

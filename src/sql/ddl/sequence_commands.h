@@ -17,7 +17,7 @@ Task<> drop_sequences(SchemaContext& context);
 
 // The next three change `table`, and record their sequences in SchemaContext::put_sequence().
 
-// Gives a serial or identity column a new sequence. At cluster version 1 that is an implicit one.
+// Gives a serial or identity column a new sequence.
 void add_owned_sequence(SchemaContext& context, Table& table, std::uint32_t column,
                         std::string name, NodeList options, bool is_identity);
 // Returns false unless `expression` is nextval() of a constant name.

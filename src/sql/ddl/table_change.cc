@@ -114,11 +114,7 @@ class IndexAddition {
     SiteOperations operations = schema_.build_change_operations(change);
     build_.emplace(context_, schema_.get_catalog().apply_change(change), index_.key_space,
                    max_attempt_count);
-    if (context_.get_cluster_version() >= ClusterVersion::v2) {
-      operations.push_back({context_.get_home_site(), build_->record_job(std::move(job))});
-    } else {
-      build_->set_job(std::move(job));
-    }
+    operations.push_back({context_.get_home_site(), build_->record_job(std::move(job))});
 
     bool may_have_committed = false;
     for (std::uint32_t attempt_count = 1;; ++attempt_count) {

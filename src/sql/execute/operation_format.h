@@ -18,7 +18,7 @@ enum class Opcode : char {
   scan = 2,
   check_only = 3,  // Nothing runs but the version checks.
   change_catalog = 4,
-  increment = 5,
+  // 5 is reserved.
   read_catalog_unlocked = 6,
   get = 8,               // Since cluster version 2.
   sequence_counter = 7,  // Since cluster version 2.

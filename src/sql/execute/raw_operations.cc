@@ -88,20 +88,6 @@ proto::OperationResult run_get(std::string_view key, kv::TransactionView& view) 
   return result;
 }
 
-proto::OperationResult run_increment(std::string_view arguments, kv::TransactionView& view) {
-  const std::string_view key = consume_bytes(arguments);
-  const std::uint64_t amount = consume_varint(arguments);
-  proto::OperationResult result;
-  // A gateway may not yet know that the cluster version is 2. This write ends the lease of
-  // SequenceCounters, but it must not erase the origin of a setval(), which follows the token.
-  std::string row;
-  view.read_row(key, kv::Access::exclusive, row);
-  if (row.size() > 16) throw Error(error_code::serialization_failure, "the sequence was changed");
-  result.set_row_count(load_big_endian(std::string_view(row).substr(0, 8)) + amount);
-  view.put_row(key, encode_version(result.row_count()));
-  return result;
-}
-
 }  // namespace
 
 proto::Operation make_scan_operation(const kv::KeyRange& range) {
@@ -172,14 +158,6 @@ proto::Operation make_catalog_change_operation(std::uint64_t expected_version,
   return operation;
 }
 
-proto::Operation make_increment_operation(std::string_view key, std::uint64_t amount) {
-  proto::Operation operation = make_operation(Opcode::increment);
-  append_bytes(*operation.mutable_arguments(), key);
-  append_varint(*operation.mutable_arguments(), amount);
-  add_exclusive_lock(operation, key);
-  return operation;
-}
-
 proto::OperationResult run_raw_operation(const proto::Operation& operation,
                                          kv::TransactionView& view) {
   std::string_view program = operation.program();
@@ -193,8 +171,6 @@ proto::OperationResult run_raw_operation(const proto::Operation& operation,
       return run_unlocked_scan(decode_range(arguments), view);
     case Opcode::read_catalog_unlocked:
       return run_unlocked_scan(get_catalog_range(), view);
-    case Opcode::increment:
-      return run_increment(arguments, view);
     case Opcode::change_catalog:
       if (consume_varint(arguments) != read_number(view, make_catalog_version_key())) {
         throw Error(error_code::stale_catalog, "the catalog changed concurrently");

@@ -15,13 +15,13 @@ namespace interlock::sql {
 
 // Reads `range` under a shared lock.
 proto::Operation make_scan_operation(const kv::KeyRange& range);
-// As make_scan_operation() for one key, without a worker. Requires cluster version 2.
+// As make_scan_operation() for one key, without a worker.
 proto::Operation make_get_operation(const std::string& key);
-// Reads a few committed rows without a lock. Requires cluster version 2.
+// Reads a few committed rows without a lock.
 proto::Operation make_unlocked_scan_operation(const kv::KeyRange& range);
 std::vector<KeyValue> decode_scanned_rows(const proto::OperationResult& result);
 
-// Writes `rows`. Requires cluster version 2.
+// Writes `rows`.
 proto::Operation make_put_operation(const std::vector<KeyValue>& rows);
 
 // Fails with stale_catalog unless the row at `key` is `expected_row`. Takes a shared lock.
@@ -37,9 +37,6 @@ Catalog decode_catalog(const proto::OperationResult& result);
 // Send it to every site in one transaction.
 proto::Operation make_catalog_change_operation(std::uint64_t expected_version,
                                                const CatalogChange& change);
-
-// Adds `amount` to the counter at `key`, which starts at 0. OperationResult.row_count is the sum.
-proto::Operation make_increment_operation(std::string_view key, std::uint64_t amount);
 
 // Runs one of these operations at its site. Throws Error.
 proto::OperationResult run_raw_operation(const proto::Operation& operation,

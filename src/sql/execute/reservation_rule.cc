@@ -172,7 +172,6 @@ bool ReservationRule::add_changes(const EvaluationContext& context,
 bool ReservationRule::compute_change(const Counter& counter, const EvaluationContext& context,
                                      proto::CounterChange& change) {
   const bool is_difference = is_difference_counter(counter.column);
-  if (is_difference && context.environment.cluster_version == ClusterVersion::v1) return false;
   __int128 delta = 0;
   for (const Term& term : counter.terms) {
     const Value amount_value = evaluate_expression(term.amount, context);

@@ -12,7 +12,7 @@
 
 namespace interlock::sql {
 
-// Requires cluster version 2. The operation must be in a transaction of its own, which commits with
+// The operation must be in a transaction of its own, which commits with
 // its round: an abort does not return what it took.
 proto::Operation make_counter_operation(const proto::CounterCommand& command);
 // Throws Error.

@@ -92,7 +92,7 @@ OperatorPointer GatewayCompiler::place_fragment(const LogicalNode& node, const D
   const auto* group = node.get_if<logical::Group>();
   const LogicalNode& pipeline = sort != nullptr || group != nullptr ? node.inputs[0] : node;
   const auto* scan = find_pipeline_source(pipeline, true).get_if<logical::Scan>();
-  if (version_ < ClusterVersion::v2 || scan == nullptr || !demand.order.empty() || demand.lookup ||
+  if (scan == nullptr || !demand.order.empty() || demand.lookup ||
       (group != nullptr && !has_partial_form(*group))) {
     return nullptr;
   }
@@ -158,8 +158,7 @@ bool GatewayCompiler::arrange_as_result(const LogicalNode& node, ColumnIds& colu
 
 bool GatewayCompiler::convert_expression(Expression& expression, const TableColumns& table,
                                          SubqueryExtractor& subqueries) const {
-  if (!is_portable(expression, version_) ||
-      !subqueries.extract(expression, [&](ColumnId column) { return table.contains(column); })) {
+  if (!subqueries.extract(expression, [&](ColumnId column) { return table.contains(column); })) {
     return false;
   }
   localize_columns(expression, table);
@@ -176,8 +175,6 @@ bool GatewayCompiler::convert_list(std::vector<Expression>& expressions, const T
 SiteReadPlan GatewayCompiler::plan_read(const logical::Scan& scan, Conditions conditions,
                                         const Demand& demand,
                                         Conditions optional_conditions) const {
-  refuse_if(scan.lock_wait != LockWait::wait && version_ < ClusterVersion::v2,
-            "SKIP LOCKED or NOWAIT before every node is upgraded");
   AccessRequest request = make_access_request(scan, {}, demand);
   request.conditions = std::move(conditions);
   std::ranges::move(optional_conditions, std::back_inserter(request.optional_conditions));

@@ -17,6 +17,7 @@ class GatewayCompiler final : public PlanCompiler {
   GatewayCompiler(const LogicalPlan& plan, ClusterVersion version, SiteId site_count);
 
   OperatorPointer compile(const LogicalNode& node, const Demand& demand) override;
+  ClusterVersion get_cluster_version() const { return version_; }
 
  private:
   // The result of a write: RETURNING at the site, and columns of its input.

@@ -80,7 +80,7 @@ class PlannedStatement final : public Statement {
     if (!plan_ || plan_->version != version)
       plan_ = compile_plan(version, context.get_site_count());
     // The version never decreases, and placement knows no later one.
-    if (version >= ClusterVersion::v2) logical_plan_.reset();
+    if (version == latest_cluster_version) logical_plan_.reset();
     return plan_;
   }
 

@@ -32,7 +32,6 @@ bool is_plain_read(const LogicalNode& statement) {
 }  // namespace
 
 OperatorPointer GatewayCompiler::compile_procedure(const LogicalNode& node) {
-  refuse_if(version_ < ClusterVersion::v2, "PL/pgSQL while a node runs version 0.2");
   const auto& call = *node.get_if<logical::Call>();
   std::vector<ProcedureStatement> statements(node.inputs.size());
   procedure::visit_steps(call.procedure->block, [&](const procedure::Step& step) {

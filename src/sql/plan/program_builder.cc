@@ -91,15 +91,4 @@ OperatorPointer SubqueryExtractor::add_subqueries(OperatorPointer input,
   return add_leading_subqueries(std::move(input), std::move(subqueries_), input_work);
 }
 
-bool is_portable(const Expression& expression, ClusterVersion version) {
-  if (version >= ClusterVersion::v2) return true;
-  bool is_known = true;
-  visit_nodes(expression, [&](const Expression& node) {
-    is_known &=
-        (node.kind <= ExpressionKind::is_distinct || node.kind == ExpressionKind::subquery) &&
-        !node.type.is_array();
-  });
-  return is_known;
-}
-
 }  // namespace interlock::sql

@@ -3,7 +3,6 @@
 #include <cstddef>
 #include <vector>
 
-#include "base/cluster_version.h"
 #include "sql/execute/plan_compiler.h"
 
 // The two steps that turn logical nodes into the expressions of a one-table program.
@@ -63,8 +62,5 @@ class SubqueryExtractor {
   PlanCompiler& compiler_;
   std::vector<ComputedColumn> subqueries_;
 };
-
-// False if a site at `version` may be unable to decode `expression`, which has no subquery.
-bool is_portable(const Expression& expression, ClusterVersion version);
 
 }  // namespace interlock::sql

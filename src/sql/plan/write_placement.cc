@@ -160,8 +160,7 @@ OperatorPointer GatewayCompiler::place_series_insert(const LogicalNode& node,
 OperatorPointer GatewayCompiler::add_write_fragment(const LogicalNode& node,
                                                     const Returning& returning,
                                                     OperatorPointer alternative) {
-  if (version_ < ClusterVersion::v2 || returning.passes_input_columns ||
-      summarize(node).scans.size() < 2) {
+  if (returning.passes_input_columns || summarize(node).scans.size() < 2) {
     return alternative;
   }
   const auto& modify = *node.get_if<logical::Modify>();
@@ -241,7 +240,7 @@ OperatorPointer GatewayCompiler::compile_keyed_modify(const LogicalNode& node,
   Demand demand{std::move(returning.input_columns)};
   for (Assignment& assignment : definition.assignments) {
     Expression& value = assignment.value;
-    if (contains_kind(value, ExpressionKind::subquery) || !is_portable(value, version_) ||
+    if (contains_kind(value, ExpressionKind::subquery) ||
         std::ranges::any_of(find_columns(value), is_other_input)) {
       const ColumnId column = input_columns.emplace_back(allocate_column());
       demand.columns.insert(column);

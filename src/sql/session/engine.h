@@ -10,7 +10,6 @@
 #include "kv/query_resources.h"
 #include "kv/transaction_service.h"
 #include "sql/session/catalog_cache.h"
-#include "sql/session/identity_cache.h"
 #include "sql/session/row_count_cache.h"
 #include "sql/session/sequence_client.h"
 #include "sql/session/statement_cache.h"
@@ -54,7 +53,6 @@ struct Engine {
   RowCountCache row_count_cache;
   SequenceClient sequence_client;
   StatementCache statement_cache;
-  IdentityCache identity_cache;
 };
 
 }  // namespace interlock::sql

@@ -16,13 +16,8 @@ void RollbackTracker::roll_back_to_savepoint(std::uint64_t savepoint) {
   }
 }
 
-void RollbackTracker::annotate_round(proto::Round& round, bool may_write,
-                                     ClusterVersion cluster_version) {
+void RollbackTracker::annotate_round(proto::Round& round, bool may_write) {
   if (!has_savepoints_ && sites_.empty()) return;
-  if (cluster_version < ClusterVersion::v2) {
-    if (may_write) irreversible_savepoint_ = last_savepoint_;
-    return;
-  }
   const std::uint64_t savepoint = has_savepoints_ && !round.commit() ? last_savepoint_ : 0;
   round.set_has_savepoint(savepoint != 0);
   for (proto::Part& part : *round.mutable_parts()) {

@@ -4,7 +4,6 @@
 
 #include <cstdint>
 
-#include "base/cluster_version.h"
 #include "base/ids.h"
 #include "proto/operation.pb.h"
 
@@ -22,19 +21,12 @@ class RollbackTracker {
   void release_savepoints() { has_savepoints_ = false; }
   bool has_savepoints() const { return has_savepoints_; }
 
-  // False if a write since `savepoint` was sent at cluster version 1, which has no undo logs.
-  bool can_roll_back_to(std::uint64_t savepoint) const {
-    return irreversible_savepoint_ < savepoint;
-  }
   void roll_back_to_savepoint(std::uint64_t savepoint);
   // The attempt has ended, so its sites have nothing to undo. The savepoints remain.
-  void reset_sites() {
-    sites_.clear();
-    irreversible_savepoint_ = 0;
-  }
+  void reset_sites() { sites_.clear(); }
 
   // Call it for each round that is sent. It may append parts without operations to a commit round.
-  void annotate_round(proto::Round& round, bool may_write, ClusterVersion cluster_version);
+  void annotate_round(proto::Round& round, bool may_write);
 
  private:
   struct SiteState {
@@ -43,7 +35,6 @@ class RollbackTracker {
   };
 
   std::uint64_t last_savepoint_ = 0;
-  std::uint64_t irreversible_savepoint_ = 0;
   bool has_savepoints_ = false;
   absl::btree_map<SiteId, SiteState> sites_;
 };

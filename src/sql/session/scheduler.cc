@@ -222,9 +222,8 @@ void Scheduler::start_round(kv::Transaction& transaction, proto::Round round,
 Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round) {
   if (cancel_reason_) co_return *cancel_reason_;
   rollback_tracker_.annotate_round(
-      round,
-      std::ranges::any_of(statements_, [](const auto& statement) { return may_write(*statement); }),
-      session_.get_engine().transactions.get_cluster_version());
+      round, std::ranges::any_of(statements_,
+                                 [](const auto& statement) { return may_write(*statement); }));
   add_read_options(round);
   round.set_is_schema_change(std::ranges::any_of(statements_, [](const auto& statement) {
     return statement->get_description().effect == StatementEffect::schema_change;
@@ -376,7 +375,6 @@ void Scheduler::suspend_attempt(const Error& error) {
 
 void Scheduler::roll_back_to_savepoint(std::uint64_t savepoint) {
   if (lost_attempt_error_) throw Error(*lost_attempt_error_);
-  if (!rollback_tracker_.can_roll_back_to(savepoint)) throw make_missing_undo_log_error();
   rollback_tracker_.roll_back_to_savepoint(savepoint);
 }
 

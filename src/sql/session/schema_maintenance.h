@@ -18,7 +18,7 @@ namespace interlock::sql {
 //  - At its start it repairs the catalogs, because a forced recovery always makes a new leader.
 //  - It gives a job to each unfinished index that has none.
 //  - It takes over the site's index jobs whose owners are silent, and drives them to their end.
-// Requires cluster version 2. Not thread-safe. Performs no I/O.
+// Not thread-safe. Performs no I/O.
 class SchemaMaintenance final : private JobContext {
  public:
   static constexpr Duration poll_interval = 500ms;
@@ -44,7 +44,9 @@ class SchemaMaintenance final : private JobContext {
 
   SiteId get_home_site() const override { return transactions_.get_home_site(); }
   SiteId get_site_count() const override { return transactions_.get_site_count(); }
-  ClusterVersion get_cluster_version() const override { return ClusterVersion::v2; }
+  ClusterVersion get_cluster_version() const override {
+    return transactions_.get_cluster_version();
+  }
   Environment& get_environment() override { return environment_; }
   Task<RoundResults> run_transactions(std::vector<SiteOperations> rounds) override;
   Task<> sleep_for(Duration duration) override;

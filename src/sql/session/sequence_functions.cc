@@ -18,10 +18,6 @@ using CounterStates = std::vector<proto::CounterState>;
 // A transaction's answer is due 5 s after its deadline.
 constexpr Duration counter_timeout = 3s;
 
-bool has_counter_commands(Session& session) {
-  return session.get_engine().transactions.get_cluster_version() >= ClusterVersion::v2;
-}
-
 SiteId get_home_site(Session& session) { return session.get_engine().transactions.get_home_site(); }
 
 SequenceClient::Counter make_counter(Session& session, const Sequence& sequence, SiteId site) {
@@ -86,6 +82,7 @@ Task<CounterStates> read_counters(Session& session, const Sequence& sequence) {
 
 Task<std::vector<std::int64_t>> take_values(Session& session, const Sequence& sequence,
                                             std::size_t count) {
+  if (count == 0) co_return {};
   const SiteId site = sequence.get_counter_site(get_home_site(session));
   CounterRequest request;
   session.get_engine().sequence_client.take_positions(make_counter(session, sequence, site), count,
@@ -128,11 +125,7 @@ Task<Value> call_with_sequence(Session& session, Row arguments) {
   if (std::ranges::any_of(arguments, &Value::is_null)) co_return Value();
   const std::string name = parse_relation_name(arguments[0].get_string());
   const auto find = [&](const Catalog& catalog) {
-    if (auto sequence = catalog.get_sequences().find_by_name(name)) {
-      refuse_if(!has_counter_commands(session),
-                "until every node of the cluster is upgraded, a sequence function");
-      return sequence;
-    }
+    if (auto sequence = catalog.get_sequences().find_by_name(name)) return sequence;
     if (catalog.find_table(name))
       throw_error(error_code::wrong_object_type, "\"{}\" is not a sequence", name);
     throw_error(error_code::undefined_table, "relation \"{}\" does not exist", name);
@@ -236,10 +229,7 @@ Task<std::vector<Row>> read_pg_sequences(Session& session, const VirtualTable&) 
   for (const auto& [id, found] : catalog->get_sequences().get_all()) {
     const Sequence sequence =
         resolve_site_count(*found, session.get_engine().transactions.get_site_count());
-    Value last_value;
-    if (has_counter_commands(session)) {
-      last_value = co_await read_last_value(session, sequence, no_arguments);
-    }
+    const Value last_value = co_await read_last_value(session, sequence, no_arguments);
     rows.push_back({make_text("public"), Value(sequence.name),
                     Value(session.get_engine().administrator_name),
                     Value(format_type(sequence.type)), Value(sequence.start),
@@ -269,9 +259,6 @@ Task<std::vector<Row>> read_standard_sequences(Session& session, const VirtualTa
 
 Task<std::vector<std::int64_t>> allocate_identity_values(Session& session, const Table& table,
                                                          std::uint32_t column, std::size_t count) {
-  if (count == 0 || !has_counter_commands(session)) {
-    return session.get_engine().identity_cache.take_values(session, table, column, count);
-  }
   const auto find = [id = get_sequence_id(table, column)](const Catalog& catalog) {
     if (auto sequence = catalog.get_sequences().find_by_id(id)) return sequence;
     throw Error(error_code::stale_catalog, "the column's sequence was dropped");

@@ -112,7 +112,6 @@ class Session {
   Settings& get_settings() { return settings_; }
   Environment& get_environment() {
     environment_.time_zone = settings_.get_time_zone();
-    environment_.cluster_version = engine_.transactions.get_cluster_version();
     return environment_;
   }
   const std::string& get_user_name() const { return user_name_; }

@@ -35,17 +35,6 @@ Task<Result<proto::RoundResult>> run_read(Engine& engine, const proto::Operation
 }  // namespace
 
 Task<std::shared_ptr<const User>> read_current_user(Engine& engine, std::string name) {
-  const auto has_row_reads = [&] {
-    return engine.transactions.get_cluster_version() >= ClusterVersion::v2;
-  };
-  // A new gateway learns the cluster version from its first round.
-  if (!has_row_reads()) (void)co_await run_read(engine, nullptr);
-  if (!has_row_reads()) {
-    const CatalogLoad load = co_await reload_catalog(engine);
-    if (!load.is_usable) throw Error(*load.error);
-    co_return engine.catalog_cache.get_catalog()->find_user(name);
-  }
-
   const std::string key = make_user_key(name);
   proto::Operation operation = make_get_operation(key);
   Result<proto::RoundResult> result = co_await run_read(engine, &operation);

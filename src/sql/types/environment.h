@@ -7,7 +7,6 @@
 #include <optional>
 #include <string_view>
 
-#include "base/cluster_version.h"
 #include "base/time.h"
 #include "kv/work_meter.h"
 
@@ -50,8 +49,7 @@ struct Environment {
   std::array<char, 16> secret_key{};
   std::uint32_t row_id_count = 0;  // The number of hidden keys generated.
 
-  ClusterVersion cluster_version = latest_cluster_version;  // Set only at a gateway.
-  kv::WorkMeter* work_meter = nullptr;                      // Set only at a site.
+  kv::WorkMeter* work_meter = nullptr;  // Set only at a site.
   kv::Work unreported_work{};
 };
 

@@ -103,10 +103,6 @@ std::optional<Value> parse_value(std::string_view text, Type full_type,
     case TypeId::uuid:
       return to_value(parse_uuid(text));
     case TypeId::character:
-      // The nodes of version 1 cannot decode a value with padding.
-      if (environment.cluster_version == ClusterVersion::v1)
-        text = text.substr(0, text.find_last_not_of(' ') + 1);
-      [[fallthrough]];
     case TypeId::text:
     case TypeId::name:
     case TypeId::single_byte_char:

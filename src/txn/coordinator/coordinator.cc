@@ -587,7 +587,6 @@ void Coordinator::propose_commit(Transaction& transaction) {
   }
   commit.set_transaction_id(to_integer(transaction.id));
   commit.set_prepared_sites(prepared_sites);
-  if (!context_.is_version_active(ClusterVersion::v2)) transaction.timestamp = 0;
   commit.set_timestamp(transaction.timestamp);
   record_committed_writes(transaction, commit);
   *commit.mutable_gateway() = transaction.gateway;
@@ -645,7 +644,7 @@ void Coordinator::expect_retry(const Transaction& transaction, AbortCause cause)
   if (locks == nullptr) return;
   // After a futile wait for a predicted lock, the next attempt shows whether it is still needed.
   if (cause == AbortCause::failure || transaction.is_preliminary_round ||
-      !context_.contention.remembers_locks || !context_.is_version_active(ClusterVersion::v2)) {
+      !context_.contention.remembers_locks) {
     *locks = {};
     return;
   }
@@ -677,8 +676,7 @@ void Coordinator::end_transaction(Transaction& transaction, AttemptOutcome outco
     } else if (site.has_writes) {
       decision.set_outcome(proto::OUTCOME_COMMIT);
     } else {
-      decision.set_outcome(context_.is_version_active(ClusterVersion::v2) ? proto::OUTCOME_RELEASE
-                                                                          : proto::OUTCOME_ABORT);
+      decision.set_outcome(proto::OUTCOME_RELEASE);
     }
   }
   if (is_committed) {

@@ -449,7 +449,7 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
   proto::GatewayAddress address_;
   SnapshotGateway snapshots_{*this, options_.address.site, *this};
   Term term_ = 0;
-  ClusterVersion cluster_version_ = ClusterVersion::v1;
+  ClusterVersion cluster_version_ = min_active_cluster_version;
   bool is_isolated_ = false;
 
   TransactionId first_id_{};

@@ -213,7 +213,7 @@ void Participant::send_round_reply(TransactionId id) {
   reply.set_clock(context_.read_clock());
   reply.set_lease(extend_lease(*branch));
   reply.set_vote_time(branch->round->vote_time);
-  if (!branch->round->request.prepare() && context_.is_version_active(ClusterVersion::v2)) {
+  if (!branch->round->request.prepare()) {
     const bool has_rows = get_home_site(id) != context_.site && context_.contention.caches_rows;
     reply.set_lock_report(report_held_locks(*branch, lock_table_, has_rows ? &rows_ : nullptr));
   }

@@ -150,7 +150,7 @@ void SnapshotService::sweep_timeouts() {
   while (context_.now - clock_samples_.front().first > clock_sample_retention) {
     clock_samples_.pop_front();
   }
-  if (context_.is_version_active(ClusterVersion::v2)) send_status();
+  send_status();
 }
 
 // The site's resolved timestamp is one of these for as long as a prepare stays in doubt.

@@ -44,9 +44,7 @@ TEST_F(CatalogTest, ChangeOfAnOlderVersionFails) {
 TEST_F(CatalogTest, DroppingATableRemovesItsRowsAndSequences) {
   run_program({.kind = ProgramKind::insert},
               {.rows = std::vector<Row>{{Value(1), Value(), Value(1)}}});
-  const proto::Operation increment = make_increment_operation(make_sequence_key(table.id, 0), 100);
-  EXPECT_EQ(run_operation(increment).row_count(), 100);
-  EXPECT_EQ(run_operation(increment).row_count(), 200);
+  run_operation(make_put_operation({{make_sequence_key(table.id, 0), "counter"}}));
   CatalogChange change{.version = 5};
   change.drop_table(table);
   run_operation(make_catalog_change_operation(table.version, change));

@@ -31,7 +31,6 @@ class TunerTest : public ::testing::Test {
 
   void start_site(int site, const TunerOptions& options) {
     tuners[site] = std::make_unique<Tuner>(options, site + 1, site_count, states[site], site, now);
-    tuners[site]->set_cluster_version(cluster_version);
     for (int client = 0; client < 100; ++client) tuners[site]->record_attempt_start(now, {now});
   }
 
@@ -96,7 +95,6 @@ class TunerTest : public ::testing::Test {
   };
   int contended_site_count = site_count;  // The others have no timeouts.
   int isolated_site = -1;
-  ClusterVersion cluster_version = latest_cluster_version;
 };
 
 TEST_F(TunerTest, FindsTheOptimumFromEitherSide) {
@@ -176,20 +174,6 @@ TEST_F(TunerTest, ReturnsFromALocalOptimumToTheDefaultTable) {
   start_sites({});
   run_for(40s);
   EXPECT_GT(get_learned_timeout_ms(0), 0.6 * default_timeouts_ms[5]);
-}
-
-TEST_F(TunerTest, KeepsItsStoredTableUntilEveryNodeIsUpgraded) {
-  cluster_version = ClusterVersion::v1;
-  for (proto::TunerState& state : states) state.add_timeouts_ms(7);
-  start_sites({});
-  cluster_version = latest_cluster_version;
-  for (int site = 1; site < site_count; ++site) start_site(site, {});
-  run_for(60s);
-  EXPECT_THAT(tuners[0]->get_timeouts(), Each(7ms));
-  EXPECT_THAT(get_verdicts(1), Not(Contains("discarded")));  // It still reports its counts.
-  tuners[0]->set_cluster_version(latest_cluster_version);
-  run_for(30s);
-  EXPECT_NEAR(get_learned_timeout_ms(0), 100, 50);
 }
 
 TEST_F(TunerTest, NewLeaderContinuesFromTheLoggedTable) {
