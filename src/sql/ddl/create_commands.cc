@@ -65,7 +65,7 @@ Table build_table(SchemaContext& context, const PgQuery__CreateStmt& node) {
        .name = node.relation->relname,
        .fixed_site = site_column.empty() ? context.get_session().get_home_site() : SiteId{}});
   editor.get_table().is_mirrored =
-      read_mirrored_option(context, {node.options, node.n_options}).value_or(false);
+      read_mirrored_option({node.options, node.n_options}).value_or(false);
   std::vector<DeclaredConstraint> constraints;
   for (const Node* element : NodeList(node.table_elts, node.n_table_elts)) {
     if (element->node_case == PG_QUERY__NODE__NODE_CONSTRAINT) {

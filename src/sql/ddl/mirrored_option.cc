@@ -24,7 +24,7 @@ std::string get_option_text(const Node* argument) {
 
 }  // namespace
 
-std::optional<bool> read_mirrored_option(SchemaContext& context, NodeList options) {
+std::optional<bool> read_mirrored_option(NodeList options) {
   const PgQuery__DefElem* option = find_option(options, mirrored_option_name);
   if (option == nullptr) return std::nullopt;
   const std::string text = get_option_text(option->arg);
@@ -44,7 +44,7 @@ void alter_table_options(SchemaContext& context, Table& table,
     refuse_if(name != mirrored_option_name, fmt::format("changing the table option \"{}\"", name));
   }
   table.is_mirrored = command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions &&
-                      read_mirrored_option(context, options).value_or(false);
+                      read_mirrored_option(options).value_or(false);
 }
 
 }  // namespace interlock::sql

@@ -11,7 +11,7 @@ namespace interlock::sql {
 inline constexpr std::string_view mirrored_option_name = "mirrored";
 
 // Returns the option's value, if `options` has it.
-std::optional<bool> read_mirrored_option(SchemaContext& context, NodeList options);
+std::optional<bool> read_mirrored_option(NodeList options);
 
 // Applies ALTER TABLE ... SET (...) or RESET (...).
 void alter_table_options(SchemaContext& context, Table& table,
