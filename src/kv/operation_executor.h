@@ -8,15 +8,16 @@
 #include <string_view>
 #include <vector>
 
+#include "kv/access.h"
+#include "kv/column_update.h"
 #include "kv/key_range.h"
 #include "kv/key_space_set.h"
+#include "kv/reservation.h"
 #include "kv/row_store.h"
 #include "kv/work_meter.h"
 #include "proto/operation.pb.h"
 
 namespace interlock::kv {
-
-enum class Access { shared, exclusive };
 
 // A transaction's rows at one site: committed rows under its own earlier operations' writes.
 //
@@ -24,6 +25,10 @@ enum class Access { shared, exclusive };
 // any, the run, errors included, stands only if the rows that it read are unchanged once those
 // locks are held; otherwise it is repeated. So Operation.locks only saves runs and orders
 // acquisition; correctness does not depend on it.
+//
+// A read returns a whole row, but only the columns of `access.reads` are this transaction's values.
+// No result may depend on the others, which appear only in the `detail` of an error.
+// `access.assigns` names what the operation is about to assign, so that one lock covers both.
 class TransactionView : public WorkMeter {
  public:
   // Returns false if `key` is absent. Sees the writes of the running operation.
@@ -31,22 +36,15 @@ class TransactionView : public WorkMeter {
   // As read_row() for each of `keys` in order. Visits those that are present, and locks no key
   // after the one that ends the visit. `visitor` must not write.
   virtual void read_rows(std::span<const std::string_view> keys, Access access,
-                         RowVisitor visitor) {
-    std::string row;
-    for (const std::string_view key : keys) {
-      if (read_row(key, access, row) && !visitor(key, row)) return;
-    }
-  }
+                         RowVisitor visitor) = 0;
   // Locks all of `range`. `visitor` may read, but must not write.
   virtual void scan_rows(const KeyRange& range, Access access, ScanOrder order,
                          RowVisitor visitor) = 0;
   // As scan_rows(), but if `visitor` ends the scan, the keys after that one need no lock.
   virtual void scan_leading_rows(const KeyRange& range, Access access, ScanOrder order,
-                                 RowVisitor visitor) {
-    scan_rows(range, access, order, visitor);
-  }
-  // As RowReader::scan_partitions(), under a shared lock. `visitor` must not use the view.
-  virtual void scan_partitions(const KeyRange& range, std::size_t partition_count,
+                                 RowVisitor visitor) = 0;
+  // As RowReader::scan_partitions(). `access` only reads. `visitor` must not use the view.
+  virtual void scan_partitions(const KeyRange& range, Access access, std::size_t partition_count,
                                PartitionVisitor visitor) = 0;
   // Visits the committed rows of a small `range` at one recent instant, without a lock. They may be
   // out of date, and lack this transaction's writes. Requires that Operation.is_bulk is false,
@@ -59,23 +57,36 @@ class TransactionView : public WorkMeter {
   // These serve a program that may omit rows which others have locked. It looks for candidates with
   // the first two, which take no lock and may see rows that are out of date. It then claims one,
   // which is read_row(), but finds the row absent if its lock would have to wait.
-  virtual bool peek_row(std::string_view key, std::string& row) {
-    return read_row(key, Access::shared, row);
-  }
-  virtual void peek_rows(const KeyRange& range, ScanOrder order, RowVisitor visitor) {
-    scan_rows(range, Access::shared, order, visitor);
-  }
-  virtual bool claim_row(std::string_view key, Access access, std::string& row) {
-    return read_row(key, access, row);
-  }
+  virtual bool peek_row(std::string_view key, std::string& row) = 0;
+  virtual void peek_rows(const KeyRange& range, ScanOrder order, RowVisitor visitor) = 0;
+  virtual bool claim_row(std::string_view key, Access access, std::string& row) = 0;
   // Makes the operation fail with 55P03 instead of waiting for a lock that it has not declared.
-  virtual void refuse_waits() {}
+  virtual void refuse_waits() = 0;
 
+  // Adds the deltas of `reservation` to the row at `key`, which the operation has found present.
+  // That reads no counter: the result depends only on the bounds being true. Returns false, and
+  // changes nothing, unless they are certain to be. A view may always return false. The program
+  // then reads and assigns the counters instead.
+  virtual bool reserve_row(std::string_view key, const Reservation& reservation) = 0;
+  // Assigns columns of the row at `key`, which the operation last read as `old_row`. `update` has
+  // no deltas (kv/column_update.h).
+  virtual void update_row(std::string_view key, std::string_view old_row,
+                          std::string_view update) = 0;
+  // These need Access::exclusive.
   virtual void put_row(std::string_view key, std::string_view row) = 0;
   virtual void erase_row(std::string_view key) = 0;
   // Erases `range` at commit, after the other writes. It takes no lock and reads do not see it, so
   // it is only for key spaces that the same transaction removes from the catalog.
   virtual void drop_range(const KeyRange& range) = 0;
+
+ protected:
+  // Implements read_rows() by read_row().
+  void read_each_row(std::span<const std::string_view> keys, Access access, RowVisitor visitor) {
+    std::string row;
+    for (const std::string_view key : keys) {
+      if (read_row(key, access, row) && !visitor(key, row)) return;
+    }
+  }
 };
 
 struct KeyDescription {
@@ -98,10 +109,19 @@ class OperationExecutor {
   virtual proto::OperationResult execute_operation(const proto::Operation& operation,
                                                    TransactionView& view) = 0;
 
-  // Returns the CounterChange.column of `row`, or nullopt if it is NULL or exceeds 64 bits.
+  // Returns a column of `row` in units of its last digit, or nullopt if it is NULL or exceeds 64
+  // bits.
   virtual std::optional<std::int64_t> get_counter(std::string_view row,
                                                   std::uint32_t column) const = 0;
-  virtual void add_to_counter(std::string& row, std::uint32_t column, std::int64_t delta) const = 0;
+  // Applies the `update` of the commit `stamp` to `row`. An assignment has no effect if the row
+  // records a higher stamp for its column, so concurrent updates may be applied in any order.
+  // Afterwards the row records stamps only for `stamped_columns`, which must include each column
+  // that an update with a lower stamp may yet assign. Throws Error if an argument is malformed.
+  virtual void apply_update(std::string& row, std::string_view update, const CommitStamp& stamp,
+                            ColumnMask stamped_columns) const = 0;
+  void apply_uncommitted_update(std::string& row, std::string_view update) const {
+    apply_update(row, update, CommitStamp::uncommitted, {});
+  }
 
   // Returns the keys of `writes`, a write batch, whose rows in `rows` stay valid for operations
   // until the batch is applied, even if its transaction has already committed.

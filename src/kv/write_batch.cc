@@ -1,34 +1,13 @@
 #include "kv/write_batch.h"
 
-#include <google/protobuf/io/coded_stream.h>
-
-#include <array>
+#include <algorithm>
 #include <cstdint>
+#include <ranges>
 
 #include "base/error.h"
+#include "kv/varint.h"
 
 namespace interlock::kv {
-namespace {
-
-using google::protobuf::io::CodedInputStream;
-using google::protobuf::io::CodedOutputStream;
-
-void append_field(std::string& batch, std::string_view field) {
-  std::array<std::uint8_t, 5> size{};
-  auto* end = CodedOutputStream::WriteVarint32ToArray(field.size(), size.data());
-  batch.append(reinterpret_cast<const char*>(size.data()), end - size.data());
-  batch.append(field);
-}
-
-std::string_view read_field(CodedInputStream& input, std::string_view batch) {
-  int size = 0;
-  if (!input.ReadVarintSizeAsInt(&size) || !input.Skip(size)) {
-    throw Error(error_code::data_corrupted, "write batch ends inside a field");
-  }
-  return batch.substr(input.CurrentPosition() - size, size);
-}
-
-}  // namespace
 
 void append_write(std::string& batch, const Write& write) {
   batch.push_back(static_cast<char>(write.kind));
@@ -36,15 +15,64 @@ void append_write(std::string& batch, const Write& write) {
   append_field(batch, write.value);
 }
 
+// The value has the sizes of the prefix and the suffix that both rows share, the bytes between them
+// in `previous_row`, and then `row`.
+void append_updated_row(std::string& batch, std::string_view key, std::string_view previous_row,
+                        std::string_view row) {
+  const std::size_t prefix_size = std::ranges::mismatch(row, previous_row).in1 - row.begin();
+  std::string_view replaced = previous_row.substr(prefix_size);
+  const std::size_t suffix_size =
+      std::ranges::mismatch(row | std::views::reverse, replaced | std::views::reverse).in1 -
+      row.rbegin();
+  replaced.remove_suffix(suffix_size);
+  std::string sizes;
+  for (const std::size_t size : {prefix_size, suffix_size, replaced.size()}) {
+    append_varint(sizes, size);
+  }
+  batch.push_back(static_cast<char>(WriteKind::updated_row));
+  append_field(batch, key);
+  append_varint(batch, sizes.size() + replaced.size() + row.size());
+  batch.append(sizes).append(replaced).append(row);
+}
+
+std::string_view get_updated_row(const Write& write) {
+  std::string_view value = write.value;
+  consume_varint(value);
+  consume_varint(value);
+  consume_field(value);
+  return value;
+}
+
+std::string get_previous_row(const Write& write) {
+  std::string_view row = write.value;
+  const std::uint64_t prefix_size = consume_varint(row);
+  const std::uint64_t suffix_size = consume_varint(row);
+  const std::string_view replaced = consume_field(row);
+  if (std::max(prefix_size, suffix_size) > row.size()) throw_truncated_field();
+  return std::string(row.substr(0, prefix_size))
+      .append(replaced)
+      .append(row.substr(row.size() - suffix_size));
+}
+
 void visit_writes(std::string_view batch, absl::FunctionRef<void(const Write&)> visitor) {
-  CodedInputStream input(reinterpret_cast<const std::uint8_t*>(batch.data()), batch.size());
-  for (std::uint32_t kind = 0; input.ReadVarint32(&kind);) {
-    if (kind < 1 || kind > static_cast<std::uint32_t>(WriteKind::erase_range)) {
+  while (!batch.empty()) {
+    const std::uint64_t kind = consume_varint(batch);
+    if (kind < 1 || kind > static_cast<std::uint64_t>(WriteKind::updated_row)) {
       throw Error(error_code::data_corrupted, "write batch has kind=" + std::to_string(kind));
     }
-    const std::string_view key = read_field(input, batch);
-    visitor({static_cast<WriteKind>(kind), key, read_field(input, batch)});
+    const std::string_view key = consume_field(batch);
+    visitor({static_cast<WriteKind>(kind), key, consume_field(batch)});
   }
+}
+
+void visit_stored_writes(std::string_view batch, absl::FunctionRef<void(const Write&)> visitor) {
+  visit_writes(batch, [&](const Write& write) {
+    if (write.kind == WriteKind::updated_row) {
+      visitor({WriteKind::put, write.key, get_updated_row(write)});
+    } else if (write.kind != WriteKind::update) {
+      visitor(write);
+    }
+  });
 }
 
 }  // namespace interlock::kv

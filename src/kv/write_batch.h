@@ -7,7 +7,17 @@
 
 namespace interlock::kv {
 
-enum class WriteKind : char { put = 1, erase = 2, erase_range = 3 };
+enum class WriteKind : char {
+  put = 1,
+  erase = 2,
+  erase_range = 3,
+  // The others need cluster version 3. An update changes some columns (kv/column_update.h). It is
+  // not idempotent, so row stores ignore it: the record that commits it also has an updated_row,
+  // which the leader computed from all earlier records. Versions ignore that one instead, because
+  // it can include commits with later timestamps, and lack some with earlier ones.
+  update = 4,
+  updated_row = 5,
+};
 
 struct Write {
   WriteKind kind;
@@ -18,9 +28,19 @@ struct Write {
 // A write batch is a string of writes, each encoded as: kind, varint key size, key, varint value
 // size, value. Later writes replace earlier ones, and batches can be concatenated.
 void append_write(std::string& batch, const Write& write);
+// Appends the updated_row of an update that turned `previous_row` into `row`.
+void append_updated_row(std::string& batch, std::string_view key, std::string_view previous_row,
+                        std::string_view row);
 
-// Visits the writes of `batch` in order. The views point into `batch`. Throws Error if it is
-// malformed.
+// The functions below throw Error if their input is malformed.
+
+// Visits the writes of `batch` in order. The views point into `batch`.
 void visit_writes(std::string_view batch, absl::FunctionRef<void(const Write&)> visitor);
+// As visit_writes(), for a row store: omits each update, and presents each updated_row as a put.
+void visit_stored_writes(std::string_view batch, absl::FunctionRef<void(const Write&)> visitor);
+
+// Return the row after and before `write`, an updated_row, in log order.
+std::string_view get_updated_row(const Write& write);
+std::string get_previous_row(const Write& write);
 
 }  // namespace interlock::kv

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "mvcc/change.h"
+
 namespace interlock::mvcc {
 namespace {
 
@@ -97,22 +99,11 @@ bool Snapshot::SpanChanges::is_erased(std::string_view key) const {
       erased_ranges, [&](const Change* erasure) { return is_overlapping(*erasure, {key}); });
 }
 
-// Changes to one key are logged in timestamp order, except that deltas may swap with each other.
+// Changes to one key are logged in timestamp order, except that updates may swap with each other.
 std::optional<std::string_view> Snapshot::apply_changes(Changes changes,
                                                         std::optional<std::string_view> row,
                                                         std::string& buffer) const {
-  for (const Change* row_change : changes) {
-    const auto& [write, reservation, version] = *row_change;
-    if (reservation == nullptr) {
-      row = write.kind == kv::WriteKind::put ? std::optional(write.value) : std::nullopt;
-    } else if (row) {  // It is absent only if its range is erased.
-      if (row->data() != buffer.data()) buffer = *row;
-      for (const proto::CounterChange& change : reservation->changes()) {
-        executor_.add_to_counter(buffer, change.column(), change.delta());
-      }
-      row = buffer;
-    }
-  }
+  for (const Change* change : changes) row = apply_change(*change, row, executor_, buffer);
   return row;
 }
 

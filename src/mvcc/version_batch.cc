@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
-#include "base/serialization.h"
+#include "kv/reservation.h"
 
 namespace interlock::mvcc {
 namespace {
@@ -27,17 +27,16 @@ void visit_first_fields(std::string_view message, const auto& visitor) {
 }
 
 void decode_version(const Version& version, VersionContents& contents) {
-  CHECK(parse_message(version.locks, contents.locks));
-  for (const proto::Reservation& reservation : contents.locks.reservations()) {
-    contents.changes.push_back({{kv::WriteKind::put, reservation.key()}, &reservation, &version});
-  }
-  kv::visit_writes(version.writes, [&](const kv::Write& write) {
+  const auto add_change = [&](const kv::Write& write) {
     if (write.kind == kv::WriteKind::erase_range) {
-      contents.erased_ranges.push_back({write, nullptr, &version});
-    } else {
-      contents.changes.push_back({write, nullptr, &version});
+      contents.erased_ranges.push_back({write, &version});
+    } else if (write.kind != kv::WriteKind::updated_row) {
+      contents.changes.push_back({write, &version});
     }
-  });
+  };
+  contents.converted_reservations = kv::convert_reservations(version.locks);
+  kv::visit_writes(contents.converted_reservations, add_change);
+  kv::visit_writes(version.writes, add_change);
   if (!std::ranges::is_sorted(contents.changes, {}, get_key)) {
     std::ranges::stable_sort(contents.changes, {}, get_key);
   }

@@ -37,10 +37,9 @@ struct KeySpan {
 
 struct Version;
 
-// What a version does to one key: a put, an erase, or the deltas of a reservation.
+// What a version does to one key: a put, an erase or an update. See mvcc/change.h.
 struct Change {
   kv::Write write;
-  const proto::Reservation* reservation;  // If set, only write.key applies.
   const Version* version;
 };
 
@@ -52,7 +51,7 @@ struct VersionContents {
 
   std::vector<Change> changes;  // By key, and those of one key in log order.
   std::vector<Change> erased_ranges;
-  proto::LoggedLocks locks;
+  std::string converted_reservations;
 };
 
 // A commit or a prepare. Immutable and thread-safe once its batch is sealed.
@@ -76,7 +75,7 @@ struct Version {
   TransactionId id;
   LogicalTime vote;
   LogicalTime timestamp;  // 0 for a prepare.
-  // As in kv::SealedWrites. Reservations stay deltas: decisions are logged in arrival order, so
+  // As in kv::SealedWrites. Updates stay updates: decisions are logged in arrival order, so
   // the row after one can include deltas with a later timestamp.
   std::string_view writes;
   std::string_view locks;

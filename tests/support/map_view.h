@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "kv/operation_executor.h"
+#include "sql/execute/column_update.h"
 
 namespace interlock::support {
 
@@ -54,7 +55,7 @@ class MapView : public kv::TransactionView, public kv::RowReader {
     scan_rows(range, order, visitor);
   }
 
-  void scan_partitions(const kv::KeyRange& range, std::size_t partition_count,
+  void scan_partitions(const kv::KeyRange& range, kv::Access, std::size_t partition_count,
                        kv::PartitionVisitor visitor) override {
     std::as_const(*this).scan_partitions(range, partition_count, visitor);
   }
@@ -69,6 +70,32 @@ class MapView : public kv::TransactionView, public kv::RowReader {
     return entry == rows.end() ? range.end : std::min(entry->first, range.end);
   }
 
+  void read_rows(std::span<const std::string_view> keys, kv::Access access,
+                 kv::RowVisitor visitor) override {
+    read_each_row(keys, access, visitor);
+  }
+  void scan_leading_rows(const kv::KeyRange& range, kv::Access access, kv::ScanOrder order,
+                         kv::RowVisitor visitor) override {
+    scan_rows(range, access, order, visitor);
+  }
+  bool peek_row(std::string_view key, std::string& row) override {
+    return read_row(key, kv::Access::shared, row);
+  }
+  void peek_rows(const kv::KeyRange& range, kv::ScanOrder order, kv::RowVisitor visitor) override {
+    scan_rows(range, kv::Access::shared, order, visitor);
+  }
+  bool claim_row(std::string_view key, kv::Access access, std::string& row) override {
+    return read_row(key, access, row);
+  }
+  void refuse_waits() override {}
+
+  bool reserve_row(std::string_view, const kv::Reservation&) override { return false; }
+  void update_row(std::string_view key, std::string_view old_row,
+                  std::string_view update) override {
+    std::string row(old_row);
+    sql::apply_column_update(row, update, kv::CommitStamp::uncommitted);
+    put_row(key, row);
+  }
   void put_row(std::string_view key, std::string_view row) override {
     rows.insert_or_assign(rows.end(), std::string(key), std::string(row));
   }

@@ -24,7 +24,7 @@ std::string encode_contents(const kv::Checkpoint& checkpoint, const RowMap& rows
 
 RowContents decode_contents(std::string_view batch) {
   RowContents contents;
-  kv::visit_writes(batch, [&](const kv::Write& write) {
+  kv::visit_stored_writes(batch, [&](const kv::Write& write) {
     if (write.kind == kv::WriteKind::put) {
       contents.rows.emplace(write.key, write.value);
     } else if (write.key == "index") {
@@ -213,7 +213,7 @@ void MemoryRowStore::detach_pins() {
 void MemoryRowStore::apply_writes(std::string batch) {
   RowMap& rows = current_.rows;
   const std::shared_ptr<Pin> pin = newest_pin_.lock();
-  kv::visit_writes(batch, [&](const kv::Write& write) {
+  kv::visit_stored_writes(batch, [&](const kv::Write& write) {
     write_tracker_.record_write(write.key);
     if (pin) pin->save_row(write.key);
     if (write.kind == kv::WriteKind::put) {

@@ -14,6 +14,7 @@
 #include "proto/program.pb.h"
 #include "sql/catalog/additive_change.h"
 #include "sql/catalog/keys.h"
+#include "sql/execute/column_update.h"
 #include "sql/execute/fragment_run.h"
 #include "sql/execute/key_description.h"
 #include "sql/execute/program_run.h"
@@ -100,8 +101,9 @@ class Executor final : public kv::OperationExecutor {
     return get_row_counter(row, column);
   }
 
-  void add_to_counter(std::string& row, std::uint32_t column, std::int64_t delta) const override {
-    add_to_row_counter(row, column, delta);
+  void apply_update(std::string& row, std::string_view update, const kv::CommitStamp& stamp,
+                    kv::ColumnMask stamped_columns) const override {
+    apply_column_update(row, update, stamp, stamped_columns);
   }
 
   std::vector<std::string> list_additive_keys(std::string_view writes,

@@ -39,6 +39,9 @@ void apply_writes(std::string_view batch, kv::TransactionView& view) {
         return view.erase_row(write.key);
       case kv::WriteKind::erase_range:
         return view.drop_range({std::string(write.key), std::string(write.value)});
+      case kv::WriteKind::update:
+      case kv::WriteKind::updated_row:
+        throw_malformed_encoding();
     }
   });
 }

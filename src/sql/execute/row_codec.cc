@@ -4,6 +4,7 @@
 #include "base/check.h"
 #include "kv/key_range.h"
 #include "sql/catalog/keys.h"
+#include "sql/execute/column_update.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/row_encoding.h"
 
@@ -18,7 +19,7 @@ bool is_restored_from_key(TypeId type) {
 
 // Returns the encoding from `column` on, which is empty if the row ends before it.
 std::string_view seek_column(std::string_view row, std::uint32_t column) {
-  for (; column > 0 && !row.empty(); --column) skip_value(row);
+  for (row = skip_stamps(row); column > 0 && !row.empty(); --column) skip_value(row);
   return row;
 }
 
@@ -83,6 +84,7 @@ void RowCodec::decode_row(std::string_view key, std::string_view encoded,
     Value value = consume_key_value(key);
     if (sources_[column] == Source::key) row[column] = std::move(value);
   }
+  encoded = skip_stamps(encoded);
   for (std::size_t column = 0; column < row_value_count_; ++column) {
     if (sources_[column] != Source::row) {
       if (!encoded.empty()) skip_value(encoded);

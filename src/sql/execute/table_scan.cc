@@ -173,7 +173,8 @@ class GroupingScan final : public Operator {
     };
     try {
       for (const KeySpan& span : frame.given_spans) {
-        frame.view.scan_partitions({span.begin, span.end}, partitions.size(), add_row);
+        frame.view.scan_partitions({span.begin, span.end}, method.access, partitions.size(),
+                                   add_row);
       }
     } catch (const TooManyGroups&) {
       return false;

@@ -155,7 +155,7 @@ void LayerStack::apply_writes(std::string batch) {
   const bool is_large = batch.size() > max_hashed_batch_bytes;
   bool erases_range = false;
   if (!is_large) {
-    kv::visit_writes(batch, [&](const kv::Write& write) {
+    kv::visit_stored_writes(batch, [&](const kv::Write& write) {
       writes.push_back(write);
       erases_range = erases_range || write.kind == kv::WriteKind::erase_range;
     });

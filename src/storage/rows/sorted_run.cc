@@ -48,7 +48,7 @@ bool SortedRun::is_in_erased_range(std::string_view key) const {
 std::shared_ptr<const SortedRun> sort_batch(std::string_view batch) {
   auto run = std::make_shared<SortedRun>();
   std::vector<kv::Write>& writes = run->writes;
-  kv::visit_writes(batch, [&](const kv::Write& write) {
+  kv::visit_stored_writes(batch, [&](const kv::Write& write) {
     if (write.kind != kv::WriteKind::erase_range) {
       writes.push_back(write);
     } else if (write.key < write.value) {

@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "base/serialization.h"
+#include "txn/reported_lock.h"
 
 namespace interlock::txn {
 namespace {
@@ -27,7 +28,8 @@ ReportedLock* find_cached_row(proto::LockReport& rows, std::string_view key) {
 // Rows of a proto::LockReport. Anything else that an operation asks for ends its run.
 class CacheView final : public kv::TransactionView {
  public:
-  explicit CacheView(proto::LockReport& rows) : rows_(rows) {}
+  CacheView(proto::LockReport& rows, const kv::OperationExecutor& executor)
+      : rows_(rows), executor_(executor) {}
 
   bool has_writes() const { return has_writes_; }
 
@@ -44,7 +46,7 @@ class CacheView final : public kv::TransactionView {
     }
     for (const proto::Lock& lock : operation.locks()) {
       if (!lock.end_key().empty()) throw_miss();
-      get_row(lock.key(), lock.is_exclusive() ? kv::Access::exclusive : kv::Access::shared);
+      get_row(lock.key(), kv::get_access(lock));
     }
     proto::OperationResult result = executor.execute_operation(operation, *this);
     // A write may take its exclusive lock later, because the shared lock keeps its input valid. For
@@ -67,6 +69,32 @@ class CacheView final : public kv::TransactionView {
     return cached.row_state() == ReportedLock::PRESENT;
   }
 
+  void read_rows(std::span<const std::string_view> keys, kv::Access access,
+                 kv::RowVisitor visitor) override {
+    read_each_row(keys, access, visitor);
+  }
+  void scan_leading_rows(const kv::KeyRange& range, kv::Access access, kv::ScanOrder order,
+                         kv::RowVisitor visitor) override {
+    scan_rows(range, access, order, visitor);
+  }
+  bool peek_row(std::string_view key, std::string& row) override {
+    return read_row(key, kv::Access::shared, row);
+  }
+  void peek_rows(const kv::KeyRange& range, kv::ScanOrder order, kv::RowVisitor visitor) override {
+    scan_rows(range, kv::Access::shared, order, visitor);
+  }
+  bool claim_row(std::string_view key, kv::Access access, std::string& row) override {
+    return read_row(key, access, row);
+  }
+  void refuse_waits() override {}
+
+  bool reserve_row(std::string_view, const kv::Reservation&) override { return false; }
+  void update_row(std::string_view key, std::string_view old_row,
+                  std::string_view update) override {
+    std::string row(old_row);
+    executor_.apply_uncommitted_update(row, update);
+    put_row(key, row);
+  }
   void put_row(std::string_view key, std::string_view row) override {
     write_row(key, ReportedLock::PRESENT, row);
   }
@@ -75,7 +103,8 @@ class CacheView final : public kv::TransactionView {
   void scan_rows(const kv::KeyRange&, kv::Access, kv::ScanOrder, kv::RowVisitor) override {
     throw_miss();
   }
-  void scan_partitions(const kv::KeyRange&, std::size_t, kv::PartitionVisitor) override {
+  void scan_partitions(const kv::KeyRange&, kv::Access, std::size_t,
+                       kv::PartitionVisitor) override {
     throw_miss();
   }
   void scan_rows_unlocked(const kv::KeyRange&, kv::RowVisitor) override { throw_miss(); }
@@ -90,8 +119,8 @@ class CacheView final : public kv::TransactionView {
 
   ReportedLock& get_row(std::string_view key, kv::Access access) {
     ReportedLock* row = find_cached_row(rows_, key);
-    if (row == nullptr) throw_miss();
-    if (access == kv::Access::exclusive) upgraded_rows_.push_back(row);
+    if (row == nullptr || !get_access(*row).reads.contains(access.reads)) throw_miss();
+    if (!access.is_read_only()) upgraded_rows_.push_back(row);
     return *row;
   }
 
@@ -107,6 +136,7 @@ class CacheView final : public kv::TransactionView {
   }
 
   proto::LockReport& rows_;
+  const kv::OperationExecutor& executor_;
   std::vector<const ReportedLock*> upgraded_rows_;
   kv::Work charged_work_{};
   bool has_writes_ = false;
@@ -140,7 +170,7 @@ std::optional<std::string> RowCache::run_part(std::string_view encoded_part,
       part.operations().empty() || !are_declared_keys_cached(part, rows)) {
     return std::nullopt;
   }
-  CacheView view(rows);
+  CacheView view(rows, executor);
   proto::PartResult result;
   try {
     for (const proto::Operation& operation : part.operations()) {

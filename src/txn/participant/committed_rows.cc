@@ -16,7 +16,7 @@ bool CommittedRows::read_row(std::string_view key, std::string& row) const {
 }
 
 void CommittedRows::add_writes(std::string_view batch, std::uint64_t record_number) {
-  kv::visit_writes(batch, [&](const kv::Write& write) {
+  kv::visit_stored_writes(batch, [&](const kv::Write& write) {
     CHECK(write.kind != kv::WriteKind::erase_range);
     UnappliedRow& entry =
         unapplied_rows_[keys_by_record_.emplace_back(record_number, write.key).second];

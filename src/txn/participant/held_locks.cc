@@ -32,7 +32,7 @@ void widen_range(proto::Lock& range, std::size_t suffix_size) {
 void HeldLocks::add_lock(std::string_view key, std::string_view end_key, kv::Access access) {
   if (end_key.empty()) {
     kv::Access& held = keys_[to_absl(key)];
-    held = std::max(held, access);
+    held |= access;
   } else {
     ++range_count_;
     ranges_.add_range(key, end_key);
@@ -42,7 +42,7 @@ void HeldLocks::add_lock(std::string_view key, std::string_view end_key, kv::Acc
 
 bool HeldLocks::covers_key(std::string_view key, kv::Access access) const {
   const auto found = keys_.find(to_absl(key));
-  if (found != keys_.end() && found->second >= access) return true;
+  if (found != keys_.end() && found->second.covers(access)) return true;
   return range_count_ > 0 && get_ranges(access).contains_key(key);
 }
 

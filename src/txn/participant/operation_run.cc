@@ -93,7 +93,7 @@ class View final : public kv::TransactionView {
   void read_rows(std::span<const std::string_view> keys, kv::Access access,
                  kv::RowVisitor visitor) override {
     if (inline_rows_ != nullptr || !run_.writes.empty() || !workspace_.writes.empty()) {
-      return TransactionView::read_rows(keys, access, visitor);
+      return read_each_row(keys, access, visitor);
     }
     store_.read_rows(keys, [&](std::string_view key, std::optional<std::string_view> row) {
       if (!require_key_lock(key, access)) note_unlocked_read(key, row);
@@ -130,7 +130,7 @@ class View final : public kv::TransactionView {
     });
   }
 
-  void scan_partitions(const kv::KeyRange& range, std::size_t partition_count,
+  void scan_partitions(const kv::KeyRange& range, kv::Access, std::size_t partition_count,
                        kv::PartitionVisitor visitor) override {
     if (!begin_scan(range, kv::Access::shared)) return;
     if (find_own_key(range, kv::ScanOrder::ascending)) {
@@ -184,6 +184,13 @@ class View final : public kv::TransactionView {
 
   void refuse_waits() override { run_.refuses_waits = true; }
 
+  bool reserve_row(std::string_view, const kv::Reservation&) override { return false; }
+  void update_row(std::string_view key, std::string_view old_row,
+                  std::string_view update) override {
+    std::string row(old_row);
+    executor_.apply_uncommitted_update(row, update);
+    put_row(key, row);
+  }
   void put_row(std::string_view key, std::string_view row) override {
     write_row(key, std::string(row));
   }
@@ -368,9 +375,7 @@ OperationRun run_operation_on_store(const proto::Operation& operation, const Wor
 
 void apply_reservation(const proto::Reservation& reservation, const kv::OperationExecutor& executor,
                        std::string& row) {
-  for (const proto::CounterChange& change : reservation.changes()) {
-    executor.add_to_counter(row, change.column(), change.delta());
-  }
+  executor.apply_uncommitted_update(row, kv::decode_reservation(reservation).encode_update());
 }
 
 }  // namespace interlock::txn

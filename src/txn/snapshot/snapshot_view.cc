@@ -57,7 +57,7 @@ class SnapshotView final : public kv::TransactionView {
 
   void read_rows(std::span<const std::string_view> keys, kv::Access access,
                  kv::RowVisitor visitor) override {
-    if (snapshot_.is_live()) return TransactionView::read_rows(keys, access, visitor);
+    if (snapshot_.is_live()) return read_each_row(keys, access, visitor);
     require_shared(access);
     check_not_canceled();
     snapshot_.read_rows(keys, [&](std::string_view key, std::optional<std::string_view> row) {
@@ -97,9 +97,9 @@ class SnapshotView final : public kv::TransactionView {
     });
   }
 
-  void scan_partitions(const kv::KeyRange& range, std::size_t partition_count,
+  void scan_partitions(const kv::KeyRange& range, kv::Access access, std::size_t partition_count,
                        kv::PartitionVisitor visitor) override {
-    if (!begin_scan(range, kv::Access::shared)) return;
+    if (!begin_scan(range, access)) return;
     note_conflicts({range.begin, range.end});
     if (has_conflict()) return;
     snapshot_.scan_partitions(
@@ -126,6 +126,19 @@ class SnapshotView final : public kv::TransactionView {
     return split_key;
   }
 
+  bool peek_row(std::string_view key, std::string& row) override {
+    return read_row(key, kv::Access::shared, row);
+  }
+  void peek_rows(const kv::KeyRange& range, kv::ScanOrder order, kv::RowVisitor visitor) override {
+    scan_rows(range, kv::Access::shared, order, visitor);
+  }
+  bool claim_row(std::string_view key, kv::Access access, std::string& row) override {
+    return read_row(key, access, row);
+  }
+  void refuse_waits() override {}
+
+  bool reserve_row(std::string_view, const kv::Reservation&) override { refuse_write(); }
+  void update_row(std::string_view, std::string_view, std::string_view) override { refuse_write(); }
   void put_row(std::string_view, std::string_view) override { refuse_write(); }
   void erase_row(std::string_view) override { refuse_write(); }
   void drop_range(const kv::KeyRange&) override { refuse_write(); }
@@ -224,7 +237,7 @@ class SnapshotView final : public kv::TransactionView {
     throw Error(error_code::internal_error, "the operation must run on a worker thread");
   }
   static void require_shared(kv::Access access) {
-    if (access != kv::Access::shared) refuse_write();
+    if (!access.is_read_only()) refuse_write();
   }
   [[noreturn]] static void refuse_write() {
     throw Error(error_code::internal_error, "an operation on a snapshot tried to write or lock");

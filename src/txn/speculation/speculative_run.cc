@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/error.h"
-#include "txn/participant/operation_run.h"
 
 namespace interlock::txn {
 namespace {
@@ -19,10 +18,10 @@ constexpr std::size_t max_run_count = 16;
 constexpr kv::Work row_read_work = std::chrono::microseconds(5);
 constexpr kv::Work pending_change_work = std::chrono::nanoseconds(500);
 
-// The values that a row may have: one of `rows`, plus any subset of `reservations`.
+// The values that a row may have: one of `rows`, plus any subset of `updates`.
 struct PossibleRows {
   std::vector<OptionalRow> rows;  // The first is the snapshot's.
-  std::vector<const proto::Reservation*> reservations;
+  std::vector<std::string_view> updates;
 };
 
 class SpeculativeView final : public kv::TransactionView {
@@ -85,7 +84,7 @@ class SpeculativeView final : public kv::TransactionView {
     while (should_continue && !changed_keys.empty()) visit_changed_key();
   }
 
-  void scan_partitions(const kv::KeyRange& range, std::size_t,
+  void scan_partitions(const kv::KeyRange& range, kv::Access, std::size_t,
                        kv::PartitionVisitor visitor) override {
     scan_rows(range, kv::Access::shared, kv::ScanOrder::ascending,
               [&](std::string_view key, std::string_view row) {
@@ -94,6 +93,21 @@ class SpeculativeView final : public kv::TransactionView {
               });
   }
 
+  void read_rows(std::span<const std::string_view> keys, kv::Access access,
+                 kv::RowVisitor visitor) override {
+    read_each_row(keys, access, visitor);
+  }
+  void scan_leading_rows(const kv::KeyRange& range, kv::Access access, kv::ScanOrder order,
+                         kv::RowVisitor visitor) override {
+    scan_rows(range, access, order, visitor);
+  }
+  bool reserve_row(std::string_view, const kv::Reservation&) override { return false; }
+  void update_row(std::string_view key, std::string_view old_row,
+                  std::string_view update) override {
+    std::string row(old_row);
+    executor_.apply_uncommitted_update(row, update);
+    put_row(key, row);
+  }
   void put_row(std::string_view key, std::string_view row) override {
     write_row(key, std::string(row));
   }
@@ -171,8 +185,8 @@ class SpeculativeView final : public kv::TransactionView {
     if (!source_.snapshot.read_row(key, *stored)) stored.reset();
     charge_work(kv::Work(stored ? stored->size() : 0));
     for (const mvcc::Change* change : changes) {
-      if (change->reservation != nullptr) {
-        possible.reservations.push_back(change->reservation);
+      if (change->write.kind == kv::WriteKind::update) {
+        possible.updates.push_back(change->write.value);
         continue;
       }
       charge_work(kv::Work(change->write.value.size()));
@@ -192,47 +206,18 @@ class SpeculativeView final : public kv::TransactionView {
     for (OptionalRow& row : possible.rows) {
       if (!row) return false;
       if (own != writes_.end()) apply_own_reservations(own->second, *row);
-    }
-    for (const proto::CounterChange& change : reservation.changes()) {
-      if (!is_within_bounds(change, possible)) return false;
+      if (kv::evaluate_reservation(kv::decode_reservation(reservation), *row, possible.updates,
+                                   executor_) != kv::ReservationOutcome::granted) {
+        return false;
+      }
     }
     writes_[reservation.key()].reservations.push_back(reservation);
     return true;
   }
 
-  bool is_within_bounds(const proto::CounterChange& change, const PossibleRows& possible) {
-    const std::string& first_row = *possible.rows.front();
-    const std::optional<std::int64_t> first_value =
-        executor_.get_counter(first_row, change.column());
-    if (!first_value) return false;
-    __int128 min_delta = 0;
-    __int128 max_delta = 0;
-    std::string changed_row;
-    for (const proto::Reservation* pending : possible.reservations) {
-      charge_work(kv::Work(first_row.size()));
-      add_deltas(*pending, changed_row.assign(first_row));
-      const std::optional<std::int64_t> value = executor_.get_counter(changed_row, change.column());
-      if (!value) return false;
-      (*value < *first_value ? min_delta : max_delta) += __int128{*value} - *first_value;
-    }
-    return std::ranges::all_of(possible.rows, [&](const OptionalRow& row) {
-      const std::optional<std::int64_t> value = executor_.get_counter(*row, change.column());
-      return value && *value + min_delta >= change.min_value() &&
-             *value + max_delta <= change.max_value();
-    });
-  }
-
-  // A pending change may have set a counter of `row` to NULL.
-  void add_deltas(const proto::Reservation& reservation, std::string& row) {
-    for (const proto::CounterChange& change : reservation.changes()) {
-      if (!executor_.get_counter(row, change.column())) throw_refusal(Refusal::pending_change);
-    }
-    apply_reservation(reservation, executor_, row);
-  }
-
   void apply_own_reservations(const SpeculativeRow& own, std::string& row) {
     for (const proto::Reservation& reservation : own.reservations) {
-      add_deltas(reservation, row);
+      executor_.apply_uncommitted_update(row, kv::decode_reservation(reservation).encode_update());
     }
   }
 
@@ -265,12 +250,12 @@ class SpeculativeView final : public kv::TransactionView {
   OptionalRow choose_row(std::string_view key) {
     const auto chosen = std::ranges::find(choices_, key, &Choice::key);
     if (chosen != choices_.end()) return chosen->rows[chosen->index];
-    auto [rows, reservations] = find_possible_rows(key);
-    for (const proto::Reservation* reservation : reservations) {
+    auto [rows, updates] = find_possible_rows(key);
+    for (const std::string_view update : updates) {
       if (rows.size() > max_run_count) throw_refusal(Refusal::pending_change);
       for (std::size_t index = rows.size(); index-- > 0;) {
         OptionalRow row = rows[index];
-        if (row) add_deltas(*reservation, *row);
+        if (row) executor_.apply_uncommitted_update(*row, update);
         if (std::ranges::count(rows, row) == 0) rows.push_back(std::move(row));
       }
     }

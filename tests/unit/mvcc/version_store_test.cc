@@ -26,7 +26,12 @@ class CounterExecutor final : public kv::OperationExecutor {
   std::optional<std::int64_t> get_counter(std::string_view, std::uint32_t) const override {
     return std::nullopt;
   }
-  void add_to_counter(std::string& row, std::uint32_t, std::int64_t delta) const override {
+  void apply_update(std::string& row, std::string_view update, const kv::CommitStamp&,
+                    kv::ColumnMask) const override {
+    for (const kv::CounterDelta& change : kv::list_deltas(update))
+      add_to_counter(row, change.delta);
+  }
+  static void add_to_counter(std::string& row, std::int64_t delta) {
     row = std::to_string(std::stoll(row) + delta);
   }
   kv::KeyDescription describe_key(std::string_view, const kv::RowReader&) override { return {}; }
@@ -129,7 +134,7 @@ TEST_F(VersionStoreTest, SnapshotHasExactlyTheCommitsUpToItsTimestamp) {
       const auto value = static_cast<std::int64_t>(random.draw_below(1000));
       kv::SealedWrites sealed;
       if (reserves) {
-        executor.add_to_counter(state[key], 0, value);
+        CounterExecutor::add_to_counter(state[key], value);
         sealed.locks = make_delta(key, value);
       } else if (random.draw_chance(0.3)) {
         state.erase(key);
@@ -140,7 +145,7 @@ TEST_F(VersionStoreTest, SnapshotHasExactlyTheCommitsUpToItsTimestamp) {
       records[random.draw_bits()] = [=, this]() mutable {
         std::string counter_writes;
         if (std::string row; reserves && rows.read_row(key, row)) {
-          executor.add_to_counter(row, 0, value);
+          CounterExecutor::add_to_counter(row, value);
           counter_writes = make_write(kv::WriteKind::put, key, row);
         }
         const TransactionId id = make_id();

@@ -81,8 +81,8 @@ class FakeSiteLog final : public SiteLog {
     }
   }
   void apply_writes(std::string_view writes) {
-    kv::visit_writes(writes,
-                     [this](const kv::Write& write) { store.put_row(write.key, write.value); });
+    kv::visit_stored_writes(
+        writes, [this](const kv::Write& write) { store.put_row(write.key, write.value); });
   }
 
   std::deque<std::pair<proto::Record, std::function<void()>>> unapplied_records_;

@@ -67,7 +67,8 @@ class TextExecutor final : public kv::OperationExecutor {
   std::optional<std::int64_t> get_counter(std::string_view, std::uint32_t) const override {
     return std::nullopt;
   }
-  void add_to_counter(std::string&, std::uint32_t, std::int64_t) const override {}
+  void apply_update(std::string&, std::string_view, const kv::CommitStamp&,
+                    kv::ColumnMask) const override {}
   kv::KeyDescription describe_key(std::string_view key, const kv::RowReader&) override {
     return {"rows", std::string(key)};
   }

@@ -30,7 +30,10 @@ class ReservationTest : public testing::Test, protected TestSite {
     std::string row = view.rows.at(key);
     const std::int64_t counter = *executor->get_counter(row, change.column());
     const bool is_granted = counter >= change.min_value() && counter <= change.max_value();
-    if (is_granted) executor->add_to_counter(row, change.column(), change.delta());
+    if (is_granted) {
+      executor->apply_uncommitted_update(
+          row, kv::decode_reservation(operation.reservation()).encode_update());
+    }
 
     std::uint64_t row_count = 0;
     get_error_code([&] { row_count = executor->execute_operation(operation, view).row_count(); });

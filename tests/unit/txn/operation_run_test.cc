@@ -46,7 +46,8 @@ class OperationRunTest : public testing::Test, public kv::RowReader, public kv::
   std::optional<std::int64_t> get_counter(std::string_view, std::uint32_t) const override {
     return {};
   }
-  void add_to_counter(std::string&, std::uint32_t, std::int64_t) const override {}
+  void apply_update(std::string&, std::string_view, const kv::CommitStamp&,
+                    kv::ColumnMask) const override {}
   kv::KeyDescription describe_key(std::string_view, const RowReader&) override { return {}; }
 
   OperationRun run_inline() {
