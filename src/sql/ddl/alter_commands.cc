@@ -89,6 +89,34 @@ void apply_command(SchemaContext& context, TableEditor& editor,
   }
 }
 
+// As in PostgreSQL, the actions of one statement run by kind, in this order. So an action may use a
+// column that a later one adds, and no action drops what the same statement adds.
+enum class AlterPhase { drop, change_type, add_column, set_not_null, add_key, add_rule, other };
+
+AlterPhase get_alter_phase(const Node* node) {
+  const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
+  switch (command.subtype) {
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropConstraint:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
+      return AlterPhase::drop;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType:
+      return AlterPhase::change_type;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn:
+      return AlterPhase::add_column;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
+      return AlterPhase::set_not_null;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint:
+      return command.def->constraint->n_keys != 0 ? AlterPhase::add_key : AlterPhase::add_rule;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddIdentity:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
+      return command.def != nullptr ? AlterPhase::add_rule : AlterPhase::drop;
+    default:
+      return AlterPhase::other;
+  }
+}
+
 bool adds_constraint(const Node* command) {
   const PgQuery__AlterTableType type = command->alter_table_cmd->subtype;
   return type == PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint ||
@@ -110,7 +138,9 @@ Task<> alter_table(SchemaContext& context) {
     co_await wait_for_index_builds(context, is_awaited);
   }
   TableEditor editor(context, context.get_current_table(table->name));
-  for (const Node* command : NodeList(node.cmds, node.n_cmds)) {
+  std::vector<const Node*> commands(node.cmds, node.cmds + node.n_cmds);
+  std::ranges::stable_sort(commands, {}, get_alter_phase);
+  for (const Node* command : commands) {
     const PgQuery__AlterTableType type = command->alter_table_cmd->subtype;
     if (type == PG_QUERY__ALTER_TABLE_TYPE__AT_SetIdentity ||
         type == PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity) {

@@ -123,3 +123,17 @@ SELECT * FROM routes;
 CREATE TABLE numbered (a integer GENERATED ALWAYS AS IDENTITY, b text);
 ALTER TABLE numbered ALTER COLUMN a DROP NOT NULL;
 DROP TABLE numbered;
+
+-- The actions of ALTER TABLE run by kind, not in the order written.
+CREATE TABLE phases (id integer PRIMARY KEY, a integer DEFAULT 1 CONSTRAINT positive CHECK (a > 0), b integer);
+ALTER TABLE phases ADD CONSTRAINT small CHECK (a < 10), DROP CONSTRAINT IF EXISTS small;
+INSERT INTO phases VALUES (1, 10);
+ALTER TABLE phases ADD CONSTRAINT positive CHECK (a > 1), DROP CONSTRAINT positive;
+INSERT INTO phases VALUES (1, 1);
+ALTER TABLE phases ALTER a SET DEFAULT 5, ALTER a DROP DEFAULT, ALTER b SET NOT NULL, ALTER b DROP NOT NULL;
+INSERT INTO phases (id) VALUES (1);
+INSERT INTO phases (id, b) VALUES (1, 1) RETURNING *;
+ALTER TABLE phases ADD UNIQUE (c), ALTER c SET DEFAULT 3, ADD COLUMN c integer, ADD COLUMN b text, DROP COLUMN b;
+INSERT INTO phases (id) VALUES (2), (3);
+ALTER TABLE phases ADD COLUMN d integer, DROP COLUMN d;
+SELECT * FROM phases;
