@@ -1,9 +1,8 @@
 find_package(Boost REQUIRED)
 find_library(PG_QUERY_LIBRARY pg_query REQUIRED)
 find_package(ICU REQUIRED COMPONENTS uc data)
-find_library(RE2_LIBRARY re2 REQUIRED)
 find_library(MPFR_LIBRARY mpfr REQUIRED)
 find_library(GMP_LIBRARY gmp REQUIRED)
 
 interlock_add_library(sql interlock_kv absl::time Boost::headers OpenSSL::Crypto ${PG_QUERY_LIBRARY}
-                      ICU::uc ICU::data ${RE2_LIBRARY} ${MPFR_LIBRARY} ${GMP_LIBRARY})
+                      ICU::uc ICU::data ${MPFR_LIBRARY} ${GMP_LIBRARY})

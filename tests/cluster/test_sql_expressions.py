@@ -276,7 +276,7 @@ def test_stored_values(connections, table_name, type_name):
     connections[0].execute(f"DROP TABLE {table_name}")
 
 
-@pytest.mark.parametrize("pattern", [r"(a)\1", "a(?=b)", r"\ma", "a*?b*", "(?x)a b"])
+@pytest.mark.parametrize("pattern", ["(?b)a+", "(?e)a", "[[.space.]]"])
 def test_regex_that_would_match_differently_is_refused(connections, pattern):
     assert run_query(connections[0], f"SELECT substring('aab' FROM '{pattern}')") == "0A000"
 

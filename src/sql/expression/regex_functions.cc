@@ -1,8 +1,11 @@
-#include <re2/re2.h>
+
+#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
+#include "base/error.h"
 #include "sql/expression/builtin_function.h"
 #include "sql/expression/regex.h"
 #include "sql/types/utf8.h"
@@ -12,37 +15,35 @@ namespace {
 
 using enum TypeId;
 
-constexpr kv::Work search_work{300};
-
 // Finds the matches of the call's second argument in its first.
 class Matcher {
  public:
-  Matcher(const Call& call, std::string_view flags)
+  // `start` counts characters from 1.
+  Matcher(const Call& call, std::string_view flags, std::int64_t start = 1)
       : input_(call.get_string(0)),
         environment_(call.environment),
-        regex_(compile_regex(call.get_string(1), flags, call.environment)),
-        groups_(1 + regex_->NumberOfCapturingGroups()) {}
+        regex_(regex::acquire_regex(call.get_string(1), flags, call.environment)),
+        position_(get_prefix_size(input_, start - 1)),
+        groups_(1 + regex_->get_group_count()) {
+    if (std::cmp_less(count_characters(input_.substr(0, position_)), start - 1)) ++position_;
+  }
 
   // Finds the next match. After an empty one, the search resumes one character later.
   bool find_next_match() {
-    if (position_ > input_.size()) return false;
-    // RE2's slowest method visits each instruction for each byte.
-    if (position_ == 0) environment_.charge_work(kv::Work(input_.size() * regex_->ProgramSize()));
-    environment_.charge_work(search_work);
-    if (!regex_->Match({input_.data(), input_.size()}, position_, input_.size(), RE2::UNANCHORED,
-                       groups_.data(), static_cast<int>(groups_.size()))) {
+    if (position_ > input_.size() ||
+        !regex_->find_match({input_, environment_}, position_, groups_))
       return false;
-    }
     position_ = groups_[0].end() - input_.data();
     if (groups_[0].empty())
       position_ += std::max<std::size_t>(get_prefix_size(input_.substr(position_), 1), 1);
     return true;
   }
 
+  bool has_groups() const { return groups_.size() > 1; }
+
   // data() is null if the group took no part in the match.
   std::string_view get_group(std::size_t index) const {
-    return index < groups_.size() ? std::string_view(groups_[index].data(), groups_[index].size())
-                                  : std::string_view();
+    return index < groups_.size() ? groups_[index] : std::string_view();
   }
   // Returns the groups, or the whole match if there are none.
   Row list_groups() const {
@@ -58,16 +59,17 @@ class Matcher {
  private:
   std::string_view input_;
   Environment& environment_;
-  std::shared_ptr<const RE2> regex_;
-  std::size_t position_ = 0;
-  std::vector<re2::StringPiece> groups_;  // The whole match comes first.
+  std::unique_ptr<regex::Regex, regex::ReturnToCache> regex_;
+  std::size_t position_;
+  absl::InlinedVector<std::string_view, 8> groups_;  // The whole match comes first.
 };
 
 template <bool ignores_case, bool is_negated>
 Value match_regex(const Call& call) {
   const std::string_view flags =
       call.arguments.size() > 2 ? call.get_string(2) : (ignores_case ? "i" : "");
-  return Value(Matcher(call, flags).find_next_match() != is_negated);
+  const auto regex = regex::acquire_regex(call.get_string(1), flags, call.environment);
+  return Value(regex->find_match({call.get_string(0), call.environment}, 0, {}) != is_negated);
 }
 
 Value extract_match(const Call& call) {
@@ -110,10 +112,47 @@ Value split_at_matches(const Call& call) {
   return make_array(std::move(parts));
 }
 
+// Returns `min_value` if the call lacks that argument.
+std::int64_t get_count(const Call& call, std::size_t index, std::string_view name,
+                       std::int64_t min_value) {
+  const std::int64_t value = index < call.arguments.size() ? call.get_integer(index) : min_value;
+  if (value >= min_value) return value;
+  throw_error(error_code::invalid_parameter_value, "invalid value for parameter \"{}\": {}", name,
+              value);
+}
+
 Value count_matches(const Call& call) {
   std::int64_t match_count = 0;
-  for (Matcher matcher(call, ""); matcher.find_next_match();) ++match_count;
+  for (Matcher matcher(call, get_flags(call, 3), get_count(call, 2, "start", 1));
+       matcher.find_next_match();)
+    ++match_count;
   return Value(match_count);
+}
+
+// For regexp_instr() and regexp_substr(), in which the group's number follows the flags.
+std::string_view find_numbered_match(const Call& call, std::size_t flags_index) {
+  Matcher matcher(call, get_flags(call, flags_index), get_count(call, 2, "start", 1));
+  const std::int64_t group = get_count(call, flags_index + 1, "subexpr", 0);
+  for (std::int64_t count = get_count(call, 3, "n", 1); count > 0; --count) {
+    if (!matcher.find_next_match()) return {};
+  }
+  return matcher.get_group(group == 1 && !matcher.has_groups() ? 0 : group);
+}
+
+Value extract_numbered_match(const Call& call) {
+  const std::string_view match = find_numbered_match(call, 4);
+  return match.data() == nullptr ? Value() : Value(std::string(match));
+}
+
+Value locate_numbered_match(const Call& call) {
+  const std::int64_t end_option = get_count(call, 4, "endoption", 0);
+  if (end_option > 1)
+    throw_error(error_code::invalid_parameter_value,
+                "invalid value for parameter \"endoption\": {}", end_option);
+  const std::string_view match = find_numbered_match(call, 5);
+  if (match.data() == nullptr) return Value(0);
+  return Value(1 + count_characters({call.get_string(0).begin(),
+                                     end_option == 1 ? match.end() : match.begin()}));
 }
 
 void append_replacement(std::string& result, std::string_view replacement, const Matcher& matcher) {
@@ -132,13 +171,20 @@ void append_replacement(std::string& result, std::string_view replacement, const
   }
 }
 
+// The flags are the last argument. A start and the number of the only match to replace may precede
+// them.
 Value replace_matches(const Call& call) {
-  std::string flags = get_flags(call, 3);
-  const bool is_global = std::erase(flags, 'g') > 0;
+  const bool has_start = call.arguments.size() > 3 && call.get_type(3).is_integer();
+  std::string flags = get_flags(call, has_start ? 5 : 3);
+  std::int64_t match_number = std::erase(flags, 'g') > 0 ? 0 : 1;
+  if (call.arguments.size() > 4) match_number = get_count(call, 4, "n", 0);
+  const bool is_global = match_number == 0;
   const std::string_view input = call.get_string(0);
   std::string result;
   const char* copied_end = input.data();
-  for (Matcher matcher(call, flags); matcher.find_next_match();) {
+  for (Matcher matcher(call, flags, has_start ? get_count(call, 3, "start", 1) : 1);
+       matcher.find_next_match();) {
+    if (--match_number > 0) continue;
     const std::size_t previous_size = result.size();
     result.append(copied_end, matcher.get_group(0).begin());
     append_replacement(result, call.get_string(2), matcher);
@@ -150,23 +196,27 @@ Value replace_matches(const Call& call) {
   return Value(std::move(result.append(copied_end, input.end())));
 }
 
+Value extract_similar_match(const Call& call) {
+  const Value pattern(regex::translate_similar_pattern(call.get_string(1), call.get_string(2)));
+  const std::array arguments = {call.arguments[0], &pattern};
+  return extract_match({arguments, call.argument_expressions, call.result_type, call.environment});
+}
+
 Value convert_similar_pattern(const Call& call) {
-  return Value(translate_similar_pattern(call.get_string(0),
-                                         call.arguments.size() > 1 ? call.get_string(1) : "\\"));
+  return Value(regex::translate_similar_pattern(
+      call.get_string(0), call.arguments.size() > 1 ? call.get_string(1) : "\\"));
 }
 
 }  // namespace
 
 std::vector<BuiltinFunction> get_regex_functions() {
-  return {
+  std::vector<BuiltinFunction> functions = {
       {"~", {text, text}, boolean, match_regex<false, false>},
       {"!~", {text, text}, boolean, match_regex<false, true>},
       {"~*", {text, text}, boolean, match_regex<true, false>},
       {"!~*", {text, text}, boolean, match_regex<true, true>},
       {"regexp_like", {text, text}, boolean, match_regex<false, false>},
       {"regexp_like", {text, text, text}, boolean, match_regex<false, false>},
-      {"regexp_count", {text, text}, integer, count_matches},
-      {"regexp_replace", {text, text, text}, text, replace_matches},
       {"regexp_replace", {text, text, text, text}, text, replace_matches},
       {"regexp_match", {text, text}, text_array, get_match_groups},
       {"regexp_split_to_array", {text, text}, text_array, split_at_matches},
@@ -181,9 +231,29 @@ std::vector<BuiltinFunction> get_regex_functions() {
       return_set({"regexp_split_to_table", {text, text, text}, text_array, split_at_matches},
                  {{"regexp_split_to_table", text}}),
       {"substring", {text, text}, text, extract_match},
+      {"substring", {text, text, text}, text, extract_similar_match},
       {"similar_to_escape", {text}, text, convert_similar_pattern},
       {"similar_to_escape", {text, text}, text, convert_similar_pattern},
   };
+  const auto add_prefixes = [&](BuiltinFunction function, std::size_t min_argument_count) {
+    for (; function.parameter_types.size() >= min_argument_count;
+         function.parameter_types.pop_back())
+      functions.push_back(function);
+  };
+  add_prefixes({"regexp_count", {text, text, integer, text}, integer, count_matches}, 2);
+  add_prefixes({"regexp_instr",
+                {text, text, integer, integer, integer, text, integer},
+                integer,
+                locate_numbered_match},
+               2);
+  add_prefixes(
+      {"regexp_replace", {text, text, text, integer, integer, text}, text, replace_matches}, 3);
+  add_prefixes({"regexp_substr",
+                {text, text, integer, integer, text, integer},
+                text,
+                extract_numbered_match},
+               2);
+  return functions;
 }
 
 }  // namespace interlock::sql
