@@ -162,10 +162,8 @@ Task<> CommandProcessor::declare_cursor(sql::CachedStatement& statement, sql::Ro
   portal->prepared = std::make_shared<PreparedStatement>(
       statement.get_cursor_query(), session_.get_plan(*statement.get_cursor_query()));
   // A query that writes runs to its end at once, so it would write for rows that are never fetched.
-  if (portal->prepared->get_description().effect != sql::StatementEffect::read &&
-      declare.query->select_stmt->n_locking_clause == 0) {
-    throw Error(error_code::feature_not_supported,
-                "a cursor whose query writes, or locks rows in a subquery, is not supported");
+  if (portal->prepared->get_description().changes_rows) {
+    throw Error(error_code::feature_not_supported, "a cursor whose query writes is not supported");
   }
   portal->transaction_number = session_.get_transaction().get_number();
   portal->result_formats = Formats((declare.options & binary_option) != 0);

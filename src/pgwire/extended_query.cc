@@ -289,6 +289,7 @@ Task<> CommandProcessor::start_portal(Portal& portal, std::size_t row_limit) {
   }
   portal.was_executed = true;
   portal.row_limit = row_limit;
+  if (portal.prepared->get_description().writes_for_each_row) session_.set_row_limit(row_limit);
   const bool ends_batch =
       !unread.empty() && unread.back().type == frontend::sync &&
       (unread.size() == 1 || (unread.size() == 2 && unread.front().type == frontend::flush));

@@ -6,6 +6,7 @@ import psycopg
 import pytest
 
 from servers import PLACEMENT, RETRYABLE_ERRORS
+from wire_client import SYNC, WireClient, encode_bind, encode_execute, encode_parse
 
 
 @pytest.fixture
@@ -85,7 +86,9 @@ def test_function_runs_in_one_round_and_follows_its_replacement(cluster, table):
         define_function(5)
         connection.execute(call, [2, 3], prepare=True)
         connection.execute(f"SELECT {table}_take(2, 3) FROM {table} WHERE id = 500")
-    assert cluster.execute(f"SELECT stock FROM {table} WHERE site = 2 AND id = 1") == [(4,)]
+        define_function(1)
+        connection.execute(f"SELECT {table}_take(2, 3) FROM {table} WHERE id = 50")
+    assert cluster.execute(f"SELECT stock FROM {table} WHERE site = 2 AND id = 1") == [(1,)]
     cluster.execute(f"DROP FUNCTION {table}_take")
 
 
@@ -94,6 +97,8 @@ def test_function_runs_in_one_round_and_follows_its_replacement(cluster, table):
      "INSERT INTO {t} VALUES (2, 500)"),
     ("SELECT * FROM {t} WHERE site = 2 AND id > 90", "DELETE FROM {t} WHERE id = 90",
      "INSERT INTO {t} VALUES (2, 500)"),
+    ("WITH c AS (SELECT id FROM {t} WHERE site = 2 AND id < 9 FOR SHARE) "
+     "SELECT * FROM c WHERE id = 1", "DELETE FROM {t} WHERE id = 9", "DELETE FROM {t} WHERE id = 8"),
     ("SELECT * FROM {t} WHERE code < 30", "INSERT INTO {t} VALUES (2, 500, 30)",
      "UPDATE {t} SET code = 5 WHERE site = 3 AND id = 50"),
     ("SELECT * FROM {t} WHERE site = 2 ORDER BY id LIMIT 3", "DELETE FROM {t} WHERE id = 4",
@@ -259,3 +264,27 @@ def test_statement_timeout_ends_work_on_the_gateway(cluster, statement):
             connection.execute(statement)
         connection.execute("RESET statement_timeout")
         assert connection.execute("SELECT 1").fetchone() == (1,)
+
+
+def test_query_writes_for_no_row_that_the_client_does_not_fetch(cluster, table):
+    cluster.execute(f"""CREATE FUNCTION {table}_erase(n bigint) RETURNS bigint
+        BEGIN ATOMIC DELETE FROM {table} WHERE site = 2 AND id = n RETURNING id; END""")
+    query = f"SELECT {table}_erase(id) FROM {table} WHERE site = 1 AND id <= 2"
+    with cluster.connect() as connection, pytest.raises(psycopg.errors.FeatureNotSupported):
+        connection.execute(f"BEGIN; DECLARE c CURSOR FOR {query} FOR UPDATE")
+    with WireClient(cluster) as client:
+        for limit, expected_errors, expected_count in [(1, [("E", "0A000")], 300), (2, [], 298)]:
+            replies = client.exchange(encode_parse(query), encode_bind(),
+                                      encode_execute(limit=limit), SYNC)
+            assert [reply for reply in replies if reply[0] == "E"] == expected_errors
+            assert cluster.execute(f"SELECT count(*) FROM {table}") == [(expected_count,)]
+    cluster.execute(f"DROP FUNCTION {table}_erase")
+
+
+def test_condition_that_distinguishes_equal_values_does_not_change_their_partition(cluster):
+    """PostgreSQL 15 moves both conditions into the subquery, and so is no reference here."""
+    numbers = "(VALUES (1.0, 1), (1.00, 2)) numbers (n, position)"
+    assert cluster.execute(f"""SELECT count FROM (SELECT n, count(*) OVER (PARTITION BY n)
+        FROM {numbers}) s WHERE scale(n) = 1""") == [(2,)]
+    assert cluster.execute(f"""SELECT n FROM (SELECT DISTINCT ON (n) n FROM {numbers}
+        ORDER BY n, position) s WHERE scale(n) = 2""") == []

@@ -138,6 +138,7 @@ ScopeRange BindContext::make_range(const PgQuery__RangeVar& relation,
   }
   ScopeRange range = make_range(relation, std::move(columns));
   range.table = source.table.get();
+  range.first_column = source.first_column;
   return range;
 }
 

@@ -90,7 +90,8 @@ struct PlanUnderConstruction {
   LogicalPlan plan;
   // Identifies the function or the query of each Subquery that may be compared with another.
   absl::flat_hash_map<std::uint32_t, std::string> subquery_texts;
-  bool is_write = false;
+  bool is_write = false;           // The statement being bound writes or locks rows.
+  bool has_routine_write = false;  // A statement of a routine does.
 };
 
 // The state that the binders of one SQL text share: a statement, or a routine or view in it.

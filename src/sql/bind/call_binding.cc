@@ -40,7 +40,8 @@ Expression ExpressionBinder::bind_call(const PgQuery__FuncCall& call) {
   }
   check_plain_call(call);
   if (const SessionFunction* function = context_.system_objects.find_function(name, call.n_args)) {
-    return add_session_call(*function, bind_arguments(call, "function", &function->argument_types));
+    return add_session_call(*function, bind_arguments(call, {call.args, call.n_args}, "function",
+                                                      &function->argument_types));
   }
   std::optional<BoundQuery> source = bind_row_source(call);
   if (!source) {
@@ -105,24 +106,35 @@ std::optional<Expression> ExpressionBinder::bind_row_as_json(const Node& node) {
     arguments.push_back(make_constant(Value(std::move(name)), TypeId::text));
     arguments.push_back(std::move(value));
   };
-  const std::vector<ScopeColumn>* columns = find_star_columns(node);
-  if (columns == nullptr && node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF &&
-      node.column_ref->n_fields == 1) {
-    const std::string_view name = get_string(*node.column_ref->fields[0]);
+  const std::vector<ScopeColumn>* columns = find_record_columns(node);
+  const ScopeRange* range = nullptr;
+  if (columns == nullptr && node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF) {
+    const NodeList fields(node.column_ref->fields, node.column_ref->n_fields);
+    const bool has_star = fields.back()->node_case == PG_QUERY__NODE__NODE_A_STAR;
+    if (fields.size() != (has_star ? 2 : 1)) return std::nullopt;
     for (const Scope* scope : list_scopes()) {
-      if (scope->find_column("", name) != nullptr) return std::nullopt;
-      const ScopeRange* range = scope->find_range(name);
-      if (columns == nullptr && range != nullptr) columns = &range->columns;
+      if (!has_star && scope->find_column("", get_string(*fields[0])) != nullptr)
+        return std::nullopt;
+      if (range == nullptr) range = scope->find_range(get_string(*fields[0]));
     }
+    if (range == nullptr || range->is_scalar) return std::nullopt;
+    columns = &range->columns;
   }
-  if (columns != nullptr) {
+  if (range != nullptr && range->table != nullptr) {
+    // Even in a view or routine, a table's row has the columns that the table has now.
+    for (ScopeColumn& column : make_table_range(*range->table, "", range->first_column).columns) {
+      add_field(std::move(column.name), std::move(column.value));
+    }
+  } else if (columns != nullptr) {
     for (const ScopeColumn& column : *columns) add_field(column.name, use_column(column));
   } else if (node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR) {
     for (const Node* field : NodeList(node.row_expr->args, node.row_expr->n_args))
       add_field(fmt::format("f{}", arguments.size() / 2 + 1), bind_expression(*field));
   }
   if (arguments.empty()) return std::nullopt;
-  return make_call(json_row_function_name, std::move(arguments));
+  Expression row = make_call(json_row_function_name, std::move(arguments));
+  if (range == nullptr || !range->row_marker) return row;
+  return make_case({make_is_null(*range->row_marker), make_constant({}, row.type), row});
 }
 
 BoundQuery ExpressionBinder::bind_table_function(const Node& node) {
@@ -183,21 +195,39 @@ BoundQuery ExpressionBinder::bind_routine_call(const PgQuery__FuncCall& call, bo
   const std::string_view kind = is_procedure ? "procedure" : "function";
   const std::shared_ptr<const Routine> routine =
       context_.catalog.find_routine(get_function_name(call));
-  std::vector<Type> types;
-  if (routine != nullptr) {
-    if (routine->is_procedure != is_procedure) {
-      throw_error(error_code::wrong_object_type, "{} is not a {}", routine->name, kind);
-    }
-    for (const RoutineParameter& parameter : routine->parameters) types.push_back(parameter.type);
+  if (routine != nullptr && routine->is_procedure != is_procedure) {
+    throw_error(error_code::wrong_object_type, "{} is not a {}", routine->name, kind);
   }
-  std::vector<Expression> arguments = bind_arguments(call, kind, routine ? &types : nullptr);
+  const auto matched = routine != nullptr ? match_arguments(*routine, call) : std::nullopt;
+  if (!matched) {
+    bind_arguments(call, {call.args, call.n_args}, kind, nullptr);
+    return {};
+  }
+  std::vector<const Node*> nodes;
+  std::vector<Type> types;
+  for (std::size_t index = 0; index < matched->inputs.size(); ++index) {
+    if (matched->inputs[index] == nullptr) continue;
+    nodes.push_back(matched->inputs[index]);
+    types.push_back(routine->parameters[index].type);
+  }
+  std::vector<Expression> values = bind_arguments(call, nodes, kind, &types);
+  std::vector<std::optional<Expression>> arguments(matched->inputs.size());
+  for (std::size_t index = 0, value_index = 0; index < arguments.size(); ++index) {
+    if (matched->inputs[index] != nullptr) arguments[index] = std::move(values[value_index++]);
+  }
   return bind_routine_body(context_, routine, std::move(arguments));
 }
 
 std::vector<Expression> ExpressionBinder::bind_arguments(const PgQuery__FuncCall& call,
+                                                         std::span<const Node* const> nodes,
                                                          std::string_view kind,
                                                          const std::vector<Type>* types) {
-  std::vector<Expression> arguments = bind_list({call.args, call.n_args});
+  std::vector<Expression> arguments;
+  for (const Node* node : nodes) {
+    const bool is_named = node->node_case == PG_QUERY__NODE__NODE_NAMED_ARG_EXPR;
+    arguments.push_back(
+        bind_expression(is_named && types == nullptr ? *node->named_arg_expr->arg : *node));
+  }
   const auto is_convertible = [](const Expression& argument, Type type) {
     return can_cast(argument.type.id, type.id, CastContext::implicit);
   };

@@ -133,7 +133,20 @@ const std::vector<ScopeColumn>* ExpressionBinder::find_star_columns(const Node& 
   for (const Scope* scope : list_scopes()) {
     if (const ScopeRange* range = scope->find_range(name)) return &range->columns;
   }
+  if (const std::vector<ScopeColumn>* columns = find_record_columns(node)) return columns;
   throw_error(error_code::undefined_table, "missing FROM-clause entry for table \"{}\"", name);
+}
+
+const std::vector<ScopeColumn>* ExpressionBinder::find_record_columns(const Node& node) const {
+  if (context_.variables == nullptr || node.node_case != PG_QUERY__NODE__NODE_COLUMN_REF)
+    return nullptr;
+  Variable* record = context_.variables->find_reference(*node.column_ref);
+  if (record == nullptr || record->kind == Variable::Kind::scalar) return nullptr;
+  const auto hides_record = [&](const Scope* scope) {
+    return scope->find_range(record->name) != nullptr ||
+           scope->find_column("", record->name) != nullptr;
+  };
+  return std::ranges::any_of(list_scopes(), hides_record) ? nullptr : &record->list_columns();
 }
 
 std::vector<const Scope*> ExpressionBinder::list_scopes() const {
@@ -171,6 +184,11 @@ Expression ExpressionBinder::bind_node(const Node& node) {
     case PG_QUERY__NODE__NODE_COLUMN_REF:
       return bind_column(*node.column_ref);
     case PG_QUERY__NODE__NODE_PARAM_REF:
+      if (context_.variables != nullptr) {
+        const std::string name = fmt::format("${}", node.param_ref->number);
+        if (const Variable* variable = context_.variables->find_variable({&name, 1}))
+          return variable->value;
+      }
       return bind_parameter(std::int64_t{node.param_ref->number} - 1);
     case PG_QUERY__NODE__NODE_A_ARRAY_EXPR:
       return bind_array_constructor(node, TypeId::unknown);
@@ -231,14 +249,12 @@ Expression ExpressionBinder::bind_cast(const PgQuery__TypeCast& cast) {
 }
 
 Expression ExpressionBinder::bind_null_test(const PgQuery__NullTest& test) {
-  const bool is_row = test.arg->node_case == PG_QUERY__NODE__NODE_ROW_EXPR;
-  std::vector<Expression> tests =
-      is_row ? bind_fields(*test.arg) : make_list(bind_expression(*test.arg));
+  std::vector<Expression> tests = bind_fields(*test.arg);
   for (Expression& field : tests) {
     field = make_is_null(std::move(field));
     if (test.nulltesttype != PG_QUERY__NULL_TEST_TYPE__IS_NULL) field = make_not(std::move(field));
   }
-  return is_row ? make_and(std::move(tests)) : std::move(tests.front());
+  return tests.size() != 1 ? make_and(std::move(tests)) : std::move(tests.front());
 }
 
 Expression ExpressionBinder::bind_column(const PgQuery__ColumnRef& reference) {
@@ -282,7 +298,18 @@ std::optional<Expression> ExpressionBinder::bind_variable(NodeList fields) const
   const std::vector<std::string_view> parts = get_strings(fields);
   const Variable* variable =
       context_.variables->find_variable(std::vector<std::string>(parts.begin(), parts.end()));
-  if (variable == nullptr) return std::nullopt;
+  if (variable == nullptr) {
+    const std::string name(parts.front());
+    const Variable* record = context_.variables->find_variable({&name, 1});
+    const auto has_range = [&](const Scope* scope) { return scope->find_range(name) != nullptr; };
+    if (record == nullptr || record->kind == Variable::Kind::scalar ||
+        std::ranges::any_of(list_scopes(), has_range)) {
+      return std::nullopt;
+    }
+    record->check_assigned();
+    throw_error(error_code::undefined_column, "record \"{}\" has no field \"{}\"", name,
+                parts.back());
+  }
   const std::string& rule = context_.variables->conflict_rule;
   const auto has_column = [&](const Scope* scope) {
     return scope->find_column(parts.size() == 2 ? parts.front() : "", parts.back()) != nullptr;
@@ -295,7 +322,9 @@ std::optional<Expression> ExpressionBinder::bind_variable(NodeList fields) const
     error.detail = "It could refer to either a PL/pgSQL variable or a table column.";
     throw std::move(error);
   }
-  refuse_if(variable->kind != Variable::Kind::scalar, "a whole record in an expression");
+  refuse_if(variable->kind != Variable::Kind::scalar, "a whole record in this expression");
+  refuse_if(variable->is_ambiguous,
+            "a record field whose type depends on the branch that was taken");
   return variable->value;
 }
 

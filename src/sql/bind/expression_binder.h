@@ -46,6 +46,10 @@ class ExpressionBinder {
   // Gives `value` the type text if its type is unknown.
   Expression resolve_unknown(Expression value);
 
+  // In operator_binding.cc. Returns the fields of a row constructor or record, with nested rows
+  // flattened, or the one value of any other expression.
+  std::vector<Expression> bind_fields(const Node& node);
+
   // In call_binding.cc. Binds a function in FROM, which may return any number of rows and columns.
   BoundQuery bind_table_function(const Node& node);
   BoundQuery bind_procedure_call(const PgQuery__FuncCall& call);
@@ -65,6 +69,8 @@ class ExpressionBinder {
   Expression bind_column(const PgQuery__ColumnRef& reference);
   // Returns nullopt unless `fields` stand for a variable of PL/pgSQL.
   std::optional<Expression> bind_variable(NodeList fields) const;
+  // Returns nullptr unless `node` is the name of a PL/pgSQL record, with or without ".*".
+  const std::vector<ScopeColumn>* find_record_columns(const Node& node) const;
   Expression bind_parameter(std::int64_t index) const;
   Expression bind_cast(const PgQuery__TypeCast& cast);
   Expression bind_boolean(const PgQuery__BoolExpr& expression);
@@ -79,9 +85,6 @@ class ExpressionBinder {
   Expression bind_distinctness(const Node& left, const Node& right);
   Expression bind_in_list(const Node& operand, NodeList items);
   Expression bind_between(const PgQuery__AExpr& expression, bool is_symmetric);
-  // Returns the fields of a row constructor, with nested rows flattened, or the one value of any
-  // other expression.
-  std::vector<Expression> bind_fields(const Node& node);
   Expression compare_rows(std::string_view name, std::vector<Expression> left,
                           std::vector<Expression> right);
 
@@ -109,8 +112,10 @@ class ExpressionBinder {
   std::optional<BoundQuery> bind_row_source(const PgQuery__FuncCall& call);
   BoundQuery bind_series(const PgQuery__FuncCall& call);
   BoundQuery bind_routine_call(const PgQuery__FuncCall& call, bool is_procedure);
-  // `types` is nullptr if there is no such routine. `kind` is "function" or "procedure".
-  std::vector<Expression> bind_arguments(const PgQuery__FuncCall& call, std::string_view kind,
+  // Binds `nodes`, the arguments of `call`. `types` is nullptr if there is no such routine. `kind`
+  // is "function" or "procedure".
+  std::vector<Expression> bind_arguments(const PgQuery__FuncCall& call,
+                                         std::span<const Node* const> nodes, std::string_view kind,
                                          const std::vector<Type>* types);
 
   // In aggregate_binding.cc.

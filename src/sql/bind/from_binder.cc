@@ -222,10 +222,29 @@ class FromBinder {
     return from;
   }
 
+  // `side` is an input that an outer join can replace with NULLs.
+  void add_row_markers(FromClause& side) {
+    Expression marker = make_constant(Value(true), TypeId::boolean);
+    for (ScopeRange& range : side.scope.ranges) {
+      if (range.row_marker) continue;
+      if (range.table != nullptr) {
+        const std::uint32_t position = range.table->get_primary_key().columns.front();
+        range.row_marker =
+            make_column(range.first_column + position, range.table->columns[position].type);
+      } else {
+        context_.project_values(side.node, {&marker, 1});
+        range.row_marker = marker;
+      }
+    }
+  }
+
   FromClause bind_join(const PgQuery__JoinExpr& node) {
     const ColumnId first_column = context_.get_plan().frame_size;
     FromClause left = bind_item(*node.larg);
     FromClause right = bind_item_after(left.scope, *node.rarg);
+    const bool is_full = node.jointype == PG_QUERY__JOIN_TYPE__JOIN_FULL;
+    if (is_full || node.jointype == PG_QUERY__JOIN_TYPE__JOIN_LEFT) add_row_markers(right);
+    if (is_full || node.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT) add_row_markers(left);
 
     Conditions conditions;
     Scope scope;

@@ -101,8 +101,12 @@ Expression ExpressionBinder::bind_between(const PgQuery__AExpr& expression, bool
 }
 
 std::vector<Expression> ExpressionBinder::bind_fields(const Node& node) {
-  if (!is_row(node)) return make_list(bind_expression(node));
   std::vector<Expression> fields;
+  if (const std::vector<ScopeColumn>* columns = find_record_columns(node)) {
+    std::ranges::transform(*columns, std::back_inserter(fields), use_column);
+    return fields;
+  }
+  if (!is_row(node)) return make_list(bind_expression(node));
   for (const Node* field : NodeList(node.row_expr->args, node.row_expr->n_args)) {
     if (const std::vector<ScopeColumn>* columns = find_star_columns(*field)) {
       std::ranges::transform(*columns, std::back_inserter(fields), use_column);

@@ -7,8 +7,10 @@
 
 #include "sql/bind/plpgsql_expressions.h"
 #include "sql/bind/query_binder.h"
+#include "sql/bind/routine_binder.h"
 #include "sql/bind/statement_binder.h"
 #include "sql/expression/expression_builder.h"
+#include "sql/logical/tree_summary.h"
 
 namespace interlock::sql {
 namespace {
@@ -70,14 +72,18 @@ class ProcedureBinder {
       arguments.push_back(make_parameter(context_.first_parameter + arguments.size(), type));
       null_tests.push_back(make_is_null(arguments.back()));
       builder_.declare_variable(name, arguments.back(), signature_.name);
-      builder_.declare_variable(fmt::format("${}", arguments.size()), arguments.back());
+      builder_.declare_variable(fmt::format("${}", signature_.input_numbers[arguments.size() - 1]),
+                                arguments.back());
     }
     for (const auto& [name, type] : signature_.results) {
       const bool is_input = !needs_value() && signature_.output_parameters[results_.size()];
       results_.push_back(
           {name, is_input ? arguments[signature_.output_parameters[results_.size()].value_or(0)]
                           : builder_.allocate_variable(type)});
-      if (!needs_value()) builder_.declare_variable(name, results_.back().value, signature_.name);
+      if (needs_value()) continue;
+      builder_.declare_variable(name, results_.back().value, signature_.name);
+      builder_.declare_variable(fmt::format("${}", signature_.output_numbers[results_.size() - 1]),
+                                results_.back().value);
     }
     if (!signature_.is_strict) return;
     Step finish{StepKind::finish};
@@ -98,18 +104,30 @@ class ProcedureBinder {
     });
   }
 
+  // Binds statements that may not run, or not to their end. So afterwards a record has the fields
+  // that
+  // it had before any of them.
   void bind_statements(std::span<const Statement> statements, Steps& steps) {
-    for (const Statement& statement : statements) bind_statement(statement, steps);
+    std::vector<std::pair<Variable*, Variable>> earlier_records;
+    for (const Statement& statement : statements) {
+      for (Variable& variable : builder_.scope.variables) {
+        if (variable.kind == Variable::Kind::record)
+          earlier_records.emplace_back(&variable, variable);
+      }
+      bind_statement(statement, steps);
+    }
+    for (const auto& [record, earlier] : earlier_records) {
+      record->merge_fields(earlier.fields);
+      record->is_ambiguous |= earlier.is_ambiguous;
+    }
   }
 
   void bind_statement(const Statement& statement, Steps& steps) {
     switch (statement.kind) {
-      case StatementKind::assignment: {
-        const Variable target = builder_.get_target(statement.targets[0]);
-        refuse_if(target.kind != Variable::Kind::scalar, "assigning an expression to a record");
-        return builder_.assign_value(
-            target, builder_.bind_value(statement.sql[0], target.value.type, steps), steps);
-      }
+      case StatementKind::assignment:
+        return builder_.bind_assignment(statement, steps);
+      case StatementKind::cursor:
+        return bind_cursor_statement(statement, steps);
       case StatementKind::conditional:
         return bind_conditional(statement, steps);
       case StatementKind::loop:
@@ -121,7 +139,7 @@ class ProcedureBinder {
       case StatementKind::jump:
         return bind_jump(statement, steps);
       case StatementKind::query:
-        return bind_sql(statement, steps);
+        return builder_.defer_data_errors(steps, [&] { bind_sql(statement, steps); });
       case StatementKind::return_value:
         return bind_return(statement, steps);
       case StatementKind::raise:
@@ -229,9 +247,6 @@ class ProcedureBinder {
                                               "BY value of FOR loop must be greater than zero")}));
     const bool is_reverse = statement.word == "reverse";
     const Expression has_next = make_call(is_reverse ? ">=" : "<=", bounds[0], bounds[1]);
-    const Expression has_run = builder_.allocate_variable(TypeId::boolean);
-    steps.push_back(make_assignment(has_run, has_next));
-
     Step loop{StepKind::loop};
     const auto scope = enter_scope(statement, loop);
     exit_unless(has_next, loop);
@@ -242,8 +257,10 @@ class ProcedureBinder {
     loop.body.push_back(
         make_assignment(bounds[0], make_call(is_reverse ? "-" : "+", bounds[0], bounds[2])));
     bind_statements(statement.body, loop.body);
+    const Expression has_run = builder_.allocate_variable(TypeId::boolean);
+    steps.push_back(make_assignment(has_run, has_next));
+    loop.alternatives.push_back(make_assignment(found_, has_run));
     steps.push_back(std::move(loop));
-    steps.push_back(make_assignment(found_, has_run));
   }
 
   BoundQuery bind_elements(const plpgsql::Sql& sql, Steps& steps) {
@@ -261,14 +278,87 @@ class ProcedureBinder {
             {"element"}};
   }
 
+  Variable& get_cursor(const Statement& statement) {
+    Variable& cursor = builder_.get_target(statement.words);
+    if (cursor.kind == Variable::Kind::cursor) return cursor;
+    throw_error(error_code::datatype_mismatch,
+                "variable \"{}\" must be of type cursor or refcursor", cursor.name);
+  }
+
+  // `statement` is an OPEN, or a FOR loop over a cursor.
+  BoundQuery bind_cursor_query(const Statement& statement, Steps& steps) {
+    const Statement& declaration = *get_cursor(statement).declaration;
+    if (statement.sql[0].has_value() == declaration.sql[1].has_value() ||
+        statement.sql.size() != declaration.body.size() + 1) {
+      throw_error(error_code::syntax_error,
+                  "cursor \"{}\" needs exactly one query, and an argument for each parameter",
+                  statement.words.back());
+    }
+    if (statement.sql[0]) return sql::bind_statement(context_, *statement.sql[0]->node);
+    std::vector<Expression> arguments;
+    for (const plpgsql::Sql& argument : std::span(statement.sql).subspan(1))
+      arguments.push_back(builder_.bind_value(argument, {}, steps));
+    // The query sees its parameters, and the variables that were declared before it.
+    std::list<Variable>& variables = builder_.scope.variables;
+    std::list<Variable> later_variables;
+    later_variables.splice(later_variables.end(), variables, variables.begin(),
+                           std::ranges::find(variables, &declaration, &Variable::declaration));
+    for (std::size_t index = 0; index < arguments.size(); ++index) {
+      builder_.bind_declaration(declaration.body[index], "", steps);
+      builder_.assign_value(variables.front(), arguments[index], steps);
+    }
+    const absl::Cleanup restore_scope = [&] {
+      variables.erase(variables.begin(), std::next(variables.begin(), std::ssize(arguments)));
+      variables.splice(variables.begin(), later_variables);
+    };
+    return sql::bind_statement(context_, *declaration.sql[1]->node);
+  }
+
+  void bind_cursor_statement(const Statement& statement, Steps& steps) {
+    Variable& cursor = get_cursor(statement);
+    Step step{statement.word == "close" ? StepKind::close_cursor : StepKind::fetch_row};
+    if (statement.word == "open") {
+      BoundQuery query = bind_cursor_query(statement, steps);
+      compute_outputs(context_, query);
+      refuse_if(summarize_tree(context_.get_plan(), query.node).has_side_effects,
+                "a PL/pgSQL cursor whose query has side effects");
+      const std::vector<Variable> earlier_fields = cursor.fields;
+      builder_.define_fields(cursor, query);
+      cursor.merge_fields(earlier_fields);
+      refuse_if(cursor.is_ambiguous, "opening one cursor for queries with different columns");
+      step = builder_.add_query(std::move(query), cursor.fields);
+      step.kind = StepKind::open_cursor;
+    }
+    step.cursor = cursor.value.index;
+    steps.push_back(std::move(step));
+    if (statement.targets.empty()) return;
+    BoundQuery row{make_single_row()};
+    for (const Variable& field : cursor.fields) {
+      row.outputs.push_back(field.value);
+      row.names.push_back(field.name);
+    }
+    const std::vector<Variable> targets = builder_.resolve_targets(statement.targets, row);
+    builder_.assign_row(targets, std::move(row), steps);
+    for (const Variable& target : targets) builder_.check_not_null(target, steps);
+  }
+
   void bind_query_loop(const Statement& statement, Steps& steps) {
-    BoundQuery query = statement.word == "array"
-                           ? bind_elements(statement.sql[0], steps)
+    BoundQuery query = statement.word == "array" ? bind_elements(statement.sql[0], steps)
+                       : statement.word == "cursor"
+                           ? bind_cursor_query(statement, steps)
                            : sql::bind_statement(context_, *statement.sql[0]->node);
+    Step labeled;
+    const auto scope = enter_scope(statement, labeled);
+    if (statement.word == "cursor") {
+      builder_
+          .declare_variable(statement.targets[0][0], builder_.allocate_variable(TypeId::boolean))
+          .kind = Variable::Kind::record;
+    }
     const std::vector<Variable> targets = builder_.resolve_targets(statement.targets, query);
     Step loop = builder_.add_query(std::move(query), targets);
     loop.kind = StepKind::query_loop;
-    const auto scope = enter_scope(statement, loop);
+    loop.label = labeled.label;
+    loop.keeps_targets = statement.word == "array";
     for (const Variable& target : targets) builder_.check_not_null(target, loop.body);
     bind_statements(statement.body, loop.body);
     steps.push_back(std::move(loop));
@@ -289,18 +379,37 @@ class ProcedureBinder {
     steps.push_back(std::move(jump));
   }
 
+  static std::vector<plpgsql::Name> list_output_variables(const PgQuery__FuncCall& call,
+                                                          const BoundQuery& query) {
+    std::vector<plpgsql::Name> names;
+    const MatchedArguments arguments =
+        match_arguments(*query.node.get_if<logical::Call>()->routine, call)
+            .value_or(MatchedArguments());
+    for (const Node* argument : arguments.outputs) {
+      if (argument == nullptr || argument->node_case != PG_QUERY__NODE__NODE_COLUMN_REF) {
+        throw_error(error_code::syntax_error,
+                    "the argument of a procedure's output parameter must be a variable");
+      }
+      const auto parts =
+          get_strings({argument->column_ref->fields, argument->column_ref->n_fields});
+      names.emplace_back(parts.begin(), parts.end());
+    }
+    return names;
+  }
+
   void bind_sql(const Statement& statement, Steps& steps) {
     const Node& node = *statement.sql[0]->node;
     const bool is_call = node.node_case == PG_QUERY__NODE__NODE_CALL_STMT;
     BoundQuery query = sql::bind_statement(context_, node);
-    refuse_if(is_call && !query.outputs.empty(),
-              "calling a procedure with INOUT parameters from PL/pgSQL");
-    if (statement.word != "perform" && statement.targets.empty() != query.outputs.empty()) {
+    if (!is_call && statement.word != "perform" &&
+        statement.targets.empty() != query.outputs.empty()) {
       throw Error(error_code::syntax_error,
                   statement.targets.empty() ? "query has no destination for result data"
                                             : "INTO used with a command that cannot return data");
     }
-    const std::vector<Variable> targets = builder_.resolve_targets(statement.targets, query);
+    const std::vector<Variable> targets = builder_.resolve_targets(
+        is_call ? list_output_variables(*node.call_stmt->funccall, query) : statement.targets,
+        query);
     Step& step = steps.emplace_back(builder_.add_query(std::move(query), targets));
     step.sets_status = !is_call;
     step.needs_row = statement.word == "strict";
@@ -309,8 +418,7 @@ class ProcedureBinder {
     for (const Variable& target : targets) builder_.check_not_null(target, steps);
   }
 
-  void bind_return_query(const Statement& statement, Steps& steps) {
-    BoundQuery query = sql::bind_statement(context_, *statement.sql[0]->node);
+  void check_result_types(const BoundQuery& query) const {
     const auto has_type = [](const Expression& output, const Variable& result) {
       return output.type.id == result.value.type.id ||
              (output.type.id == TypeId::unknown && result.value.type.id == TypeId::text);
@@ -319,6 +427,11 @@ class ProcedureBinder {
       throw_error(error_code::datatype_mismatch,
                   "structure of query does not match function result type");
     }
+  }
+
+  void bind_return_query(const Statement& statement, Steps& steps) {
+    BoundQuery query = sql::bind_statement(context_, *statement.sql[0]->node);
+    check_result_types(query);
     std::vector<Variable> targets;
     targets.reserve(results_.size());
     Step row{StepKind::return_row};
@@ -344,7 +457,12 @@ class ProcedureBinder {
       throw_error(error_code::datatype_mismatch, "RETURN cannot have a parameter in this routine");
     }
     Step step{is_row ? StepKind::return_row : StepKind::finish};
-    if (statement.sql[0]) {
+    if (statement.sql[0] && signature_.returns_row) {
+      BoundQuery row = builder_.bind_row(statement.sql[0]);
+      if (!row.outputs.empty()) check_result_types(row);
+      builder_.assign_row(results_, std::move(row), steps);
+    }
+    if (statement.sql[0] && !signature_.returns_row) {
       step.values.push_back(builder_.bind_value(statement.sql[0], results_[0].value.type, steps));
       step.targets.push_back(results_[0].value.index);
     } else if (is_row) {

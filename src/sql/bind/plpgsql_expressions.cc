@@ -4,8 +4,11 @@
 
 #include <algorithm>
 
+#include "sql/bind/expression_binder.h"
 #include "sql/bind/query_binder.h"
+#include "sql/bind/routine_binder.h"
 #include "sql/bind/statement_binder.h"
+#include "sql/expression/builtin_function.h"
 #include "sql/expression/expression_builder.h"
 
 namespace interlock::sql {
@@ -19,7 +22,9 @@ Expression make_text(std::string_view text) {
 }
 
 const Node& get_only_target(const plpgsql::Sql& sql) {
-  return *sql.value().node->select_stmt->target_list[0]->res_target->val;
+  const PgQuery__SelectStmt& select = *sql.value().node->select_stmt;
+  if (select.n_target_list == 1) return *select.target_list[0]->res_target->val;
+  throw_error(error_code::syntax_error, "query returned {} columns", select.n_target_list);
 }
 
 }  // namespace
@@ -54,9 +59,19 @@ Variable& ProcedureBuilder::declare_variable(std::string name, Expression value,
       Variable{.name = std::move(name), .value = std::move(value), .label = std::move(label)});
 }
 
-std::shared_ptr<const Table> ProcedureBuilder::get_table(std::span<const std::string> name) const {
-  if (auto table = context_.catalog.find_table(name.back())) return table;
-  throw_error(error_code::undefined_table, "relation \"{}\" does not exist", name.back());
+std::vector<ResultColumn> ProcedureBuilder::resolve_row_type(
+    const plpgsql::Statement& statement) const {
+  if (statement.word == "rowtype") {
+    std::vector<ResultColumn> columns = find_row_type(context_, statement.words.back());
+    if (!columns.empty()) return columns;
+    throw_error(error_code::undefined_table, "relation \"{}\" does not exist",
+                statement.words.back());
+  }
+  if (!statement.sql[0]) return {};
+  const PgQuery__TypeName& type = *get_only_target(statement.sql[0]).type_cast->type_name;
+  const std::string_view name = get_string(*type.names[type.n_names - 1]);
+  if (type.n_array_bounds != 0 || find_type_by_name(name)) return {};
+  return find_row_type(context_, name);
 }
 
 Type ProcedureBuilder::resolve_declared_type(const plpgsql::Statement& statement) {
@@ -64,10 +79,10 @@ Type ProcedureBuilder::resolve_declared_type(const plpgsql::Statement& statement
   const std::span<const std::string> name = statement.words;
   if (name.size() == 1 || scope.find_variable(name) != nullptr)
     return get_target(statement.words).value.type;
-  const std::shared_ptr<const Table> table = get_table(name.first(name.size() - 1));
-  if (const auto position = table->find_column(name.back())) return table->columns[*position].type;
-  throw_error(error_code::undefined_column, "column \"{}\" of relation \"{}\" does not exist",
-              name.back(), table->name);
+  for (const ResultColumn& column : find_row_type(context_, name[name.size() - 2])) {
+    if (column.name == name.back()) return column.type;
+  }
+  throw_error(error_code::undefined_column, "column {} does not exist", fmt::join(name, "."));
 }
 
 void ProcedureBuilder::bind_declaration(const plpgsql::Statement& statement,
@@ -75,16 +90,19 @@ void ProcedureBuilder::bind_declaration(const plpgsql::Statement& statement,
   Variable variable{.is_not_null = statement.is_not_null};
   if (statement.word == "alias") {
     variable = get_target(statement.words);
-  } else if (statement.word == "record" || statement.word == "rowtype") {
-    refuse_if(statement.sql[1].has_value(), "a default value for a record");
-    variable.kind = statement.word == "record" ? Variable::Kind::record : Variable::Kind::row;
-    const auto table =
-        statement.word == "rowtype" ? get_table(statement.words) : std::make_shared<Table>();
-    for (const Column& column : table->columns) {
-      if (column.is_hidden) continue;
-      variable.fields.push_back({column.name, allocate_variable(column.type)});
-      assign_value(variable.fields.back(), make_constant({}, column.type), steps);
-    }
+  } else if (statement.word == "cursor") {
+    variable = {.value = allocate_variable(TypeId::boolean),
+                .kind = Variable::Kind::cursor,
+                .declaration = &statement};
+  } else if (const std::vector<ResultColumn> columns = resolve_row_type(statement);
+             !columns.empty() || statement.word == "record") {
+    variable.kind = columns.empty() ? Variable::Kind::record : Variable::Kind::row;
+    variable.value = allocate_variable(TypeId::boolean);
+    for (const auto& [name, type] : columns)
+      variable.fields.push_back({name, allocate_variable(type)});
+    BoundQuery row = statement.sql[1] ? bind_row(statement.sql[1]) : BoundQuery{make_single_row()};
+    if (columns.empty()) define_fields(variable, row);
+    assign_row(variable.fields, std::move(row), steps);
   } else {
     const Type type = resolve_declared_type(statement);
     variable.name = statement.targets[0][0];
@@ -116,16 +134,37 @@ Expression ProcedureBuilder::convert_value(Expression value, Type type) {
 
 Expression ProcedureBuilder::bind_value(const plpgsql::Sql& sql, std::optional<Type> type,
                                         Steps& steps) {
-  BoundQuery query = bind_query(context_, *sql.value().node->select_stmt);
-  if (query.outputs.size() != 1) {
-    throw_error(error_code::syntax_error, "query returned {} columns", query.outputs.size());
+  Expression value = make_constant({}, type.value_or(TypeId::unknown));
+  defer_data_errors(steps, [&] {
+    BoundQuery query = bind_query(context_, *sql.value().node->select_stmt);
+    if (query.outputs.size() != 1) {
+      throw_error(error_code::syntax_error, "query returned {} columns", query.outputs.size());
+    }
+    Expression& output = query.outputs.front();
+    const Type output_type = output.type.id == TypeId::unknown ? TypeId::text : output.type;
+    output = convert_value(std::move(output), type.value_or(output_type));
+    value = materialize_value(std::move(query), steps);
+  });
+  return value;
+}
+
+void ProcedureBuilder::defer_data_errors(Steps& steps, absl::FunctionRef<void()> bind) {
+  try {
+    bind();
+  } catch (const Error& error) {
+    if (!error.code.starts_with("22")) throw;
+    context_.common_tables.clear();
+    context_.subquery_depth = 0;
+    context_.shared->is_write = false;
+    steps.push_back(make_failure(error.code, error.message));
   }
+}
+
+Expression ProcedureBuilder::materialize_value(BoundQuery query, Steps& steps) {
   Expression& output = query.outputs.front();
-  if (!type) type = output.type.id == TypeId::unknown ? TypeId::text : output.type;
-  output = convert_value(std::move(output), *type);
   const bool is_expression = is_single_row(query.node) && !has_subquery(output);
   if (is_expression && !is_volatile(output)) return std::move(output);
-  const Variable result{.value = allocate_variable(*type)};
+  const Variable result{.value = allocate_variable(output.type)};
   if (is_expression) {
     steps.push_back(make_assignment(result.value, std::move(output)));
   } else {
@@ -145,6 +184,90 @@ void ProcedureBuilder::assign_value(const Variable& target, Expression value, St
   steps.push_back(
       make_assignment(target.value, convert_value(std::move(value), target.value.type)));
   check_not_null(target, steps);
+}
+
+void ProcedureBuilder::bind_assignment(const plpgsql::Statement& statement, Steps& steps) {
+  const Variable& target = get_target(statement.targets[0]);
+  if (target.kind != Variable::Kind::scalar) {
+    BoundQuery row = bind_row(statement.sql[0]);
+    const std::vector<Variable> fields =
+        row.outputs.empty() ? target.fields : resolve_targets(statement.targets, row);
+    return assign_row(fields, std::move(row), steps);
+  }
+  const Type type = target.value.type;
+  if (!statement.sql[1])
+    return assign_value(target, bind_value(statement.sql[0], type, steps), steps);
+  Expression element =
+      bind_value(statement.sql[0], type.is_array() ? type.get_element() : type, steps);
+  const PgQuery__AIndirection& subscripts = *get_only_target(statement.sql[1]).a_indirection;
+  const Scope no_columns;
+  Expression array =
+      ExpressionBinder(context_, no_columns, {"an assignment", true})
+          .bind_element_assignment(target.value, {subscripts.indirection, subscripts.n_indirection},
+                                   std::move(element));
+  assign_value(
+      target, materialize_value({make_single_row(), make_list(std::move(array)), {"array"}}, steps),
+      steps);
+}
+
+BoundQuery ProcedureBuilder::bind_row(const plpgsql::Sql& sql) {
+  const PgQuery__SelectStmt& select = *sql.value().node->select_stmt;
+  const Node& node = get_only_target(sql);
+  const Scope no_columns;
+  ExpressionBinder binder(context_, no_columns, {"a row", true});
+  BoundQuery row{make_single_row()};
+  refuse_if(select.n_from_clause != 0 || select.where_clause != nullptr,
+            "a query as the value of a record");
+  Variable* record = node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF
+                         ? scope.find_reference(*node.column_ref)
+                         : nullptr;
+  if (record != nullptr && record->kind != Variable::Kind::scalar) {
+    for (const ScopeColumn& column : record->list_columns()) {
+      row.outputs.push_back(column.value);
+      row.names.push_back(column.name);
+    }
+  } else if (node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR) {
+    row.outputs = binder.bind_fields(node);
+    while (row.names.size() < row.outputs.size())
+      row.names.push_back(fmt::format("f{}", row.names.size() + 1));
+  } else if (node.node_case != PG_QUERY__NODE__NODE_A_CONST || node.a_const->isnull == 0) {
+    row = binder.bind_table_function(node);
+    const auto* call = row.node.get_if<logical::Call>();
+    refuse_if(call == nullptr || call->returns_set || row.outputs.size() == 1,
+              "this expression as the value of a record");
+  }
+  return row;
+}
+
+void ProcedureBuilder::assign_row(std::span<const Variable> targets, BoundQuery row, Steps& steps) {
+  // One step assigns in order, so no value may fail or read a target.
+  const auto is_independent = [&](const Expression& value, const Variable& target) {
+    return value.kind == ExpressionKind::parameter && value.type == target.value.type &&
+           std::ranges::count(targets, value, &Variable::value) == 0;
+  };
+  if (!row.outputs.empty() && !std::ranges::equal(row.outputs, targets, is_independent)) {
+    return steps.push_back(add_query(std::move(row), targets));
+  }
+  Step step{.kind = StepKind::assign, .values = std::move(row.outputs)};
+  for (const Variable& target : targets) step.targets.push_back(target.value.index);
+  step.values.resize(targets.size());
+  steps.push_back(std::move(step));
+}
+
+void ProcedureBuilder::define_fields(Variable& record, BoundQuery& query) {
+  record.fields.clear();
+  record.is_ambiguous = false;
+  for (Expression& output : query.outputs) {
+    if (output.type.id == TypeId::unknown) output = convert_value(std::move(output), TypeId::text);
+    const std::string& name = query.names[record.fields.size()];
+    // A reference finds the first of several columns of one name.
+    const std::string key =
+        fmt::format("{} {}", std::ranges::count(record.fields, name, &Variable::name), name);
+    const auto [entry, is_new] =
+        field_values_.try_emplace({record.value.index, key, output.type.id});
+    if (is_new) entry->second = allocate_variable(output.type.id);
+    record.fields.push_back({name, entry->second});
+  }
 }
 
 void ProcedureBuilder::check_not_null(const Variable& target, Steps& steps) {
@@ -170,24 +293,10 @@ std::vector<Variable> ProcedureBuilder::resolve_targets(std::span<const plpgsql:
       throw_error(error_code::syntax_error,
                   "record variable cannot be part of multiple-item INTO list");
     }
-    if (variable.kind == Variable::Kind::row) return variable.fields;
-    if (variable.kind == Variable::Kind::scalar) {
-      targets.push_back(variable);
-      continue;
-    }
-    compute_outputs(context_, query);
-    for (const auto& [column_name, type] : describe_outputs(query)) {
-      auto field = std::ranges::find(variable.fields, column_name, &Variable::name);
-      // A reference finds the first of several columns of one name.
-      if (field == variable.fields.end() ||
-          std::ranges::count(targets, column_name, &Variable::name) != 0) {
-        field = variable.fields.insert(variable.fields.end(),
-                                       {column_name, allocate_variable(type.id)});
-      }
-      refuse_if(field->value.type.id != type.id,
-                "a record whose field has different types in two queries");
-      targets.push_back(*field);
-    }
+    refuse_if(variable.kind == Variable::Kind::cursor, "assigning to a cursor");
+    if (variable.kind == Variable::Kind::record) define_fields(variable, query);
+    if (variable.kind != Variable::Kind::scalar) return variable.fields;
+    targets.push_back(variable);
   }
   return targets;
 }
@@ -200,10 +309,19 @@ Step ProcedureBuilder::add_query(BoundQuery query, std::span<const Variable> tar
     output = convert_value(std::move(output), target.value.type);
     step.targets.push_back(target.value.index);
   }
-  step.columns = compute_outputs(context_, query);
+  step.columns = add_routine_statement(context_, std::move(query), node_);
   step.columns.resize(targets.size());
-  node_.inputs.push_back(std::move(query.node));
   return step;
+}
+
+Expression ProcedureBuilder::bind_raise_argument(const plpgsql::Sql& sql, Steps& steps) {
+  const Node& node = get_only_target(sql);
+  const Variable* record = node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF
+                               ? scope.find_reference(*node.column_ref)
+                               : nullptr;
+  if (record == nullptr || record->kind == Variable::Kind::scalar)
+    return bind_value(sql, {}, steps);
+  return make_call(record_text_function_name, bind_row(sql).outputs);
 }
 
 // Each % of the format takes one argument, and %% stands for itself.
@@ -222,7 +340,7 @@ Expression ProcedureBuilder::format_message(const plpgsql::Statement& statement,
       text += format.front();
       if (format.front() == '%') format.remove_prefix(1);
     } else if (++used_count <= argument_count) {
-      const Expression argument = bind_value(statement.sql[used_count], {}, steps);
+      const Expression argument = bind_raise_argument(statement.sql[used_count], steps);
       parts.push_back(make_text(std::exchange(text, {})));
       parts.push_back(make_case(
           {make_is_null(argument), make_text("<NULL>"), make_call("concat", {argument})}));

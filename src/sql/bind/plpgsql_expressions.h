@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "sql/bind/bind_context.h"
@@ -30,10 +33,19 @@ class ProcedureBuilder {
   // Converts as an assignment does: through text if there is no cast.
   Expression convert_value(Expression value, Type type);
   void assign_value(const Variable& target, Expression value, Steps& steps);
+  void bind_assignment(const plpgsql::Statement& statement, Steps& steps);
+  // Binds an expression whose value is a row, as a query with one row. NULL has no outputs.
+  BoundQuery bind_row(const plpgsql::Sql& sql);
+  void assign_row(std::span<const Variable> targets, BoundQuery row, Steps& steps);
   void check_not_null(const Variable& target, Steps& steps);
 
   // Returns the scalars that the columns of `query` are assigned to.
   std::vector<Variable> resolve_targets(std::span<const plpgsql::Name> names, BoundQuery& query);
+  // Makes the outputs of `query` the fields of `record`.
+  void define_fields(Variable& record, BoundQuery& query);
+  // Calls `bind`. If that fails on an invalid literal, the error is raised only when `steps` run,
+  // where a handler can catch it.
+  void defer_data_errors(Steps& steps, absl::FunctionRef<void()> bind);
   // Returns a step that runs `query`. A target without a column becomes NULL.
   procedure::Step add_query(BoundQuery query, std::span<const Variable> targets);
 
@@ -44,11 +56,16 @@ class ProcedureBuilder {
 
  private:
   Type resolve_declared_type(const plpgsql::Statement& statement);
-  std::shared_ptr<const Table> get_table(std::span<const std::string> name) const;
+  // Returns no columns unless `statement` declares a variable of a table's or view's type.
+  std::vector<ResultColumn> resolve_row_type(const plpgsql::Statement& statement) const;
+  Expression materialize_value(BoundQuery query, Steps& steps);
+  Expression bind_raise_argument(const plpgsql::Sql& sql, Steps& steps);
   Expression format_message(const plpgsql::Statement& statement, Steps& steps);
 
   BindContext& context_;
   LogicalNode& node_;
+  // A record's field is the same variable in every query that gives it the same type.
+  absl::flat_hash_map<std::tuple<ColumnId, std::string, TypeId>, Expression> field_values_;
 };
 
 procedure::Step make_assignment(const Expression& variable, Expression value);

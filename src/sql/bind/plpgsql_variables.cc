@@ -2,7 +2,45 @@
 
 #include <algorithm>
 
+#include "base/error.h"
+
 namespace interlock::sql {
+
+void Variable::check_assigned() const {
+  refuse_if(kind == Kind::cursor, "a cursor as a value");
+  refuse_if(fields.empty(), "reading a record above its first assignment");
+}
+
+const std::vector<ScopeColumn>& Variable::list_columns() {
+  check_assigned();
+  refuse_if(is_ambiguous, "a whole record whose fields depend on the branch that was taken");
+  columns.clear();
+  for (const Variable& field : fields) columns.push_back({field.name, field.value});
+  return columns;
+}
+
+void Variable::merge_fields(const std::vector<Variable>& other_fields) {
+  if (other_fields.empty() ||
+      std::ranges::equal(fields, other_fields, {}, &Variable::value, &Variable::value))
+    return;
+  is_ambiguous = true;
+  for (const Variable& other : other_fields) {
+    const auto field = std::ranges::find(fields, other.name, &Variable::name);
+    if (field == fields.end()) {
+      fields.push_back(other);
+    } else {
+      field->is_ambiguous |= other.is_ambiguous || field->value != other.value;
+    }
+  }
+}
+
+Variable* VariableScope::find_reference(const PgQuery__ColumnRef& reference) {
+  std::vector<std::string> name;
+  for (const Node* field : NodeList(reference.fields, reference.n_fields)) {
+    if (field->node_case == PG_QUERY__NODE__NODE_STRING) name.emplace_back(get_string(*field));
+  }
+  return name.empty() ? nullptr : find_variable(name);
+}
 
 Variable* VariableScope::find_variable(std::span<const std::string> name) {
   for (Variable& variable : variables) {

@@ -7,7 +7,10 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/bind/scope.h"
 #include "sql/expression/expression.h"
+#include "sql/parse/nodes.h"
+#include "sql/parse/plpgsql_parser.h"
 
 namespace interlock::sql {
 
@@ -15,22 +18,35 @@ struct Variable {
   enum class Kind {
     scalar,
     row,     // Its fields are those of a table.
-    record,  // Its fields are those of the queries that are assigned to it.
+    record,  // Its fields are those of the query that was last assigned to it.
+    cursor,  // Its fields hold the row that was last fetched.
   };
 
+  // These are for a row or record, and throw Error unless its fields are known.
+  void check_assigned() const;
+  const std::vector<ScopeColumn>& list_columns();
+
+  // For a record after a branch or loop, before which it had `other_fields`.
+  void merge_fields(const std::vector<Variable>& other_fields);
+
   std::string name;
-  Expression value;  // A parameter, for a scalar.
+  Expression value;  // A parameter. For a cursor, it only serves as an id.
   Kind kind = Kind::scalar;
   std::vector<Variable> fields;
   std::string label;  // Of its block.
   bool is_constant = false;
   bool is_not_null = false;
+  bool is_ambiguous = false;  // The type of this record or field depends on the control flow.
+  const plpgsql::Statement* declaration = nullptr;  // Of a cursor.
+  std::vector<ScopeColumn> columns;                 // The result of list_columns().
 };
 
 // The variables that a statement of a PL/pgSQL routine can see.
 struct VariableScope {
   // `name` is [label.]variable[.field]. Returns nullptr if there is none.
   Variable* find_variable(std::span<const std::string> name);
+  // As find_variable(), and ignores a final ".*".
+  Variable* find_reference(const PgQuery__ColumnRef& reference);
 
   std::list<Variable> variables;  // The innermost first.
   // For a name that is also a column's: "error", "use_variable" or "use_column".

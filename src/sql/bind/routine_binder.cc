@@ -1,6 +1,7 @@
 #include "sql/bind/routine_binder.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
@@ -36,19 +37,41 @@ void bind_options(NodeList options, Signature& signature) {
   }
 }
 
-Signature bind_signature(const PgQuery__CreateFunctionStmt& node) {
+// A parameter or result has no type modifier.
+Type bind_parameter_type(const BindContext& context, const PgQuery__TypeName& name) {
+  if (name.pct_type == 0) return bind_type(name).id;
+  const std::vector<std::string_view> parts = get_strings({name.names, name.n_names});
+  for (const ResultColumn& column : find_row_type(context, parts[parts.size() - 2])) {
+    if (column.name == parts.back()) return column.type.id;
+  }
+  throw_error(error_code::undefined_column, "column {} does not exist", fmt::join(parts, "."));
+}
+
+bool is_input(const PgQuery__FunctionParameter& parameter) {
+  return parameter.mode != PG_QUERY__FUNCTION_PARAMETER_MODE__FUNC_PARAM_OUT &&
+         parameter.mode != PG_QUERY__FUNCTION_PARAMETER_MODE__FUNC_PARAM_TABLE;
+}
+
+bool is_output(const PgQuery__FunctionParameter& parameter) {
+  return !is_input(parameter) ||
+         parameter.mode == PG_QUERY__FUNCTION_PARAMETER_MODE__FUNC_PARAM_INOUT;
+}
+
+Signature bind_signature(const BindContext& context, const PgQuery__CreateFunctionStmt& node) {
   Signature signature{.name = std::string(get_object_name({node.funcname, node.n_funcname}))};
   bind_options({node.options, node.n_options}, signature);
-  for (const Node* item : NodeList(node.parameters, node.n_parameters)) {
-    const PgQuery__FunctionParameter& parameter = *item->function_parameter;
-    refuse_if(parameter.defexpr != nullptr, "a default value for a parameter");
+  for (std::size_t number = 1; number <= node.n_parameters; ++number) {
+    const PgQuery__FunctionParameter& parameter = *node.parameters[number - 1]->function_parameter;
     refuse_if(parameter.mode == PG_QUERY__FUNCTION_PARAMETER_MODE__FUNC_PARAM_VARIADIC, "VARIADIC");
-    const bool is_output_only =
-        parameter.mode == PG_QUERY__FUNCTION_PARAMETER_MODE__FUNC_PARAM_OUT ||
-        parameter.mode == PG_QUERY__FUNCTION_PARAMETER_MODE__FUNC_PARAM_TABLE;
-    refuse_if(is_output_only && node.is_procedure != 0, "an OUT parameter of a procedure");
-    const Type type = bind_type(*parameter.arg_type).id;
-    if (!is_output_only) {
+    const Type type = bind_parameter_type(context, *parameter.arg_type);
+    if (is_input(parameter)) {
+      if (parameter.defexpr == nullptr && !signature.defaults.empty() &&
+          signature.defaults.back() != nullptr) {
+        throw_error(error_code::invalid_function_definition,
+                    "input parameters after one with a default value must also have defaults");
+      }
+      signature.defaults.push_back(parameter.defexpr);
+      signature.input_numbers.push_back(number);
       if (is_set(parameter.name) &&
           std::ranges::count(signature.parameters, parameter.name, &RoutineParameter::name) != 0) {
         throw_error(error_code::invalid_function_definition,
@@ -56,13 +79,18 @@ Signature bind_signature(const PgQuery__CreateFunctionStmt& node) {
       }
       signature.parameters.push_back({parameter.name, type});
     }
-    if (is_output_only || parameter.mode == PG_QUERY__FUNCTION_PARAMETER_MODE__FUNC_PARAM_INOUT) {
+    if (is_output(parameter)) {
       signature.output_parameters.push_back(
-          is_output_only ? std::nullopt : std::optional(signature.parameters.size() - 1));
-      signature.results.push_back({is_set(parameter.name) ? parameter.name : signature.name, type});
+          is_input(parameter) ? std::optional(signature.parameters.size() - 1) : std::nullopt);
+      signature.output_numbers.push_back(number);
+      signature.results.push_back({parameter.name, type});
     }
   }
-
+  for (std::size_t index = 0; index < signature.results.size(); ++index) {
+    std::string& name = signature.results[index].name;
+    if (name.empty())
+      name = signature.results.size() == 1 ? signature.name : fmt::format("column{}", index + 1);
+  }
   if ((node.sql_body == nullptr) == (signature.source_text == nullptr) ||
       (signature.is_plpgsql && node.sql_body != nullptr)) {
     throw_error(error_code::invalid_function_definition,
@@ -74,10 +102,24 @@ Signature bind_signature(const PgQuery__CreateFunctionStmt& node) {
   if (return_type == nullptr) {
     throw_error(error_code::invalid_function_definition, "function result type must be specified");
   }
-  if (get_object_name({return_type->names, return_type->n_names}) != "void") {
-    signature.results.push_back({signature.name, bind_type(*return_type).id});
+  const std::string_view type_name = get_string(*return_type->names[return_type->n_names - 1]);
+  if (return_type->pct_type == 0 && return_type->n_array_bounds == 0 &&
+      !find_type_by_name(type_name)) {
+    signature.results = find_row_type(context, type_name);
+    signature.returns_row = !signature.results.empty();
+  }
+  if (!signature.returns_row && type_name != "void") {
+    signature.results.push_back({signature.name, bind_parameter_type(context, *return_type)});
   }
   return signature;
+}
+
+Expression bind_default_argument(BindContext& context, const Signature& signature,
+                                 std::size_t index) {
+  const Scope scope;
+  ExpressionBinder binder(context, scope, {"DEFAULT", true});
+  return binder.cast_expression(binder.bind_expression(*signature.defaults[index]),
+                                signature.parameters[index].type, CastContext::assignment);
 }
 
 BoundQuery bind_body_statement(BindContext& context, const Node& node) {
@@ -132,24 +174,22 @@ void convert_results(BindContext& context, const Signature& signature,
 // Sets the inputs and the result columns of the Call `call`.
 void bind_sql_body(BindContext& context, const PgQuery__CreateFunctionStmt& node,
                    const Signature& signature, LogicalNode& call) {
-  std::vector<ParsedStatement> storage;
-  std::vector<BoundQuery> statements;
-  for (const Node* statement : get_body(node, signature, storage)) {
-    statements.push_back(bind_body_statement(context, *statement));
-  }
-  if (statements.empty()) statements.push_back({make_single_row()});
-  convert_results(context, signature, statements.back().outputs);
-
   Conditions null_tests;
   for (const Type type : context.parameter_types) {
     if (!signature.is_strict) break;
     null_tests.push_back(
         make_not(make_is_null(make_parameter(context.first_parameter + null_tests.size(), type))));
   }
+  std::vector<ParsedStatement> storage;
+  std::vector<const Node*> body = get_body(node, signature, storage);
+  if (body.empty()) body.push_back(nullptr);
   ColumnIds& result_columns = call.get_if<logical::Call>()->result_columns;
-  for (BoundQuery& statement : statements) {
-    result_columns = compute_outputs(context, statement);
-    call.inputs.push_back(make_gate(std::move(statement.node), null_tests));
+  for (const Node* source : body) {
+    BoundQuery statement =
+        source != nullptr ? bind_body_statement(context, *source) : BoundQuery{make_single_row()};
+    if (source == body.back()) convert_results(context, signature, statement.outputs);
+    result_columns = add_routine_statement(context, std::move(statement), call);
+    call.inputs.back() = make_gate(std::move(call.inputs.back()), null_tests);
   }
   result_columns.resize(signature.results.size());
 }
@@ -171,14 +211,16 @@ BoundQuery bind_body(BindContext& context, const PgQuery__CreateFunctionStmt& no
   }
 
   const bool was_write = std::exchange(context.shared->is_write, false);
+  const bool had_routine_write = std::exchange(context.shared->has_routine_write, false);
   if (signature.is_plpgsql) {
     bind_procedure(context, signature, query.node);
   } else {
     bind_sql_body(context, node, signature, query.node);
   }
-  refuse_if(context.shared->is_write && !signature.is_volatile,
+  refuse_if(context.shared->has_routine_write && !signature.is_volatile,
             "writing in a non-volatile function");
-  context.shared->is_write |= was_write;
+  context.shared->is_write = was_write;
+  context.shared->has_routine_write |= had_routine_write;
   for (const ResultColumn& column : signature.results) {
     query.outputs.push_back(make_column(call.result_columns[query.outputs.size()], column.type));
     query.names.push_back(column.name);
@@ -188,8 +230,72 @@ BoundQuery bind_body(BindContext& context, const PgQuery__CreateFunctionStmt& no
 
 }  // namespace
 
+std::vector<ResultColumn> find_row_type(const BindContext& context, std::string_view name) {
+  std::vector<ResultColumn> columns;
+  if (const auto table = context.catalog.find_table(name)) {
+    for (const Column& column : table->columns) {
+      if (!column.is_hidden) columns.push_back({column.name, column.type});
+    }
+  } else if (const auto view = context.catalog.find_view(name)) {
+    for (const ViewColumn& column : view->columns) columns.push_back({column.name, column.type});
+  }
+  return columns;
+}
+
+ColumnIds add_routine_statement(BindContext& context, BoundQuery statement, LogicalNode& call) {
+  const ColumnIds outputs = compute_outputs(context, statement);
+  ColumnSet computed(outputs.begin(), outputs.end());
+  visit_tree(statement.node, [&](LogicalNode& node) {
+    if (node.get_if<logical::Scan>() != nullptr || node.get_if<logical::Insert>() != nullptr) {
+      visit_defined_columns(node, [&](ColumnId id) { computed.erase(id); });
+    } else if (const auto* project = node.get_if<logical::Project>()) {
+      for (const auto& [id, value] : project->columns) {
+        if (value.kind == ExpressionKind::constant) computed.erase(id);
+      }
+    }
+  });
+  const bool is_write = std::exchange(context.shared->is_write, false);
+  context.shared->has_routine_write |= is_write;
+  call.get_if<logical::Call>()->statements.push_back(
+      {{computed.begin(), computed.end()}, is_write});
+  call.inputs.push_back(std::move(statement.node));
+  return outputs;
+}
+
+std::optional<MatchedArguments> match_arguments(const Routine& routine,
+                                                const PgQuery__FuncCall& call) {
+  const ParsedStatement parsed = parse_query(routine.definition).front();
+  const PgQuery__CreateFunctionStmt& node = *parsed.node->create_function_stmt;
+  const auto is_named = [](const Node* argument) {
+    return argument->node_case == PG_QUERY__NODE__NODE_NAMED_ARG_EXPR;
+  };
+  std::vector<const Node*> unmatched(call.args, call.args + call.n_args);
+  if (!std::ranges::is_sorted(unmatched, {}, is_named)) {
+    throw_error(error_code::syntax_error, "positional argument cannot follow named argument");
+  }
+  MatchedArguments matched;
+  for (const Node* item : NodeList(node.parameters, node.n_parameters)) {
+    const PgQuery__FunctionParameter& parameter = *item->function_parameter;
+    if (!is_input(parameter) && !routine.is_procedure) continue;
+    const auto argument = std::ranges::find_if(unmatched, [&](const Node* candidate) {
+      return !is_named(candidate) ||
+             std::string_view(candidate->named_arg_expr->name) == parameter.name;
+    });
+    const Node* value = nullptr;
+    if (argument != unmatched.end()) {
+      value = is_named(*argument) ? (*argument)->named_arg_expr->arg : *argument;
+      unmatched.erase(argument);
+    } else if (parameter.defexpr == nullptr) {
+      return std::nullopt;
+    }
+    if (is_input(parameter)) matched.inputs.push_back(value);
+    if (is_output(parameter)) matched.outputs.push_back(value);
+  }
+  return unmatched.empty() ? std::optional(std::move(matched)) : std::nullopt;
+}
+
 BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const Routine>& routine,
-                             std::vector<Expression> arguments) {
+                             std::vector<std::optional<Expression>> arguments) {
   context.require_definition(make_routine_key(routine->name), encode_routine(*routine));
   if (context.recorded_bindings != nullptr)
     context.recorded_bindings->routines.insert(routine->name);
@@ -197,11 +303,18 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
   const PgQuery__CreateFunctionStmt& node = *parsed.node->create_function_stmt;
   BindContext nested = context.make_nested("routine " + routine->name,
                                            routine->bindings ? &*routine->bindings : nullptr);
-  BoundQuery query = bind_body(nested, node, bind_signature(node));
+  const Signature signature = bind_signature(context, node);
+  std::vector<Expression> values;
+  values.reserve(arguments.size());
+  for (std::optional<Expression>& argument : arguments) {
+    values.push_back(argument ? std::move(*argument)
+                              : bind_default_argument(nested, signature, values.size()));
+  }
+  BoundQuery query = bind_body(nested, node, signature);
   auto& call = *query.node.get_if<logical::Call>();
   call.routine = routine;
   for (std::size_t index = 0; index < arguments.size(); ++index) {
-    call.arguments[index].value = std::move(arguments[index]);
+    call.arguments[index].value = std::move(values[index]);
   }
   if (!routine->is_procedure && query.outputs.empty()) {
     // There is no type void. Its value is NULL in SQL, and an empty string in PL/pgSQL.
@@ -230,7 +343,7 @@ BoundQuery bind_anonymous_block(BindContext& context, const PgQuery__DoStmt& nod
 
 Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunctionStmt& node,
                                 std::string_view text) {
-  Signature signature = bind_signature(node);
+  Signature signature = bind_signature(context, node);
   const std::string& name = signature.name;
   if (is_builtin_function(name) || is_aggregate_function(name) || name == "generate_series" ||
       context.system_objects.find_function(name, signature.parameters.size()) != nullptr) {
@@ -240,6 +353,9 @@ Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunct
   if (node.sql_body != nullptr) bindings.emplace();
   BindContext nested = context.make_nested("routine " + name, nullptr);
   nested.recorded_bindings = bindings ? &*bindings : nullptr;
+  for (std::size_t index = 0; index < signature.defaults.size(); ++index) {
+    if (signature.defaults[index] != nullptr) bind_default_argument(nested, signature, index);
+  }
   // As in PostgreSQL, the names in a PL/pgSQL body need not exist yet.
   if (signature.is_plpgsql) {
     plpgsql::parse_program(signature.source_text);

@@ -6,6 +6,7 @@
 
 #include "sql/bind/system_objects.h"
 #include "sql/catalog/descriptors.h"
+#include "sql/parse/nodes.h"
 
 namespace interlock::sql {
 
@@ -16,6 +17,11 @@ struct Signature {
   std::vector<ResultColumn> results;  // Empty for void.
   // If `results` are OUT parameters: for each, its index in `parameters` if it is INOUT.
   std::vector<std::optional<std::size_t>> output_parameters;
+  // The n of $n in PL/pgSQL, for each of `parameters` and `output_parameters`.
+  std::vector<std::size_t> input_numbers;
+  std::vector<std::size_t> output_numbers;
+  std::vector<const Node*> defaults;  // For each of `parameters`; nullptr if it has none.
+  bool returns_row = false;           // `results` are the columns of a table or view.
   bool returns_set = false;
   bool is_volatile = true;
   bool is_strict = false;

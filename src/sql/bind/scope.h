@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -31,6 +32,8 @@ struct ScopeRange {
   ColumnId first_column = 0;
   ColumnId end_column = 0;
   bool is_scalar = false;  // A function with one column, which `name` also refers to.
+  // Set if an outer join can replace its row with NULLs. This column is NULL exactly then.
+  std::optional<Expression> row_marker;
 };
 
 // The column names that an expression can use.

@@ -46,7 +46,7 @@ class SelectBinder {
     query_.node = make_filter(std::move(query_.node), std::move(conditions));
     if (is_aggregate()) add_grouping();
     query_.node = compute_windows(context_, std::move(query_.node), std::move(window_calls_));
-    expand_sets();
+    if (!expands_sets_last()) expand_sets();
     return finish_query();
   }
 
@@ -150,12 +150,17 @@ class SelectBinder {
       if (!columns.contains(call.function.result)) continue;
       throw_error(error_code::windowing_error, "window functions are not allowed in GROUP BY");
     }
-    for (const LogicalNode& call : set_returning_calls_) {
-      refuse_if(std::ranges::any_of(get_output_columns(call),
-                                    [&](ColumnId id) { return columns.contains(id); }),
-                "a set-returning function in GROUP BY");
+    refuse_if(uses_set(key), "a set-returning function in GROUP BY");
+    // Two equal result columns are two keys, and a grouping set may have only one of them.
+    const bool has_sets =
+        std::ranges::count(NodeList(node_.group_clause, node_.n_group_clause),
+                           PG_QUERY__NODE__NODE_GROUPING_SET, &Node::node_case) != 0;
+    while (true) {
+      const std::size_t index = add_unique(aggregation_.keys, key);
+      if (!has_sets || key_outputs_.try_emplace(index, *output).first->second == *output)
+        return index;
+      key = {.kind = ExpressionKind::coalesce, .type = key.type, .arguments = {key}};
     }
-    return add_unique(aggregation_.keys, key);
   }
 
   void bind_distinct() {
@@ -201,6 +206,21 @@ class SelectBinder {
     query_.node = make_filter(std::move(query_.node), std::move(having_));
   }
 
+  // As in PostgreSQL, DISTINCT ON with ORDER BY precedes the set-returning calls that it does not
+  // use.
+  bool expands_sets_last() const {
+    return !unique_outputs_.empty() && node_.n_sort_clause != 0 &&
+           std::ranges::none_of(sort_keys_, [&](const SortKey& key) {
+             return uses_set(query_.outputs[key.column]);
+           });
+  }
+
+  bool uses_set(const Expression& expression) const {
+    return std::ranges::any_of(set_returning_calls_, [&](const LogicalNode& call) {
+      return uses_any(expression, get_output_set(call));
+    });
+  }
+
   // The set-returning calls of a select list advance together. One that is the argument of another
   // is expanded before it.
   void expand_sets() {
@@ -209,8 +229,9 @@ class SelectBinder {
     const auto join_level = [&] {
       if (level.empty()) return;
       LogicalNode rows = zip_rows(context_, std::exchange(level, {}));
-      if (has_volatile_expression(rows) && !is_single_row(query_.node)) {
-        // The gate makes the join lateral, so a volatile call runs for each input row.
+      if (!is_single_row(query_.node)) {
+        // The gate makes the join lateral, so it keeps the order of the input, and a volatile call
+        // runs for each row.
         Expression marker = make_constant(Value(true), TypeId::boolean);
         context_.project_values(query_.node, {&marker, 1});
         rows = make_gate(std::move(rows), {marker});
@@ -229,6 +250,7 @@ class SelectBinder {
       level.push_back(std::move(call));
     }
     join_level();
+    set_returning_calls_.clear();
   }
 
   // Adds DISTINCT, ORDER BY and LIMIT. As in PostgreSQL, the outputs that they do not need are
@@ -247,6 +269,7 @@ class SelectBinder {
         unique.columns.push_back(query_.outputs[index].index);
       }
       add_node(std::move(unique));
+      expand_sets();
     }
     query_.outputs.resize(query_.names.size());
     if (node_.limit_count != nullptr || node_.limit_offset != nullptr) add_limit();
@@ -291,6 +314,7 @@ class SelectBinder {
   Scope scope_;
   BoundQuery query_;
   Aggregation aggregation_;
+  absl::flat_hash_map<std::size_t, std::uint32_t> key_outputs_;  // By index in Aggregation::keys.
   Conditions having_;
   std::vector<WindowCall> window_calls_;
   std::vector<LogicalNode> set_returning_calls_;

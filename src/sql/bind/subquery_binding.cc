@@ -147,7 +147,7 @@ Expression ExpressionBinder::add_session_call(const SessionFunction& function,
     subquery.inputs.push_back(context_.get_plan().allocate_columns());
   }
   Expression result = add_subquery(std::move(subquery), function.result_type, std::move(arguments));
-  result.value = Value(!function.is_stable);
+  if (!function.is_stable) result.value = Value(true);
   context_.shared->subquery_texts[result.index] = function.name;
   return result;
 }
@@ -198,9 +198,10 @@ Expression ExpressionBinder::add_subquery(Subquery subquery, Type type,
   rewrite_nodes(subquery.result, replace_outer_column);
 
   // As in PostgreSQL, a subquery that is not correlated runs once even if it is volatile.
-  expression.value =
-      Value((subquery.is_call || !inputs.empty()) &&
-            (has_volatile_expression(subquery.query) || is_volatile(subquery.result)));
+  if ((subquery.is_call || !inputs.empty()) &&
+      (has_volatile_expression(subquery.query) || is_volatile(subquery.result))) {
+    expression.value = Value(true);
+  }
   subquery.inputs.insert(subquery.inputs.begin(), inputs.begin(), inputs.end());
   std::ranges::move(operands, std::back_inserter(expression.arguments));
   context_.budget.measure_subquery(expression.index, subquery);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/bind/query_binder.h"
+#include "sql/bind/repeated_upserts.h"
 #include "sql/bind/statement_binder.h"
 #include "sql/expression/expression_builder.h"
 
@@ -92,7 +93,14 @@ LogicalNode bind_definition(BindContext& context, const PgQuery__CommonTableExpr
                              [&] { return bind_recursive_union(context, definition, table); });
   } else {
     if (is_recursive) table.state = State::non_recursive_term;
+    const bool was_write = std::exchange(context.shared->is_write, false);
     query = bind_query(context, node);
+    // A query with a locking clause locks its own rows, whichever of them the statement selects. No
+    // condition passes a Limit.
+    if (context.shared->is_write && query.node.get_if<logical::Limit>() == nullptr) {
+      query.node = make_logical_node(logical::Limit{}, std::move(query.node));
+    }
+    context.shared->is_write |= was_write;
   }
   rename_outputs(query, {definition.aliascolnames, definition.n_aliascolnames}, table.name);
   logical::With with{table.table_index, compute_outputs(context, query), is_write};
@@ -151,6 +159,7 @@ BoundQuery bind_with_clause(BindContext& context, const PgQuery__WithClause* cla
     query.node = std::move(nodes.back());
     context.common_tables.pop_front();
   }
+  if (is_top_level) detect_repeated_upserts(context.get_plan(), query.node);
   return query;
 }
 

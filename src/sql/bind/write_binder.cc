@@ -34,35 +34,6 @@ Expression get_default(const BindContext& context, const Column& column) {
   return bind_default(context, column, column.default_text);
 }
 
-// The executor assigns identity values after it has evaluated the row, too late for a currval() or
-// lastval() in it. Such a row calls nextval() instead, in column order.
-void order_sequence_calls(const BindContext& context, const Table& table,
-                          logical::RowTemplate& row) {
-  bool reads_sequence = false;
-  for (const Expression& value : row.columns) {
-    visit_nodes(value, [&](const Expression& node) {
-      if (node.kind != ExpressionKind::subquery) return;
-      const SessionFunction* function = context.get_plan().subqueries[node.index].function;
-      reads_sequence |=
-          function != nullptr && (function->name == "currval" || function->name == "lastval");
-    });
-  }
-  if (!reads_sequence) return;
-  for (const std::uint32_t position : std::exchange(row.identity_columns, {})) {
-    const Column& column = table.columns[position];
-    if (column.is_hidden) {
-      row.identity_columns.push_back(position);
-      continue;
-    }
-    row.columns[position] = bind_default(
-        context, column,
-        !column.default_text.empty()
-            ? column.default_text
-            : fmt::format("nextval(pg_get_serial_sequence({}, {}))",
-                          quote_literal(quote_identifier(table.name)), quote_literal(column.name)));
-  }
-}
-
 // Returns the value of one column in SET, which may have the form (a, b) = (1, 2) or
 // (a, b) = (SELECT ...). Returns nullopt for DEFAULT.
 std::optional<Expression> bind_assigned_value(BindContext& context, ExpressionBinder& binder,
@@ -271,7 +242,6 @@ class WriteBinder {
         values[index] = cast_inserted_value(binder, binder.bind_expression(*items[index]), index);
       }
       insert.templates.push_back(make_row_template(context_, *table_, targets_, std::move(values)));
-      if (lists.size() == 1) order_sequence_calls(context_, *table_, insert.templates.back());
       for (const Expression& value : insert.templates.back().columns) {
         context_.budget.count_copy(value);
       }

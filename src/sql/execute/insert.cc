@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "sql/execute/program_run.h"
 #include "sql/execute/table_writer.h"
+#include "sql/expression/builtin_function.h"
 #include "sql/types/row_encoding.h"
 
 namespace interlock::sql {
@@ -62,14 +63,7 @@ class Inserter {
   }
 
   void update_conflicting_row(const std::string& key, const Row& excluded_row) {
-    if (written_keys_.contains(key)) {
-      Error error(error_code::cardinality_violation,
-                  "ON CONFLICT DO UPDATE command cannot affect row a second time");
-      error.hint =
-          "Ensure that no rows proposed for insertion within the same command have duplicate "
-          "constrained values.";
-      throw std::move(error);
-    }
+    if (written_keys_.contains(key)) throw_repeated_upsert();
     // The row can be absent only in a run that lacks a lock, and is discarded.
     if (!run_.view.read_row(key, kv::Access::exclusive, buffer_)) return;
     Row row(excluded_row.size());

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "kv/transaction_service.h"
 #include "sql/types/row_encoding.h"
@@ -40,8 +42,13 @@ void consume_environment(std::string_view& input, Environment& environment) {
 
 void encode_arguments(const Arguments& arguments, std::span<const std::uint32_t> used_parameters,
                       Environment* environment, std::string& output) {
-  append_varint(output, environment != nullptr ? 1 : 0);
-  if (environment != nullptr) append_environment(output, *environment);
+  if (environment == nullptr) {
+    append_varint(output, 0);
+  } else {
+    append_varint(output, 1 + std::max<std::int64_t>(
+                                  environment->read_clock() - environment->statement_timestamp, 0));
+    append_environment(output, *environment);
+  }
   for (const std::uint32_t index : used_parameters) {
     append_value(output, arguments.parameters[index]);
   }
@@ -63,7 +70,10 @@ DecodedArguments decode_arguments(std::string_view input,
                                   std::span<const std::uint32_t> used_parameters,
                                   std::size_t frame_size) {
   DecodedArguments arguments;
-  if (consume_varint(input) != 0) consume_environment(input, arguments.environment);
+  if (const std::uint64_t marker = consume_varint(input); marker != 0) {
+    arguments.environment.elapsed_microseconds = static_cast<std::int64_t>(marker - 1);
+    consume_environment(input, arguments.environment);
+  }
   arguments.parameters.resize(
       std::max<std::size_t>(frame_size, used_parameters.empty() ? 0 : used_parameters.back() + 1));
   for (const std::uint32_t index : used_parameters) {

@@ -201,7 +201,7 @@ OperatorPointer PlanCompiler::add_projection(const LogicalNode& input_node,
   std::vector<ComputedColumn> columns;
   std::vector<Expression> values;
   for (const ComputedColumn& column : all_columns | std::views::reverse) {
-    if (!demand.columns.contains(column.id) && !is_volatile(column.value)) continue;
+    if (!demand.columns.contains(column.id) && !is_declared_volatile(column.value)) continue;
     add_used_columns(column.value, demand.columns);
     columns.push_back(column);
     if (contains_kind(column.value, ExpressionKind::subquery)) values.push_back(column.value);
@@ -300,7 +300,9 @@ OperatorPointer PlanCompiler::compile_join(const LogicalNode& node, const Demand
   }
 
   extract_keys(plan, left_outputs, get_output_set(right));
-  plan.lookup = right_summary.has_side_effects ? nullptr : find_lookup(plan, right);
+  // A lookup may compute one right row several times.
+  if (!right_summary.has_side_effects && !computes_volatile_value(right))
+    plan.lookup = find_lookup(plan, right);
   if (plan.lookup) {
     plan.right_by_key = compile(right, {.columns = right_demand.columns,
                                         .lookup = plan.lookup,

@@ -64,7 +64,10 @@ RowCodec::RowCodec(const Table& table, const std::vector<bool>& is_needed)
   for (std::size_t column = 0; column < sources_.size(); ++column) {
     if (!is_needed[column]) continue;
     sources_[column] = is_in_key_[column] ? Source::key : Source::row;
-    if (!is_in_key_[column]) row_value_count_ = column + 1;
+    if (is_in_key_[column] && table.columns[column].type == Type(TypeId::character)) {
+      sources_[column] = Source::row_or_key;
+    }
+    if (sources_[column] != Source::key) row_value_count_ = column + 1;
   }
 }
 
@@ -72,7 +75,9 @@ void RowCodec::encode_row(std::span<const Value> row, std::string& encoded) cons
   const Value null;
   encoded.clear();
   for (std::size_t column = 0; column < row.size(); ++column) {
-    append_value(encoded, is_in_key_[column] ? null : row[column]);
+    // A key lacks the trailing spaces of a char without a length.
+    append_value(encoded,
+                 is_in_key_[column] && row[column].get_padding() == 0 ? null : row[column]);
   }
 }
 
@@ -82,11 +87,14 @@ void RowCodec::decode_row(std::string_view key, std::string_view encoded,
   for (std::size_t position = 0; position < key_value_count_; ++position) {
     const std::uint32_t column = table_.get_primary_key().columns[position];
     Value value = consume_key_value(key);
-    if (sources_[column] == Source::key) row[column] = std::move(value);
+    if (sources_[column] == Source::key || sources_[column] == Source::row_or_key)
+      row[column] = std::move(value);
   }
   encoded = skip_stamps(encoded);
   for (std::size_t column = 0; column < row_value_count_; ++column) {
-    if (sources_[column] != Source::row) {
+    if (sources_[column] == Source::row_or_key) {
+      if (Value padded = consume_value(encoded); !padded.is_null()) row[column] = std::move(padded);
+    } else if (sources_[column] != Source::row) {
       if (!encoded.empty()) skip_value(encoded);
     } else if (encoded.empty()) {
       row[column] = table_.columns[column].missing_value;

@@ -41,7 +41,7 @@ class RowCodec {
   void decode_row(std::string_view key, std::string_view encoded, std::span<Value> row) const;
 
  private:
-  enum class Source : std::uint8_t { none, key, row };
+  enum class Source : std::uint8_t { none, key, row, row_or_key };
 
   const Table& table_;
   std::vector<bool> is_in_key_;

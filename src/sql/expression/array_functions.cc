@@ -301,7 +301,8 @@ std::vector<BuiltinFunction> get_array_functions() {
   constexpr Volatility stable = Volatility::stable;
   return {
       accept_any_count({array_constructor_name, {any_element}, any_array, construct_array}),
-      accept_subscripts({array_subscript_name, {any_array, integer}, any_element, get_element}),
+      skip_size_charge(accept_subscripts(
+          {array_subscript_name, {any_array, integer}, any_element, get_element})),
       accept_subscripts({array_slice_name, {any_array, integer, integer}, any_array, get_slice}),
       accept_any_count(
           {array_assignment_name, {any_array, any_element, integer}, any_array, assign_element}),
@@ -314,15 +315,15 @@ std::vector<BuiltinFunction> get_array_functions() {
        {any_array, any_array},
        boolean,
        [](const Call& call) { return Value(count_contained(call, 0) > 0); }},
-      {"array_length", {any_array, integer}, integer, measure_dimension<1, 0, 0>},
-      {"array_lower", {any_array, integer}, integer, measure_dimension<0, 1, 0>},
-      {"array_upper", {any_array, integer}, integer, measure_dimension<1, 1, -1>},
+      skip_size_charge({"array_length", {any_array, integer}, integer, measure_dimension<1, 0, 0>}),
+      skip_size_charge({"array_lower", {any_array, integer}, integer, measure_dimension<0, 1, 0>}),
+      skip_size_charge({"array_upper", {any_array, integer}, integer, measure_dimension<1, 1, -1>}),
       {"array_ndims", {any_array}, integer, count_dimensions},
       {"array_dims", {any_array}, text, describe_dimensions},
-      {"cardinality",
-       {any_array},
-       integer,
-       [](const Call& call) { return Value(call.get_array(0).elements.size()); }},
+      skip_size_charge({"cardinality",
+                        {any_array},
+                        integer,
+                        [](const Call& call) { return Value(call.get_array(0).elements.size()); }}),
       accept_nulls({"array_position", {any_array, any_element}, integer, find_first_position}),
       accept_nulls(
           {"array_position", {any_array, any_element, integer}, integer, find_first_position}),

@@ -122,6 +122,11 @@ BuiltinFunction accept_any_count(BuiltinFunction function) {
   return accept_nulls(std::move(function));
 }
 
+BuiltinFunction skip_size_charge(BuiltinFunction function) {
+  function.has_size_charge = false;
+  return function;
+}
+
 BuiltinFunction return_set(BuiltinFunction function, std::vector<SetColumn> columns) {
   function.set_columns = std::move(columns);
   return function;

@@ -27,6 +27,10 @@ inline constexpr std::string_view array_slice_name = "array_slice";
 inline constexpr std::string_view array_assignment_name = "array_assign";
 // Converts a row, given as names and values in turn, as row_to_json() does.
 inline constexpr std::string_view json_row_function_name = "json_build_row";
+// Formats its arguments as the fields of a composite value.
+inline constexpr std::string_view record_text_function_name = "format_record";
+// Throws the error of an ON CONFLICT DO UPDATE that affects a row twice.
+inline constexpr std::string_view repeated_upsert_function_name = "raise_repeated_upsert";
 // These compute the inputs of compound aggregates; see aggregate_functions.cc.
 inline constexpr std::string_view collect_function_name = "aggregate_record";
 inline constexpr std::string_view moments_function_name = "aggregate_moments";
@@ -57,7 +61,10 @@ struct Call {
 
 enum class Volatility {
   immutable,
-  stable,    // Reads the Environment.
+  stable,  // Reads the Environment.
+  // Planned as `stable`, so that it can bound a key range, but a routine that calls it is not
+  // memoized.
+  clock,
   per_call,  // Changes the Environment.
 };
 
@@ -86,11 +93,14 @@ struct BuiltinFunction {
   bool is_variadic = false;  // The last parameter may be repeated.
   // Not empty if the function returns a set. Its value is then an array of all cells, row by row.
   std::vector<SetColumn> set_columns;
+  // False if its cost does not grow with the sizes of its arguments, or it charges for them itself.
+  bool has_size_charge = true;
 };
 
 // Returns `function` with is_strict=false, and with is_variadic=true too.
 BuiltinFunction accept_nulls(BuiltinFunction function);
 BuiltinFunction accept_any_count(BuiltinFunction function);
+BuiltinFunction skip_size_charge(BuiltinFunction function);
 BuiltinFunction return_set(BuiltinFunction function, std::vector<SetColumn> columns);
 
 // Returns no overloads for an unknown name.
@@ -102,6 +112,8 @@ const BuiltinFunction& resolve_function(std::string_view name,
                                         std::span<const TypeId> argument_types);
 [[noreturn]] void throw_undefined_function(std::string_view name,
                                            std::span<const TypeId> argument_types);
+
+[[noreturn]] void throw_repeated_upsert();
 
 // Throws Error if a computed string of `byte_count` would exceed the limit.
 void check_string_size(std::size_t byte_count);

@@ -21,10 +21,11 @@ const Value* find_leaf_value(const Expression& expression, const EvaluationConte
   return nullptr;
 }
 
+constexpr kv::Work scalar_work{50};
+
 // Estimates the cost of one use of `value`. A function that is not linear in the sizes of its
 // arguments charges the rest itself.
 kv::Work estimate_work(const Value& value) {
-  constexpr kv::Work scalar_work{50};
   constexpr kv::Work wide_numeric_work{50'000};
   if (value.get_kind() >= ValueKind::string) {
     return scalar_work + string_work_per_byte * value.get_heap_bytes();
@@ -37,7 +38,7 @@ kv::Work estimate_work(const Value& value) {
 template <std::size_t... indexes>
 Value call_function(const Expression& call, const EvaluationContext& context) {
   [[maybe_unused]] const std::array<Operand, sizeof...(indexes)> operands = {
-      Operand(call.arguments[indexes], context)...};
+      Operand(call.arguments[indexes], context, call.function->has_size_charge)...};
   if ((operands[indexes]->is_null() || ...) && call.function->is_strict) return {};
   const std::array<const Value*, sizeof...(indexes)> arguments = {&*operands[indexes]...};
   return call.function->implementation(
@@ -187,10 +188,11 @@ Value evaluate_unary(const Expression& expression, const EvaluationContext& cont
 
 }  // namespace
 
-Operand::Operand(const Expression& expression, const EvaluationContext& context)
+Operand::Operand(const Expression& expression, const EvaluationContext& context,
+                 bool has_size_charge)
     : leaf_(find_leaf_value(expression, context)),
       result_(leaf_ != nullptr ? Value() : evaluate_expression(expression, context)) {
-  context.environment.charge_work(estimate_work(**this));
+  context.environment.charge_work(has_size_charge ? estimate_work(**this) : scalar_work);
 }
 
 Value evaluate_expression(const Expression& expression, const EvaluationContext& context) {

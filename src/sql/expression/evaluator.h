@@ -33,7 +33,8 @@ bool evaluate_condition(const Expression& condition, const EvaluationContext& co
 // copying or assigning a Value costs more than most operators do. Throws Error.
 class Operand {
  public:
-  Operand(const Expression& expression, const EvaluationContext& context);
+  Operand(const Expression& expression, const EvaluationContext& context,
+          bool has_size_charge = true);
 
   const Value& operator*() const { return leaf_ != nullptr ? *leaf_ : result_; }
   const Value* operator->() const { return &**this; }

@@ -95,6 +95,12 @@ bool is_volatile(const Expression& expression) {
   });
 }
 
+bool is_declared_volatile(const Expression& expression) {
+  return is_volatile(expression) || contains_node(expression, [](const Expression& node) {
+           return node.kind == ExpressionKind::subquery && !node.value.is_null();
+         });
+}
+
 bool uses_environment(const Expression& expression) {
   return contains_node(expression, [](const Expression& node) {
     if (node.kind == ExpressionKind::cast) {

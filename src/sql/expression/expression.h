@@ -65,6 +65,9 @@ void rewrite_nodes(Expression& expression, absl::FunctionRef<void(Expression&)> 
 bool contains_kind(const Expression& expression, ExpressionKind kind);
 // True if two evaluations with the same inputs may differ, as for gen_random_uuid().
 bool is_volatile(const Expression& expression);
+// Also true for a call of a VOLATILE routine that has no side effect. Its result may be reused for
+// equal arguments, but it must run even if nothing uses the result, because it may raise an error.
+bool is_declared_volatile(const Expression& expression);
 // True if the result depends on the Environment, as for now() or a timestamptz literal.
 bool uses_environment(const Expression& expression);
 

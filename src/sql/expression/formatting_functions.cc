@@ -1,5 +1,6 @@
 // The functions that build text from values of any type, and that read it by a template.
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -135,6 +136,22 @@ Value join_arguments(const Call& call) {
   return Value(std::move(result));
 }
 
+Value format_record(const Call& call) {
+  std::string result = "(";
+  for (std::size_t index = 0; index < call.arguments.size(); ++index) {
+    if (index != 0) result += ',';
+    if (call.is_null(index)) continue;
+    const std::string field = call.format_argument(index);
+    const bool needs_quotes =
+        field.empty() || field.find_first_of("\"\\(), \t\n\v\f\r") != field.npos;
+    result += needs_quotes
+                  ? '"' + absl::StrReplaceAll(field, {{"\"", "\"\""}, {"\\", "\\\\"}}) + '"'
+                  : field;
+    check_string_size(result.size());
+  }
+  return Value(result + ')');
+}
+
 Value quote_argument(const Call& call) {
   if (call.is_null(0)) return Value(std::string("NULL"));
   return Value(quote_literal(cast_value(call.get_value(0), call.get_type(0), text,
@@ -176,6 +193,7 @@ std::vector<BuiltinFunction> get_formatting_functions() {
       accept_nulls({"format", {text}, text, format_arguments}),
       accept_any_count({"format", {text, any}, text, format_arguments, stable}),
       accept_any_count({"concat_ws", {text, any}, text, join_arguments, stable}),
+      accept_any_count({record_text_function_name, {any}, text, format_record, stable}),
       {"quote_ident",
        {text},
        text,

@@ -6,30 +6,12 @@
 #include "base/ascii.h"
 #include "base/error.h"
 #include "sql/expression/json_conversion.h"
+#include "sql/types/jsonb_document.h"
 
 namespace interlock::sql {
 namespace {
 
 using enum TypeId;
-
-// Of equal keys, which only json can have, the last counts.
-std::optional<JsonView> find_by_key(JsonView object, std::string_view key) {
-  std::optional<JsonView> found;
-  if (object.get_kind() != JsonKind::object) return found;
-  for (const JsonMember& member : object.list_members()) {
-    if (member.key == key) found = member.value;
-  }
-  return found;
-}
-
-// A negative `index` counts from the end.
-std::optional<JsonView> find_by_index(JsonView array, std::int64_t index) {
-  if (array.get_kind() != JsonKind::array) return std::nullopt;
-  const std::vector<JsonMember> members = array.list_members();
-  if (index < 0) index += std::ssize(members);
-  if (index < 0 || index >= std::ssize(members)) return std::nullopt;
-  return members[index].value;
-}
 
 // `type` is json, jsonb or text. As text, a JSON null is NULL and a string has no quotes.
 Value convert_part(std::optional<JsonView> part, TypeId type) {
@@ -38,19 +20,76 @@ Value convert_part(std::optional<JsonView> part, TypeId type) {
   return Value(type == text ? part->get_content() : std::string(part->get_text()));
 }
 
+// The members of a json or jsonb value, which must outlive it. It charges the work of listing them.
+class MemberList {
+ public:
+  MemberList(const Call& call, const Value& value)
+      : call_(call),
+        document_(value.get_kind() == ValueKind::jsonb ? &value.get_document() : nullptr),
+        view_(document_ != nullptr ? document_->get_text() : value.get_string()) {
+    const auto* indexed = document_ != nullptr ? document_->find_indexed_members() : nullptr;
+    if (indexed == nullptr) {
+      call.charge_bytes(view_.get_text().size());
+      listed_members_ = view_.list_members();
+    }
+    members_ = indexed != nullptr ? *indexed : listed_members_;
+  }
+
+  JsonView get_view() const { return view_; }
+  std::size_t size() const { return members_.size(); }
+
+  // The keys of jsonb are sorted by size first. Of the equal keys of json, the last counts.
+  std::optional<JsonView> find_by_key(std::string_view key) const {
+    if (view_.get_kind() != JsonKind::object) return std::nullopt;
+    auto end = members_.end();
+    if (document_ != nullptr) {
+      end = std::ranges::upper_bound(
+          members_, std::pair(key.size(), key), {}, [](const JsonMember& member) {
+            return std::pair(member.key.size(), std::string_view(member.key));
+          });
+    } else {
+      while (end != members_.begin() && end[-1].key != key) --end;
+    }
+    if (end == members_.begin() || end[-1].key != key) return std::nullopt;
+    return end[-1].value;
+  }
+
+  // A negative `index` counts from the end.
+  std::optional<JsonView> find_by_index(std::int64_t index) const {
+    if (index < 0) index += std::ssize(members_);
+    if (view_.get_kind() != JsonKind::array || index < 0 || index >= std::ssize(members_))
+      return std::nullopt;
+    return members_[index].value;
+  }
+
+  // As convert_part().
+  Value extract_part(std::optional<JsonView> part, TypeId type) const {
+    if (part && type == jsonb) return document_->extract_part(*part);
+    if (part) call_.charge_bytes(part->get_text().size());
+    return convert_part(part, type);
+  }
+
+ private:
+  const Call& call_;
+  const JsonbDocument* document_;  // Null for json.
+  JsonView view_;
+  std::vector<JsonMember> listed_members_;
+  std::span<const JsonMember> members_;
+};
+
 Value get_field(const Call& call) {
-  return convert_part(find_by_key(get_json_argument(call, 0), call.get_string(1)),
-                      call.result_type);
+  const MemberList members(call, call.get_value(0));
+  return members.extract_part(members.find_by_key(call.get_string(1)), call.result_type);
 }
 
 Value get_element(const Call& call) {
-  const JsonView document = get_json_argument(call, 0);
+  const MemberList members(call, call.get_value(0));
   // A jsonb scalar is an array of one element here.
-  if (call.get_type(0).id == jsonb && !document.is_container() &&
+  if (call.get_type(0).id == jsonb && !members.get_view().is_container() &&
       (call.get_integer(1) == 0 || call.get_integer(1) == -1)) {
-    return convert_part(document, call.result_type);
+    return convert_part(members.get_view(), call.result_type);
   }
-  return convert_part(find_by_index(document, call.get_integer(1)), call.result_type);
+  return members.extract_part(members.find_by_index(call.get_integer(1)), call.result_type);
 }
 
 // The path is one array, or all further arguments.
@@ -59,16 +98,19 @@ Value follow_path(const Call& call) {
   Row path;
   for (const Value* argument : call.arguments.subspan(1)) path.push_back(*argument);
   if (call.get_type(1).is_array()) path = call.get_array(1).elements;
-  std::optional<JsonView> part = get_json_argument(call, 0);
+  if (path.empty()) return convert_part(get_json_argument(call, 0), call.result_type);
+  Value part = call.get_value(0);
   for (const Value& step : path) {
-    if (!part || step.is_null()) return {};
-    call.charge_bytes(part->get_text().size());
+    if (part.is_null() || step.is_null()) return {};
+    const MemberList members(call, part);
     std::int32_t index = 0;
-    const bool is_index =
-        part->get_kind() == JsonKind::array && absl::SimpleAtoi(step.get_string(), &index);
-    part = is_index ? find_by_index(*part, index) : find_by_key(*part, step.get_string());
+    const bool is_index = members.get_view().get_kind() == JsonKind::array &&
+                          absl::SimpleAtoi(step.get_string(), &index);
+    part = members.extract_part(
+        is_index ? members.find_by_index(index) : members.find_by_key(step.get_string()),
+        &step == &path.back() ? call.result_type : call.get_type(0).id);
   }
-  return convert_part(part, call.result_type);
+  return part;
 }
 
 bool contains_json(const Call& call, JsonView document, JsonView pattern) {
@@ -104,7 +146,7 @@ bool has_key(const Call& call, std::string_view key) {
   const auto is_key = [&](JsonView part) {
     return part.get_kind() == JsonKind::string && part.get_content() == key;
   };
-  return is_key(document) || find_by_key(document, key) ||
+  return is_key(document) || MemberList(call, call.get_value(0)).find_by_key(key) ||
          (document.get_kind() == JsonKind::array &&
           std::ranges::any_of(document.list_members(), is_key, &JsonMember::value));
 }
@@ -117,20 +159,20 @@ Value test_keys(const Call& call) {
   return Value(needs_all);
 }
 
-std::vector<JsonMember> list_members_of(const Call& call, JsonKind expected_kind) {
+JsonView get_container(const Call& call, JsonKind expected_kind) {
   const JsonView document = get_json_argument(call, 0);
   if (document.get_kind() != expected_kind) {
     throw_error(error_code::invalid_parameter_value, "expected a JSON {}, not a JSON {}",
                 get_json_kind_name(expected_kind), get_json_kind_name(document.get_kind()));
   }
-  return document.list_members();
+  return document;
 }
 
 // Returns the keys if `kind` is object, and the values as `value_type` unless that is unknown.
 template <JsonKind kind, TypeId value_type>
 Value list_cells(const Call& call) {
   Row cells;
-  for (JsonMember& member : list_members_of(call, kind)) {
+  for (JsonMember& member : get_container(call, kind).list_members()) {
     if (kind == JsonKind::object) cells.emplace_back(std::move(member.key));
     if (value_type != unknown) cells.push_back(convert_part(member.value, value_type));
   }
@@ -138,7 +180,8 @@ Value list_cells(const Call& call) {
 }
 
 Value count_elements(const Call& call) {
-  return Value(list_members_of(call, JsonKind::array).size());
+  get_container(call, JsonKind::array);
+  return Value(MemberList(call, call.get_value(0)).size());
 }
 
 Value get_kind_name(const Call& call) {
@@ -156,20 +199,21 @@ void add_functions(std::vector<BuiltinFunction>& functions) {
   functions.insert(
       functions.end(),
       {
-          {"->", {type, text}, type, get_field},
-          {"->", {type, integer}, type, get_element},
-          {"->>", {type, text}, text, get_field},
-          {"->>", {type, integer}, text, get_element},
-          {"#>", {type, text_array}, type, follow_path},
-          {"#>>", {type, text_array}, text, follow_path},
+          skip_size_charge({"->", {type, text}, type, get_field}),
+          skip_size_charge({"->", {type, integer}, type, get_element}),
+          skip_size_charge({"->>", {type, text}, text, get_field}),
+          skip_size_charge({"->>", {type, integer}, text, get_element}),
+          skip_size_charge({"#>", {type, text_array}, type, follow_path}),
+          skip_size_charge({"#>>", {type, text_array}, text, follow_path}),
           accept_any_count(
               {choose("json_extract_path", "jsonb_extract_path"), {type, text}, type, follow_path}),
           accept_any_count({choose("json_extract_path_text", "jsonb_extract_path_text"),
                             {type, text},
                             text,
                             follow_path}),
-          {choose("json_typeof", "jsonb_typeof"), {type}, text, get_kind_name},
-          {choose("json_array_length", "jsonb_array_length"), {type}, integer, count_elements},
+          skip_size_charge({choose("json_typeof", "jsonb_typeof"), {type}, text, get_kind_name}),
+          skip_size_charge(
+              {choose("json_array_length", "jsonb_array_length"), {type}, integer, count_elements}),
           return_set({keys_name, {type}, text_array, list_cells<object, unknown>},
                      {{keys_name, text}}),
           return_set(

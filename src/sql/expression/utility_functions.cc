@@ -1,4 +1,5 @@
 #include "base/big_endian.h"
+#include "base/error.h"
 #include "sql/expression/builtin_function.h"
 #include "sql/expression/row_id.h"
 
@@ -41,6 +42,15 @@ Value generate_random_uuid(const Call& call) {
 
 }  // namespace
 
+void throw_repeated_upsert() {
+  Error error(error_code::cardinality_violation,
+              "ON CONFLICT DO UPDATE command cannot affect row a second time");
+  error.hint =
+      "Ensure that no rows proposed for insertion within the same command have duplicate "
+      "constrained values.";
+  throw std::move(error);
+}
+
 std::vector<BuiltinFunction> get_utility_functions() {
   constexpr bool is_strict = false;
   return {
@@ -49,6 +59,10 @@ std::vector<BuiltinFunction> get_utility_functions() {
       {"nullif", {unknown, unknown}, unknown, replace_with_null_if_equal, {}, is_strict},
       accept_any_count({"num_nulls", {any}, integer, count_arguments<true>}),
       accept_any_count({"num_nonnulls", {any}, integer, count_arguments<false>}),
+      {repeated_upsert_function_name,
+       {},
+       boolean,
+       [](const Call&) -> Value { throw_repeated_upsert(); }},
       {"random", {}, double_precision, draw_fraction, Volatility::per_call},
       {"gen_random_uuid", {}, uuid, generate_random_uuid, Volatility::per_call},
       {row_id_function_name,

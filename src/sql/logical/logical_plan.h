@@ -203,7 +203,7 @@ struct Recursion : Append {
 // No input. The rows of an enclosing With or Recursion.
 struct TableReference {
   std::uint32_t table_index = 0;
-  ColumnIds columns;  // One for each of that node's columns.
+  ColumnIds columns;  // One for each of that node's leading columns.
 };
 
 // How INSERT computes one row of its table.
@@ -234,6 +234,11 @@ struct Modify : TableColumns {
   std::vector<Assignment> assignments;
 };
 
+struct RoutineStatement {
+  ColumnIds computed_outputs;  // They may fail, so they are computed even if nothing uses them.
+  bool is_write = false;       // It writes or locks rows, other than through a routine.
+};
+
 // A call of a SQL routine. The inputs are the statements of its body, which run in order, and see
 // `arguments` as parameters. It returns the rows and columns of the last one, or only its first row
 // unless `returns_set`. Without `returns_rows` it returns one row with no columns instead.
@@ -247,6 +252,7 @@ struct Call {
   bool is_volatile = false;  // Its statements see the earlier writes of the calling statement.
   // For PL/pgSQL. It decides which inputs run, and the rows have only `result_columns`.
   std::optional<procedure::Procedure> procedure;
+  std::vector<RoutineStatement> statements;  // One for each input.
 };
 
 }  // namespace logical
@@ -278,9 +284,10 @@ enum class SubqueryUse : std::uint8_t {
 };
 
 // What an ExpressionKind::subquery evaluates, when and only if evaluation reaches it. The
-// expression's `index` is a position in LogicalPlan::subqueries, and its `value` is true if the
-// subquery is volatile. Its arguments are evaluated and stored in `inputs`, and the query uses no
-// other column of the enclosing one. So a rewrite of the enclosing query need not look inside.
+// expression's `index` is a position in LogicalPlan::subqueries. Its `value` is true if the
+// subquery is volatile, false if it is only declared so, and otherwise NULL. Its arguments are
+// evaluated and stored in `inputs`, and the query uses no other column of the enclosing one. So a
+// rewrite of the enclosing query need not look inside.
 //
 // A function call is a scalar subquery whose query is a logical::Call.
 struct Subquery {

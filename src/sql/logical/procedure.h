@@ -24,9 +24,12 @@ enum class StepKind {
   assign,  // Sets each of `targets` to that of `values`.
   // Runs the statement at `index`. Sets `targets` from its first row, or to NULL.
   query,
-  query_loop,  // As `query`, and runs `body` for each row.
-  branch,      // Runs `body` if values[0] is true, otherwise `alternatives`.
-  loop,
+  query_loop,   // As `query`, and runs `body` for each row.
+  branch,       // Runs `body` if values[0] is true, otherwise `alternatives`.
+  loop,         // Repeats `body` until a jump leaves it, and then runs `alternatives`.
+  open_cursor,  // Stores all rows of the statement at `index` for `cursor`.
+  fetch_row,  // Sets the `targets` of the step that opened `cursor` from its next row, or to NULL.
+  close_cursor,
   // Runs `body`. After an error it undoes the writes, stores the error_fields in `targets`, and
   // runs the first of `alternatives` that has the error among its `conditions`.
   block,
@@ -46,15 +49,17 @@ struct Step {
   std::vector<Step> body;
   std::vector<Step> alternatives;
   std::uint32_t label = 0;
+  Variable cursor = 0;
   // SQLSTATEs. One that ends in 000 stands for its class, and an empty one for OTHERS.
   std::vector<std::string> conditions;
 
-  // For the two kinds of query.
+  // For the kinds that run a statement.
   std::size_t index = 0;
   std::vector<std::uint32_t> columns;  // Those that `targets` receive.
   bool sets_status = false;            // It sets Procedure::found and Procedure::row_count.
   bool needs_row = false;              // No row is an error.
   bool refuses_second_row = false;
+  bool keeps_targets = false;  // A loop without rows does not set its `targets` to NULL.
 };
 
 struct Procedure {

@@ -1,5 +1,7 @@
 #include "sql/logical/tree_summary.h"
 
+#include "sql/expression/builtin_function.h"
+
 namespace interlock::sql {
 namespace {
 
@@ -28,7 +30,12 @@ class Summarizer {
                                               procedure::has_side_effects(*call->procedure));
     summary_.needs_gateway |=
         is_write || call != nullptr || node.get_if<logical::ExternalScan>() != nullptr;
-    for (const LogicalNode& input : node.inputs) add_node(input);
+    const bool was_in_first_source = is_in_first_source_;
+    for (const LogicalNode& input : node.inputs) {
+      add_node(input);
+      is_in_first_source_ = false;
+    }
+    is_in_first_source_ = was_in_first_source;
   }
 
   TreeSummary take_summary() {
@@ -45,6 +52,11 @@ class Summarizer {
       if (node.kind == ExpressionKind::column || node.kind == ExpressionKind::parameter) {
         summary_.free_columns.insert(node.index);
       }
+      if (node.function != nullptr) {
+        summary_.reads_clock |= node.function->volatility == Volatility::clock;
+        summary_.shares_volatile_value |=
+            !is_in_first_source_ && node.function->volatility == Volatility::per_call;
+      }
       if (node.kind != ExpressionKind::subquery || !summary_.subqueries.insert(node.index).second) {
         return;
       }
@@ -56,13 +68,16 @@ class Summarizer {
         summary_.has_side_effects |= node.value.is_true();
         return;
       }
+      const bool was_in_first_source = std::exchange(is_in_first_source_, false);
       add_node(subquery.query);
       add_expression(subquery.result);
+      is_in_first_source_ = was_in_first_source;
     });
   }
 
   const LogicalPlan& plan_;
   TreeSummary summary_;
+  bool is_in_first_source_ = true;
   ColumnIds defined_columns_;
   std::vector<std::uint32_t> defined_tables_;
 };

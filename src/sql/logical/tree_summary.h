@@ -18,6 +18,10 @@ struct TreeSummary {
   bool has_side_effects = false;  // A write, or a volatile call of a routine or session function.
   bool needs_gateway = false;     // A site cannot run it.
   bool uses_environment = false;
+  bool reads_clock = false;
+  // It has a volatile value that several rows of its first source share, such as (SELECT random()).
+  // So it cannot run separately for each site or page of that source.
+  bool shares_volatile_value = false;
 };
 
 TreeSummary summarize_tree(const LogicalPlan& plan, const LogicalNode& node);

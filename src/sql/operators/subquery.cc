@@ -78,7 +78,7 @@ class LeadingSubqueries final : public UnaryOperator {
 struct SubqueryPlan::State {
   explicit State(Frame& frame) : rows(frame), grant(frame) {}
 
-  std::string free_values;  // With which the query last started.
+  Row free_values;  // With which the query last started.
   bool has_result = false;
   Value value;
   // The result of an uncorrelated `any`: its rows, or their keys.
@@ -144,13 +144,16 @@ Continuation SubqueryPlan::start(Frame& frame, const Expression& expression,
   }
   const Continuation own_work = std::min(
       is_call_ ? Continuation::cannot_fail : Continuation::may_fail, classify_work({&result_, 1}));
-  std::string free_values;
-  frame.save_columns(free_columns_, free_values);
-  if (state.has_result && !expression.value.is_true() && free_values == state.free_values) {
-    return own_work;
+  if (!expression.value.is_true()) {
+    const auto get_value = [&](ColumnId column) -> const Value& { return frame.values[column]; };
+    if (state.has_result &&
+        std::ranges::equal(free_columns_, state.free_values, are_identical, get_value)) {
+      return own_work;
+    }
+    state.free_values.resize(free_columns_.size());
+    std::ranges::transform(free_columns_, state.free_values.begin(), get_value);
   }
   state.has_result = false;
-  state.free_values = std::move(free_values);
   // An uncorrelated query runs only once, so a probe must not abandon it.
   const ScopedValue probing(frame.is_probing, frame.is_probing && is_correlated_);
   return std::min(own_work, query_->start(frame));

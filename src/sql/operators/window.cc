@@ -1,9 +1,12 @@
 #include "sql/operators/window.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <deque>
 
 #include "base/error.h"
 #include "sql/expression/expression_builder.h"
+#include "sql/logical/node_builder.h"
 #include "sql/logical/window_frame.h"
 #include "sql/operators/window_frame.h"
 
@@ -12,19 +15,29 @@ namespace {
 
 using Kind = logical::WindowFunctionKind;
 
+// As in PostgreSQL, the arguments of a function that is no aggregate are evaluated only for the
+// rows that it reads. So a record has the columns that they use, which this returns.
+ColumnIds list_argument_columns(const logical::WindowFunction& function) {
+  ColumnSet columns;
+  for (const Expression& argument : function.arguments) columns.merge(find_columns(argument));
+  return {columns.begin(), columns.end()};
+}
+
 // One function during one run of the operator.
 struct FunctionPlan {
   const logical::WindowFunction& function;
   std::size_t first_field;
   FrameBound start;
   FrameBound end;
+  ColumnIds argument_columns = list_argument_columns(function);
 };
 
 // Computes one function for the rows of one partition, in order.
 class FunctionEvaluator {
  public:
   FunctionEvaluator(Frame& frame, const Spool& records, const FunctionPlan& plan)
-      : plan_(plan),
+      : frame_(frame),
+        plan_(plan),
         start_cursor_(frame, records),
         end_cursor_(frame, records),
         value_cursor_(frame, records) {
@@ -63,7 +76,25 @@ class FunctionEvaluator {
   // Returns `default_value` if the call lacks that argument.
   Value get_argument(const WindowRow& row, std::size_t index, Value default_value = {}) const {
     if (index >= plan_.function.arguments.size()) return default_value;
-    return row.fields[plan_.first_field + index];
+    return evaluate_argument(index, row.fields);
+  }
+
+  Value evaluate_argument(std::size_t index, const Row& record) const {
+    const Expression& argument = plan_.function.arguments[index];
+    const ColumnIds& columns = plan_.argument_columns;
+    const auto fields = std::span(record).subspan(plan_.first_field, columns.size());
+    if (argument.kind == ExpressionKind::column)
+      return fields[std::ranges::find(columns, argument.index) - columns.begin()];
+    if (argument.arguments.empty()) return frame_.evaluate(argument);
+    absl::InlinedVector<Value, 4> current_values;
+    for (const ColumnId column : columns) {
+      current_values.push_back(std::exchange(frame_.values[column], fields[current_values.size()]));
+    }
+    Value result = frame_.evaluate(argument);
+    for (std::size_t position = 0; position < columns.size(); ++position) {
+      frame_.values[columns[position]] = std::move(current_values[position]);
+    }
+    return result;
   }
 
   FrameParts find_frame(const WindowRow& row) {
@@ -94,7 +125,7 @@ class FunctionEvaluator {
         row.index +
         (plan_.function.kind == Kind::lead ? offset.get_integer() : -offset.get_integer());
     if (index < 0 || index >= row.row_count) return get_argument(row, 2);
-    return value_cursor_.read_row(index)[plan_.first_field];
+    return evaluate_argument(0, value_cursor_.read_row(index));
   }
 
   Value read_from_frame(const WindowRow& row) {
@@ -112,7 +143,7 @@ class FunctionEvaluator {
     }
     for (const RowRange& part : parts) {
       if (position >= 0 && position < part.end - part.begin) {
-        return value_cursor_.read_row(part.begin + position)[plan_.first_field];
+        return evaluate_argument(0, value_cursor_.read_row(part.begin + position));
       }
       position -= part.end - part.begin;
     }
@@ -129,6 +160,7 @@ class FunctionEvaluator {
     return result_ = state.get_result(*plan_.function.aggregate);
   }
 
+  Frame& frame_;
   const FunctionPlan& plan_;
   PartitionCursor start_cursor_;
   PartitionCursor end_cursor_;
@@ -148,17 +180,24 @@ std::vector<Expression> list_fields(const logical::Window& window) {
       fields.front() = make_cast(make_column(window.order.front().column, window.order_type),
                                  get_range_key_type(window), CastContext::implicit);
     }
-    fields.insert(fields.end(), function.arguments.begin(), function.arguments.end());
+    for (const ColumnId column : list_argument_columns(function))
+      fields.push_back(make_column(column, {}));
     if (function.aggregate) fields.push_back(function.aggregate->argument);
   }
   return fields;
 }
 
+Continuation classify_window_work(const logical::Window& window) {
+  Continuation work = std::min(Continuation::may_fail, classify_work(list_fields(window)));
+  for (const logical::WindowFunction& function : window.functions)
+    work = std::min(work, classify_work(function.arguments));
+  return work;
+}
+
 class Window final : public UnaryOperator {
  public:
   Window(OperatorPointer input, logical::Window window, ColumnIds columns)
-      : UnaryOperator(std::move(input),
-                      std::min(Continuation::may_fail, classify_work(list_fields(window)))),
+      : UnaryOperator(std::move(input), classify_window_work(window)),
         window_(std::move(window)),
         fields_(list_fields(window_)),
         columns_(std::move(columns)) {
@@ -180,7 +219,7 @@ class Window final : public UnaryOperator {
     for (const logical::WindowFunction& function : window_.functions) {
       plans.push_back(
           {function, field, {frame, window_, function, false}, {frame, window_, function, true}});
-      field += function.aggregate ? 1 : function.arguments.size();
+      field += function.aggregate ? 1 : plans.back().argument_columns.size();
     }
     Partition partition{Spool(frame), Spool(frame)};
     std::string buffer;

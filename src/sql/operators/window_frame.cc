@@ -44,6 +44,9 @@ FrameBound::FrameBound(Frame& frame, const logical::Window& window,
   if (offset_.is_null()) {
     throw_error(error_code::null_value_not_allowed, "frame {} offset must not be null", side);
   }
+  if (window.order_type.id == TypeId::time && (options_ & frame_option::range) != 0) {
+    offset_ = Value(Interval{.microseconds = offset_.get_interval().microseconds});
+  }
   if (!is_valid_offset(offset_)) {
     throw_error(error_code::invalid_preceding_or_following_size,
                 "frame {} offset must not be negative or NaN", side);
@@ -110,6 +113,7 @@ FrameParts apply_exclusion(RowRange frame, std::uint32_t options, const WindowRo
 Type get_range_key_type(const logical::Window& window) {
   const Type type = window.order_type;
   if (type.is_integer()) return TypeId::bigint;
+  if (type.id == TypeId::time) return TypeId::interval;  // A bound does not wrap at midnight.
   if (type.id == TypeId::real) return TypeId::double_precision;
   return type.id == TypeId::date ? TypeId::timestamp : type.id;
 }

@@ -1,11 +1,13 @@
 #include "sql/parse/plpgsql_parser.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <initializer_list>
 
+#include "base/ascii.h"
 #include "sql/parse/lexer.h"
 #include "sql/parse/nodes.h"
 
@@ -16,11 +18,17 @@ using Kind = StatementKind;
 using Words = std::initializer_list<std::string_view>;
 
 constexpr int max_statement_depth = 100;
+// Parsing and binding a body cannot be interrupted.
+constexpr std::size_t max_token_count = 50'000;
 
 // As Lexer, with "..", ":=", "<<" and ">>" as one token each.
 std::vector<Token> split_tokens(std::string_view text) {
   std::vector<Token> tokens;
   while (tokens.empty() || tokens.back().kind != TokenKind::end) {
+    if (tokens.size() == max_token_count) {
+      throw_error(error_code::statement_too_complex, "a PL/pgSQL body has more than {} tokens",
+                  max_token_count);
+    }
     Token token = Lexer(text).read_token();
     text.remove_prefix(token.kind == TokenKind::end ? text.size()
                                                     : token.text.data() - text.data());
@@ -76,7 +84,7 @@ class Parser {
     return std::ranges::any_of(words, [&](std::string_view word) {
       return token.kind == TokenKind::symbol
                  ? token.text == word
-                 : absl::AsciiStrToLower(std::string(token.text)) == word;
+                 : absl::EqualsIgnoreCase(to_absl(token.text), to_absl(word));
     });
   }
 
@@ -197,25 +205,81 @@ class Parser {
     return handler;
   }
 
+  void read_type(Statement& declaration, Words terminators) {
+    if (!is_at({"%"}, measure_name())) {
+      declaration.sql[0] = parse_select(fmt::format("CAST(NULL AS {})", read_text(terminators)));
+      return;
+    }
+    declaration.words = read_name();
+    expect("%");
+    if (!is_at({"type", "rowtype"})) throw_syntax_error();
+    declaration.word = read_identifier();
+  }
+
+  Statement read_cursor_declaration(Statement declaration) {
+    declaration.word = "cursor";
+    if (read_identifier() == "cursor") {
+      if (accept("(")) {
+        do {
+          declaration.body.push_back(
+              {.kind = Kind::declaration, .targets = {{read_identifier()}}, .sql = {{}, {}}});
+          read_type(declaration.body.back(), {",", ")"});
+        } while (accept(","));
+        expect(")");
+      }
+      if (!accept("is")) expect("for");
+      declaration.sql[1] = parse_sql(read_text({";"}));
+    }
+    refuse_if(!accept(";"), "naming a cursor in PL/pgSQL");
+    return declaration;
+  }
+
+  // Reads the name of a cursor, and its arguments or query.
+  void read_cursor_source(Statement& statement) {
+    statement.words = read_name();
+    statement.sql = {Sql()};
+    if (accept("for")) {
+      refuse_dynamic_sql();
+      statement.sql = {parse_sql(read_text({";"}))};
+    } else if (accept("(")) {
+      do statement.sql.push_back(read_expression({",", ")"}));
+      while (accept(","));
+      expect(")");
+    }
+  }
+
+  Statement read_cursor_statement() {
+    Statement statement{.kind = Kind::cursor, .word = read_identifier()};
+    if (statement.word == "open") {
+      read_cursor_source(statement);
+      return statement;
+    }
+    accept("next");
+    if (!accept("from")) accept("in");
+    refuse_if(!is_at({";", "into"}, measure_name()), "this direction of FETCH or MOVE in PL/pgSQL");
+    statement.words = read_name();
+    if (statement.word == "fetch") {
+      expect("into");
+      statement.targets = read_targets();
+    }
+    return statement;
+  }
+
   Statement read_declaration() {
     Statement declaration{
         .kind = Kind::declaration, .targets = {{read_identifier()}}, .sql = {{}, {}}};
     declaration.is_constant = accept("constant");
-    refuse_if(is_at({"cursor", "scroll", "no", "refcursor"}), "a cursor in PL/pgSQL");
+    if (accept("no")) expect("scroll");
+    refuse_if(is_at({"scroll"}), "a SCROLL cursor in PL/pgSQL");
+    if (is_at({"cursor", "refcursor"})) return read_cursor_declaration(std::move(declaration));
     if (accept("alias")) {
       expect("for");
       declaration.word = "alias";
       declaration.words = read_name();
     } else if (accept("record")) {
       declaration.word = "record";
-    } else if (is_at({"%"}, measure_name())) {
-      declaration.words = read_name();
-      expect("%");
-      if (!is_at({"type", "rowtype"})) throw_syntax_error();
-      declaration.word = read_identifier();
     } else {
-      declaration.sql[0] = parse_select(
-          fmt::format("CAST(NULL AS {})", read_text({";", ":=", "=", "default", "not"})));
+      read_type(declaration, {";", ":=", "=", "default", "not"});
     }
     declaration.is_not_null = accept("not");
     if (declaration.is_not_null) expect("null");
@@ -242,13 +306,10 @@ class Parser {
     if (is_at({"declare", "begin"})) return read_block(std::move(label));
     if (is_at({"loop", "while", "for", "foreach"})) return read_loop(std::move(label));
     if (!label.empty()) throw_syntax_error();
-    if (const std::size_t size = measure_name(); size != 0 && is_at({":=", "="}, size)) {
-      Statement assignment{.kind = Kind::assignment, .targets = {read_name()}};
-      ++position_;
-      assignment.sql = {read_expression({";"})};
-      return assignment;
+    if (const std::size_t size = measure_name(); size != 0 && is_at({":=", "=", "["}, size)) {
+      return read_assignment();
     }
-    refuse_if(is_at({"["}, measure_name()), "assigning to an element of an array");
+    if (is_at({"open", "fetch", "move", "close"})) return read_cursor_statement();
     if (is_at({"if", "case"})) return read_conditional();
     if (is_at({"exit", "continue"})) {
       Statement jump{.kind = Kind::jump, .word = read_identifier()};
@@ -263,10 +324,27 @@ class Parser {
     if (accept("perform"))
       return {.kind = Kind::query, .word = "perform", .sql = {read_expression({";"})}};
     refuse_dynamic_sql();
-    if (is_at({"open", "fetch", "move", "close", "commit", "rollback"})) {
+    if (is_at({"commit", "rollback"})) {
       throw_unsupported(absl::AsciiStrToUpper(read_identifier()) + " in PL/pgSQL");
     }
     return read_query();
+  }
+
+  Statement read_assignment() {
+    const std::size_t start = position_;
+    Statement assignment{.kind = Kind::assignment, .targets = {read_name()}, .sql = {{}, {}}};
+    if (is_at({"["})) {
+      position_ = start;
+      assignment.sql[1] = read_expression({":=", "="});
+      const PgQuery__SelectStmt& select = *assignment.sql[1]->node->select_stmt;
+      if (select.n_target_list != 1 ||
+          select.target_list[0]->res_target->val->node_case != PG_QUERY__NODE__NODE_A_INDIRECTION) {
+        throw_syntax_error();
+      }
+    }
+    ++position_;
+    assignment.sql[0] = read_expression({";"});
+    return assignment;
   }
 
   void refuse_dynamic_sql() const { refuse_if(is_at({"execute"}), "EXECUTE in PL/pgSQL"); }
@@ -312,10 +390,24 @@ class Parser {
     return conditional;
   }
 
+  bool is_at_cursor_loop() {
+    if (!is_identifier() || is_at({"select", "values"}) || !is_at({"(", "loop"}, 1)) return false;
+    const std::size_t start = position_;
+    read_text({"..", "loop"});
+    const bool is_range = is_at({".."});
+    position_ = start;
+    return !is_range;
+  }
+
   void read_for_clause(Statement& loop) {
     loop.targets = read_targets();
     expect("in");
     refuse_dynamic_sql();
+    if (is_at_cursor_loop()) {
+      loop.kind = Kind::query_loop;
+      loop.word = "cursor";
+      return read_cursor_source(loop);
+    }
     if (accept("reverse")) loop.word = "reverse";
     const std::string_view text = read_text({"..", "loop"});
     loop.kind = accept("..") ? Kind::integer_loop : Kind::query_loop;

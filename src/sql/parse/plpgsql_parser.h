@@ -19,11 +19,14 @@ enum class StatementKind {
   block,         // `body`, which starts with the declarations; `alternatives` are its handlers.
   handler,       // `words` are its conditions, by name or SQLSTATE.
   declaration,   // targets[0]; sql[0] is the type and sql[1] the default. See `word`.
-  assignment,    // targets[0] := sql[0]
+  assignment,    // targets[0] := sql[0]. sql[1] is the target if that has subscripts.
   conditional,   // The first of `alternatives` whose sql[0] is true or absent. See `word`.
   loop,          // sql[0] is the condition of WHILE.
   integer_loop,  // FOR targets[0] IN sql[0] .. sql[1] BY sql[2]; `word` may be "reverse".
-  query_loop,    // FOR targets IN sql[0], or FOREACH if `word` is "array".
+  query_loop,    // FOR targets IN sql[0]. `word` is "array" for FOREACH, or "cursor".
+  // `word` is "open", "fetch" or "close", and `words` is the cursor's name. For OPEN and a loop,
+  // sql[0] may be the query, and the rest are the arguments.
+  cursor,
   jump,          // `word` is "exit" or "continue"; sql[0] is the condition.
   query,         // sql[0] INTO targets; `word` may be "strict" or "perform".
   return_value,  // `word` is "", "next" or "query".
@@ -36,7 +39,8 @@ enum class StatementKind {
 struct Statement {
   StatementKind kind = StatementKind::block;
   std::string label;  // Of a block or loop, or that to which a jump refers.
-  // For a declaration: "type" or "rowtype" of the name `words`, "record", or "alias".
+  // For a declaration: "type" or "rowtype" of the name `words`, "record", "alias", or
+  // "cursor", whose parameters are `body` and whose query may be sql[1].
   // For a conditional: "case" if it fails without a match. Then sql[0] may be the operand.
   std::string word;
   std::vector<std::string> words;

@@ -46,6 +46,7 @@ Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& co
   Environment& environment = self.own_environment;
   environment = context.get_environment();
   environment.work_meter = &self;
+  environment.reads_clock = self.reads_clock;
   // Statements that share a round overlap, so each has its own random numbers.
   for (std::uint64_t& word : environment.random_state) {
     word = context.get_environment().draw_random_bits();
@@ -74,7 +75,9 @@ Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& co
       if (self.savepoint_count_ == 0 || !context.can_recover_from(error)) throw;
       self.task_error_ = error;
     }
-    environment.time_zone = context.get_environment().time_zone;
+    const Environment& current = context.get_environment();
+    environment.time_zone = current.time_zone;
+    environment.is_read_only = current.is_read_only;
     if (std::exchange(self.has_waited_, false)) gateway_work = max_gateway_work;
   }
 }
@@ -129,7 +132,16 @@ proto::Operation* Execution::find_only_operation(std::size_t previous_count) {
 }
 
 void Execution::send_full_page() {
-  if (result.rows.get_bytes().size() < result_page_bytes) return;
+  if (result.rows.get_bytes().size() >= result_page_bytes) send_page();
+}
+
+void Execution::check_writable() const {
+  if (!own_environment.is_read_only || is_dry_run) return;
+  throw Error(error_code::read_only_sql_transaction,
+              "cannot write or lock rows in a read-only transaction");
+}
+
+void Execution::send_page() {
   use_context(
       [&](StatementContext& context) { return context.send_rows(std::exchange(result.rows, {})); });
 }

@@ -88,6 +88,9 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
 
   // Sends the rows of `result` to the client if they fill a page.
   void send_full_page();
+  void send_page();
+  // Precedes a routine's statement that writes. Throws Error in a read-only transaction.
+  void check_writable() const;
 
   void check_stack_depth() const override;
   void wait_for_admission() override;
@@ -97,8 +100,12 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   const SiteId site_count;
   Row copied_values;  // The rows of COPY FROM, concatenated.
   bool returns_rows = false;
-  bool is_write = false;             // The statement writes.
-  std::unique_ptr<PlanTrace> trace;  // Only for EXPLAIN.
+  bool is_write = false;  // The statement writes.
+  bool reads_clock = false;
+  // For a cursor with side effects: no row is computed before the client fetches it.
+  bool pauses_before_rows = false;
+  std::uint64_t max_row_count = no_row_limit;  // A longer result is an error.
+  std::unique_ptr<PlanTrace> trace;            // Only for EXPLAIN.
   std::vector<ReadMemo*> read_memos;
   ReadMemo* probe_memo = nullptr;  // Takes new reads while is_probing.
 

@@ -1,5 +1,6 @@
 #include "sql/plan/gateway_operators.h"
 
+#include "sql/operators/spool.h"
 #include "sql/plan/execution.h"
 
 namespace interlock::sql {
@@ -73,21 +74,34 @@ class RoutineCall final : public Operator {
     frame.check_stack_depth();
     for (const auto& [id, value] : plan_.call.arguments) frame.values[id] = frame.evaluate(value);
     frame.clear_subquery_results(plan_.subqueries);
-    for (const OperatorPointer& statement : plan_.statements) {
-      statement->start(frame);
-      statement->discard_rows(frame);
+    for (std::size_t index = 0; index < plan_.call.statements.size(); ++index) {
+      if (plan_.call.statements[index].is_write) Execution::from(frame).check_writable();
+      if (index == plan_.statements.size()) break;
+      plan_.statements[index]->start(frame);
+      plan_.statements[index]->discard_rows(frame);
     }
     return plan_.last_statement ? plan_.last_statement->start(frame) : Continuation::cannot_fail;
   }
 
   bool produce_rows(Frame& frame, RowConsumer consumer) const override {
     if (!plan_.last_statement) return consumer();
-    if (plan_.call.returns_set) return plan_.last_statement->run(frame, consumer);
-    const bool is_empty = plan_.last_statement->run(frame, [] { return false; });
+    if (plan_.call.returns_set) return run_last_statement(frame, consumer);
+    const bool is_empty = run_last_statement(frame, [] { return false; });
     if (is_empty) {
       for (const ColumnId column : plan_.call.result_columns) frame.values[column] = Value();
     }
     return consumer();
+  }
+
+  bool run_last_statement(Frame& frame, RowConsumer consumer) const {
+    if (!plan_.materialized_columns) return plan_.last_statement->run(frame, consumer);
+    const ColumnIds& columns = *plan_.materialized_columns;
+    Spool rows(frame);
+    plan_.last_statement->run(frame, [&] {
+      rows.add_row(columns);
+      return true;
+    });
+    return rows.replay_rows(columns, consumer);
   }
 
   CallPlan plan_;

@@ -22,6 +22,8 @@ struct CallPlan {
   std::vector<OperatorPointer> statements;  // Those whose rows nothing needs.
   OperatorPointer last_statement;           // If the routine returns rows.
   std::vector<std::uint32_t> subqueries;    // Of the body.
+  // Set if `last_statement` must run to its end, however few rows the caller reads.
+  std::optional<ColumnIds> materialized_columns;
 };
 
 // A write whose rows nothing needs only queues its operations, so the statements of the body share

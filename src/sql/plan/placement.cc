@@ -34,6 +34,18 @@ Expression refer_to_column(ColumnId column, const TableColumns& table) {
                                  : Type());
 }
 
+// True if `condition` compares a column of an index of `table`, and so may select keys.
+bool compares_indexed_column(const Expression& condition, const TableColumns& table) {
+  return condition.kind != ExpressionKind::call &&
+         std::ranges::any_of(condition.arguments, [&](const Expression& operand) {
+           return operand.kind == ExpressionKind::column &&
+                  std::ranges::any_of(table.table->indexes, [&](const Index& index) {
+                    return std::ranges::count(index.columns, operand.index - table.first_column) !=
+                           0;
+                  });
+         });
+}
+
 ColumnIds list_partial_row(const logical::Group& group, const ColumnIds& partial_columns) {
   ColumnIds columns;
   for (const ComputedColumn& key : group.keys) columns.push_back(key.id);
@@ -49,10 +61,12 @@ bool has_subquery_with_side_effects(const LogicalPlan& plan, const Expression& e
 }
 
 bool must_run_to_end(const LogicalNode& statement) {
+  if (statement.get_if<logical::With>() != nullptr ||
+      statement.get_if<logical::Project>() != nullptr) {
+    return must_run_to_end(statement.inputs.back());
+  }
   return statement.get_if<logical::Insert>() != nullptr ||
-         statement.get_if<logical::Modify>() != nullptr ||
-         statement.get_if<logical::Call>() != nullptr ||
-         std::ranges::any_of(statement.inputs, must_run_to_end);
+         statement.get_if<logical::Modify>() != nullptr;
 }
 
 GatewayCompiler::GatewayCompiler(const LogicalPlan& plan, ClusterVersion version, SiteId site_count)
@@ -100,7 +114,7 @@ OperatorPointer GatewayCompiler::place_fragment(const LogicalNode& node, const D
   const LogicalNode& root = sort != nullptr && !demand.row_bound ? pipeline : node;
   const TreeSummary summary = summarize(root);
   if (summary.scans.size() < 2 || summary.scans.size() == demand.placed_scan_count ||
-      summary.needs_gateway) {
+      summary.needs_gateway || summary.shares_volatile_value) {
     return nullptr;
   }
   // A site would hash the other tables again for each page, or search them for every row.
@@ -158,6 +172,11 @@ bool GatewayCompiler::arrange_as_result(const LogicalNode& node, ColumnIds& colu
 
 bool GatewayCompiler::convert_expression(Expression& expression, const TableColumns& table,
                                          SubqueryExtractor& subqueries) const {
+  // As in PostgreSQL, only an index condition runs its subquery before a row reaches it.
+  if (has_subquery_with_side_effects(get_plan(), expression) &&
+      !compares_indexed_column(expression, table)) {
+    return false;
+  }
   if (!subqueries.extract(expression, [&](ColumnId column) { return table.contains(column); })) {
     return false;
   }
@@ -328,7 +347,7 @@ OperatorPointer GatewayCompiler::place_single_row(const LogicalNode& node, const
     add_used_columns(value, needed);
   }
   std::erase_if(columns, [&](const ComputedColumn& column) {
-    return !needed.contains(column.id) && !is_volatile(column.value);
+    return !needed.contains(column.id) && !is_declared_volatile(column.value);
   });
   if (std::ranges::none_of(columns, has_subquery, &ComputedColumn::value)) return nullptr;
   SubqueryExtractor subqueries(*this);
@@ -351,12 +370,22 @@ OperatorPointer GatewayCompiler::compile_call(const LogicalNode& node, const Dem
     const TreeSummary summary = summarize(statement);
     plan.subqueries.insert(plan.subqueries.end(), summary.subqueries.begin(),
                            summary.subqueries.end());
-    if (&statement != &node.inputs.back() || !call.returns_rows) {
-      plan.statements.push_back(compile(statement, {}));
-    } else if (call.returns_set || (summary.has_side_effects && must_run_to_end(statement))) {
-      plan.last_statement = compile(statement, {demand.columns});
+    const bool is_result = &statement == &node.inputs.back() && call.returns_rows;
+    Demand outputs{is_result ? demand.columns : ColumnSet()};
+    // PostgreSQL inlines any other function, and so omits its unused outputs.
+    if (!is_result || call.is_volatile || !call.returns_set) {
+      const ColumnIds& computed = call.statements[&statement - node.inputs.data()].computed_outputs;
+      outputs.columns.insert(computed.begin(), computed.end());
+    }
+    if (!is_result) {
+      plan.statements.push_back(compile(statement, outputs));
+    } else if (call.returns_set || must_run_to_end(statement)) {
+      plan.last_statement = compile(statement, outputs);
+      if (summary.has_side_effects && (call.returns_set || !summary.subqueries.empty())) {
+        plan.materialized_columns = select_output_columns(statement, demand.columns);
+      }
     } else {
-      plan.last_statement = compile_leading_rows(statement, {demand.columns}, 1);
+      plan.last_statement = compile_leading_rows(statement, outputs, 1);
     }
   }
   return make_routine_call(std::move(plan));

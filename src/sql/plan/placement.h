@@ -75,8 +75,8 @@ class GatewayCompiler final : public PlanCompiler {
 // Such a subquery must not run before its statement, which may have no row that evaluates it.
 bool has_subquery_with_side_effects(const LogicalPlan& plan, const Expression& expression);
 
-// For a routine's statement with side effects, of which only the first row is needed. Returns false
-// if they are all in its expressions, which PostgreSQL does not evaluate for later rows.
+// True for an INSERT, UPDATE or DELETE. A routine evaluates any other statement only for the rows
+// that it needs.
 bool must_run_to_end(const LogicalNode& statement);
 
 }  // namespace interlock::sql

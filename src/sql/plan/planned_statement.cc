@@ -1,6 +1,7 @@
 #include "sql/plan/planned_statement.h"
 
 #include "sql/execute/raw_operations.h"
+#include "sql/logical/tree_summary.h"
 #include "sql/plan/execution.h"
 #include "sql/plan/placement.h"
 #include "sql/plan/result_sender.h"
@@ -17,6 +18,8 @@ struct ExecutablePlan : CompiledPlan {
   bool returns_rows = false;
   bool is_copy_from = false;
   bool is_write = false;
+  bool has_side_effects = false;
+  bool reads_clock = false;
   LateReads late_reads{};
   const CountedWrite* counted_write = nullptr;  // The root, if it is one.
 };
@@ -32,13 +35,19 @@ void run_plan(const ExecutablePlan& plan, Execution& execution) {
   StatementResult& result = execution.result;
   execution.returns_rows = plan.returns_rows && !execution.trace;
   ResultSender sender(execution, plan.late_reads);
+  if (execution.pauses_before_rows) execution.send_page();
   plan.root->start_and_run(execution, [&] {
-    ++result.row_count;
+    if (++result.row_count > execution.max_row_count) {
+      throw_error(error_code::feature_not_supported,
+                  "fetching only {} rows of a query that writes for each row is not supported",
+                  execution.max_row_count);
+    }
     if (!execution.returns_rows) return true;
     sender.send_full_page();
     const std::size_t size = result.rows.get_bytes().size();
     result.rows.add_row(execution.values, plan.result_columns);
     execution.charge_row(result.rows.get_bytes().size() - size);
+    if (execution.pauses_before_rows) execution.send_page();
     return true;
   });
 }
@@ -59,8 +68,15 @@ class PlannedStatement final : public Statement {
         plan, std::move(parameters), context,
         [executable = plan.get()](Execution& running) { run_plan(*executable, running); });
     execution->copied_values = std::move(copied_values);
-    execution->is_write = plan->is_write;
+    execution->is_write = plan->is_write && !context.get_environment().is_read_only;
+    execution->reads_clock = plan->reads_clock;
     if (explain_mode_ != ExplainMode::none) co_return co_await explain(execution, context);
+    execution->pauses_before_rows =
+        plan->has_side_effects && !plan->is_write && context.has_cursor();
+    if (const std::size_t row_limit =
+            description_.writes_for_each_row ? context.take_row_limit() : 0) {
+      execution->max_row_count = row_limit;
+    }
     co_await Execution::run(execution, context);
     co_return std::move(execution->result);
   }
@@ -102,7 +118,10 @@ class PlannedStatement final : public Statement {
       const auto* scan = node.get_if<logical::ExternalScan>();
       plan->is_copy_from |= scan != nullptr && scan->table == nullptr;
     });
-    if (!plan->returns_rows && logical.definitions.empty()) {
+    const TreeSummary summary = summarize_tree(logical, logical.root);
+    plan->has_side_effects = summary.has_side_effects;
+    plan->reads_clock = summary.reads_clock;
+    if (!plan->returns_rows && logical.definitions.empty() && !plan->reads_clock) {
       plan->counted_write = dynamic_cast<const CountedWrite*>(plan->root.get());
     }
     return plan;
@@ -136,7 +155,28 @@ class PlannedStatement final : public Statement {
   ExplainMode explain_mode_;
 };
 
+class ReadOnlyStatement final : public Statement {
+ public:
+  explicit ReadOnlyStatement(std::shared_ptr<const Statement> statement)
+      : statement_(std::move(statement)) {
+    description_ = statement_->get_description();
+    description_.effect = StatementEffect::read;
+  }
+
+  Task<StatementResult> execute(StatementContext& context, Row parameters) const override {
+    return statement_->execute(context, std::move(parameters));
+  }
+
+ private:
+  std::shared_ptr<const Statement> statement_;
+};
+
 }  // namespace
+
+std::shared_ptr<const Statement> make_read_only_statement(
+    std::shared_ptr<const Statement> statement) {
+  return std::make_shared<ReadOnlyStatement>(std::move(statement));
+}
 
 std::shared_ptr<const Statement> make_planned_statement(StatementDescription description,
                                                         LogicalPlan plan,

@@ -18,4 +18,8 @@ enum class ExplainMode {
 std::shared_ptr<const Statement> make_planned_statement(StatementDescription description,
                                                         LogicalPlan plan, ExplainMode explain_mode);
 
+// Returns `statement`, which has writes_only_in_routines, as a read for a read-only transaction.
+std::shared_ptr<const Statement> make_read_only_statement(
+    std::shared_ptr<const Statement> statement);
+
 }  // namespace interlock::sql

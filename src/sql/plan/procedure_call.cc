@@ -1,6 +1,12 @@
 #include "sql/plan/procedure_call.h"
 
+#include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
+
+#include <ranges>
+
 #include "kv/error_conversion.h"
+#include "sql/expression/builtin_function.h"
 #include "sql/operators/spool.h"
 #include "sql/plan/execution.h"
 
@@ -21,6 +27,10 @@ Error make_no_row_error() { return {error_code::no_data_found, "query returned n
 Error make_second_row_error(const Step& query) {
   return {query.sets_status ? error_code::too_many_rows : error_code::cardinality_violation,
           "query returned more than one row"};
+}
+
+bool is_variable(const Expression& expression, Variable variable) {
+  return expression.kind == ExpressionKind::parameter && expression.index == variable;
 }
 
 bool handles_error(const Step& handler, const Error& error) {
@@ -49,6 +59,7 @@ class ProcedureRun {
   // Runs all steps, but leaves the last statements pending. Returns what finish_call() then does.
   Continuation start_call() {
     pending_.clear();
+    cursors_.clear();
     rows_.clear();
     last_assignment_ = nullptr;
     protected_depth_ = 0;
@@ -82,8 +93,16 @@ class ProcedureRun {
   // A statement whose operations are queued, and whose result can raise no error.
   struct PendingQuery {
     const Step* step = nullptr;
-    std::vector<Variable> targets;  // Those that no later step has set.
-    Row parameters;                 // Their values when it started.
+    absl::InlinedVector<Variable, 6> targets;  // Those that no later step has set.
+    Row parameters;  // Their values when it started, once a later step has set one of them.
+  };
+
+  struct OpenCursor {
+    OpenCursor(Frame& frame, const Step& opening_step) : step(opening_step), rows(frame) {}
+
+    const Step& step;
+    Spool rows;
+    std::optional<Spool::Reader> reader;  // Absent if the query failed.
   };
 
   // The fiber may change threads when it waits, which it must not do inside a catch clause.
@@ -119,10 +138,16 @@ class ProcedureRun {
       case StepKind::loop: {
         const Step* jump = nullptr;
         while (run_iteration(step, jump)) execution_.charge_row();
+        if (jump == nullptr || jump->kind != StepKind::finish) run_steps(step.alternatives);
         return jump;
       }
       case StepKind::query_loop:
         return run_query_loop(step);
+      case StepKind::open_cursor:
+      case StepKind::fetch_row:
+      case StepKind::close_cursor:
+        run_cursor_step(step);
+        return nullptr;
       case StepKind::block: {
         const Step* jump = step.alternatives.empty() ? run_steps(step.body) : run_protected(step);
         return jump != nullptr && jump->label == step.label ? nullptr : jump;
@@ -201,26 +226,101 @@ class ProcedureRun {
     });
   }
 
+  void wait_for_variables(const Expression& expression) {
+    if (pending_.empty()) return;
+    if (expression.kind == ExpressionKind::parameter) wait_for_variable(expression.index);
+    for (const Expression& argument : expression.arguments) wait_for_variables(argument);
+  }
+
   Value evaluate(const Expression& expression) {
-    if (!pending_.empty()) {
-      visit_nodes(expression, [&](const Expression& node) {
-        if (node.kind == ExpressionKind::parameter) wait_for_variable(node.index);
-      });
-    }
+    wait_for_variables(expression);
     return execution_.evaluate(expression);
   }
 
   void assign_values(const Step& step) {
     for (std::size_t index = 0; index < step.targets.size(); ++index) {
-      set_variable(step.targets[index], evaluate(step.values[index]));
+      if (!update_in_place(step.targets[index], step.values[index]))
+        set_variable(step.targets[index], evaluate(step.values[index]));
+    }
+  }
+
+  // Assigns a[i] := x, a := a || x or s := s || x without copying the variable, so that a loop
+  // which builds a value takes linear time. Returns false for any other assignment.
+  bool update_in_place(Variable variable, const Expression& value) {
+    if (value.kind != ExpressionKind::call || value.arguments.size() < 2 ||
+        (value.type.id != TypeId::text && !value.type.is_array()))
+      return false;
+    wait_for_variables(value);
+    prepare_assignment(variable);
+    Value& target = execution_.values[variable];
+    if (target.get_kind() == ValueKind::string) {
+      std::string suffix;
+      if (!collect_suffix(variable, value, suffix)) return false;
+      if (target.is_null()) return true;
+      check_string_size(target.get_string().size() + suffix.size());
+      target.append_string(suffix);
+      return true;
+    }
+    if (!is_variable(value.arguments[0], variable) || target.get_kind() != ValueKind::array ||
+        target.get_array().dimensions.size() != 1) {
+      return false;
+    }
+    const auto [size, lower_bound] = target.get_array().dimensions.front();
+    std::int64_t offset = value.function->name == "array_append" ? size : -1;
+    if (value.function->name == array_assignment_name && value.arguments.size() == 3) {
+      const Value subscript = evaluate(value.arguments[2]);
+      if (!subscript.is_null()) offset = subscript.get_integer() - lower_bound;
+    }
+    if (offset < 0 || offset > size || lower_bound > 1) return false;
+    target.set_element(offset, *Operand(value.arguments[1], execution_.get_context()));
+    return true;
+  }
+
+  // Returns false unless `value` is `variable` || a || b and so on. A NULL operand clears
+  // `variable`.
+  bool collect_suffix(Variable variable, const Expression& value, std::string& suffix) {
+    absl::InlinedVector<const Expression*, 4> operands;
+    const Expression* left = &value;
+    for (;
+         left->function != nullptr && left->function->name == "||" && left->type.id == TypeId::text;
+         left = left->arguments.data()) {
+      operands.push_back(&left->arguments[1]);
+    }
+    if (!is_variable(*left, variable)) return false;
+    bool has_null = false;
+    for (const Expression* operand : operands | std::views::reverse) {
+      const Operand part(*operand, execution_.get_context());
+      has_null |= part->is_null();
+      if (!has_null) suffix += part->get_string();
+      check_string_size(suffix.size());
+    }
+    if (has_null) execution_.values[variable] = Value();
+    return true;
+  }
+
+  // Precedes a change of `variable`. No pending statement may set it later, or see its new value.
+  void prepare_assignment(Variable variable) {
+    std::erase_if(pending_, [&](PendingQuery& query) {
+      query.targets.erase(std::remove(query.targets.begin(), query.targets.end(), variable),
+                          query.targets.end());
+      return query.targets.empty();
+    });
+    save_parameters(variable);
+  }
+
+  void save_parameters(Variable changed_variable) {
+    for (PendingQuery& query : pending_) {
+      const ColumnIds& parameters = statements_[query.step->index].parameters;
+      if (!query.parameters.empty() || !std::ranges::binary_search(parameters, changed_variable))
+        continue;
+      query.parameters.reserve(parameters.size());
+      for (const ColumnId parameter : parameters)
+        query.parameters.push_back(execution_.values[parameter]);
     }
   }
 
   void set_variable(Variable variable, Value value) {
-    std::erase_if(pending_, [&](PendingQuery& query) {
-      std::erase(query.targets, variable);
-      return query.targets.empty();
-    });
+    prepare_assignment(variable);
     execution_.values[variable] = std::move(value);
   }
 
@@ -235,7 +335,9 @@ class ProcedureRun {
   }
 
   // Returns what start() returns.
-  Continuation start_statement(const ProcedureStatement& statement) {
+  Continuation start_statement(const Step& step) {
+    const ProcedureStatement& statement = statements_[step.index];
+    if (call_.statements[step.index].is_write) execution_.check_writable();
     for (const ColumnId parameter : statement.parameters) wait_for_variable(parameter);
     execution_.clear_subquery_results(statement.subqueries);
     return statement.root->start(execution_);
@@ -251,35 +353,32 @@ class ProcedureRun {
     // An operator has one state, so an earlier run of the statement must end, unless this one
     // replaces all that it sets.
     for (const ColumnId parameter : statement.parameters) wait_for_variable(parameter);
-    PendingQuery query{&step, step.targets};
+    PendingQuery query{&step, {step.targets.begin(), step.targets.end()}};
     if (step.sets_status)
       query.targets.insert(query.targets.end(), {procedure_.found, procedure_.row_count});
-    for (const Variable target : query.targets) set_variable(target, execution_.values[target]);
-    for (const ColumnId parameter : statement.parameters)
-      query.parameters.push_back(execution_.values[parameter]);
+    for (const Variable target : query.targets) prepare_assignment(target);
 
     const std::size_t previous_count = execution_.get_submitted_count();
     const bool can_wait =
-        start_statement(statement) == Continuation::cannot_fail && protected_depth_ == 0;
+        start_statement(step) == Continuation::cannot_fail && protected_depth_ == 0;
     proto::Operation* operation =
         statement.is_counted_at_site ? execution_.find_only_operation(previous_count) : nullptr;
     const bool is_checked = step.needs_row || step.refuses_second_row;
     if (!can_wait || (operation == nullptr && (is_checked || !statement.is_write))) {
-      finish_query(query);
-      return finish_protected_statement();
+      return finish_query(query);
     }
     if (operation != nullptr) {
       const std::optional<Error> no_row_error =
           step.needs_row ? make_no_row_error() : find_guard_error(query, next_step);
       if (no_row_error) {
         *operation->mutable_no_row_error() = kv::encode_error(*no_row_error);
-        std::erase(query.targets, procedure_.found);
-        execution_.values[procedure_.found] = Value(true);
       }
       if (step.refuses_second_row)
         *operation->mutable_second_row_error() = kv::encode_error(make_second_row_error(step));
     }
     pending_.push_back(std::move(query));
+    if (operation != nullptr && operation->has_no_row_error())
+      set_variable(procedure_.found, Value(true));
   }
 
   // Returns the error of `next_step` if that is IF NOT FOUND THEN RAISE, and it is known already.
@@ -290,8 +389,7 @@ class ProcedureRun {
     }
     const Expression& condition = next_step->values.front();
     bool is_known = condition.kind == ExpressionKind::logical_not &&
-                    condition.arguments.front().kind == ExpressionKind::parameter &&
-                    condition.arguments.front().index == procedure_.found;
+                    is_variable(condition.arguments.front(), procedure_.found);
     for (const Expression& value : next_step->body.front().values) {
       visit_nodes(value, [&](const Expression& node) {
         is_known &= node.kind != ExpressionKind::parameter ||
@@ -300,7 +398,10 @@ class ProcedureRun {
       });
     }
     if (!is_known) return std::nullopt;
-    return catch_error([&] { throw make_error(next_step->body.front()); });
+    std::optional<Error> error;
+    const std::optional<Error> failure =
+        catch_error([&] { error = make_error(next_step->body.front()); });
+    return failure ? failure : std::move(error);
   }
 
   void finish_pending(std::vector<PendingQuery>::iterator position) {
@@ -328,24 +429,56 @@ class ProcedureRun {
       return true;
     });
     swap_parameters();
+    finish_protected_statement();
     if (row_count == 0 && step.needs_row && !execution_.is_dry_run) throw make_no_row_error();
     for (const Variable target : query.targets) {
       const std::size_t index = std::ranges::find(step.targets, target) - step.targets.begin();
+      save_parameters(target);
       execution_.values[target] = index < values.size()        ? values[index]
                                   : target == procedure_.found ? Value(row_count > 0)
                                                                : Value(row_count);
     }
   }
 
-  // The rows are read first, because the body may change the tables and variables that they use.
-  const Step* run_query_loop(const Step& loop) {
-    Spool rows(execution_);
-    start_statement(statements_[loop.index]);
-    statements_[loop.index].root->run(execution_, [&] {
-      rows.add_row(loop.columns);
+  void read_all_rows(const Step& step, Spool& rows) {
+    start_statement(step);
+    statements_[step.index].root->run(execution_, [&] {
+      rows.add_row(step.columns);
       return true;
     });
     finish_protected_statement();
+  }
+
+  void run_cursor_step(const Step& step) {
+    const auto entry = cursors_.find(step.cursor);
+    const bool is_open = entry != cursors_.end() && entry->second.reader;
+    if (step.kind == StepKind::open_cursor) {
+      if (is_open) throw Error(error_code::duplicate_cursor, "the cursor is already open");
+      cursors_.erase(step.cursor);
+      OpenCursor& cursor = cursors_.try_emplace(step.cursor, execution_, step).first->second;
+      read_all_rows(step, cursor.rows);
+      cursor.reader.emplace(cursor.rows);
+    } else if (!is_open) {
+      throw Error(error_code::invalid_cursor_name, "the cursor is not open");
+    } else if (step.kind == StepKind::close_cursor) {
+      cursors_.erase(entry);
+    } else {
+      std::string_view record;
+      const bool has_row = entry->second.reader->read_record(record);
+      for (const Variable target : entry->second.step.targets)
+        set_variable(target, has_row ? consume_value(record) : Value());
+      set_variable(procedure_.found, Value(has_row));
+      set_variable(procedure_.row_count, Value(has_row));
+    }
+  }
+
+  // The rows are read first, because the body may change the tables and variables that they use.
+  const Step* run_query_loop(const Step& loop) {
+    Spool rows(execution_);
+    read_all_rows(loop, rows);
+    if (rows.get_record_count() == 0 && !loop.keeps_targets) {
+      for (const Variable target : loop.targets) set_variable(target, Value());
+    }
     const Step* jump = nullptr;
     Spool::Reader reader(rows);
     for (std::string_view record; reader.read_record(record);) {
@@ -363,6 +496,7 @@ class ProcedureRun {
   const procedure::Procedure& procedure_;
   std::span<const ProcedureStatement> statements_;
   std::vector<PendingQuery> pending_;
+  absl::node_hash_map<Variable, OpenCursor> cursors_;
   const Step* last_assignment_ = nullptr;  // Of RETURN. finish_call() runs it.
   Spool rows_;                             // Of a routine that returns a set.
   int protected_depth_ = 0;                // The number of enclosing blocks with handlers.

@@ -35,13 +35,15 @@ OperatorPointer GatewayCompiler::compile_procedure(const LogicalNode& node) {
   const auto& call = *node.get_if<logical::Call>();
   std::vector<ProcedureStatement> statements(node.inputs.size());
   procedure::visit_steps(call.procedure->block, [&](const procedure::Step& step) {
-    const bool is_loop = step.kind == procedure::StepKind::query_loop;
+    const bool is_loop = step.kind == procedure::StepKind::query_loop ||
+                         step.kind == procedure::StepKind::open_cursor;
     if (step.kind != procedure::StepKind::query && !is_loop) return;
     const LogicalNode& input = node.inputs[step.index];
     const TreeSummary summary = summarize(input);
-    const Demand demand{{step.columns.begin(), step.columns.end()}};
-    const bool needs_all_rows =
-        is_loop || step.targets.empty() || (summary.has_write && must_run_to_end(input));
+    Demand demand{{step.columns.begin(), step.columns.end()}};
+    for (const ColumnId column : call.statements[step.index].computed_outputs)
+      demand.columns.insert(column);
+    const bool needs_all_rows = is_loop || step.targets.empty() || must_run_to_end(input);
     statements[step.index] = {
         .root = needs_all_rows
                     ? compile(input, demand)

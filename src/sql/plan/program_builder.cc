@@ -17,7 +17,7 @@ void FlatPipeline::add_node(const LogicalNode& node) {
   } else if (const auto* project = node.get_if<logical::Project>()) {
     add_node(node.inputs[0]);
     for (const auto& [id, value] : project->columns) {
-      is_valid_ &= !is_volatile(value) || !contains_kind(value, ExpressionKind::subquery);
+      is_valid_ &= !is_declared_volatile(value) || !contains_kind(value, ExpressionKind::subquery);
       Expression expanded = expand(value);
       definitions_.emplace(id, std::move(expanded));
     }

@@ -165,6 +165,9 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
     for (const logical::RowTemplate& row : templates_) {
       for (const std::uint32_t column : row.identity_columns) identity_columns_.insert(column);
       has_subquery_ |= classify_work(row.columns) == Continuation::more_rounds;
+      has_volatile_call_ |= std::ranges::any_of(row.columns, [](const Expression& value) {
+        return contains_kind(value, ExpressionKind::subquery) && is_volatile(value);
+      });
     }
   }
 
@@ -194,6 +197,24 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
     return values;
   }
 
+  // A volatile call may use the sequence of an identity column, so each value is drawn in its turn.
+  // As
+  // in PostgreSQL, that is column order, but follows the other values in a list of several rows.
+  Row evaluate_in_order(const logical::RowTemplate& row, Execution& execution) const {
+    Row values(row.columns.size());
+    for (std::uint32_t column = 0; column < values.size(); ++column) {
+      if (std::ranges::count(row.identity_columns, column) == 0) {
+        values[column] = execution.evaluate(row.columns[column]);
+      } else if (templates_.size() == 1) {
+        draw_identity_values(execution, column, {&values[column]});
+      }
+    }
+    for (const std::uint32_t column : row.identity_columns) {
+      if (values[column].is_null()) draw_identity_values(execution, column, {&values[column]});
+    }
+    return values;
+  }
+
   void submit_writes(Execution& execution, Submissions& submissions) const override {
     // One operation must see all rows, to find those that DO UPDATE would affect twice.
     const bool is_one_chunk =
@@ -205,8 +226,9 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
     std::size_t row_bytes = 0;
     std::size_t encoded_bytes = 0;
     const auto add_row = [&](const logical::RowTemplate& row) {
-      const std::size_t size =
-          estimate_row_bytes(rows.emplace_back(evaluate_row(row, execution.get_context())));
+      const std::size_t size = estimate_row_bytes(
+          rows.emplace_back(has_volatile_call_ ? evaluate_in_order(row, execution)
+                                               : evaluate_row(row, execution.get_context())));
       execution.charge_row(size);
       row_bytes += size;
       if (is_one_chunk) grant.grow(row_bytes);
@@ -234,7 +256,9 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
   }
 
   Chunk encode_chunk(Execution& execution, std::vector<Row>& rows) const {
-    for (const std::uint32_t column : identity_columns_) assign_identity(execution, column, rows);
+    for (const std::uint32_t column : identity_columns_) {
+      if (!has_volatile_call_) assign_identity(execution, column, rows);
+    }
     Chunk chunk{.step = begin_step(execution)};
     for (std::size_t index = 0; chunk.step && index < rows.size(); ++index) {
       const Value& key = rows[index][get_site_column(table_)];
@@ -255,6 +279,11 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
         targets.push_back(&rows[index][column]);
       }
     }
+    draw_identity_values(execution, column, targets);
+  }
+
+  void draw_identity_values(Execution& execution, std::uint32_t column,
+                            const std::vector<Value*>& targets) const {
     std::vector<std::int64_t> values(targets.size(), 1);
     if (!execution.is_dry_run && !targets.empty()) {
       values =
@@ -301,6 +330,7 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
   std::vector<logical::RowTemplate> templates_;
   absl::btree_set<std::uint32_t> identity_columns_;
   bool has_subquery_ = false;
+  bool has_volatile_call_ = false;
 };
 
 class SeriesInsert final : public ProgramWrite {

@@ -6,6 +6,7 @@
 
 #include "sql/bind/query_binder.h"
 #include "sql/bind/statement_binder.h"
+#include "sql/logical/tree_summary.h"
 #include "sql/parse/lexer.h"
 #include "sql/plan/planned_statement.h"
 #include "sql/rewrite/rewrite.h"
@@ -42,6 +43,20 @@ ExplainMode bind_explain_options(const PgQuery__ExplainStmt& explain) {
   return mode;
 }
 
+// True if PostgreSQL would not write for the rows of `query` that are never fetched.
+bool writes_for_each_row(const LogicalPlan& plan, const LogicalNode& query) {
+  // These nodes do all their work before their first row.
+  if (query.get_if<logical::Sort>() != nullptr || query.get_if<logical::Group>() != nullptr ||
+      query.get_if<logical::Call>() != nullptr) {
+    return false;
+  }
+  const auto* with = query.get_if<logical::With>();
+  return summarize_tree(plan, LogicalNode{query.operation}).has_write ||
+         std::ranges::any_of(
+             std::span(query.inputs).subspan(with != nullptr && with->is_eager ? 1 : 0),
+             std::bind_front(writes_for_each_row, std::cref(plan)));
+}
+
 // Computes the outputs of `query`, which is the statement `node`.
 StatementDescription describe_statement(BindContext& context, const Node& node, BoundQuery& query) {
   context.get_plan().result_columns = compute_outputs(context, query);
@@ -50,10 +65,18 @@ StatementDescription describe_statement(BindContext& context, const Node& node, 
           node.node_case == PG_QUERY__NODE__NODE_INSERT_STMT ? "INSERT 0" : describe_node(node),
       .has_row_count = node.node_case != PG_QUERY__NODE__NODE_CALL_STMT &&
                        node.node_case != PG_QUERY__NODE__NODE_DO_STMT,
-      .effect = context.shared->is_write ? StatementEffect::write : StatementEffect::read,
+      .effect = context.shared->is_write || context.shared->has_routine_write
+                    ? StatementEffect::write
+                    : StatementEffect::read,
       .parameter_types = context.parameter_types,
       .returns_rows = node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT || !query.outputs.empty(),
-      .columns = describe_outputs(query)};
+      .columns = describe_outputs(query),
+      .writes_only_in_routines = context.shared->has_routine_write && !context.shared->is_write};
+  if (node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT &&
+      description.effect == StatementEffect::write) {
+    description.changes_rows = summarize_tree(context.get_plan(), query.node).has_write;
+    description.writes_for_each_row = writes_for_each_row(context.get_plan(), query.node);
+  }
   std::ranges::replace(description.parameter_types, Type(TypeId::unknown), Type(TypeId::text));
   return description;
 }

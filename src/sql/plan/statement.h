@@ -32,6 +32,12 @@ struct StatementDescription {
   std::vector<Type> parameter_types;
   bool returns_rows = false;  // Describe gives RowDescription rather than NoData.
   std::vector<ResultColumn> columns;
+
+  // These refine StatementEffect::write.
+  bool changes_rows = false;  // A query that does more than lock rows.
+  // A read-only transaction may run it, and gets an error only if it reaches a write.
+  bool writes_only_in_routines = false;
+  bool writes_for_each_row = false;  // A query that calls a writing function for its rows.
 };
 
 struct StatementResult {

@@ -69,6 +69,11 @@ class StatementContext : public RoundRunner {
   // send_rows() would make impossible. After an Error with stale_catalog, it is false.
   virtual bool has_tentative_snapshot() const { return false; }
   virtual std::size_t get_round_count() const { return 0; }  // Of this statement.
+  virtual bool has_cursor() const { return false; }
+  // Returns how many rows the client fetches, or 0 for all. Only for a statement that has
+  // StatementDescription::writes_for_each_row.
+  virtual std::size_t take_row_limit() { return 0; }
+
   // Runs `slice`, of about 20 ms, on another thread. It must own its state, and must not throw.
   // After a cancel, statement_timeout or the deadline this throws Error, without waiting for it.
   virtual Task<> run_on_worker(std::function<void()> slice) = 0;

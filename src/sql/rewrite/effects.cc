@@ -52,9 +52,13 @@ Effects find_effects(LogicalPlan& plan, LogicalNode& node) {
     if (expression.kind == ExpressionKind::parameter) effects.parameters.insert(expression.index);
     if (expression.kind == ExpressionKind::subquery) {
       const SessionFunction* function = plan.subqueries[expression.index].function;
-      effects.calls_volatile_function |= function != nullptr && !function->is_stable;
+      if (function == nullptr) return;
+      effects.calls_volatile_function |= !function->is_stable;
+      effects.reads_settings |= function->name == "current_setting";
+      effects.changes_settings |= function->name == "set_config";
+      effects.reads_sequence_state |= function->name == "currval" || function->name == "lastval";
     } else if (expression.function != nullptr) {
-      effects.calls_volatile_function |= expression.function->volatility == Volatility::per_call;
+      effects.calls_volatile_function |= expression.function->volatility >= Volatility::clock;
     }
   };
   visit_tree_and_subqueries(plan, node, [&](const LogicalNode& member) {

@@ -33,6 +33,9 @@ struct Effects {
   absl::flat_hash_set<std::uint64_t> read_tables;  // By Table::id.
   WriteCounts write_counts;
   bool calls_volatile_function = false;  // A built-in or session function.
+  bool reads_settings = false;
+  bool changes_settings = false;
+  bool reads_sequence_state = false;  // It calls currval() or lastval().
   ColumnSet parameters;
   ColumnSet referenced_common_tables;  // Those that are defined outside the tree.
 };

@@ -106,7 +106,13 @@ void inline_common_tables(LogicalPlan& plan, LogicalNode& node) {
       if (is_reference(member)) reference = &member;
     });
     if (reference == nullptr) return;
-    if (has_volatile_expression(node.inputs[0])) {
+    bool is_fence = has_volatile_expression(node.inputs[0]);
+    visit_tree(node.inputs[0], [&](LogicalNode& member) {
+      if (member.get_if<logical::Project>() == nullptr) return;
+      visit_expressions(member,
+                        [&](const Expression& root) { is_fence |= is_declared_volatile(root); });
+    });
+    if (is_fence) {
       // As in PostgreSQL, only the rows that are read are computed. No condition passes a Limit.
       if (!is_limited_source(node.inputs[1], *reference, false)) return;
       node.inputs[0] = make_logical_node(logical::Limit{}, std::move(node.inputs[0]));

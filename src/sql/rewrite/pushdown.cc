@@ -27,6 +27,26 @@ Conditions take_conditions(Conditions& conditions,
   return taken;
 }
 
+// True if two equal values of `type` can differ, as 2.5 and 2.50 do.
+bool has_distinguishable_equals(Type type) {
+  if (type.is_array()) return has_distinguishable_equals(type.get_element());
+  if (type.id == TypeId::numeric || type.id == TypeId::character) return !type.has_modifier();
+  return type.id == TypeId::real || type.id == TypeId::double_precision ||
+         type.id == TypeId::interval || type.id == TypeId::jsonb;
+}
+
+// True if `expression` may have different results for rows whose columns are equal.
+bool distinguishes_equal_rows(const Expression& expression) {
+  if (expression.kind == ExpressionKind::column) return has_distinguishable_equals(expression.type);
+  const bool only_compares =
+      expression.kind == ExpressionKind::is_null ||
+      (expression.kind >= ExpressionKind::in_list && expression.kind <= ExpressionKind::in_array);
+  return std::ranges::any_of(expression.arguments, [&](const Expression& operand) {
+    return !(only_compares && operand.kind == ExpressionKind::column) &&
+           distinguishes_equal_rows(operand);
+  });
+}
+
 // How a condition above a node is expressed in the columns of that node's input.
 struct Passage {
   void add_computed(const ComputedColumn& column) {
@@ -43,7 +63,8 @@ struct Passage {
   // Removes the conditions that can pass from `conditions`, and returns them as seen below.
   Conditions take_passing(Conditions& conditions) const {
     Conditions passing = take_conditions(conditions, [&](const Expression& condition) {
-      return !is_volatile(condition) && !uses_any(condition, blocked);
+      return !is_volatile(condition) && !uses_any(condition, blocked) &&
+             !(merges_equal_rows && distinguishes_equal_rows(condition));
     });
     Conditions conjuncts;
     for (Expression& condition : passing) {
@@ -62,6 +83,7 @@ struct Passage {
 
   ColumnSet blocked;  // A condition that uses one of these stays above.
   ColumnValues values;
+  bool merges_equal_rows = true;
 };
 
 // Returns nullopt if no condition can move below `node`, which has one input.
@@ -73,6 +95,7 @@ std::optional<Passage> find_passage(const LogicalNode& node) {
   };
   if (const auto* project = node.get_if<logical::Project>()) {
     for (const ComputedColumn& column : project->columns) passage.add_computed(column);
+    passage.merges_equal_rows = false;
   } else if (const auto* group = node.get_if<logical::Group>()) {
     if (group->keys.empty()) return std::nullopt;
     for (const ComputedColumn& key : group->keys) passage.add_computed(key);
@@ -81,7 +104,9 @@ std::optional<Passage> find_passage(const LogicalNode& node) {
     block_all_except(window->partition_columns);
   } else if (const auto* unique = node.get_if<logical::Unique>()) {
     block_all_except(unique->columns);
-  } else if (node.get_if<logical::Sort>() == nullptr) {
+  } else if (node.get_if<logical::Sort>() != nullptr) {
+    passage.merges_equal_rows = false;
+  } else {
     return std::nullopt;
   }
   return passage;

@@ -87,7 +87,11 @@ void rewrite_tree(LogicalPlan& plan, LogicalNode& node) {
     for (LogicalNode& input : node.inputs) rewrite_tree(plan, input);
     return;
   }
-  if (!has_call_that_reads(plan, node, *target->table)) return;
+  LogicalNode returning = has_returning ? LogicalNode{node.operation} : make_single_row();
+  if (!has_call_that_reads(plan, node, *target->table) &&
+      !find_effects(plan, returning).reads_sequence_state) {
+    return;
+  }
   std::optional<LogicalNode> rows = write.get_if<logical::Insert>() != nullptr
                                         ? split_insert(plan, write)
                                         : split_modify(plan, write);

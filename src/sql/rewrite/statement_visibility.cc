@@ -39,20 +39,28 @@ bool reads_written_table(const Effects& effects, const WriteCounts& writes) {
                              [&](std::uint64_t table_id) { return writes.contains(table_id); });
 }
 
-void update_flags(LogicalPlan& plan, LogicalNode& node, const WriteCounts& outer_writes) {
+// `changes_settings` is true if the statement may call set_config() between two evaluations.
+void update_flags(LogicalPlan& plan, LogicalNode& node, const WriteCounts& outer_writes,
+                  bool changes_settings) {
   const WriteCounts writes = exclude_own_write(node, outer_writes);
+  const auto update_node = [&](LogicalNode& inner) {
+    update_flags(plan, inner, writes, changes_settings);
+  };
   visit_subquery_expressions(node, [&](Expression& expression) {
     Subquery& subquery = plan.subqueries[expression.index];
-    update_flags(plan, subquery.query, writes);
-    visit_result(subquery, [&](LogicalNode& result) { update_flags(plan, result, writes); });
-    if (!expression.value.is_true()) return;
+    update_node(subquery.query);
+    visit_result(subquery, update_node);
+    if (!expression.value.is_true() && !(changes_settings && subquery.is_call)) return;
     LogicalNode use{logical::Filter{{expression}}};
     use.get_if<logical::Filter>()->conditions.front().arguments.clear();
     const Effects effects = find_effects(plan, use);
-    expression.value = Value(effects.is_volatile() || reads_written_table(effects, writes));
+    if (changes_settings && effects.reads_settings) {
+      expression.value = Value(true);
+    } else if (expression.value.is_true()) {
+      expression.value = Value(effects.is_volatile() || reads_written_table(effects, writes));
+    }
   });
-  if (is_volatile_call(node)) return;
-  for (LogicalNode& input : node.inputs) update_flags(plan, input, writes);
+  if (!is_volatile_call(node)) std::ranges::for_each(node.inputs, update_node);
 }
 
 // Replaces reads with references to With nodes, which it puts above the statement. A reference has
@@ -173,7 +181,8 @@ class ReadHoister {
 void infer_volatility(LogicalPlan& plan) {
   if (plan.subqueries.empty()) return;
   for (LogicalNode* statement : list_statements(plan)) {
-    update_flags(plan, *statement, find_effects(plan, *statement).write_counts);
+    const Effects effects = find_effects(plan, *statement);
+    update_flags(plan, *statement, effects.write_counts, effects.changes_settings);
   }
 }
 

@@ -164,6 +164,8 @@ kv::QueryResources& PendingStatement::get_query_resources() {
   return session_.get_engine().environment.get_query_resources();
 }
 
+std::size_t PendingStatement::take_row_limit() { return session_.take_row_limit(); }
+
 Environment& PendingStatement::get_environment() { return session_.get_environment(); }
 
 Task<std::uint64_t> PendingStatement::add_savepoint() { return request_task(start_savepoint()); }

@@ -6,6 +6,7 @@
 
 #include "sql/ddl/schema_statement.h"
 #include "sql/parse/nodes.h"
+#include "sql/plan/planned_statement.h"
 #include "sql/session/session_commands.h"
 #include "sql/session/system_catalog.h"
 #include "sql/session/user_statements.h"
@@ -41,6 +42,9 @@ Session::Session(Engine& engine, SessionClient& client, std::string user_name,
   engine_.environment.fill_secure_random(
       {reinterpret_cast<char*>(&environment_.random_state), sizeof(environment_.random_state)});
   engine_.environment.fill_secure_random(environment_.secret_key);
+  environment_.clock = [&source = engine_.environment] {
+    return to_timestamp(source.get_wall_time());
+  };
 }
 
 void Session::begin_transaction() {
@@ -100,6 +104,9 @@ Task<> Session::execute_plan(std::shared_ptr<const Statement> plan, Row paramete
                              Cursor* cursor) {
   begin_statement();
   settings_.forbid_read_write_mode();
+  if (settings_.is_read_only() && plan->get_description().writes_only_in_routines) {
+    plan = make_read_only_statement(std::move(plan));
+  }
   check_writable(plan->get_description());
   if (transaction_.has_cursors() && plan->get_description().effect != StatementEffect::read) {
     co_await complete_cursors(false);
@@ -161,6 +168,7 @@ Task<> Session::finish_batch() {
 }
 
 void Session::end_batch() {
+  row_limit_ = 0;
   is_single_query_ = false;
   batch_catalog_.reset();
   repeat_count_ = 0;

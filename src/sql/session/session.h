@@ -85,6 +85,9 @@ class Session {
   // True if the running statement is outside a block and alone in its batch.
   // As is_whole_transaction(), for a planned statement, and until its batch ends.
   bool is_single_query() const { return is_single_query_; }
+  // The client fetches only `row_limit` rows of the next statement that has writes_for_each_row.
+  void set_row_limit(std::size_t row_limit) { row_limit_ = row_limit; }
+  std::size_t take_row_limit() { return std::exchange(row_limit_, 0); }
   bool is_whole_transaction() const { return is_whole_transaction_; }
 
   const std::shared_ptr<const Catalog>& get_catalog() const;
@@ -112,6 +115,7 @@ class Session {
   Settings& get_settings() { return settings_; }
   Environment& get_environment() {
     environment_.time_zone = settings_.get_time_zone();
+    environment_.is_read_only = settings_.is_read_only();
     return environment_;
   }
   const std::string& get_user_name() const { return user_name_; }
@@ -140,6 +144,7 @@ class Session {
 
   bool is_whole_transaction_ = false;
   bool is_single_query_ = false;
+  std::size_t row_limit_ = 0;
   // The oldest catalog with which this batch has planned a statement.
   std::shared_ptr<const Catalog> batch_catalog_;
   int repeat_count_ = 0;  // Of this batch.

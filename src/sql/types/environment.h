@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string_view>
 
@@ -38,17 +39,26 @@ struct Environment {
   }
   void report_work();
 
+  // Returns clock_timestamp(). At a site it is the time at which the gateway built the operation.
+  std::int64_t read_clock() const {
+    return reads_clock ? clock() : statement_timestamp + elapsed_microseconds;
+  }
+
   static constexpr kv::Work max_unreported_work = std::chrono::microseconds(10);
 
   TimeZone time_zone;
   std::int64_t transaction_timestamp = 0;  // now()
-  std::int64_t statement_timestamp = 0;    // statement_timestamp(), clock_timestamp()
+  std::int64_t statement_timestamp = 0;    // statement_timestamp()
+  std::int64_t elapsed_microseconds = 0;   // Since statement_timestamp. Set only at a site.
   // Seed both words once for each session.
   std::array<std::uint64_t, 2> random_state = {1, 2};
   // Fill it from a secure source once for each session.
   std::array<char, 16> secret_key{};
   std::uint32_t row_id_count = 0;  // The number of hidden keys generated.
 
+  bool is_read_only = false;            // Set only at a gateway.
+  bool reads_clock = false;             // The statement calls clock_timestamp().
+  std::function<std::int64_t()> clock;  // Set only at a gateway. Thread-safe.
   kv::WorkMeter* work_meter = nullptr;  // Set only at a site.
   kv::Work unreported_work{};
 };

@@ -1,6 +1,7 @@
 #include "sql/types/value.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <limits>
 #include <tuple>
@@ -8,6 +9,7 @@
 #include "base/error.h"
 #include "sql/types/datetime.h"
 #include "sql/types/json.h"
+#include "sql/types/jsonb_document.h"
 
 namespace interlock::sql {
 
@@ -47,7 +49,27 @@ std::size_t estimate_row_bytes(std::span<const Value> row) {
   return byte_count;
 }
 
-Value::Value(Array value) : data_(std::make_shared<const Array>(std::move(value))) {}
+Value::Value(Jsonb value) : data_(std::make_shared<const JsonbDocument>(std::move(value.text))) {}
+
+Value::Value(Array value) {
+  value.heap_bytes = sizeof(Array) + estimate_row_bytes(value.elements);
+  data_ = std::make_shared<Array>(std::move(value));
+}
+
+const std::string& Value::get_jsonb() const { return get_document().get_text(); }
+
+void Value::set_element(std::size_t offset, Value element) {
+  auto& array = std::get<std::shared_ptr<Array>>(data_);
+  if (array.use_count() > 1) array = std::make_shared<Array>(*array);
+  if (offset == array->elements.size()) {
+    check_array_size(offset + 1);
+    array->elements.emplace_back();
+    ++array->dimensions.front().size;
+    array->heap_bytes += sizeof(Value);
+  }
+  array->heap_bytes += element.get_heap_bytes() - array->elements[offset].get_heap_bytes();
+  array->elements[offset] = std::move(element);
+}
 
 std::size_t Value::get_heap_bytes() const {
   switch (get_kind()) {
@@ -57,12 +79,8 @@ std::size_t Value::get_heap_bytes() const {
       return get_jsonb().size();
     case ValueKind::numeric:
       return get_numeric().get_coefficient() ? 0 : Numeric::max_digit_count / 2;
-    case ValueKind::array: {
-      std::size_t byte_count = sizeof(Array);
-      for (const Value& element : get_array().elements)
-        byte_count += sizeof(Value) + element.get_heap_bytes();
-      return byte_count;
-    }
+    case ValueKind::array:
+      return get_array().heap_bytes;
     default:
       return 0;
   }
@@ -135,6 +153,31 @@ int compare_values(const Value& left, const Value& right) {
       break;
   }
   return 1;
+}
+
+bool are_identical(const Value& left, const Value& right) {
+  if (left.get_kind() != right.get_kind()) return false;
+  switch (left.get_kind()) {
+    case ValueKind::floating:
+      return std::bit_cast<std::uint64_t>(left.get_double()) ==
+             std::bit_cast<std::uint64_t>(right.get_double());
+    case ValueKind::numeric:
+      return left.get_numeric().get_scale() == right.get_numeric().get_scale() &&
+             compare_values(left, right) == 0;
+    case ValueKind::interval:
+      return left.get_interval().months == right.get_interval().months &&
+             left.get_interval().days == right.get_interval().days &&
+             compare_values(left, right) == 0;
+    case ValueKind::jsonb:
+      return &left.get_document() == &right.get_document() || left.get_jsonb() == right.get_jsonb();
+    case ValueKind::array:
+      return &left.get_array() == &right.get_array() ||
+             (left.get_array().dimensions == right.get_array().dimensions &&
+              std::ranges::equal(left.get_array().elements, right.get_array().elements,
+                                 are_identical));
+    default:
+      return left.get_padding() == right.get_padding() && compare_values(left, right) == 0;
+  }
 }
 
 __int128 get_interval_span(const Interval& interval) {

@@ -27,6 +27,7 @@ struct Jsonb {
 };
 
 struct Array;
+class JsonbDocument;
 
 enum class ValueKind { null, integer, floating, numeric, string, interval, jsonb, array };
 
@@ -51,7 +52,7 @@ class Value {
   explicit Value(std::string value, std::uint32_t padding = 0)
       : data_(std::move(value)), padding_(padding) {}
   explicit Value(Interval value) : data_(value) {}
-  explicit Value(Jsonb value) : data_(std::move(value)) {}
+  explicit Value(Jsonb value);
   explicit Value(Array value);
 
   ValueKind get_kind() const { return static_cast<ValueKind>(data_.index()); }
@@ -65,12 +66,20 @@ class Value {
   const std::string& get_string() const { return std::get<std::string>(data_); }
   std::uint32_t get_padding() const { return padding_; }  // Of a string.
   const Interval& get_interval() const { return std::get<Interval>(data_); }
-  const std::string& get_jsonb() const { return std::get<Jsonb>(data_).text; }
-  const Array& get_array() const { return *std::get<std::shared_ptr<const Array>>(data_); }
+  const std::string& get_jsonb() const;
+  const JsonbDocument& get_document() const {
+    return *std::get<std::shared_ptr<const JsonbDocument>>(data_);
+  }
+  const Array& get_array() const { return *std::get<std::shared_ptr<Array>>(data_); }
   // Estimates the memory that the value uses besides sizeof(Value).
   std::size_t get_heap_bytes() const;
 
   void append_string(std::string_view suffix) { std::get<std::string>(data_) += suffix; }
+  // Replaces the element at `offset` of an array of one dimension, or appends one if `offset` is
+  // its
+  // size. The array is copied only if another value shares it. Throws Error if it becomes too
+  // large.
+  void set_element(std::size_t offset, Value element);
   void set_integer(std::int64_t value) { data_ = value; }
   // Reuses the memory of a string that it holds.
   void set_string(std::string_view value) {
@@ -82,7 +91,8 @@ class Value {
  private:
   // The attribute lets padding_ use the unused bytes at the end of the variant.
   [[no_unique_address]] std::variant<std::monostate, std::int64_t, double, Numeric, std::string,
-                                     Interval, Jsonb, std::shared_ptr<const Array>> data_;
+                                     Interval, std::shared_ptr<const JsonbDocument>,
+                                     std::shared_ptr<Array>> data_;
   std::uint32_t padding_ = 0;
 };
 
@@ -104,6 +114,7 @@ inline constexpr std::size_t max_array_element_count = std::size_t{1} << 22;
 struct Array {
   std::vector<ArrayDimension> dimensions;  // Empty if `elements` is.
   Row elements;                            // The last dimension varies fastest.
+  std::size_t heap_bytes = 0;              // Value maintains it.
 };
 
 // Returns an array of one dimension, or an empty one. Throws Error if it is too large.
@@ -117,6 +128,9 @@ void check_array_size(std::size_t element_count, std::size_t dimension_count = 1
 // Returns a negative number, zero or a positive number. The values must be of one kind or NULL.
 // NULL equals NULL and follows every other value. Strings compare as bytes (the C collation).
 int compare_values(const Value& left, const Value& right);
+
+// Unlike compare_values(), it distinguishes 1.0 from 1.00. Copies of one value compare in O(1).
+bool are_identical(const Value& left, const Value& right);
 
 // Returns the length of `interval` in microseconds, with 30 days in a month.
 __int128 get_interval_span(const Interval& interval);

@@ -114,3 +114,33 @@ SELECT * FROM cheap_routes;
 SELECT e ->> 'n', e, (SELECT e -> 'n') FROM jsonb_array_elements('[{"n": 1}, {"n": 2}]') e;
 SELECT e, count(*) FROM jsonb_array_elements_text('["a", "a", "b"]') e GROUP BY e;
 SELECT n, g FROM generate_series(0, 2) n LEFT JOIN LATERAL generate_series(1, n) g (x) ON true;
+
+-- A condition that distinguishes equal values stays above the step that merges them.
+SELECT price FROM (SELECT 2.50 AS price EXCEPT SELECT 2.5) prices WHERE scale(price) = 2;
+SELECT DISTINCT ON (site) site, unnest(ARRAY[id, -id]) FROM slots ORDER BY site, id;
+SELECT DISTINCT ON (site) site, unnest(ARRAY[id, -id]) FROM slots ORDER BY site, 2;
+SELECT DISTINCT ON (site) site, generate_series(1, 3) FROM slots ORDER BY site DESC LIMIT 4;
+SELECT count(*) OVER (ORDER BY departure RANGE BETWEEN INTERVAL '1 hour' PRECEDING AND INTERVAL '1 day 2 hours' FOLLOWING)
+ FROM (VALUES (time '00:20'), ('01:10'), ('23:00'), ('23:50')) departures (departure) ORDER BY departure;
+SELECT site AS origin, site AS destination, count(*) FROM slots GROUP BY GROUPING SETS ((origin), (destination));
+SELECT site, site, count(*) FROM slots GROUP BY ROLLUP (2, 1);
+
+-- The whole row of an unmatched outer join is NULL.
+SELECT n, to_jsonb(s), row_to_json(s.*) FROM generate_series(0, 1) n LEFT JOIN slots s ON s.id = n;
+SELECT to_jsonb(a), to_jsonb(b) FROM (VALUES (1), (NULL)) a (x) FULL JOIN (VALUES (1), (2)) b (y) ON x = y;
+SELECT to_jsonb(n) FROM generate_series(1, 2) n;
+CREATE TABLE trains (id integer PRIMARY KEY, class integer);
+INSERT INTO trains VALUES (1, 1);
+CREATE VIEW train_documents AS SELECT to_jsonb(t) FROM trains t;
+ALTER TABLE trains ADD COLUMN length integer DEFAULT 2, DROP COLUMN class;
+SELECT * FROM train_documents;
+DROP TABLE trains CASCADE;
+
+-- A key keeps the trailing spaces of a char without a length.
+CREATE TABLE codes (code bpchar PRIMARY KEY, n integer);
+INSERT INTO codes VALUES ('a  ', 1), ('b', 2);
+INSERT INTO codes VALUES ('a', 3);
+UPDATE codes SET n = n * 2;
+SELECT code, octet_length(code), n FROM codes;
+UPDATE codes SET code = 'b ' WHERE code = 'b';
+SELECT code FROM codes;

@@ -33,3 +33,4 @@ INSERT INTO slots (site, id) VALUES (1, 1) ON CONFLICT (site, id)
 CREATE FUNCTION erase(n integer) RETURNS integer
   AS 'DELETE FROM slots WHERE id = n RETURNING n' LANGUAGE sql;  WITH c AS MATERIALIZED
   (SELECT erase(g) FROM generate_series(1, 5) g) SELECT * FROM c LIMIT 2 => LIMIT over;
+SET plpgsql.extra_errors = 'too_many_rows' => plpgsql.extra_errors;

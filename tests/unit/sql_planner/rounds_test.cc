@@ -29,6 +29,8 @@ TEST_F(RoundsTest, WorkAtTheSitesLetsCommitJoin) {
             (Rounds{{{2}, cannot_fail}}));
   EXPECT_EQ(run("SELECT n FROM t WHERE site IN (3, 1) ORDER BY 1 / id LIMIT 2"),
             (Rounds{{{1, 3}, cannot_fail}}));
+  EXPECT_EQ(run("SELECT 1 / n FROM (SELECT n FROM t WHERE site = 2) s"),
+            (Rounds{{{2}, cannot_fail}}));
   EXPECT_EQ(run("INSERT INTO t VALUES (3, 1), (2, 1), (3, 2)"), (Rounds{{{2, 3}, cannot_fail}}));
   EXPECT_EQ(run("INSERT INTO t SELECT 2, n FROM generate_series(1, 9) n"),
             (Rounds{{{2}, cannot_fail}}));
@@ -38,6 +40,9 @@ TEST_F(RoundsTest, WorkOnTheGatewayKeepsCommitOut) {
   EXPECT_EQ(run("SELECT count(*) FROM t"), (Rounds{{{1, 2, 3}, may_fail}}));
   EXPECT_EQ(run("SELECT 1 / n FROM (SELECT n FROM t WHERE site = 2 LIMIT 5) s"),
             (Rounds{{{2}, may_fail}}));
+  // A site must not divide for a row that the limit discards.
+  EXPECT_EQ(run("SELECT 1 / n FROM t WHERE site IN (3, 1) ORDER BY id + 1 LIMIT 2"),
+            (Rounds{{{1, 3}, may_fail}}));
   EXPECT_EQ(run("SELECT (SELECT n FROM t WHERE site = 2)"), (Rounds{{{2}, may_fail}}));
 }
 
