@@ -1,11 +1,10 @@
 # Libraries are linked statically, so that the executable can be copied to another Debian 12
 # machine. OpenSSL and libpq stay shared: they receive security updates, and libpq needs Kerberos,
-# which Debian builds only as a shared library.
+# which Debian builds only as a shared library. So do RocksDB and the C++ runtime that it uses.
 find_package(OpenSSL 3 REQUIRED)
 find_package(PostgreSQL REQUIRED)
 set(CMAKE_FIND_LIBRARY_SUFFIXES .a .so)
 set(Boost_USE_STATIC_LIBS ON)
-add_link_options(-static-libstdc++ -static-libgcc)
 
 find_package(Threads REQUIRED)
 find_package(absl REQUIRED)

@@ -1,5 +1,6 @@
 #include "mirror/mirror_service.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/random.h"
@@ -11,38 +12,50 @@ namespace {
 class Service final : public MirrorService {
  public:
   Service(const MirrorOptions& options, MirrorSet& views, MirrorEnvironment& environment)
-      : options_(options), environment_(environment), random_(options.seed) {
+      : options_(options), views_(views), environment_(environment), random_(options.seed) {
     mirrors_.resize(options.site_count + 1);
     for (SiteId site = 1; site <= options.site_count; ++site) {
-      if (site == options.own_site) continue;
-      mirrors_[site] = std::make_unique<SiteMirror>(site, options_, views, environment, random_);
+      if (site != options.own_site) reset_mirror(site);
     }
   }
 
   void configure_mirrors(MirrorConfiguration configuration) override {
     environment_.post_task([this, configuration = std::move(configuration)] {
+      if (!std::ranges::includes(configuration.key_spaces, key_spaces_)) {
+        environment_.forget_required_space();
+      }
+      key_spaces_ = configuration.key_spaces;
       for (SiteId site = 1; site <= options_.site_count; ++site) {
-        if (SiteMirror* mirror = find_mirror(site)) {
-          mirror->configure_mirror(configuration.key_spaces, configuration.source_nodes.at(site));
-        }
+        if (site == options_.own_site) continue;
+        if (key_spaces_.empty()) environment_.discard_store(site);
+        if (!release_discarded_store(site)) mirrors_[site]->configure_mirror(configuration);
       }
     });
   }
 
   void receive_message(NodeAddress source, proto::StreamMessage message) override {
-    environment_.post_task([this, source, message = std::move(message)]() mutable {
-      if (SiteMirror* mirror = find_mirror(source.site)) mirror->receive_message(message);
-    });
+    if (source.site == options_.own_site || release_discarded_store(source.site)) return;
+    mirrors_.at(source.site)->receive_message(message);
   }
 
  private:
-  SiteMirror* find_mirror(SiteId source) const {
-    return source < mirrors_.size() ? mirrors_[source].get() : nullptr;
+  void reset_mirror(SiteId source) {
+    views_.publish_view(source, {});
+    mirrors_[source] =
+        std::make_unique<SiteMirror>(source, options_, views_, environment_, random_);
+  }
+
+  bool release_discarded_store(SiteId source) {
+    if (!environment_.is_store_discarded(source)) return false;
+    reset_mirror(source);
+    return true;
   }
 
   const MirrorOptions options_;
+  MirrorSet& views_;
   MirrorEnvironment& environment_;
   Random random_;
+  kv::KeySpaceSet key_spaces_;
   std::vector<std::unique_ptr<SiteMirror>> mirrors_;  // By SiteId.
 };
 

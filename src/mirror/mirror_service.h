@@ -36,11 +36,15 @@ class MirrorEnvironment {
   virtual TimePoint get_time() const = 0;
   // Best effort: the message may be lost, delayed, reordered or repeated.
   virtual void send_stream_message(NodeAddress destination, proto::StreamMessage message) = 0;
-  // Returns the store for the rows of `source`, which outlives the service. Returns null if there
-  // is none, unless `may_create`.
-  virtual kv::RowStore* open_store(SiteId source, bool may_create) = 0;
-  // Copies pause while it is false, so that derived data does not fill the disk.
-  virtual bool has_free_space() const { return true; }
+  // Returns the store for the rows of `source`. Returns null if there is none, unless `may_create`,
+  // and while the disk has no room for it.
+  virtual std::shared_ptr<kv::RowStore> open_store(SiteId source, bool may_create) = 0;
+  // Fewer tables are mirrored now, so a store that had no room may fit.
+  virtual void forget_required_space() = 0;
+  // The store is deleted once no pointer to it is left. The environment also discards a store that
+  // fails or fills the disk, and open_store() returns null until the deletion.
+  virtual void discard_store(SiteId source) = 0;
+  virtual bool is_store_discarded(SiteId source) const = 0;
   virtual void log_event(std::string_view message) = 0;
 };
 
@@ -48,14 +52,17 @@ struct MirrorConfiguration {
   kv::KeySpaceSet key_spaces;  // The rows of all others are erased.
   // By SiteId: the node to follow, or 0 to leave that mirror as it is.
   std::vector<NodeId> source_nodes;
+  proto::Subscription::Urgency urgency = proto::Subscription::ACTIVE;
 };
 
-// Keeps a node's mirrors of all other sites. Thread-safe.
+// Keeps a node's mirrors of all other sites.
 class MirrorService {
  public:
   virtual ~MirrorService() = default;
-  // Also runs the timers, so call it every configuration_interval while there are key spaces.
+  // Thread-safe. Also runs the timers, so call it every configuration_interval while there are key
+  // spaces.
   virtual void configure_mirrors(MirrorConfiguration configuration) = 0;
+  // Call it on the mirrors' thread.
   virtual void receive_message(NodeAddress source, proto::StreamMessage message) = 0;
 };
 

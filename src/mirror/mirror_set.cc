@@ -12,8 +12,12 @@ MirrorSet::MirrorSet(SiteId own_site, SiteId site_count)
 }
 
 std::shared_ptr<const SiteView> MirrorSet::get_view(SiteId site) const {
-  if (site >= slots_.size()) return nullptr;
   if (!has_demand_.load(std::memory_order_relaxed)) has_demand_ = true;
+  return peek_view(site);
+}
+
+std::shared_ptr<const SiteView> MirrorSet::peek_view(SiteId site) const {
+  if (site >= slots_.size()) return nullptr;
   Slot& slot = slots_[site];
   const std::lock_guard lock(slot.mutex);
   return slot.find_readable_view() != nullptr ? slot.view : nullptr;

@@ -50,8 +50,10 @@ class MirrorSet {
   MirrorSet(SiteId own_site, SiteId site_count);
 
   // Returns null if nothing of `site`, which may be the own one, is readable. A call is *demand*: a
-  // node without any keeps its views only roughly current, and catches up within milliseconds.
+  // node without any keeps its views only roughly current, and catches up in about a round trip.
   std::shared_ptr<const SiteView> get_view(SiteId site) const;
+  // As get_view(), but it is not demand.
+  std::shared_ptr<const SiteView> peek_view(SiteId site) const;
   // Calls `on_published` once, when get_view(site) no longer returns `seen_view`: at once, or later
   // on the publisher's thread. So it should only post a task.
   void watch_view(SiteId site, const std::shared_ptr<const SiteView>& seen_view,

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
+#include "base/error.h"
 #include "kv/write_batch.h"
 
 namespace interlock::mirror {
@@ -10,6 +12,13 @@ namespace {
 
 constexpr Duration request_timeout = 3s;
 constexpr std::size_t first_page_divisor = 32;
+constexpr std::size_t max_requested_key_space_count = 1024;
+
+void append_writes(std::string_view writes, const kv::KeySpaceSet& key_spaces, std::string& batch) {
+  kv::visit_writes(writes, [&](const kv::Write& write) {
+    if (kv::covers_keys(key_spaces, write.key)) kv::append_write(batch, write);
+  });
+}
 
 }  // namespace
 
@@ -19,7 +28,7 @@ RowCopier::RowCopier(kv::RowStore& rows, std::size_t max_page_bytes)
       page_bytes_(max_page_bytes / first_page_divisor + 1) {}
 
 bool RowCopier::retain_key_spaces(const kv::KeySpaceSet& key_spaces) {
-  if (request_ && !key_spaces.contains(request_->key_space)) request_.reset();
+  if (request_ && !std::ranges::includes(key_spaces, request_->key_spaces)) request_.reset();
   return absl::erase_if(copies_,
                         [&](const auto& entry) { return !key_spaces.contains(entry.first); }) != 0;
 }
@@ -32,13 +41,15 @@ bool RowCopier::add_key_spaces(const kv::KeySpaceSet& key_spaces) {
   return copies_.size() != old_count;
 }
 
-std::optional<std::string> RowCopier::find_first_key(const kv::KeyRange& range) const {
+std::optional<std::string> RowCopier::find_first_key(const kv::KeyRange& range) const try {
   std::optional<std::string> first_key;
   rows_.scan_rows(range, kv::ScanOrder::ascending, [&](std::string_view key, std::string_view) {
     first_key = key;
     return false;
   });
   return first_key;
+} catch (const Error&) {
+  return std::nullopt;  // The store has failed, and is discarded before the next message.
 }
 
 void RowCopier::erase_uncopied_rows() {
@@ -64,13 +75,17 @@ std::optional<proto::CopyRequest> RowCopier::start_request(LogIndex applied_inde
     if (now - request_->start_time < request_timeout) return std::nullopt;
     page_bytes_ = page_bytes_ / 4 + 1;
   }
-  const auto copy = std::ranges::find_if(
-      copies_, [](const auto& entry) { return !entry.second.next_key.empty(); });
-  if (copy == copies_.end()) return std::nullopt;
-  request_ = Request{random.draw_bits(), copy->first, now};
   proto::CopyRequest request;
+  kv::KeySpaceSet key_spaces;
+  for (const auto& [key_space, copy] : copies_) {
+    if (copy.next_key.empty()) continue;
+    *(key_spaces.empty() ? request.mutable_begin() : request.add_later_begins()) = copy.next_key;
+    key_spaces.insert(key_space);
+    if (key_spaces.size() == max_requested_key_space_count) break;
+  }
+  if (key_spaces.empty()) return std::nullopt;
+  request_ = Request{random.draw_bits(), now, std::move(key_spaces)};
   request.set_request_id(request_->id);
-  request.set_begin(copy->second.next_key);
   request.set_min_index(applied_index);
   request.set_max_bytes(page_bytes_);
   return request;
@@ -78,11 +93,7 @@ std::optional<proto::CopyRequest> RowCopier::start_request(LogIndex applied_inde
 
 void RowCopier::record_writes(std::string_view writes) {
   if (!request_) return;
-  kv::visit_writes(writes, [&](const kv::Write& write) {
-    if (kv::get_key_space(write.key) == request_->key_space) {
-      kv::append_write(request_->concurrent_writes, write);
-    }
-  });
+  append_writes(writes, request_->key_spaces, request_->concurrent_writes);
 }
 
 void RowCopier::receive_reply(proto::CopyReply& reply, TimePoint now) {
@@ -92,11 +103,19 @@ void RowCopier::receive_reply(proto::CopyReply& reply, TimePoint now) {
   if (!reply.next_key().empty() && now - request.start_time < request_timeout / 3) {
     page_bytes_ = std::min(2 * page_bytes_, max_page_bytes_);
   }
-  Copy& copy = copies_.at(request.key_space);
+  // The page covers only the first of the requested key spaces.
+  kv::KeySpaceSet& covered = request.key_spaces;
+  CHECK(reply.later_begin_count() < covered.size());
+  covered.erase(std::next(covered.begin(), reply.later_begin_count() + 1), covered.end());
+  std::string corrections;
+  append_writes(request.concurrent_writes, covered, corrections);
   if (!reply.rows().empty()) rows_.apply_writes(std::move(*reply.mutable_rows()));
-  if (!request.concurrent_writes.empty()) rows_.apply_writes(std::move(request.concurrent_writes));
-  copy.next_key = reply.next_key();
-  copy.max_index = std::max<LogIndex>(copy.max_index, reply.max_index());
+  if (!corrections.empty()) rows_.apply_writes(std::move(corrections));
+  for (const std::uint64_t key_space : covered) {
+    Copy& copy = copies_.at(key_space);
+    copy.next_key = key_space == *covered.rbegin() ? reply.next_key() : "";
+    copy.max_index = std::max<LogIndex>(copy.max_index, reply.max_index());
+  }
 }
 
 kv::KeySpaceSet RowCopier::list_complete_key_spaces(LogIndex applied_index) const {

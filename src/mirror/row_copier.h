@@ -56,8 +56,8 @@ class RowCopier {
 
   struct Request {
     std::uint64_t id = 0;
-    std::uint64_t key_space = 0;
     TimePoint start_time;
+    kv::KeySpaceSet key_spaces;
     std::string concurrent_writes;
   };
 

@@ -17,9 +17,12 @@ constexpr std::uint64_t copied_bytes_divisor = 8;
 
 }  // namespace
 
-void SiteMirror::configure_mirror(const kv::KeySpaceSet& key_spaces, NodeId source_node) {
+void SiteMirror::configure_mirror(const MirrorConfiguration& configuration) {
+  const kv::KeySpaceSet& key_spaces = configuration.key_spaces;
+  const NodeId source_node = configuration.source_nodes.at(source_);
+  CHECK(!key_spaces.empty());
   if (rows_ == nullptr) {
-    rows_ = environment_.open_store(source_, !key_spaces.empty() && source_node != 0);
+    rows_ = environment_.open_store(source_, source_node != 0);
     if (rows_ == nullptr) return;
     restore_checkpoint();
   }
@@ -32,17 +35,15 @@ void SiteMirror::configure_mirror(const kv::KeySpaceSet& key_spaces, NodeId sour
   if (copier_->retain_key_spaces(key_spaces_) || has_removed_key_spaces) {
     has_dropped_key_spaces_ = true;
     update_ready_key_spaces();
-    if (key_spaces_.empty()) {
-      versions_->reset(0);
-      position_.Clear();
-    }
     schedule_erasure();
   }
-  if (key_spaces_.empty() || source_node_ == 0) {
+  const bool is_more_urgent =
+      configuration.urgency < std::exchange(urgency_, configuration.urgency);
+  if (source_node_ == 0) {
     reader_.reset();
   } else if (is_changed) {
     start_subscription();
-  } else {
+  } else if (is_more_urgent || reader_->needs_keepalive(environment_.get_time())) {
     send_subscription();
   }
   continue_copy();
@@ -51,7 +52,7 @@ void SiteMirror::configure_mirror(const kv::KeySpaceSet& key_spaces, NodeId sour
 
 // A state that this build cannot read leaves an empty mirror, which is then rebuilt.
 void SiteMirror::restore_checkpoint() {
-  versions_.emplace(*rows_, options_.versions);
+  versions_.emplace(*rows_, options_.versions, rows_);
   copier_.emplace(*rows_, options_.max_copy_bytes);
   const kv::Checkpoint checkpoint = rows_->get_checkpoint();
   proto::MirrorState state;
@@ -79,7 +80,7 @@ void SiteMirror::start_subscription() {
 void SiteMirror::send_subscription() {
   environment_.send_stream_message(
       {source_, source_node_},
-      reader_->make_subscription(environment_.get_time(), !rows_->is_overloaded()));
+      reader_->make_subscription(environment_.get_time(), !rows_->is_overloaded(), urgency_));
 }
 
 void SiteMirror::receive_message(proto::StreamMessage& message) {
@@ -90,8 +91,10 @@ void SiteMirror::receive_message(proto::StreamMessage& message) {
     unsaved_bytes_ += message.copy_reply().rows().size() / copied_bytes_divisor;
     copier_->receive_reply(*message.mutable_copy_reply(), environment_.get_time());
   }
-  update_ready_key_spaces();
-  continue_copy();
+  if (!ready_key_spaces_ || ready_key_spaces_->size() != key_spaces_.size()) {
+    update_ready_key_spaces();
+    continue_copy();
+  }
   save_checkpoint_if_due();
   publish_status();
 }
@@ -117,13 +120,24 @@ void SiteMirror::receive_batch(const proto::ChangeBatch& batch) {
 void SiteMirror::apply_changes(const proto::ChangeBatch& batch, proto::EntryPayload& entry) {
   const TimePoint now = environment_.get_time();
   if (entry.closed_timestamp() > versions_->get_closed_timestamp()) {
-    status_.closed_time = std::min(now, reader_->get_closed_time(batch));
+    // The source may overstate the age, but it closed the previous timestamp earlier.
+    const TimePoint closed_time = std::min(now, reader_->get_closed_time(batch));
+    status_.closed_time = versions_->get_closed_timestamp() == 0
+                              ? closed_time
+                              : std::max(status_.closed_time, closed_time);
     status_.one_way_delay = reader_->get_one_way_delay();
     versions_->set_clock_sample({entry.closed_timestamp(), status_.closed_time});
   }
   versions_->set_log_index(batch.position().index());
-  for (proto::Record& record : *entry.mutable_records())
-    apply_record(record, batch.max_timestamp());
+  if (batch.lacks_versions()) versions_->discard_history(batch.max_timestamp());
+  for (proto::Record& record : *entry.mutable_records()) {
+    if (batch.lacks_versions() && record.has_commit()) {
+      copier_->record_writes(record.commit().writes());
+      versions_->apply_unversioned_writes(std::move(*record.mutable_commit()->mutable_writes()));
+    } else {
+      apply_record(record, batch.max_timestamp());
+    }
+  }
   const auto& held = entry.held_timestamps();
   versions_->finish_entry(entry.closed_timestamp(),
                           {held.data(), static_cast<std::size_t>(held.size())}, now);
@@ -199,12 +213,6 @@ void SiteMirror::continue_copy() {
     return;
   }
   if (auto request = copier_->start_request(position_.index(), environment_.get_time(), random_)) {
-    const bool was_paused = std::exchange(is_copy_paused_, !environment_.has_free_space());
-    if (is_copy_paused_ && !was_paused) {
-      environment_.log_event(fmt::format(
-          "pausing the copy of site {}'s mirrored tables: the disk is nearly full", source_));
-    }
-    if (is_copy_paused_) return;  // The request times out, and then starts again.
     proto::StreamMessage message;
     *message.mutable_copy_request() = std::move(*request);
     environment_.send_stream_message({source_, source_node_}, std::move(message));

@@ -25,8 +25,8 @@ class SiteMirror {
         environment_(environment),
         random_(random) {}
 
-  // As in MirrorConfiguration.
-  void configure_mirror(const kv::KeySpaceSet& key_spaces, NodeId source_node);
+  // `configuration` has key spaces.
+  void configure_mirror(const MirrorConfiguration& configuration);
   void receive_message(proto::StreamMessage& message);
 
  private:
@@ -54,10 +54,11 @@ class SiteMirror {
 
   kv::KeySpaceSet key_spaces_;
   NodeId source_node_ = 0;
+  proto::Subscription::Urgency urgency_ = proto::Subscription::ACTIVE;
   std::optional<StreamReader> reader_;
   std::vector<proto::PrepareRecord> listed_prepares_;  // Of the subscription's start point.
 
-  kv::RowStore* rows_ = nullptr;  // Null until a table is mirrored.
+  std::shared_ptr<kv::RowStore> rows_;  // Null until a table is mirrored.
   std::optional<RowCopier> copier_;
   proto::StreamPosition position_;
   // After a crash the rows may be ahead of the position, but not of a later start point.
@@ -69,7 +70,6 @@ class SiteMirror {
   std::uint64_t erased_generation_ = 0;
   // Until the next start point, earlier prepares may still write to dropped key spaces.
   bool has_dropped_key_spaces_ = true;
-  bool is_copy_paused_ = false;
   bool is_saving_checkpoint_ = false;
   std::uint64_t unsaved_bytes_ = 0;
   MirrorStatus status_;

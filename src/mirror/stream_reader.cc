@@ -7,6 +7,7 @@ namespace interlock::mirror {
 namespace {
 
 constexpr std::uint64_t acknowledgement_bytes = std::uint64_t{1} << 20;
+constexpr Duration keepalive_interval = 500ms;
 constexpr Duration round_trip_window = 10s;
 
 }  // namespace
@@ -43,7 +44,14 @@ bool StreamReader::needs_acknowledgement() const {
   return received_bytes_ >= subscription_.consumed_bytes() + acknowledgement_bytes;
 }
 
-proto::StreamMessage StreamReader::make_subscription(TimePoint now, bool has_consumed) {
+bool StreamReader::needs_keepalive(TimePoint now) const {
+  return subscription_.received_count() == 0 || needs_acknowledgement() ||
+         now - TimePoint(Duration(subscription_.reader_time_us())) >= keepalive_interval;
+}
+
+proto::StreamMessage StreamReader::make_subscription(TimePoint now, bool has_consumed,
+                                                     proto::Subscription::Urgency urgency) {
+  subscription_.set_urgency(urgency);
   if (has_consumed) subscription_.set_consumed_bytes(received_bytes_);
   subscription_.set_reader_time_us(now.time_since_epoch().count());
   proto::StreamMessage message;

@@ -22,9 +22,12 @@ class StreamReader {
   Verdict check_batch(const proto::ChangeBatch& batch, TimePoint now);
   // True if the publisher may soon run out of credit.
   bool needs_acknowledgement() const;
+  // True if the stream has not started, or the publisher should hear from this reader again.
+  bool needs_keepalive(TimePoint now) const;
   // Returns the message that starts the stream or keeps it alive. Unless `has_consumed`, it gives
   // the publisher no new credit.
-  proto::StreamMessage make_subscription(TimePoint now, bool has_consumed);
+  proto::StreamMessage make_subscription(TimePoint now, bool has_consumed,
+                                         proto::Subscription::Urgency urgency);
 
   // Both are valid once a batch is accepted.
   Duration get_one_way_delay() const {

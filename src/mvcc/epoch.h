@@ -17,6 +17,7 @@ struct ClockSample {
 
 // A base, and the commits that were applied between it and the next epoch's base. Thread-safe.
 struct Epoch {
+  const std::shared_ptr<const void> store_owner;  // Keeps `base` readable. May be null.
   const std::shared_ptr<const kv::PinnedRows> base;
   const LogicalTime max_timestamp;  // No commit in the base has a later one.
   const ClockSample clock_sample;   // The newest one when the base was pinned.

@@ -13,6 +13,8 @@ namespace {
 
 // An epoch without commits ends only so that its base releases the store's older memory and files.
 constexpr int idle_interval_factor = 10;
+// The row store treats a much larger batch as a bulk load, and does not cache its rows.
+constexpr std::size_t max_merged_bytes = std::size_t{128} << 10;
 // Larger writes are shared with the row store instead of copied.
 constexpr std::size_t large_batch_bytes = std::size_t{1} << 20;
 
@@ -58,8 +60,15 @@ void VersionStore::commit_writes(TransactionId id, LogicalTime timestamp, std::s
                    timestamp);
 }
 
+void VersionStore::apply_unversioned_writes(std::string writes) {
+  if (!entry_writes_.empty()) rows_.apply_writes(std::exchange(entry_writes_, {}));
+  rows_.apply_writes(std::move(writes));
+}
+
 void VersionStore::add_small_commit(const Version& version) {
   entry_writes_ += version.writes;
+  if (entry_writes_.size() >= max_merged_bytes)
+    rows_.apply_writes(std::exchange(entry_writes_, {}));
   entry_commits_->add_copy(version);
 }
 
@@ -132,7 +141,8 @@ void VersionStore::add_batch(const std::shared_ptr<const VersionBatch>& batch) {
 void VersionStore::start_epoch(TimePoint now) {
   if (!epochs_.empty()) epochs_.back().epoch->commits.close();
   epochs_.push_back(
-      {std::make_shared<Epoch>(rows_.pin_rows(), max_timestamp_, clock_sample_), now});
+      {std::make_shared<Epoch>(store_owner_, rows_.pin_rows(), max_timestamp_, clock_sample_),
+       now});
   garbage_.push_back(std::exchange(prepare_list_, std::make_shared<VersionList>()));
   for (const auto& [entry, prepared] : prepare_batches_) prepare_list_->add_batch(prepared.batch);
   history_.reset();
@@ -223,7 +233,7 @@ std::shared_ptr<Epoch> VersionStore::create_held_epoch(LogicalTime timestamp) co
     return candidate.epoch->max_timestamp;
   });
   --recent;
-  auto held = std::make_shared<Epoch>(recent->epoch->base, timestamp, ClockSample());
+  auto held = std::make_shared<Epoch>(store_owner_, recent->epoch->base, timestamp, ClockSample());
   for (; recent != epochs_.end(); ++recent) {
     for (auto& batch : recent->epoch->commits.list_batches()) {
       if (batch->get_min_vote() <= timestamp) held->commits.add_batch(std::move(batch));

@@ -41,8 +41,10 @@ class VersionStore {
  public:
   using PrepareMap = absl::flat_hash_map<TransactionId, std::shared_ptr<const WriteSet>>;
 
-  explicit VersionStore(kv::RowStore& rows, const VersionStoreOptions& options = {})
-      : rows_(rows), options_(options) {}
+  // Every view and snapshot shares `store_owner`.
+  explicit VersionStore(kv::RowStore& rows, const VersionStoreOptions& options = {},
+                        std::shared_ptr<const void> store_owner = nullptr)
+      : rows_(rows), options_(options), store_owner_(std::move(store_owner)) {}
 
   // The records of one log entry, in order, followed by finish_entry().
   void add_prepare(TransactionId id, LogicalTime vote, kv::SealedWrites sealed);
@@ -52,6 +54,8 @@ class VersionStore {
   // For a commit record. Its timestamp exceeds that of every commit logged before it, so the rows
   // of its reservations in `writes` need no deltas.
   void commit_writes(TransactionId id, LogicalTime timestamp, std::string writes);
+  // For commits whose timestamps are unknown. Call discard_history() earlier in the entry.
+  void apply_unversioned_writes(std::string writes);
   // These two describe the source as of the next finish_entry().
   void set_log_index(LogIndex index) { log_index_ = index; }
   void set_clock_sample(ClockSample sample) { clock_sample_ = sample; }
@@ -127,6 +131,7 @@ class VersionStore {
 
   kv::RowStore& rows_;
   const VersionStoreOptions options_;
+  const std::shared_ptr<const void> store_owner_;
   PrepareMap prepares_;
   absl::btree_map<std::uint64_t, PrepareBatch> prepare_batches_;  // By entry.
   absl::btree_multiset<LogicalTime> undecided_votes_;

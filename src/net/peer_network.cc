@@ -9,6 +9,7 @@ namespace interlock::net {
 namespace {
 
 constexpr Duration timer_interval = 100ms;
+constexpr Duration acknowledgement_interval = 300ms;
 constexpr Duration handshake_timeout = 5s;
 constexpr Duration rejection_log_interval = 10s;
 // Past this count a new connection replaces the oldest, so a flood cannot lock peers out.
@@ -17,20 +18,32 @@ constexpr std::size_t inbound_read_buffer_size = std::size_t{128} << 10;
 
 }  // namespace
 
+PeerCounters& PeerCounters::operator+=(const PeerCounters& other) {
+  sent_messages += other.sent_messages;
+  sent_bytes += other.sent_bytes;
+  overflow_messages += other.overflow_messages;
+  received_messages += other.received_messages;
+  received_bytes += other.received_bytes;
+  rejected_connections += other.rejected_connections;
+  return *this;
+}
+
 class PeerNetwork::InboundConnection final : public StreamHandler {
  public:
   InboundConnection(PeerNetwork& network, const AcceptedSocket& socket)
       : network_(network),
         stream_(network.loop_, socket, {.read_buffer_size = inbound_read_buffer_size}, *this),
-        remote_host_(socket.remote_host) {}
+        socket_(socket) {}
 
   const Preamble& get_preamble() const { return preamble_; }
-  const std::string& get_remote_host() const { return remote_host_; }
+  const std::string& get_remote_host() const { return socket_.remote_host; }
   TimePoint get_accept_time() const { return accept_time_; }
 
-  void send_acknowledgement() {
+  void send_acknowledgement(TimePoint now) {
+    if (now < next_acknowledgement_time_) return;
     if (acknowledged_byte_count_ == received_byte_count_) return;
     if (stream_.get_unsent_byte_count() > 0) return;
+    next_acknowledgement_time_ = now + acknowledgement_interval;
     acknowledged_byte_count_ = received_byte_count_;
     append_acknowledgement(stream_.get_output_buffer(), received_byte_count_);
   }
@@ -77,17 +90,27 @@ class PeerNetwork::InboundConnection final : public StreamHandler {
                              preamble_.source.site, preamble_.source.node,
                              preamble_.destination.site, preamble_.destination.node));
     }
+    if (PeerNetwork* receiver = network_.options_.receivers.at(preamble_.stream_index)) {
+      socket_.descriptor = stream_.release_descriptor();
+      std::string received(encoded_preamble_.begin(), encoded_preamble_.end());
+      received += bytes.substr(part.size());
+      receiver->loop_.post([receiver, socket = socket_, received] {
+        receiver->accept_connection(socket, received);
+      });
+      return network_.remove_connection(*this);
+    }
     stream_.start_tls(network_.tls_, TlsRole::peer_acceptor, bytes.substr(part.size()));
   }
 
   PeerNetwork& network_;
   Stream stream_;
-  const std::string remote_host_;
+  AcceptedSocket socket_;
   const TimePoint accept_time_ = read_clock();
   EncodedPreamble encoded_preamble_{};
   std::size_t preamble_size_ = 0;
   Preamble preamble_;
   FrameReader reader_;
+  TimePoint next_acknowledgement_time_;
   std::uint64_t received_byte_count_ = 0;
   std::uint64_t acknowledged_byte_count_ = 0;
 };
@@ -97,9 +120,12 @@ PeerNetwork::PeerNetwork(EventLoop& loop, TlsContext tls, PeerNetworkOptions opt
     : loop_(loop),
       tls_(std::move(tls)),
       options_(std::move(options)),
-      on_message_(std::move(on_message)),
-      listener_(loop, options_.listen_endpoint,
-                [this](const AcceptedSocket& socket) { accept_connection(socket); }) {}
+      on_message_(std::move(on_message)) {
+  if (options_.listen_endpoint) {
+    listener_.emplace(loop, *options_.listen_endpoint,
+                      [this](const AcceptedSocket& socket) { accept_connection(socket); });
+  }
+}
 
 PeerNetwork::~PeerNetwork() = default;
 
@@ -155,7 +181,7 @@ TimePoint PeerNetwork::run_timers(TimePoint now) {
   if (now < next_timer_time_) return next_timer_time_;
   next_timer_time_ = now + timer_interval;
   for (const auto& [key, link] : links_) link->run_timers(now);
-  for (InboundConnection& connection : authenticated_) connection.send_acknowledgement();
+  for (InboundConnection& connection : authenticated_) connection.send_acknowledgement(now);
   while (!unauthenticated_.empty() &&
          now >= unauthenticated_.front().get_accept_time() + handshake_timeout) {
     reject_connection(unauthenticated_.front(), "its handshake timed out");
@@ -163,13 +189,13 @@ TimePoint PeerNetwork::run_timers(TimePoint now) {
   return next_timer_time_;
 }
 
-void PeerNetwork::accept_connection(const AcceptedSocket& socket) {
+void PeerNetwork::accept_connection(const AcceptedSocket& socket, std::string_view received_bytes) {
   // A paused process finds thousands of these, whose handshakes would delay the live attempts.
   if (is_abandoned(socket)) return close_socket(socket);
   if (unauthenticated_.size() == max_unauthenticated_count) {
     reject_connection(unauthenticated_.front(), "too many connections are unauthenticated");
   }
-  unauthenticated_.emplace_back(*this, socket);
+  unauthenticated_.emplace_back(*this, socket).receive_bytes(received_bytes);
 }
 
 void PeerNetwork::admit_connection(InboundConnection& connection) {

@@ -3,10 +3,12 @@
 #include <absl/container/btree_map.h>
 #include <google/protobuf/message_lite.h>
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <list>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -17,16 +19,22 @@
 
 namespace interlock::net {
 
+class PeerNetwork;
+
 struct PeerNetworkOptions {
   std::string cluster_id;
   NodeAddress address;
-  Endpoint listen_endpoint;
+  std::optional<Endpoint> listen_endpoint;
   absl::btree_map<NodeAddress, Endpoint> peers;  // Where this node connects to each other node.
   std::string wan_congestion_control;            // For connections to other sites.
+  // By stream index: if set, the network on another loop that takes those inbound connections.
+  std::array<PeerNetwork*, stream_count> receivers{};
 };
 
 // Totals since the start.
 struct PeerCounters {
+  PeerCounters& operator+=(const PeerCounters& other);
+
   std::uint64_t sent_messages = 0;
   std::uint64_t sent_bytes = 0;
   std::uint64_t overflow_messages = 0;  // Dropped because a queue was full.
@@ -64,7 +72,7 @@ class PeerNetwork {
   TimePoint run_timers(TimePoint now);
 
   const PeerCounters& get_counters() const { return counters_; }
-  std::uint16_t get_port() const { return listener_.get_port(); }
+  std::uint16_t get_port() const { return listener_->get_port(); }
 
  private:
   class InboundConnection;
@@ -72,7 +80,8 @@ class PeerNetwork {
   // Returns null if `destination` is not a peer.
   OutboundLink* open_link(NodeAddress destination, std::uint8_t stream_index);
   void count_sent_frame(std::size_t frame_size);
-  void accept_connection(const AcceptedSocket& socket);
+  // `received_bytes` are those that another network has read from `socket`.
+  void accept_connection(const AcceptedSocket& socket, std::string_view received_bytes = {});
   void admit_connection(InboundConnection& connection);
   void reject_connection(InboundConnection& connection, std::string_view reason);
   void remove_connection(InboundConnection& connection);
@@ -84,7 +93,7 @@ class PeerNetwork {
   absl::btree_map<std::pair<NodeAddress, std::uint8_t>, std::unique_ptr<OutboundLink>> links_;
   std::list<InboundConnection> unauthenticated_;  // Oldest first.
   std::list<InboundConnection> authenticated_;
-  Listener listener_;
+  std::optional<Listener> listener_;
   PeerCounters counters_;
   TimePoint next_timer_time_;
   TimePoint next_rejection_log_time_;

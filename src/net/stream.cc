@@ -115,7 +115,16 @@ class Stream::State : public std::enable_shared_from_this<State> {
   void start_tls(const TlsContext& context, TlsRole role, std::string_view received_bytes) {
     tls_.emplace(context, role);
     early_ciphertext_ = received_bytes;
+    if (!received_bytes.empty()) {
+      loop_.post([self = shared_from_this()] { self->deliver_early_ciphertext(); });
+    }
     schedule_flush();
+  }
+
+  int release_descriptor() {
+    const int descriptor = socket_.release();
+    close();
+    return descriptor;
   }
 
   std::string get_peer_identity() const { return tls_->get_peer_identity(); }
@@ -174,11 +183,17 @@ class Stream::State : public std::enable_shared_from_this<State> {
         });
   }
 
+  void deliver_early_ciphertext() {
+    if (!early_ciphertext_.empty() && is_delivering_events()) {
+      deliver_ciphertext(std::exchange(early_ciphertext_, {}));
+    }
+  }
+
   void deliver_bytes(std::string_view bytes) {
+    deliver_early_ciphertext();
     if (!is_delivering_events()) return;
     if (tls_) return deliver_ciphertext(bytes);
     handler_->receive_bytes(bytes);
-    if (!early_ciphertext_.empty()) deliver_bytes(std::exchange(early_ciphertext_, {}));
   }
 
   void deliver_ciphertext(std::string_view ciphertext) {
@@ -304,6 +319,7 @@ LinkCounters Stream::get_link_counters() const { return state_->get_link_counter
 void Stream::request_drain_notification() { state_->request_drain_notification(); }
 void Stream::set_reading_paused(bool is_paused) { state_->set_reading_paused(is_paused); }
 std::string Stream::get_peer_identity() const { return state_->get_peer_identity(); }
+int Stream::release_descriptor() { return state_->release_descriptor(); }
 void Stream::close_after_sending() { state_->close_after_sending(); }
 
 void Stream::start_tls(const TlsContext& context, TlsRole role, std::string_view received_bytes) {

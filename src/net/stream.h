@@ -61,9 +61,13 @@ class Stream {
   void set_reading_paused(bool is_paused);
 
   // Encrypts all bytes after those sent so far. Call it from receive_bytes(), with the part of its
-  // bytes that belongs to the handshake as `received_bytes`, or before the first event.
+  // bytes that belongs to the handshake as `received_bytes`, or likewise before the first event.
   void start_tls(const TlsContext& context, TlsRole role, std::string_view received_bytes = {});
   std::string get_peer_identity() const;
+
+  // Gives up the socket, for a stream on another loop. Call it from receive_bytes(), before
+  // anything is sent. No event follows.
+  int release_descriptor();
 
   // Writes the queued bytes and discards all input until the other side closes, for a few seconds
   // at most. The only further event is handle_closed().

@@ -6,16 +6,14 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/error.h"
+#include "base/serialization.h"
 #include "node/threads.h"
+#include "proto/peer.pb.h"
 
 namespace interlock::node {
 namespace {
 
 constexpr std::size_t min_share_bytes = std::size_t{32} << 20;
-// Copies leave this much of the disk free, or this share of it if that is less.
-constexpr std::uintmax_t reserved_disk_bytes = std::uintmax_t{8} << 30;
-constexpr std::uintmax_t reserved_disk_divisor = 20;
 
 // Returns one source's share of a budget for all of a node's mirrors.
 std::size_t divide_budget(std::size_t byte_count, SiteId site_count) {
@@ -32,45 +30,29 @@ mirror::MirrorOptions make_mirror_options(SiteId own_site, SiteId site_count) {
 
 }  // namespace
 
-MirrorThread::MirrorThread(SiteId own_site, SiteId site_count, std::filesystem::path directory,
-                           const Settings& settings, mirror::MirrorSet& views, Sender send_message)
-    : directory_(std::move(directory)),
-      store_options_{.memory_bytes = divide_budget(settings.mirror_memory_bytes, site_count),
-                     .scan_thread_count = settings.row_store.scan_thread_count},
-      send_message_(std::move(send_message)),
-      service_(
-          mirror::create_mirror_service(make_mirror_options(own_site, site_count), views, *this)) {}
+MirrorThread::MirrorThread(const Resources& resources, const Settings& settings)
+    : send_message_(resources.send_message),
+      thread_(resources.tls, resources.network,
+              std::bind_front(&MirrorThread::receive_message, this)),
+      stores_(resources.directory, resources.site_count,
+              {.memory_bytes = divide_budget(settings.mirror_memory_bytes, resources.site_count),
+               .scan_thread_count = settings.row_store.scan_thread_count},
+              std::bind_front(&net::EventLoop::post, &thread_.get_loop())),
+      service_(mirror::create_mirror_service(
+          make_mirror_options(resources.network.address.site, resources.site_count),
+          resources.views, *this)) {}
 
 void MirrorThread::start() {
-  thread_ = start_thread("mirror", [this] { loop_.run([this] { return get_time() + 1h; }); });
+  thread_.start("mirror", std::bind_front(&MirrorStores::maintain_stores, &stores_));
 }
 
-void MirrorThread::stop() {
-  loop_.stop();
-  if (thread_.joinable()) thread_.join();
-}
-
-kv::RowStore* MirrorThread::open_store(SiteId source, bool may_create) {
-  const std::filesystem::path path = directory_ / fmt::format("site-{}", source);
-  if (!may_create && !std::filesystem::exists(path)) return nullptr;
-  std::filesystem::create_directories(directory_);
-  const auto open_directory = [&] {
-    return storage::open_row_store(path, store_options_,
-                                   std::bind_front(&net::EventLoop::post, &loop_));
-  };
-  try {
-    stores_.push_back(open_directory());
-  } catch (const Error& error) {
-    spdlog::warn("rebuilding the mirror of site {}: {}", source, error.what());
-    std::filesystem::remove_all(path);
-    stores_.push_back(open_directory());
+void MirrorThread::receive_message(NodeAddress source, std::string_view payload) {
+  proto::PeerMessage message;
+  if (!parse_message(payload, message) || !message.has_stream()) {
+    return spdlog::error("dropped a malformed stream message of {} bytes from site {} node {}",
+                         payload.size(), source.site, source.node);
   }
-  return stores_.back().get();
-}
-
-bool MirrorThread::has_free_space() const {
-  const std::filesystem::space_info disk = std::filesystem::space(directory_);
-  return disk.available >= std::min(reserved_disk_bytes, disk.capacity / reserved_disk_divisor);
+  service_->receive_message(source, std::move(*message.mutable_stream()));
 }
 
 void MirrorThread::log_event(std::string_view message) { spdlog::info("{}", message); }

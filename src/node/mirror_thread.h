@@ -3,47 +3,57 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
-#include <thread>
-#include <vector>
 
 #include "mirror/mirror_service.h"
-#include "net/event_loop.h"
+#include "node/mirror_stores.h"
+#include "node/network_thread.h"
 #include "node/settings.h"
 
 namespace interlock::node {
 
-// The thread that keeps a node's mirrors, with their stores. It sleeps while no table is mirrored.
+// The thread that receives the change streams and keeps a node's mirrors.
 class MirrorThread final : private mirror::MirrorEnvironment {
  public:
-  // Called on this thread.
-  using Sender = std::function<void(NodeAddress destination, proto::StreamMessage)>;
+  struct Resources {
+    const net::TlsContext& tls;
+    net::PeerNetworkOptions network;
+    SiteId site_count;
+    std::filesystem::path directory;
+    mirror::MirrorSet& views;
+    // Called on this thread.
+    std::function<void(NodeAddress destination, proto::StreamMessage)> send_message;
+  };
 
-  MirrorThread(SiteId own_site, SiteId site_count, std::filesystem::path directory,
-               const Settings& settings, mirror::MirrorSet& views, Sender send_message);
-  ~MirrorThread() override { stop(); }
+  MirrorThread(const Resources& resources, const Settings& settings);
+  ~MirrorThread() override { thread_.stop(); }
 
   mirror::MirrorService& get_service() { return *service_; }
+  NetworkThread& get_thread() { return thread_; }
+  const NetworkThread& get_thread() const { return thread_; }
   void start();
-  // Ends the thread and waits for it.
-  void stop();
 
  private:
-  void post_task(std::function<void()> task) override { loop_.post(std::move(task)); }
+  void post_task(std::function<void()> task) override { thread_.get_loop().post(std::move(task)); }
   TimePoint get_time() const override { return net::read_clock(); }
   void send_stream_message(NodeAddress destination, proto::StreamMessage message) override {
     send_message_(destination, std::move(message));
   }
-  kv::RowStore* open_store(SiteId source, bool may_create) override;
-  bool has_free_space() const override;
+  std::shared_ptr<kv::RowStore> open_store(SiteId source, bool may_create) override {
+    return stores_.open_store(source, may_create, get_time());
+  }
+  void forget_required_space() override { stores_.forget_required_space(); }
+  void discard_store(SiteId source) override { stores_.discard_store(source); }
+  bool is_store_discarded(SiteId source) const override {
+    return stores_.is_store_discarded(source);
+  }
   void log_event(std::string_view message) override;
 
-  const std::filesystem::path directory_;
-  const storage::RowStoreOptions store_options_;
-  const Sender send_message_;
-  net::EventLoop loop_;
-  std::vector<std::unique_ptr<kv::RowStore>> stores_;
+  void receive_message(NodeAddress source, std::string_view payload);
+
+  const std::function<void(NodeAddress, proto::StreamMessage)> send_message_;
+  NetworkThread thread_;
+  MirrorStores stores_;
   const std::unique_ptr<mirror::MirrorService> service_;
-  std::jthread thread_;
 };
 
 }  // namespace interlock::node

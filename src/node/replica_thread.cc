@@ -17,10 +17,8 @@ constexpr auto control_stream = static_cast<std::uint8_t>(site::StreamKind::cont
 constexpr auto bulk_stream = static_cast<std::uint8_t>(site::StreamKind::bulk);
 
 net::PeerNetworkOptions make_network_options(const NodeOptions& options, const Settings& settings) {
-  const NodeConfig& self = options.config.get_node(options.address);
   net::PeerNetworkOptions result{.cluster_id = options.config.cluster_id,
                                  .address = options.address,
-                                 .listen_endpoint = {self.get_listen_host(), self.peer_port},
                                  .wan_congestion_control = settings.wan_congestion_control};
   for (const NodeAddress address : options.config.list_nodes()) {
     if (address == options.address) continue;
@@ -28,6 +26,17 @@ net::PeerNetworkOptions make_network_options(const NodeOptions& options, const S
     const bool uses_wan_address = peer.wan_address && address.site != options.address.site;
     result.peers[address] =
         uses_wan_address ? *peer.wan_address : net::Endpoint{peer.host, peer.peer_port};
+  }
+  return result;
+}
+
+net::PeerNetworkOptions make_listening_options(const NodeOptions& options, const Settings& settings,
+                                               net::PeerNetwork& mirror_network) {
+  const NodeConfig& self = options.config.get_node(options.address);
+  net::PeerNetworkOptions result = make_network_options(options, settings);
+  result.listen_endpoint = {self.get_listen_host(), self.peer_port};
+  for (const site::StreamKind kind : {site::StreamKind::changes, site::StreamKind::copies}) {
+    result.receivers.at(static_cast<std::size_t>(kind)) = &mirror_network;
   }
   return result;
 }
@@ -64,16 +73,21 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
       is_link_cut_(options.is_link_cut),
       pacer_(settings.turn_interval),
       directory_(options.data_directory, make_identity(options), options.is_recovery_forced),
-      network_(loop_, tls, make_network_options(options, settings),
-               std::bind_front(&ReplicaThread::receive_message, this)),
       log_store_(storage::open_log_store(directory_.get_log_path(), {}, make_post_function(loop_))),
       row_store_(storage::open_row_store(directory_.get_rows_path(), settings.row_store,
                                          make_post_function(loop_))),
       query_resources_(settings.query_memory_bytes, options.data_directory),
       executor_(sql::create_operation_executor(query_resources_)),
       views_(address_.site, options.config.sites.size()),
-      mirror_thread_(address_.site, options.config.sites.size(), directory_.get_mirrors_path(),
-                     settings, views_, std::bind_front(&ReplicaThread::post_stream_message, this)),
+      mirror_thread_(
+          {tls, make_network_options(options, settings),
+           static_cast<SiteId>(options.config.sites.size()), directory_.get_mirrors_path(), views_,
+           std::bind_front(&ReplicaThread::post_stream_message, this)},
+          settings),
+      publisher_thread_(tls, make_network_options(options, settings), nullptr),
+      network_(loop_, tls,
+               make_listening_options(options, settings, mirror_thread_.get_thread().get_network()),
+               std::bind_front(&ReplicaThread::receive_message, this)),
       workers_(settings.worker_thread_count),
       snapshot_workers_(settings.worker_thread_count),
       prefetch_workers_(prefetch_thread_count),
@@ -100,6 +114,7 @@ MessageChannel<proto::GatewayRequest> ReplicaThread::create_request_channel() {
 
 void ReplicaThread::start() {
   mirror_thread_.start();
+  publisher_thread_.start("publisher");
   thread_ = start_thread("replica", [this] { loop_.run([this] { return finish_turn(); }); });
 }
 
@@ -113,7 +128,8 @@ void ReplicaThread::stop_gracefully(std::function<void()> on_stopped) {
 void ReplicaThread::stop() {
   loop_.stop();
   if (thread_.joinable()) thread_.join();
-  mirror_thread_.stop();
+  mirror_thread_.get_thread().stop();
+  publisher_thread_.stop();
   snapshot_workers_.stop();  // They post to the gateways' loops.
 }
 
@@ -123,7 +139,10 @@ void ReplicaThread::read_local_rows(std::function<void(const kv::RowReader&)> re
 
 ReplicaReport ReplicaThread::get_report() const {
   const std::lock_guard lock(report_mutex_);
-  return report_;
+  ReplicaReport report = report_;
+  report.peer_counters += mirror_thread_.get_thread().get_counters();
+  report.peer_counters += publisher_thread_.get_counters();
+  return report;
 }
 
 void ReplicaThread::send_message(NodeAddress destination, site::StreamKind stream_kind,
@@ -132,6 +151,16 @@ void ReplicaThread::send_message(NodeAddress destination, site::StreamKind strea
     return network_.send_message(destination, control_stream, message);
   network_.queue_message(destination, static_cast<std::uint8_t>(stream_kind),
                          std::make_unique<proto::PeerMessage>(std::move(message)));
+}
+
+void ReplicaThread::run_on_publisher(std::function<void(site::MessageSender)> work) {
+  publisher_thread_.get_loop().post(
+      [&network = publisher_thread_.get_network(), work = std::move(work)] {
+        work([&](NodeAddress destination, site::StreamKind stream_kind,
+                 const proto::PeerMessage& message) {
+          network.send_message(destination, static_cast<std::uint8_t>(stream_kind), message);
+        });
+      });
 }
 
 // A reader's messages are small, and must not wait behind this node's own change stream.

@@ -59,6 +59,7 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   TimePoint get_time() const override { return net::read_clock(); }
   void send_message(NodeAddress destination, site::StreamKind stream_kind,
                     proto::PeerMessage message) override;
+  void run_on_publisher(std::function<void(site::MessageSender)> work) override;
   std::size_t get_bulk_backlog_bytes(NodeAddress destination) const override;
   LinkCounters read_link_counters(NodeAddress destination) override;
   void send_gateway_reply(proto::GatewayReply reply) override;
@@ -78,7 +79,6 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   net::EventLoop loop_;
   TurnPacer pacer_;
   const storage::DataDirectory directory_;
-  net::PeerNetwork network_;
   const std::unique_ptr<raft::LogStore> log_store_;
   const std::unique_ptr<kv::RowStore> row_store_;
   DiskQueryResources query_resources_;
@@ -86,6 +86,8 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   std::deque<MessageChannel<proto::GatewayReply>> reply_channels_;
   mirror::MirrorSet views_;
   MirrorThread mirror_thread_;
+  NetworkThread publisher_thread_;
+  net::PeerNetwork network_;
   std::unique_ptr<site::Replica> replica_;
   WorkerPool workers_;  // Destroyed before the replica, whose state its work may use.
   WorkerPool snapshot_workers_;

@@ -167,6 +167,7 @@ void Follower::send_responses() {
   response.set_sequence(session_.sequence);
   response.set_durable_index(durable_index);
   response.set_received_index(session_.matched_index);
+  response.set_has_readers(node_.has_readers);
   response.set_needs_snapshot(has_divergent_history());
   if (session_.rejection) *response.mutable_rejection() = *session_.rejection;
   node_.send_message(session_.leader, std::move(message));

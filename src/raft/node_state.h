@@ -53,7 +53,8 @@ struct NodeState {
   std::vector<Incarnation> admitted_incarnations;
   Incarnation incarnation = 0;
   bool is_recovering = true;
-  TimePoint now;  // Excludes the time for which this process was stalled.
+  bool has_readers = false;  // See ReplicatedLog::set_has_readers().
+  TimePoint now;             // Excludes the time for which this process was stalled.
 };
 
 }  // namespace interlock::raft

@@ -78,6 +78,7 @@ class Driver final : public ReplicatedLog {
     return node_.log.get_cache_bytes() > get_max_log_memory_bytes();
   }
 
+  void set_has_readers(bool has_readers) override { node_.has_readers = has_readers; }
   void set_flush_interval(Duration interval) override { node_.options.flush_interval = interval; }
 
   void set_timeout_factor(int factor) override {

@@ -71,6 +71,9 @@ class ReplicatedLog {
   // Replaces Options::flush_interval, from the next flush.
   virtual void set_flush_interval(Duration interval) = 0;
 
+  // A follower with readers gets every entry, and every advance of the commit index, at once.
+  virtual void set_has_readers(bool has_readers) = 0;
+
   virtual Status get_status() const = 0;
   // For reading applied entries with a LogCursor.
   virtual const Log& get_log() const = 0;

@@ -60,6 +60,7 @@ void Replicator::receive_response(const proto::RaftMessage& message) {
   const proto::RaftFollowerResponse& response = message.follower_response();
   if (response.sequence() < first_sequence_) return;
   has_responded_ = true;
+  has_readers_ = response.has_readers();
   if (!message.is_recovering()) is_recovering_ = false;
   acknowledged_sequence_ = std::max(acknowledged_sequence_, response.sequence());
   if (response.needs_snapshot()) {
@@ -117,7 +118,8 @@ void Replicator::start_snapshot() {
 }
 
 void Replicator::send_messages(std::uint64_t required_sequence, bool is_needed) {
-  const bool is_deferred = !is_needed && !is_recovering_ && node_.now < deferral_deadline_;
+  const bool is_deferred =
+      !is_needed && !has_readers_ && !is_recovering_ && node_.now < deferral_deadline_;
   if (!is_responsive()) {
     if (snapshot_) sent_index_ = received_index_;
     snapshot_.reset();
@@ -144,6 +146,7 @@ void Replicator::send_messages(std::uint64_t required_sequence, bool is_needed) 
   }
 
   if (node_.now >= heartbeat_deadline_ ||
+      (has_readers_ && sent_commit_index_ < node_.commit_index) ||
       sent_sequence_ < std::max(is_deferred ? 0 : required_sequence, counters_.stall_sequence) ||
       sent_admission_index_ < get_confirmed_admission_index()) {
     proto::RaftMessage message;
@@ -205,6 +208,7 @@ void Replicator::send_message(proto::RaftMessage message, bool is_bulk) {
   state.set_forced_recovery_term(node_.log.get_hard_state().forced_recovery_term);
   if (!is_bulk) {
     sent_sequence_ = state.sequence();
+    sent_commit_index_ = node_.commit_index;
     sent_admission_index_ = state.admission_index();
     heartbeat_deadline_ = node_.now + node_.options.heartbeat_interval;
   }

@@ -84,6 +84,7 @@ class Replicator {
 
   bool is_recovering_ = true;
   bool has_responded_ = false;
+  bool has_readers_ = false;
   bool needs_snapshot_ = false;
   bool is_probing_ = false;  // No entries are sent until the follower confirms `sent_index_`.
   LogIndex sent_index_;
@@ -91,6 +92,7 @@ class Replicator {
   LogIndex durable_index_ = 0;
   // Later entries use the bulk stream too, until this one arrives.
   LogIndex last_bulk_index_ = 0;
+  LogIndex sent_commit_index_ = 0;
   LogIndex sent_admission_index_ = 0;
   std::uint64_t sent_sequence_ = 0;
   std::uint64_t acknowledged_sequence_ = 0;

@@ -1,5 +1,7 @@
 #include "site/change_filter.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -12,6 +14,8 @@ namespace interlock::site {
 namespace {
 
 constexpr std::size_t max_copy_bytes = std::size_t{16} << 20;
+// Merged records stay small enough for the row cache, and a bulk load keeps its sorted one.
+constexpr std::size_t max_merged_record_bytes = std::size_t{128} << 10;
 
 std::string filter_writes(std::string_view writes, const kv::KeySpaceSet& key_spaces) {
   std::string result;
@@ -82,6 +86,41 @@ proto::EntryPayload filter_entries(std::span<const std::shared_ptr<const std::st
   return output;
 }
 
+void merge_transactions(proto::EntryPayload& entry) {
+  google::protobuf::RepeatedPtrField<proto::Record> records;
+  records.Swap(entry.mutable_records());
+  std::string* merged = nullptr;
+  const auto append_writes = [&](const std::string& writes) {
+    if (writes.empty()) return;
+    if (merged == nullptr || merged->size() + writes.size() > max_merged_record_bytes) {
+      merged = entry.add_records()->mutable_commit()->mutable_writes();
+    }
+    *merged += writes;
+  };
+  absl::flat_hash_map<std::uint64_t, const proto::PrepareRecord*> undecided_prepares;
+  for (proto::Record& record : records) {
+    if (record.has_prepare()) {
+      undecided_prepares[record.prepare().transaction_id()] = &record.prepare();
+    } else if (record.has_commit()) {
+      append_writes(record.commit().writes());
+    } else if (const auto prepare =
+                   undecided_prepares.extract(record.decision().transaction_id())) {
+      if (!record.decision().is_committed()) continue;
+      append_writes(record.decision().counter_writes());
+      append_writes(prepare.mapped()->writes());
+    } else {
+      // The reader has its writes, which must keep their position among the others.
+      *entry.add_records() = std::move(record);
+      merged = nullptr;
+    }
+  }
+  for (proto::Record& record : records) {
+    if (record.has_prepare() && undecided_prepares.contains(record.prepare().transaction_id())) {
+      *entry.add_records() = std::move(record);
+    }
+  }
+}
+
 proto::EntryPayload filter_prepares(std::span<const std::shared_ptr<const mvcc::WriteSet>> prepares,
                                     const kv::KeySpaceSet& key_spaces) {
   proto::EntryPayload output;
@@ -94,18 +133,22 @@ proto::EntryPayload filter_prepares(std::span<const std::shared_ptr<const mvcc::
 
 void copy_rows(const kv::RowReader& rows, const proto::CopyRequest& request,
                proto::CopyReply& reply) {
-  const kv::KeyRange range{request.begin(),
-                           kv::get_key_space_range(kv::get_key_space(request.begin())).end};
   const std::size_t max_bytes = std::min<std::size_t>(request.max_bytes(), max_copy_bytes);
   std::string& batch = *reply.mutable_rows();
-  rows.scan_rows(range, kv::ScanOrder::ascending, [&](std::string_view key, std::string_view row) {
+  const auto append_row = [&](std::string_view key, std::string_view row) {
     if (batch.size() > max_bytes) {
       reply.set_next_key(std::string(key));
       return false;
     }
     kv::append_write(batch, {kv::WriteKind::put, key, row});
     return true;
-  });
+  };
+  for (int count = 0; count <= request.later_begins_size() && reply.next_key().empty(); ++count) {
+    const std::string& begin = count == 0 ? request.begin() : request.later_begins(count - 1);
+    reply.set_later_begin_count(count);
+    rows.scan_rows({begin, kv::get_key_space_range(kv::get_key_space(begin)).end},
+                   kv::ScanOrder::ascending, append_row);
+  }
 }
 
 }  // namespace interlock::site

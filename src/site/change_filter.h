@@ -19,11 +19,16 @@ namespace interlock::site {
 proto::EntryPayload filter_entries(std::span<const std::shared_ptr<const std::string>> payloads,
                                    const kv::KeySpaceSet& key_spaces);
 
+// Replaces the commits of the filtered `entry`, and the prepares that it also decides, by a few
+// commit records that have only their writes. Applying those is much cheaper, and leaves the same
+// rows.
+void merge_transactions(proto::EntryPayload& entry);
+
 // Returns an entry with the records of those `prepares` that write to `key_spaces`.
 proto::EntryPayload filter_prepares(std::span<const std::shared_ptr<const mvcc::WriteSet>> prepares,
                                     const kv::KeySpaceSet& key_spaces);
 
-// Sets the rows and the next key of `reply`.
+// Sets the rows of `reply`, and the position after them.
 void copy_rows(const kv::RowReader& rows, const proto::CopyRequest& request,
                proto::CopyReply& reply);
 

@@ -9,9 +9,15 @@
 namespace interlock::site {
 namespace {
 
-// A batch costs each reader a system call and a wake-up, and adds up to this much to its lag.
-constexpr Duration publish_interval = 10ms;
-constexpr Duration idle_publish_interval = 25ms;
+// The intervals between batches, for up to `unscaled_site_count` sites. A batch costs both ends a
+// system call and a wake-up, so they grow with more sites.
+constexpr Duration active_interval = 5ms;
+constexpr Duration idle_interval = 20ms;      // Also for a batch without entries.
+constexpr Duration standby_interval = 100ms;  // Below mirror::MirrorStatus::max_extra_lag.
+constexpr Duration unversioned_interval = 500ms;
+constexpr int unscaled_site_count = 8;
+constexpr Duration unknown_age = 24h * 365;
+constexpr int max_queued_batch_count = 4;
 constexpr Duration subscription_timeout = 3s;
 constexpr Duration retention_interval = 100ms;
 constexpr Duration retention_timeout = 15min;
@@ -19,6 +25,15 @@ constexpr Duration max_required_age = 1s;
 constexpr std::size_t max_batch_bytes = std::size_t{2} << 20;  // A larger entry travels alone.
 constexpr std::size_t max_unconsumed_bytes = std::size_t{24} << 20;
 constexpr std::size_t max_running_copy_count = 2;
+
+// Streams with one interval are due together, and then share the encoding of their batches.
+TimePoint find_next_multiple(TimePoint now, Duration interval) {
+  return now - now.time_since_epoch() % interval + interval;
+}
+
+Duration scale_interval(Duration interval, int site_count) {
+  return std::clamp(interval * site_count / unscaled_site_count, interval, standby_interval);
+}
 
 void set_position(proto::ChangeBatch& batch, raft::LogPosition position) {
   batch.mutable_position()->set_term(position.term);
@@ -46,15 +61,16 @@ void ChangePublisher::receive_subscription(NodeAddress reader,
       proto::ChangeBatch& refusal = *message.mutable_stream()->mutable_batch();
       refusal.set_subscription_id(subscription.subscription_id());
       refusal.set_kind(proto::ChangeBatch::UNKNOWN_SUBSCRIPTION);
-      return resources_.environment.send_message(reader, StreamKind::changes, std::move(message));
+      return send_message(reader, StreamKind::changes, std::move(message));
     }
-    const auto stream = std::make_shared<Stream>(
-        Stream{.reader = reader,
-               .subscription_id = subscription.subscription_id(),
-               .stream_id = context_.random.draw_bits(),
-               .key_spaces = {subscription.key_spaces().begin(), subscription.key_spaces().end()},
-               .position = {subscription.position().term(), subscription.position().index()},
-               .cursor = raft::LogCursor(resources_.raft_log.get_log())});
+    const auto stream = std::make_shared<Stream>(Stream{
+        .output = std::make_shared<Output>(
+            reader,
+            kv::KeySpaceSet(subscription.key_spaces().begin(), subscription.key_spaces().end())),
+        .subscription_id = subscription.subscription_id(),
+        .stream_id = context_.random.draw_bits(),
+        .position = {subscription.position().term(), subscription.position().index()},
+        .cursor = raft::LogCursor(resources_.raft_log.get_log())});
     found = streams_.insert_or_assign(reader, stream).first;
     // After a crash, a reader's rows may be ahead of its position. Only the current leader's start
     // point is certain to be past them.
@@ -63,6 +79,9 @@ void ChangePublisher::receive_subscription(NodeAddress reader,
   Stream& stream = *found->second;
   stream.consumed_bytes = std::max(stream.consumed_bytes, subscription.consumed_bytes());
   stream.heard_time = context_.now;
+  if (subscription.urgency() < std::exchange(stream.urgency, subscription.urgency())) {
+    stream.due_time = next_publish_time_ = context_.now;
+  }
   const LogIndex reported_index = subscription.position().index();
   record_position(
       std::uint64_t{reader.site} << 32 | reader.node,
@@ -85,38 +104,48 @@ void ChangePublisher::start_stream(Stream& stream) {
     start_point.has_gap = true;
     stream.position = start_point.position;
   }
-  stream.is_busy = false;
+  stream.is_started = true;
+  next_publish_time_ = context_.now;
 }
 
 void ChangePublisher::publish_changes() {
   if (context_.now < get_next_deadline()) return;
-  next_publish_time_ = context_.now + (streams_.empty() ? retention_interval : publish_interval);
+  next_publish_time_ = context_.now + retention_interval;
   retain_unread_entries();
   const LogIndex base_index = resources_.raft_log.get_log().get_base_index();
   absl::erase_if(streams_, [&](const auto& entry) {
     const Stream& stream = *entry.second;
     return context_.now - stream.heard_time > subscription_timeout ||
-           (!stream.is_busy && stream.position.index < base_index);
+           (stream.is_started && stream.position.index < base_index);
   });
 
   std::vector<StreamList> groups;
   for (const auto& [reader, stream] : streams_) {
-    if (stream->is_busy) continue;
-    if (stream->sent_bytes > stream->consumed_bytes + max_unconsumed_bytes) {
+    if (!stream->is_started || context_.now < stream->due_time) continue;
+    // A stream that is behind continues soon, whatever its urgency.
+    stream->due_time = find_next_multiple(context_.now, active_interval);
+    if (stream->output->queued_batch_count >= max_queued_batch_count) continue;
+    if (stream->output->sent_bytes > stream->consumed_bytes + max_unconsumed_bytes) {
       // The sequence number tells the reader if the unconsumed batches were lost.
-      if (context_.now - stream->sent_time >= idle_publish_interval) send_batch(*stream, {}, 0);
+      if (context_.now - stream->sent_time >= standby_interval) {
+        send_batch({stream}, {}, [] { return proto::EntryPayload(); });
+      }
     } else if (stream->start_point && stream->position == stream->start_point->position) {
       publish_prepares(stream);
     } else {
       const auto group = std::ranges::find_if(groups, [&stream = stream](const StreamList& list) {
         const Stream& first = *list.front();
         return !first.start_point && !stream->start_point && first.position == stream->position &&
-               first.key_spaces == stream->key_spaces;
+               first.urgency == stream->urgency &&
+               first.output->key_spaces == stream->output->key_spaces;
       });
       (group == groups.end() ? groups.emplace_back() : *group).push_back(stream);
     }
   }
   for (const StreamList& group : groups) publish_entries(group);
+  for (const auto& [reader, stream] : streams_) {
+    if (stream->is_started) next_publish_time_ = std::min(next_publish_time_, stream->due_time);
+  }
 }
 
 void ChangePublisher::retain_unread_entries() {
@@ -154,8 +183,8 @@ void ChangePublisher::publish_prepares(const std::shared_ptr<Stream>& stream) {
     set_position(batch, start_point.position);
     stream->start_point.reset();
   }
-  encode_and_send({stream}, batch, [prepares = std::move(prepares), stream] {
-    return filter_prepares(prepares, stream->key_spaces);
+  send_batch({stream}, batch, [prepares = std::move(prepares), output = stream->output] {
+    return filter_prepares(prepares, output->key_spaces);
   });
 }
 
@@ -173,7 +202,20 @@ void ChangePublisher::publish_entries(const StreamList& streams) {
     byte_count += raft::get_entry_size(*entry);
     if (!entry->payload->empty()) payloads.push_back(entry->payload);
   }
-  if (byte_count == 0 && context_.now - first.sent_time < idle_publish_interval) return;
+  const Duration elapsed = context_.now - first.sent_time;
+  const bool lacks_versions =
+      first.urgency == proto::Subscription::STANDBY &&
+      byte_count > resources_.min_unversioned_bytes_per_second *
+                       std::clamp(elapsed, standby_interval, unversioned_interval) / 1s;
+  for (const auto& stream : streams) {
+    stream->lacks_versions = lacks_versions;
+    if (position.index == applied_index && !stream->start_point) {
+      stream->due_time = find_next_multiple(context_.now, get_batch_interval(*stream));
+    }
+  }
+  // The margin is for timers that run late.
+  if (byte_count == 0 && elapsed < scale_interval(idle_interval, context_.get_site_count()) * 4 / 5)
+    return;
 
   const LogicalTime closed_timestamp =
       position.index == applied_index ? resources_.close_timestamp() : LogicalTime();
@@ -181,68 +223,98 @@ void ChangePublisher::publish_entries(const StreamList& streams) {
   set_position(batch, position);
   batch.set_max_timestamp(resources_.versions.get_max_timestamp());
   batch.set_log_bytes(byte_count);
+  batch.set_lacks_versions(lacks_versions);
   for (const auto& stream : streams) {
     stream->position = position;
     if (position.index == applied_index) stream->current_time = context_.now;
   }
-  if (payloads.empty()) {
-    proto::EntryPayload entry;
-    entry.set_closed_timestamp(closed_timestamp);
-    batch.set_entry(serialize_message(entry));
-    for (const auto& stream : streams) send_batch(*stream, batch, closed_timestamp);
-    return;
-  }
-  encode_and_send(streams, batch,
-                  [payloads = std::move(payloads), stream = streams.front(), closed_timestamp] {
-                    proto::EntryPayload entry = filter_entries(payloads, stream->key_spaces);
-                    entry.set_closed_timestamp(
-                        std::max<LogicalTime>(entry.closed_timestamp(), closed_timestamp));
-                    return entry;
-                  });
-}
-
-void ChangePublisher::encode_and_send(const StreamList& streams, const proto::ChangeBatch& batch,
-                                      std::function<proto::EntryPayload()> make_entry) {
-  struct Job {
-    std::vector<proto::ChangeBatch> batches;  // One for each stream.
-    LogicalTime closed_timestamp = 0;
-  };
-  const auto job = std::make_shared<Job>(Job{std::vector(streams.size(), batch)});
-  for (const auto& stream : streams) stream->is_busy = true;
-  context_.run_in_background(
-      txn::WorkKind::serialization,
-      [job, make_entry = std::move(make_entry)] {
-        const proto::EntryPayload entry = make_entry();
-        job->closed_timestamp = entry.closed_timestamp();
-        const std::string encoded = serialize_message(entry);
-        for (proto::ChangeBatch& copy : job->batches) copy.set_entry(encoded);
-      },
-      [this, job, streams] {
-        for (std::size_t index = 0; index < streams.size(); ++index) {
-          streams[index]->is_busy = false;
-          send_batch(*streams[index], std::move(job->batches[index]), job->closed_timestamp);
-        }
+  send_batch(
+      streams, batch,
+      [payloads = std::move(payloads), output = first.output, closed_timestamp, lacks_versions] {
+        proto::EntryPayload entry = filter_entries(payloads, output->key_spaces);
+        if (lacks_versions) merge_transactions(entry);
+        entry.set_closed_timestamp(
+            std::max<LogicalTime>(entry.closed_timestamp(), closed_timestamp));
+        return entry;
       });
 }
 
-void ChangePublisher::send_batch(Stream& stream, proto::ChangeBatch batch,
-                                 LogicalTime closed_timestamp) {
-  batch.set_subscription_id(stream.subscription_id);
-  batch.set_stream_id(stream.stream_id);
-  batch.set_sequence(++stream.sent_count);
-  batch.set_echoed_time_us((stream.reader_time + (context_.now - stream.heard_time)).count());
-  if (closed_timestamp != 0) batch.set_closed_age_us(context_.read_clock() - closed_timestamp);
-  stream.sent_bytes += batch.entry().size();
-  stream.sent_time = context_.now;
-  proto::PeerMessage message;
-  *message.mutable_stream()->mutable_batch() = std::move(batch);
-  resources_.environment.send_message(stream.reader, StreamKind::changes, std::move(message));
+Duration ChangePublisher::get_batch_interval(const Stream& stream) const {
+  if (stream.lacks_versions) return unversioned_interval;
+  if (stream.urgency == proto::Subscription::STANDBY) return standby_interval;
+  return scale_interval(
+      stream.urgency == proto::Subscription::ACTIVE ? active_interval : idle_interval,
+      context_.get_site_count());
+}
+
+void ChangePublisher::send_batch(const StreamList& streams, const proto::ChangeBatch& batch,
+                                 std::function<proto::EntryPayload()> make_entry) {
+  std::vector<std::pair<std::shared_ptr<Output>, proto::ChangeBatch>> headers;
+  headers.reserve(streams.size());
+  for (const auto& stream : streams) {
+    proto::ChangeBatch& header = headers.emplace_back(stream->output, batch).second;
+    header.set_subscription_id(stream->subscription_id);
+    header.set_stream_id(stream->stream_id);
+    header.set_sequence(++stream->sent_count);
+    header.set_echoed_time_us((stream->reader_time + (context_.now - stream->heard_time)).count());
+    stream->sent_time = context_.now;
+    ++stream->output->queued_batch_count;
+  }
+  // A leader whose next bound is overdue may have been deposed, and then lacks later commits.
+  const LogicalTime bound = context_.log.get_clock_bound();
+  const LogicalTime confirmed_timestamp =
+      bound - std::min<LogicalTime>(bound, resources_.min_clock_bound_lead.count());
+  resources_.environment.run_on_publisher([confirmed_timestamp, headers = std::move(headers),
+                                           clock = context_.read_clock(),
+                                           first_timestamp = resources_.first_timestamp,
+                                           make_entry = std::move(make_entry)](MessageSender send) {
+    const proto::EntryPayload entry = make_entry();
+    // Within a term the logical clock is at least as fast as real time. Between terms it stands
+    // still.
+    const Duration closed_age =
+        entry.closed_timestamp() >= first_timestamp
+            ? Duration(clock - std::min<LogicalTime>(entry.closed_timestamp(), confirmed_timestamp))
+            : unknown_age;
+    std::string encoded = serialize_message(entry);
+    proto::PeerMessage message;
+    proto::ChangeBatch& sent = *message.mutable_stream()->mutable_batch();
+    for (const auto& [output, header] : headers) {
+      sent = header;
+      sent.set_closed_age_us(closed_age.count());
+      sent.mutable_entry()->swap(encoded);
+      send(output->reader, StreamKind::changes, message);
+      sent.mutable_entry()->swap(encoded);
+      output->sent_bytes += encoded.size();
+      --output->queued_batch_count;
+    }
+  });
+}
+
+void ChangePublisher::send_message(NodeAddress reader, StreamKind stream_kind,
+                                   proto::PeerMessage message) const {
+  resources_.environment.run_on_publisher(
+      [reader, stream_kind, message = std::move(message)](MessageSender send) {
+        send(reader, stream_kind, message);
+      });
+}
+
+bool ChangePublisher::is_standby(NodeAddress reader) const {
+  const auto stream = streams_.find(reader);
+  return stream != streams_.end() && stream->second->urgency == proto::Subscription::STANDBY;
 }
 
 // A copy pins nothing. The reader corrects the rows that change meanwhile from the stream.
 void ChangePublisher::start_copies() {
   for (; !copy_requests_.empty() && running_copy_count_ < max_running_copy_count;
        copy_requests_.pop_front()) {
+    // Standby readers come last, and share one worker.
+    const auto urgent = std::ranges::find_if_not(
+        copy_requests_, [this](const auto& queued) { return is_standby(queued.first); });
+    if (urgent != copy_requests_.end()) {
+      std::rotate(copy_requests_.begin(), urgent, urgent + 1);
+    } else if (running_copy_count_ > 0) {
+      return;
+    }
     ++running_copy_count_;
     const auto reply = std::make_shared<proto::CopyReply>();
     reply->set_request_id(copy_requests_.front().second.request_id());
@@ -255,7 +327,7 @@ void ChangePublisher::start_copies() {
           reply->set_max_index(resources_.raft_log.get_status().applied_index);
           proto::PeerMessage message;
           *message.mutable_stream()->mutable_copy_reply() = std::move(*reply);
-          resources_.environment.send_message(reader, StreamKind::copies, std::move(message));
+          send_message(reader, StreamKind::copies, std::move(message));
           --running_copy_count_;
           start_copies();
         });

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <atomic>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -34,6 +35,9 @@ class ChangePublisher {
     ReplicaEnvironment& environment;
     // Closes a timestamp as of the last applied entry, without a record. Returns 0 if it cannot.
     std::function<LogicalTime()> close_timestamp;
+    LogicalTime first_timestamp;    // Of this term.
+    Duration min_clock_bound_lead;  // With less, the leader has proposed the next bound.
+    std::size_t min_unversioned_bytes_per_second;  // As in ReplicaOptions.
   };
 
   explicit ChangePublisher(Resources resources)
@@ -60,17 +64,26 @@ class ChangePublisher {
     bool has_gap = false;
   };
 
+  // The part of a stream that the publisher thread uses.
+  struct Output {
+    const NodeAddress reader;
+    const kv::KeySpaceSet key_spaces;
+    std::atomic<std::uint64_t> sent_bytes = 0;
+    std::atomic<int> queued_batch_count = 0;
+  };
+
   struct Stream {
-    NodeAddress reader;
+    std::shared_ptr<Output> output;
     std::uint64_t subscription_id = 0;
     std::uint64_t stream_id = 0;
-    kv::KeySpaceSet key_spaces;
     raft::LogPosition position;
     raft::LogCursor cursor;
-    bool is_busy = true;  // It waits for the leader's confirmation, or for a worker thread.
+    bool is_started = false;  // It first waits for the leader's confirmation.
+    proto::Subscription::Urgency urgency = proto::Subscription::ACTIVE;
+    bool lacks_versions = false;  // Of its last batch.
+    TimePoint due_time;
     std::optional<StartPoint> start_point;  // Until its last prepare is sent.
     std::uint64_t sent_count = 0;
-    std::uint64_t sent_bytes = 0;
     std::uint64_t consumed_bytes = 0;
     TimePoint sent_time;
     TimePoint current_time;  // When its position was last the applied one.
@@ -85,10 +98,12 @@ class ChangePublisher {
   void publish_prepares(const std::shared_ptr<Stream>& stream);
   // `streams` have one position and one set of key spaces.
   void publish_entries(const StreamList& streams);
-  // Sends `batch` to `streams`, with the entry that `make_entry` returns on a worker thread.
-  void encode_and_send(const StreamList& streams, const proto::ChangeBatch& batch,
-                       std::function<proto::EntryPayload()> make_entry);
-  void send_batch(Stream& stream, proto::ChangeBatch batch, LogicalTime closed_timestamp);
+  Duration get_batch_interval(const Stream& stream) const;
+  // Sends `batch` to `streams`, with the entry that `make_entry` returns on the publisher thread.
+  void send_batch(const StreamList& streams, const proto::ChangeBatch& batch,
+                  std::function<proto::EntryPayload()> make_entry);
+  void send_message(NodeAddress reader, StreamKind stream_kind, proto::PeerMessage message) const;
+  bool is_standby(NodeAddress reader) const;
   void start_copies();
 
   const Resources resources_;

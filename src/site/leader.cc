@@ -63,7 +63,9 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
       publisher_(
           {context_, resources.raft_log, resources.state.get_versions(), resources.row_store,
            resources.environment,
-           [this] { return log_.has_unapplied_records() ? LogicalTime() : close_timestamp(); }}),
+           [this] { return log_.has_unapplied_records() ? LogicalTime() : close_timestamp(); },
+           resources.state.get_clock_bound() + 1, min_clock_bound_lead,
+           resources.options.min_unversioned_bytes_per_second}),
       call_handler_{resources.options.address.node,
                     resources.node_monitor,
                     context_,

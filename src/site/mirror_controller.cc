@@ -8,8 +8,15 @@
 #include "kv/text_table.h"
 
 namespace interlock::site {
+namespace {
 
-void MirrorController::update_mirrors(TimePoint now, bool follows_sources) {
+constexpr Duration demand_duration = 10s;
+
+}  // namespace
+
+void MirrorController::update_mirrors(TimePoint now, bool is_leader,
+                                      bool has_mirrors_on_followers) {
+  if (resources_.views.take_demand()) demand_end_time_ = now + demand_duration;
   next_update_time_ = now + mirror::configuration_interval;
   std::string version = resources_.executor.read_catalog_version(resources_.rows);
   if (version == catalog_version_ && key_spaces_.empty()) return;
@@ -25,6 +32,10 @@ void MirrorController::update_mirrors(TimePoint now, bool follows_sources) {
   const txn::FailureDetector& detector = resources_.failure_detector;
   mirror::MirrorConfiguration configuration{key_spaces_,
                                             std::vector<NodeId>(detector.get_site_count() + 1)};
+  if (!has_demand(now)) {
+    configuration.urgency = is_leader ? proto::Subscription::IDLE : proto::Subscription::STANDBY;
+  }
+  const bool follows_sources = is_leader || has_mirrors_on_followers;
   for (SiteId site = 1; follows_sources && site <= detector.get_site_count(); ++site) {
     if (detector.get_health(site) != txn::SiteHealth::unreachable) {
       configuration.source_nodes[site] = detector.get_leader(site);

@@ -29,8 +29,10 @@ class MirrorController {
   bool is_update_due(TimePoint now) const {
     return resources_.mirrors != nullptr && now >= next_update_time_;
   }
-  // The rows must be current. Unless `follows_sources`, the mirrors keep what they have.
-  void update_mirrors(TimePoint now, bool follows_sources);
+  // The rows must be current.
+  void update_mirrors(TimePoint now, bool is_leader, bool has_mirrors_on_followers);
+  // True if this node's clients have recently read its views.
+  bool has_demand(TimePoint now) const { return now < demand_end_time_; }
   // Call it after each change of `versions`, which are the own site's.
   void publish_own_view(const mvcc::VersionStore& versions) const;
   // Returns the rows of the view interlock_mirrors.
@@ -39,6 +41,7 @@ class MirrorController {
  private:
   const Resources resources_;
   TimePoint next_update_time_;
+  TimePoint demand_end_time_;
   std::optional<std::string> catalog_version_;
   std::vector<kv::MirroredTable> tables_;
   kv::KeySpaceSet key_spaces_;  // Of all the tables.

@@ -255,21 +255,18 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     send_within_site(leader_node_, stream_kind, std::move(envelope));
   }
 
-  // Only an accepted site's data enters a mirror.
   void receive_stream_message(NodeAddress source, proto::StreamMessage message) {
-    if (message.has_batch() || message.has_copy_reply()) {
-      if (options_.mirrors != nullptr)
-        options_.mirrors->receive_message(source, std::move(message));
-    } else if (leader_ && get_status().is_serving) {
+    // Only an accepted site's data may enter a mirror.
+    if (leader_ && get_status().is_serving)
       leader_->receive_stream_message(source, std::move(message));
-    }
   }
 
   // Until a node has caught up, its catalog may be older than its mirrors.
   void update_mirrors() {
     const TimePoint now = environment_.get_time();
     if (!mirror_controller_.is_update_due(now) || !state_.get_versions().has_started()) return;
-    mirror_controller_.update_mirrors(now, leader_ || options_.has_mirrors_on_followers);
+    mirror_controller_.update_mirrors(now, leader_ != nullptr, options_.has_mirrors_on_followers);
+    raft_log_->set_has_readers(mirror_controller_.has_demand(now));
     mirror_reads_.sweep_timeouts();
   }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -28,6 +30,9 @@ namespace interlock::site {
 // stream and the copies of existing rows for mirrors have theirs too.
 enum class StreamKind { control, bulk, changes, copies };
 
+using MessageSender =
+    absl::FunctionRef<void(NodeAddress destination, StreamKind, const proto::PeerMessage&)>;
+
 struct ReplicaOptions {
   NodeAddress address;
   std::vector<NodeId> node_counts;  // For each site, in site order.
@@ -37,9 +42,10 @@ struct ReplicaOptions {
   mvcc::VersionStoreOptions versions;
   mirror::MirrorSet* views = nullptr;        // Required. It outlives the replica.
   mirror::MirrorService* mirrors = nullptr;  // If set, it outlives the replica.
-  // Off, only a site's leader keeps mirrors. On, a new leader has them at once and followers answer
-  // stale reads, for about three times the CPU time and disk space (journal/mirrors.md).
-  bool has_mirrors_on_followers = false;
+  // Off, only a site's leader keeps mirrors, and a new leader must first build them.
+  bool has_mirrors_on_followers = true;
+  // From this rate of the log on, standby mirrors get rows without their versions.
+  std::size_t min_unversioned_bytes_per_second = std::size_t{512} << 10;
   std::size_t worker_thread_count = 8;
   // The simulation lowers it to model the nodes of an earlier release.
   ClusterVersion supported_version = latest_cluster_version;
@@ -54,6 +60,9 @@ class ReplicaEnvironment {
   // Best effort: the message may be lost, delayed, reordered or repeated.
   virtual void send_message(NodeAddress destination, StreamKind stream_kind,
                             proto::PeerMessage message) = 0;
+  // Runs `work` on the thread that owns the outbound streams of changes and copies, after all
+  // earlier such work.
+  virtual void run_on_publisher(std::function<void(MessageSender)> work) = 0;
   // Returns the size of the bulk messages that wait to be sent to `destination`.
   virtual std::size_t get_bulk_backlog_bytes(NodeAddress destination) const = 0;
   // For the control stream to `destination`.

@@ -1,6 +1,4 @@
-# RocksDB's own CMake target would add shared libraries to the static archive.
-foreach(name rocksdb snappy lz4 zstd z bz2 xxhash)
-  find_library(${name}_archive lib${name}.a REQUIRED)
-  list(APPEND archives ${${name}_archive})
-endforeach()
-interlock_add_library(storage interlock_kv interlock_raft ${archives})
+# Debian builds its static RocksDB with assertions and debugging hooks, which cost CPU time.
+find_library(ROCKSDB_LIBRARY librocksdb.so REQUIRED)
+find_library(XXHASH_LIBRARY libxxhash.a REQUIRED)
+interlock_add_library(storage interlock_kv interlock_raft ${ROCKSDB_LIBRARY} ${XXHASH_LIBRARY})

@@ -33,6 +33,7 @@ def test_debian_package(tmp_path):
     run_program("cpack", "-B", tmp_path, cwd=BUILD_DIRECTORY)
     package, = tmp_path.glob("interlock_*.deb")
     dependencies = run_program("dpkg-deb", "--field", package, "Depends")
-    assert set(re.findall(r"\blib[\w+.-]+", dependencies)) == {"libc6", "libpq5", "libssl3"}
+    assert set(re.findall(r"\blib[\w+.-]+", dependencies)) == {
+        "libc6", "libgcc-s1", "libpq5", "librocksdb7.8", "libssl3", "libstdc++6"}
     run_program("dpkg-deb", "--extract", package, tmp_path / "root")
     check_installation(tmp_path / "root/usr")

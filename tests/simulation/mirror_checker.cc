@@ -79,7 +79,7 @@ Task<> MirrorChecker::compare_snapshots(TimePoint end_time) {
 
 void MirrorChecker::take_samples(const Node& node, SiteId source) {
   if (!node.process) return;
-  const auto view = node.process->get_mirrors().get_view(source);
+  const auto view = node.process->get_mirrors().peek_view(source);
   if (!view) return;
   const mirror::MirrorStatus& status = view->status;
   if (status.closed_timestamp == 0 || status.oldest_timestamp > status.closed_timestamp) return;

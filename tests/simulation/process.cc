@@ -63,17 +63,19 @@ Process::Process(Context& context, const Scenario& scenario, Network& network, M
     mirrors_ = mirror::create_mirror_service(options, views_, *this);
   }
   const tuner::TunerOptions& tuner_options = scenario.get_tuner_options(machine.address.site);
-  replica_ = site::create_replica({.address = machine.address,
-                                   .node_counts = scenario.node_counts,
-                                   .raft = scenario.raft,
-                                   .tuner = tuner_options,
-                                   .contention = scenario.contention,
-                                   .versions = scenario.versions,
-                                   .views = &views_,
-                                   .mirrors = mirrors_.get(),
-                                   .has_mirrors_on_followers = scenario.has_mirrors_on_followers,
-                                   .seed = context.random.draw_bits()},
-                                  log_store_, row_store_, *executor_, *this);
+  replica_ = site::create_replica(
+      {.address = machine.address,
+       .node_counts = scenario.node_counts,
+       .raft = scenario.raft,
+       .tuner = tuner_options,
+       .contention = scenario.contention,
+       .versions = scenario.versions,
+       .views = &views_,
+       .mirrors = mirrors_.get(),
+       .has_mirrors_on_followers = scenario.has_mirrors_on_followers,
+       .min_unversioned_bytes_per_second = scenario.min_unversioned_bytes_per_second,
+       .seed = context.random.draw_bits()},
+      log_store_, row_store_, *executor_, *this);
   gateway_ = txn::create_gateway({.address = machine.address,
                                   .site_count = scenario.get_site_count(),
                                   .seed = context.random.draw_bits(),
@@ -94,7 +96,15 @@ Process::~Process() {
 
 void Process::receive_message(NodeAddress source, proto::PeerMessage message) {
   schedule_task(Duration(0), [this, source, message = std::move(message)]() mutable {
-    replica_->receive_message(source, std::move(message));
+    if (!message.stream().has_batch() && !message.stream().has_copy_reply()) {
+      return replica_->receive_message(source, std::move(message));
+    }
+    // A slow disk stands for one that fails, or that is nearly full.
+    if (context_.get_time() < machine_.slow_disk_end_time && context_.random.draw_chance(0.002)) {
+      ++context_.statistics["mirror stores failed"];
+      discard_store(source.site);
+    }
+    mirrors_->receive_message(source, std::move(*message.mutable_stream()));
   });
 }
 
@@ -147,10 +157,42 @@ void Process::send_stream_message(NodeAddress destination, proto::StreamMessage 
   send_message(destination, site::StreamKind::control, std::move(envelope));
 }
 
-kv::RowStore* Process::open_store(SiteId source, bool may_create) {
-  if (!may_create && !machine_.disk.mirrors.contains(source)) return nullptr;
-  return &mirror_stores_.try_emplace(source, machine_.disk.mirrors[source], disk_environment_)
-              .first->second;
+void Process::run_on_publisher(std::function<void(site::MessageSender)> work) {
+  const bool is_slow = context_.random.draw_chance(scenario_.slow_worker_probability / 16);
+  publisher_idle_time_ =
+      std::max(publisher_idle_time_,
+               context_.get_time() + context_.draw_duration(10us, is_slow ? 100ms : 2ms));
+  schedule_task(publisher_idle_time_ - context_.get_time(), [this, work = std::move(work)] {
+    work(std::bind_front(&Process::send_message, this));
+  });
+}
+
+std::shared_ptr<kv::RowStore> Process::open_store(SiteId source, bool may_create) {
+  if (is_store_discarded(source) || (!may_create && !machine_.disk.mirrors.contains(source))) {
+    return nullptr;
+  }
+  const auto entry =
+      mirror_stores_.try_emplace(source, machine_.disk.mirrors[source], disk_environment_).first;
+  std::shared_ptr<kv::RowStore> store(&entry->second, [](kv::RowStore*) {});
+  mirror_store_users_[source] = store;
+  return store;
+}
+
+void Process::discard_store(SiteId source) {
+  if (discarded_sources_.insert(source).second) delete_discarded_store(source);
+}
+
+void Process::delete_discarded_store(SiteId source) {
+  schedule_task(context_.draw_duration(1ms, 100ms), [this, source] {
+    const auto store = mirror_stores_.find(source);
+    if (store != mirror_stores_.end() &&
+        (!mirror_store_users_[source].expired() || !store->second.is_idle())) {
+      return delete_discarded_store(source);
+    }
+    mirror_stores_.erase(source);
+    machine_.disk.mirrors.erase(source);
+    discarded_sources_.erase(source);
+  });
 }
 
 support::RowMap Process::get_mirror_rows(SiteId source) const {

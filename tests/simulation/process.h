@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -63,6 +64,7 @@ class Process final : site::ReplicaEnvironment,
   TimePoint get_time() const override { return machine_.clock.get_time(); }
   void send_message(NodeAddress destination, site::StreamKind stream_kind,
                     proto::PeerMessage message) override;
+  void run_on_publisher(std::function<void(site::MessageSender)> work) override;
   std::size_t get_bulk_backlog_bytes(NodeAddress /*destination*/) const override { return 0; }
   LinkCounters read_link_counters(NodeAddress destination) override {
     return network_.get_counters({machine_.address, destination});
@@ -82,7 +84,13 @@ class Process final : site::ReplicaEnvironment,
     schedule_task(thread_latency_, std::move(task));
   }
   void send_stream_message(NodeAddress destination, proto::StreamMessage message) override;
-  kv::RowStore* open_store(SiteId source, bool may_create) override;
+  std::shared_ptr<kv::RowStore> open_store(SiteId source, bool may_create) override;
+  void forget_required_space() override {}
+  void discard_store(SiteId source) override;
+  bool is_store_discarded(SiteId source) const override {
+    return discarded_sources_.contains(source);
+  }
+  void delete_discarded_store(SiteId source);
 
   // Runs `task` after `delay` or the current pause, unless the process has ended by then.
   void schedule_task(Duration delay, std::function<void()> task);
@@ -111,6 +119,9 @@ class Process final : site::ReplicaEnvironment,
   support::MemoryRowStore row_store_;
   std::unique_ptr<kv::OperationExecutor> executor_;
   std::map<SiteId, support::MemoryRowStore> mirror_stores_;
+  std::map<SiteId, std::weak_ptr<kv::RowStore>> mirror_store_users_;
+  std::set<SiteId> discarded_sources_;
+  TimePoint publisher_idle_time_;
   mirror::MirrorSet views_;
   std::unique_ptr<mirror::MirrorService> mirrors_;
   std::unique_ptr<site::Replica> replica_;

@@ -80,7 +80,8 @@ Scenario draw_mirror_scenario(Random& random) {
   Scenario scenario = draw_scenario(random);
   while (scenario.get_site_count() < 2) scenario = draw_scenario(random);
   scenario.has_mirrors = true;
-  scenario.has_mirrors_on_followers = random.draw_chance(0.5);
+  scenario.has_mirrors_on_followers = random.draw_chance(0.7);
+  scenario.min_unversioned_bytes_per_second = draw_choice<std::size_t>(random, {2000, 1 << 20});
   scenario.mirror.versions = scenario.versions;
   scenario.mirror.checkpoint_log_bytes = draw_choice<std::size_t>(random, {0, 4000, 1 << 20});
   scenario.mirror.max_copy_bytes = draw_choice<std::size_t>(random, {100, 1 << 20, 1 << 20});

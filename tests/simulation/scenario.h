@@ -77,6 +77,7 @@ struct Scenario {
   // draw_mirror_scenario() sets these.
   bool has_mirrors = false;  // Tables are created with mirrored = true.
   bool has_mirrors_on_followers = false;
+  std::size_t min_unversioned_bytes_per_second = 0;
   mirror::MirrorOptions mirror;
 
   std::vector<FaultKind> fault_kinds;  // May be empty.

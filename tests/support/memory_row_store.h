@@ -45,6 +45,7 @@ class MemoryRowStore final : public kv::RowStore {
 
   const RowMap& get_rows() const { return current_.rows; }
   std::size_t get_installed_snapshot_count() const { return installed_snapshot_count_; }
+  bool is_idle() const { return queue_.is_empty(); }
   // Leaves `disk` as a power loss would. Only destruction may follow.
   void simulate_crash();
 

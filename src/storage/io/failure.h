@@ -1,6 +1,7 @@
 #pragma once
 
 #include <exception>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -26,5 +27,8 @@ StorageError make_corruption_error(std::string_view cause);
 // Prints `failure` and ends the process at once. After a failed write or fsync the state of the
 // page cache is unknown, so nothing is retried and nothing more is acknowledged.
 [[noreturn]] void stop_process(const std::exception& failure);
+
+// Called on the thread that failed. It is stop_process() unless the data can be rebuilt.
+using FailureHandler = std::function<void(const std::exception&)>;
 
 }  // namespace interlock::storage

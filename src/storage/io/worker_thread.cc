@@ -8,8 +8,9 @@
 
 namespace interlock::storage {
 
-WorkerThread::WorkerThread(const char* name)
-    : thread_([this](const std::stop_token& stop_token) { run_tasks(stop_token); }) {
+WorkerThread::WorkerThread(const char* name, FailureHandler on_failure)
+    : on_failure_(std::move(on_failure)),
+      thread_([this](const std::stop_token& stop_token) { run_tasks(stop_token); }) {
   pthread_setname_np(thread_.native_handle(), name);
 }
 
@@ -32,7 +33,7 @@ void WorkerThread::run_tasks(const std::stop_token& stop_token) {
     try {
       task();
     } catch (const std::exception& failure) {
-      stop_process(failure);
+      return on_failure_(failure);
     }
   }
 }

@@ -6,20 +6,23 @@
 #include <mutex>
 #include <thread>
 
+#include "storage/io/failure.h"
+
 namespace interlock::storage {
 
-// Runs tasks in order on one thread. An exception from a task stops the process. The destructor
-// waits for the running task and drops the others. Thread-safe.
+// Runs tasks in order on one thread. An exception from a task goes to `on_failure`, and no
+// later task runs. The destructor waits for the running task and drops the others. Thread-safe.
 class WorkerThread {
  public:
   // `name` has at most 15 characters.
-  explicit WorkerThread(const char* name);
+  explicit WorkerThread(const char* name, FailureHandler on_failure = stop_process);
 
   void add_task(std::function<void()> task);
 
  private:
   void run_tasks(const std::stop_token& stop_token);
 
+  const FailureHandler on_failure_;
   std::mutex mutex_;
   std::condition_variable_any has_task_;
   std::deque<std::function<void()>> tasks_;  // Guarded by mutex_.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <rocksdb/cache.h>
+#include <rocksdb/concurrent_task_limiter.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
@@ -73,7 +74,7 @@ bool skip_ranges(rocksdb::Iterator& iterator, const std::vector<kv::KeyRange>& r
   return false;
 }
 
-Error convert_status(const rocksdb::Status& status, const std::filesystem::path& path) {
+StorageError convert_status(const rocksdb::Status& status, const std::filesystem::path& path) {
   const std::string cause = fmt::format("RocksDB in \"{}\": {}", path.native(), status.ToString());
   if (status.IsNoSpace()) return make_disk_full_error(cause);
   const bool is_corrupt =
@@ -88,18 +89,20 @@ void check_status(const rocksdb::Status& status, const std::filesystem::path& pa
 // Without it, RocksDB would turn read-only after a failed compaction and the node would go on.
 class FailureListener final : public rocksdb::EventListener {
  public:
-  explicit FailureListener(std::filesystem::path path) : path_(std::move(path)) {}
+  FailureListener(std::filesystem::path path, FailureHandler on_failure)
+      : path_(std::move(path)), on_failure_(std::move(on_failure)) {}
 
   void OnBackgroundError(rocksdb::BackgroundErrorReason, rocksdb::Status* status) override {
-    stop_process(convert_status(*status, path_));
+    on_failure_(convert_status(*status, path_));
   }
 
  private:
   std::filesystem::path path_;
+  FailureHandler on_failure_;
 };
 
 // journal/row_store.md has the measurements behind these values.
-rocksdb::Options make_options(const std::filesystem::path& path, std::size_t block_cache_bytes) {
+rocksdb::Options make_options(std::size_t block_cache_bytes) {
   rocksdb::BlockBasedTableOptions table;
   table.format_version = 5;
   table.checksum = rocksdb::kXXH3;
@@ -111,6 +114,9 @@ rocksdb::Options make_options(const std::filesystem::path& path, std::size_t blo
   rocksdb::Options options;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.compression = rocksdb::kLZ4Compression;
+  // This disables RocksDB 7.8's trivial moves from level 0, which do not check for a running
+  // compaction into the same range, and so can leave overlapping files in one level.
+  options.compression_per_level.assign(options.num_levels, options.compression);
   options.target_file_size_base = target_file_bytes;
   options.level_compaction_dynamic_level_bytes = true;
   options.max_bytes_for_level_base = std::uint64_t{512} << 20;
@@ -132,8 +138,18 @@ rocksdb::Options make_options(const std::filesystem::path& path, std::size_t blo
   options.keep_log_file_num = 2;
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
-  options.listeners.push_back(std::make_shared<FailureListener>(path));
   return options;
+}
+
+// A node has many derived stores, which fill at the same rate. So they compact less often, at
+// different times, and never on the threads that the node's own rows need.
+void adapt_to_derived_rows(rocksdb::Options& options, const std::filesystem::path& path) {
+  constexpr int thread_count = 2;
+  static const std::shared_ptr<rocksdb::ConcurrentTaskLimiter> limiter(
+      rocksdb::NewConcurrentTaskLimiter("derived", thread_count));
+  options.compaction_thread_limiter = limiter;
+  options.env->IncBackgroundThreadsIfNeeded(2 * thread_count, rocksdb::Env::LOW);
+  options.level0_file_num_compaction_trigger = static_cast<int>(16 + hash_value(path) % 12);
 }
 
 // Counts the tombstones that a scan on this thread steps over, until finish().
@@ -270,7 +286,7 @@ class Ingestion {
 }  // namespace
 
 void verify_table_file(const std::filesystem::path& path) {
-  check_status(rocksdb::VerifySstFileChecksum(make_options(path, 0), rocksdb::EnvOptions(), path),
+  check_status(rocksdb::VerifySstFileChecksum(make_options(0), rocksdb::EnvOptions(), path),
                path.parent_path());
 }
 
@@ -287,6 +303,7 @@ DatabaseSnapshot::~DatabaseSnapshot() {
 }
 
 bool DatabaseSnapshot::has_lost_rows(std::string_view begin, std::string_view end) const {
+  if (!has_erased_ranges_) return false;
   const std::lock_guard lock(mutex_);
   return std::ranges::any_of(
       erased_ranges_, [&](const kv::KeyRange& range) { return overlaps(range, begin, end); });
@@ -302,9 +319,13 @@ std::vector<kv::KeyRange> DatabaseSnapshot::find_empty_ranges(std::string_view b
   return ranges;
 }
 
-Database::Database(std::filesystem::path path, OpenMode mode, std::size_t block_cache_bytes)
-    : path_(std::move(path)) {
-  rocksdb::Options options = make_options(path_, block_cache_bytes);
+Database::Database(std::filesystem::path path, OpenMode mode, std::size_t block_cache_bytes,
+                   FailureHandler on_derived_failure)
+    : path_(std::move(path)), on_derived_failure_(std::move(on_derived_failure)) {
+  rocksdb::Options options = make_options(block_cache_bytes);
+  options.listeners.push_back(std::make_shared<FailureListener>(
+      path_, on_derived_failure_ ? on_derived_failure_ : stop_process));
+  if (on_derived_failure_) adapt_to_derived_rows(options, path_);
   options.create_if_missing = mode == OpenMode::create;
   rocksdb::DB* opened = nullptr;
   check_status(rocksdb::DB::Open(options, path_, &opened), path_);
@@ -348,6 +369,12 @@ void Database::hide_from_snapshots(const kv::KeyRange& range) {
   }
 }
 
+void Database::fail_read(const Error& failure) const {
+  if (!on_derived_failure_) stop_process(failure);
+  on_derived_failure_(failure);
+  throw Error(error_code::serialization_failure, "a mirror is unreadable, and will be rebuilt");
+}
+
 bool Database::read_row(std::string_view key, std::string& row,
                         const DatabaseSnapshot* snapshot) const {
   rocksdb::SetPerfLevel(rocksdb::kDisable);
@@ -355,7 +382,7 @@ bool Database::read_row(std::string_view key, std::string& row,
   if (snapshot != nullptr) options.snapshot = snapshot->snapshot_;
   options.fill_cache = false;  // The write buffer caches the row, in a fraction of the space.
   const rocksdb::Status status = rocksdb_->Get(options, key, &row);
-  if (!status.ok() && !status.IsNotFound()) stop_process(convert_status(status, path_));
+  if (!status.ok() && !status.IsNotFound()) fail_read(convert_status(status, path_));
   return status.ok() && (snapshot == nullptr || snapshot->find_empty_ranges(key, key).empty());
 }
 
@@ -403,7 +430,7 @@ void Database::scan_rows(const RunList& runs, const kv::KeyRange& range, kv::Sca
     }
     if (!is_hidden && !visit_row(key, iterator->value().ToStringView())) return;
   }
-  if (!iterator->status().ok()) stop_process(convert_status(iterator->status(), path_));
+  if (!iterator->status().ok()) fail_read(convert_status(iterator->status(), path_));
   while (write != nullptr) {
     if (!visit_write()) return;
   }
@@ -469,6 +496,7 @@ void Database::erase_range(const kv::KeyRange& range) {
     if (const std::shared_ptr<DatabaseSnapshot> snapshot = live.lock()) {
       const std::lock_guard lock(snapshot->mutex_);
       snapshot->erased_ranges_.push_back(range);
+      snapshot->has_erased_ranges_ = true;
     }
   }
   const rocksdb::Slice begin(range.begin);

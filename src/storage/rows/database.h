@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "kv/row_store.h"
+#include "storage/io/failure.h"
 #include "storage/rows/sorted_run.h"
 
 namespace rocksdb {
@@ -46,6 +47,7 @@ class DatabaseSnapshot {
 
   rocksdb::DB& rocksdb_;
   const rocksdb::Snapshot* const snapshot_;
+  std::atomic<bool> has_erased_ranges_ = false;
   mutable std::mutex mutex_;  // Guards the members below.
   std::vector<kv::KeyRange> erased_ranges_;
   // These have no rows, although RocksDB may show those of later files in them. A file that
@@ -60,7 +62,9 @@ class Database {
  public:
   enum class OpenMode { create, open_existing };
 
-  Database(std::filesystem::path path, OpenMode mode, std::size_t block_cache_bytes);
+  // See RowStoreOptions for `on_derived_failure`.
+  Database(std::filesystem::path path, OpenMode mode, std::size_t block_cache_bytes,
+           FailureHandler on_derived_failure = nullptr);
   ~Database();
 
   // These read the current rows if `snapshot` is null.
@@ -97,6 +101,7 @@ class Database {
   void mark_obsolete() { is_obsolete_ = true; }
 
  private:
+  [[noreturn]] void fail_read(const Error& failure) const;
   std::string find_split_key(const kv::KeyRange& range, std::uint64_t byte_count) const;
   void erase_range(const kv::KeyRange& range);
   void renew_snapshot();
@@ -104,6 +109,7 @@ class Database {
   void hide_from_snapshots(const kv::KeyRange& range);
 
   const std::filesystem::path path_;
+  const FailureHandler on_derived_failure_;
   std::unique_ptr<rocksdb::DB> rocksdb_;
   std::atomic<bool> is_obsolete_ = false;
   // The newest, and that of the oldest snapshot, when compact_tombstones() last had nothing to do.

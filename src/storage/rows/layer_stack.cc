@@ -219,6 +219,12 @@ bool LayerStack::has_write_after(std::string_view key, const WritePosition& posi
          active_buffer_->has_write_after(hashed_key, position.offset);
 }
 
+bool LayerStack::find_earlier_row(Lookup& lookup, const WritePosition& position) const {
+  const std::shared_lock lock(mutex_);
+  return !position.buffer->find_earlier_row(lookup, position.offset) &&
+         active_buffer_ == position.buffer;
+}
+
 std::shared_ptr<const Version> LayerStack::get_version() const {
   const std::shared_lock lock(mutex_);
   return version_;

@@ -64,6 +64,9 @@ class LayerStack {
   std::string skip_empty_range(std::string_view begin, const WritePosition& position);
   // False only if `key` has not been written after `position`.
   bool has_write_after(std::string_view key, const WritePosition& position) const;
+  // Resolves `lookup` if position.buffer knows its row as of `position`. Returns false if that
+  // row may differ from the current one.
+  bool find_earlier_row(Lookup& lookup, const WritePosition& position) const;
 
   std::shared_ptr<const Version> get_version() const;
   // As get_version(). Every run costs a scan a binary search, so it also has the runs merged.

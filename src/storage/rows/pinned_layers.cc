@@ -12,15 +12,17 @@ namespace interlock::storage {
 namespace {
 
 // The unflushed writes of a stack at one instant, above a snapshot of its database. Most pins are
-// never read, so the first read does the sorting.
+// never scanned, so the first scan does the sorting.
 class PinnedLayers final : public kv::PinnedRows {
  public:
   PinnedLayers(LayerStack& stack, std::size_t scan_thread_count)
-      : stack_(stack),
-        scan_thread_count_(scan_thread_count),
-        position_(stack.get_write_position()) {
+      : stack_(stack), scan_thread_count_(scan_thread_count) {
+    std::shared_ptr<const Version> version;
+    do {  // A reader starts another buffer if its cached rows fill the active one.
+      position_ = stack.get_write_position();
+      version = stack.get_version();
+    } while (version->layers.front() != position_.buffer);
     // In the order of Version::collect_runs(), so that a concurrent flush hides no write.
-    const std::shared_ptr<const Version> version = stack.get_version();
     for (const std::shared_ptr<Layer>& layer : version->layers) {
       PinnedWrites writes = layer->pin_writes();
       if (layer == position_.buffer || !writes.unsorted_batch.empty() || !writes.runs.empty()) {
@@ -32,20 +34,23 @@ class PinnedLayers final : public kv::PinnedRows {
   }
 
   bool read_row(std::string_view key, std::string& row) const override {
-    bool is_present = false;
-    read_rows({&key, 1}, [&](std::string_view, std::optional<std::string_view> found_row) {
-      is_present = found_row.has_value();
-      if (is_present) row = *found_row;
-      return true;
-    });
-    return is_present;
+    Lookup lookup(key);
+    if (stack_.find_earlier_row(lookup, position_)) {
+      const bool is_present = stack_.read_row(key, row);  // This caches the row.
+      if (!stack_.has_write_after(key, position_)) return is_present;
+    }
+    const std::optional<std::string_view> found_row = finish_lookup(lookup, row);
+    if (found_row && found_row->data() != row.data()) row = *found_row;
+    return found_row.has_value();
   }
 
-  // Only the stack has a hash index and a row cache, and most rows are still the same there.
+  // Only the stack has a row cache, and most rows are still the same there.
   void read_rows(std::span<const std::string_view> keys, kv::LookupVisitor visitor) const override {
     std::string stored_row;
     const auto visit_pinned_row = [&](std::string_view key) {
-      return visitor(key, find_pinned_row(key, stored_row));
+      Lookup lookup(key);
+      stack_.find_earlier_row(lookup, position_);
+      return visitor(key, finish_lookup(lookup, stored_row));
     };
     if (stack_.get_write_position().buffer != position_.buffer) {
       std::ranges::find_if_not(keys, visit_pinned_row);
@@ -100,19 +105,17 @@ class PinnedLayers final : public kv::PinnedRows {
     return runs_;
   }
 
-  // The result may point into `stored_row`.
-  std::optional<std::string_view> find_pinned_row(std::string_view key,
-                                                  std::string& stored_row) const {
-    for (const auto& run : get_runs()) {
-      const auto write = std::ranges::lower_bound(run->writes, key, std::less(), &kv::Write::key);
-      if (write != run->writes.end() && write->key == key) {
-        return write->kind == kv::WriteKind::put ? std::optional(write->value) : std::nullopt;
-      }
-      if (run->is_in_erased_range(key)) return std::nullopt;
+  // Searches below position_.buffer, where no layer changes. The result may point into
+  // `stored_row`.
+  std::optional<std::string_view> finish_lookup(Lookup& lookup, std::string& stored_row) const {
+    for (const auto& [layer, writes] : layers_) {
+      if (!lookup.is_resolved && layer != position_.buffer) layer->find_rows({&lookup, 1});
     }
-    const bool is_present = database_->read_row(key, stored_row, snapshot_.get());
+    const std::string_view key = lookup.key.key;
+    if (!lookup.is_resolved && database_->read_row(key, stored_row, snapshot_.get()))
+      lookup.row = stored_row;
     check_not_erased(key, key);
-    return is_present ? std::optional<std::string_view>(stored_row) : std::nullopt;
+    return lookup.row;
   }
 
   void check_not_erased(std::string_view begin, std::string_view end) const {
@@ -123,7 +126,7 @@ class PinnedLayers final : public kv::PinnedRows {
 
   LayerStack& stack_;
   const std::size_t scan_thread_count_;
-  const WritePosition position_;
+  WritePosition position_;
   std::vector<std::pair<std::shared_ptr<Layer>, PinnedWrites>> layers_;  // Newest first.
   std::shared_ptr<Database> database_;
   std::shared_ptr<const DatabaseSnapshot> snapshot_;

@@ -176,7 +176,8 @@ class RocksdbRowStore final : public kv::RowStore {
                                           std::uint64_t min_sequence_number) const {
     const fs::path path = get_database_path(directory_, number);
     auto database = std::make_shared<Database>(path, Database::OpenMode::open_existing,
-                                               options_.memory_bytes / block_cache_divisor);
+                                               options_.memory_bytes / block_cache_divisor,
+                                               options_.on_derived_failure);
     if (database->get_sequence_number() < min_sequence_number) {
       throw make_corruption_error(
           fmt::format("RocksDB in \"{}\" has sequence_number={}, but its checkpoint requires {}",
@@ -203,6 +204,8 @@ class RocksdbRowStore final : public kv::RowStore {
 
   const fs::path directory_;
   const RowStoreOptions options_;
+  const FailureHandler on_failure_ =
+      options_.on_derived_failure ? options_.on_derived_failure : stop_process;
   const PostFunction post_;
   CallbackScope scope_;
   // Used only on the replica thread.
@@ -214,7 +217,8 @@ class RocksdbRowStore final : public kv::RowStore {
   std::uint64_t installed_number_ = database_number_;
 
   mutable LayerStack layers_;
-  WorkerThread flush_thread_{"row-flush"};  // Stops before what its tasks use.
+  WorkerThread flush_thread_{options_.on_derived_failure ? "mirror-flush" : "row-flush",
+                             on_failure_};  // Stops before what its tasks use.
   // The flush starts on the replica thread, so that it cannot overtake a snapshot's.
   TombstoneCompactor compactor_{{
       [this, post = scope_.create_post_function()] {
@@ -224,6 +228,7 @@ class RocksdbRowStore final : public kv::RowStore {
         const std::shared_ptr<Database> database = layers_.get_version()->database;
         return database->compact_tombstones(stop_token);
       },
+      on_failure_,
   }};
 };
 

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "kv/row_store.h"
+#include "storage/io/failure.h"
 #include "storage/io/post_function.h"
 
 namespace interlock::storage {
@@ -14,6 +15,10 @@ struct RowStoreOptions {
   std::size_t memory_bytes = std::size_t{768} << 20;
   // The most threads that one scan_partitions() call uses.
   std::size_t scan_thread_count = 8;
+  // Set for *derived* rows, which can be rebuilt. A failure then calls it, on any thread, instead
+  // of stopping the process. The failed read throws Error (40001), and the owner discards the
+  // store.
+  FailureHandler on_derived_failure;
 };
 
 // Opens or creates the store in `directory`. Throws Error. The store is destroyed on the replica

@@ -3,6 +3,8 @@
 #include <functional>
 #include <thread>
 
+#include "storage/io/failure.h"
+
 namespace interlock::storage {
 
 // Gives back the disk space of deleted rows. RocksDB compacts by size, and tombstones are small, so
@@ -15,9 +17,10 @@ class TombstoneCompactor {
     // Compacts one range if any is worth it, and returns whether it did. It should return early
     // once its argument requests a stop.
     std::function<bool(const std::stop_token&)> compact_range;
+    FailureHandler on_failure;  // Gets an exception from the others, which then run no more.
   };
 
-  // Runs `hooks` on a thread of its own. An exception from them stops the process.
+  // Runs `hooks` on a thread of its own.
   explicit TombstoneCompactor(Hooks hooks);
 
  private:

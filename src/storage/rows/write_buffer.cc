@@ -55,9 +55,12 @@ void WriteBuffer::append_batch(std::string_view batch, std::span<const kv::Write
   for (std::size_t index = 0; index < writes.size(); ++index) {
     const kv::Write& write = writes[index];
     const HashedKey& key = keys[index];
+    bool is_new = false;
     const Slot& slot = *get_shard(key).lazy_emplace(key, [&](const Shard::constructor& construct) {
+      is_new = true;
       construct(Slot{key.hash, get_offset(write.key), static_cast<std::uint32_t>(key.key.size())});
     });
+    if (!is_new) overwrites_.push_back({get_offset(write.value), slot.row_offset, slot.row_size});
     slot.row_offset = get_offset(write.value);
     slot.row_size = write.kind == kv::WriteKind::put ? write.value.size() : absent_row_size;
   }
@@ -70,6 +73,25 @@ bool WriteBuffer::has_write_after(const HashedKey& key, std::size_t offset) {
   if (slot == shard.end() || slot->row_offset <= offset) return false;
   // A cached row lies above all writes.
   return slot->row_offset <= written_bytes_;
+}
+
+bool WriteBuffer::find_earlier_row(Lookup& lookup, std::size_t offset) {
+  const Shard& shard = get_shard(lookup.key);
+  const auto slot = shard.find(lookup.key);
+  if (slot == shard.end()) return false;
+  std::uint32_t row_offset = slot->row_offset;
+  std::uint32_t row_size = slot->row_size;
+  for (auto end = overwrites_.end(); row_offset > offset && row_offset <= written_bytes_;) {
+    const auto overwrite =
+        std::ranges::lower_bound(overwrites_.begin(), end, row_offset, {}, &Overwrite::row_offset);
+    if (overwrite == end || overwrite->row_offset != row_offset) return true;
+    row_offset = overwrite->previous_row_offset;
+    row_size = overwrite->previous_row_size;
+    end = overwrite;
+  }
+  lookup.is_resolved = true;
+  if (row_size != absent_row_size) lookup.row.emplace(arena_.get() + row_offset, row_size);
+  return true;
 }
 
 void WriteBuffer::cache_row(const HashedKey& key, std::optional<std::string_view> row) {

@@ -5,6 +5,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -31,6 +32,8 @@ class WriteBuffer final : public Layer {
   std::size_t get_written_bytes() const { return written_bytes_; }
   // True if `key` was written after get_written_bytes() returned `offset`. Excluded as find_rows().
   bool has_write_after(const HashedKey& key, std::size_t offset);
+  // As find_rows(), as of that `offset`. Returns false if the buffer knows nothing of the key.
+  bool find_earlier_row(Lookup& lookup, std::size_t offset);
 
   // `writes` are all those of `batch`, and include no erase_range. `batch` must fit.
   void append_batch(std::string_view batch, std::span<const kv::Write> writes);
@@ -58,6 +61,12 @@ class WriteBuffer final : public Layer {
     std::uint32_t key_size;
     mutable std::uint32_t row_offset;
     mutable std::uint32_t row_size;
+  };
+  // The row at `row_offset` replaced the one that the other members describe.
+  struct Overwrite {
+    std::uint32_t row_offset;
+    std::uint32_t previous_row_offset;
+    std::uint32_t previous_row_size;
   };
   struct AnyKeyWithHash {
     std::uint32_t hash;
@@ -95,6 +104,7 @@ class WriteBuffer final : public Layer {
   std::atomic<std::size_t> flushed_bytes_ = 0;
   std::size_t cache_offset_;
   std::array<Shard, 1 << shard_bits> shards_;
+  std::deque<Overwrite> overwrites_;  // By row_offset.
 
   std::mutex run_mutex_;
   // The following members are guarded by run_mutex_.

@@ -35,22 +35,24 @@ class PeerNetworkTest : public NetworkFixture {
 
   PeerNetworkTest() {
     start_receiver();
-    sender.emplace(
-        loop, load_tls(first_node),
-        PeerNetworkOptions{
-            cluster_id, first_node, {loopback, 0}, {{second_node, {loopback, proxy.get_port()}}}},
-        nullptr);
+    sender.emplace(loop, load_tls(first_node),
+                   PeerNetworkOptions{cluster_id,
+                                      first_node,
+                                      Endpoint{loopback, 0},
+                                      {{second_node, {loopback, proxy.get_port()}}}},
+                   nullptr);
   }
 
   void start_receiver() {
-    receiver.emplace(loop, load_tls(second_node),
-                     PeerNetworkOptions{cluster_id, second_node, {loopback, 0}, {{first_node, {}}}},
-                     [this](NodeAddress source, std::string_view payload) {
-                       proto::SiteCall message;
-                       EXPECT_TRUE(message.ParseFromString(std::string(payload)));
-                       EXPECT_EQ(source, first_node);
-                       received.push_back(message.name());
-                     });
+    receiver.emplace(
+        loop, load_tls(second_node),
+        PeerNetworkOptions{cluster_id, second_node, Endpoint{loopback, 0}, {{first_node, {}}}},
+        [this](NodeAddress source, std::string_view payload) {
+          proto::SiteCall message;
+          EXPECT_TRUE(message.ParseFromString(std::string(payload)));
+          EXPECT_EQ(source, first_node);
+          received.push_back(message.name());
+        });
     destination = {loopback, receiver->get_port()};
   }
 
@@ -186,7 +188,7 @@ TEST_F(PeerNetworkTest, RejectsACertificateFromAnotherAuthority) {
 TEST_F(PeerNetworkTest, SendsNothingToTheWrongNode) {
   // It has the third node's certificate, and accepts connections meant for the second.
   PeerNetwork other_node(loop, load_tls(third_node),
-                         {cluster_id, second_node, {loopback, 0}, {{first_node, {}}}},
+                         {cluster_id, second_node, Endpoint{loopback, 0}, {{first_node, {}}}},
                          [](NodeAddress, std::string_view) { ADD_FAILURE(); });
   destination.port = other_node.get_port();
   send_text("secret");
