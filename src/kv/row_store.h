@@ -119,6 +119,8 @@ class RowStore : public RowReader {
   // Returns the number of rows in `range`, to within a small factor, or 0 if it is not known.
   // Unlike the other methods it is thread-safe, and may block on I/O.
   virtual std::size_t estimate_row_count(const KeyRange& /*range*/) const { return 0; }
+  // As estimate_row_count(), for the bytes that the rows take on disk or wait to be written.
+  virtual std::size_t estimate_byte_count(const KeyRange& /*range*/) const { return 0; }
 
   // Returns the rows after exactly the writes applied before this call. It copies no row. The
   // result may be destroyed after the store, but not read.

@@ -53,4 +53,9 @@ std::span<const SystemView> get_system_views() {
   return views;
 }
 
+bool is_replication_call(std::string_view name) {
+  using namespace site_call;
+  return name == get_next_backup_id || name == read_backup_page || name == read_log_page;
+}
+
 }  // namespace interlock::kv

@@ -28,6 +28,14 @@ namespace site_call {
 inline constexpr std::string_view get_transaction_status = "get_transaction_status";
 // Arguments: the two bounds of a key range. Returns one value: RowStore::estimate_row_count().
 inline constexpr std::string_view estimate_row_count = "estimate_row_count";
+// Arguments: the two bounds of each of many key ranges. Returns a row for each: the site, and the
+// estimated counts of rows and bytes.
+inline constexpr std::string_view estimate_sizes = "estimate_sizes";
+// These return a row for each lock request that waits, and the first also for locks that are held:
+// site, transaction id, table, key, mode and, if it waits, for how many microseconds and the ids of
+// its blockers between commas.
+inline constexpr std::string_view list_locks = "list_locks";
+inline constexpr std::string_view list_waiting_locks = "list_waiting_locks";
 // Arguments: milliseconds for 0, 1, ... locks held; none pins the current table.
 inline constexpr std::string_view pin_timeouts = "pin_timeouts";
 inline constexpr std::string_view reset_timeouts = "reset_timeouts";
@@ -41,4 +49,9 @@ inline constexpr std::string_view read_backup_page = "read_backup_page";
 inline constexpr std::string_view read_log_page = "read_log_page";
 
 }  // namespace site_call
+
+// True for the calls of backups, archives and the change feed, for which the role attribute
+// REPLICATION suffices.
+bool is_replication_call(std::string_view name);
+
 }  // namespace interlock::kv

@@ -58,8 +58,8 @@ class Listener::State : public std::enable_shared_from_this<State> {
       if (!self->acceptor_.is_open()) return;
       if (error) return self->retry_later();
       const asio::ip::address address = self->remote_.address();
-      self->on_accepted_(
-          {socket.release(), address.is_v6(), is_loopback(address), address.to_string()});
+      self->on_accepted_({socket.release(), address.is_v6(), is_loopback(address),
+                          address.to_string(), self->remote_.port()});
       self->accept_connection();
     });
   }

@@ -17,6 +17,7 @@ struct AcceptedSocket {
   bool is_ipv6 = false;
   bool is_loopback = false;
   std::string remote_host;
+  std::uint16_t remote_port = 0;
 };
 
 void close_socket(const AcceptedSocket& socket);

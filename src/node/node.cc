@@ -71,8 +71,8 @@ class Node {
     if (std::exchange(is_isolated_, is_isolated) != is_isolated)
       sql_server_.set_isolated(is_isolated);
     const TimePoint deadline =
-        std::min(std::min(monitor_.finish_turn(now), maintenance_.finish_turn(now)),
-                 now + isolation_poll_interval);
+        std::min({sql_server_.get_session_directory().run_timers(now), monitor_.finish_turn(now),
+                  maintenance_.finish_turn(now), now + isolation_poll_interval});
     if (phase_ != Phase::draining_clients) return deadline;
     if (now >= drain_deadline_ || sql_server_.get_counters().open_connections == 0) {
       phase_ = Phase::stopping_replica;

@@ -112,6 +112,13 @@ MessageChannel<proto::GatewayRequest> ReplicaThread::create_request_channel() {
           }};
 }
 
+void ReplicaThread::post_message(NodeAddress destination, site::StreamKind stream_kind,
+                                 proto::PeerMessage message) {
+  loop_.post([this, destination, stream_kind, message = std::move(message)]() mutable {
+    send_message(destination, stream_kind, std::move(message));
+  });
+}
+
 void ReplicaThread::start() {
   mirror_thread_.start();
   publisher_thread_.start("publisher");
@@ -212,6 +219,7 @@ void ReplicaThread::receive_message(NodeAddress source, std::string_view payload
                   source.site, source.node);
     return;
   }
+  if (message.has_session()) return session_handler_(source, std::move(*message.mutable_session()));
   if (!message.has_node_report() && !message.has_stream())
     pacer_.record_event(source.site != address_.site);
   replica_->receive_message(source, std::move(message));

@@ -26,6 +26,8 @@ struct ReplicaReport {
 // The thread that runs a node's site::Replica, with its stores and its peer connections.
 class ReplicaThread final : private site::ReplicaEnvironment {
  public:
+  using SessionHandler = std::function<void(NodeAddress source, proto::SessionMessage)>;
+
   // Opens the data directory and the peer port. Throws Error.
   ReplicaThread(const NodeOptions& options, const Settings& settings, const net::TlsContext& tls);
   ~ReplicaThread() override;
@@ -35,6 +37,11 @@ class ReplicaThread final : private site::ReplicaEnvironment {
                             std::function<void(proto::GatewayReply)> receive_reply);
   // Returns a channel on which one gateway sends its requests.
   MessageChannel<proto::GatewayRequest> create_request_channel();
+  // `handler` runs on the replica thread. Only before start().
+  void set_session_handler(SessionHandler handler) { session_handler_ = std::move(handler); }
+  // Thread-safe.
+  void post_message(NodeAddress destination, site::StreamKind stream_kind,
+                    proto::PeerMessage message);
 
   void start();
   // Thread-safe. `on_stopped` runs on the replica thread, which goes on until stop().
@@ -76,6 +83,7 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   const NodeAddress address_;
   const Settings settings_;
   const std::function<bool(NodeAddress)> is_link_cut_;
+  SessionHandler session_handler_;
   net::EventLoop loop_;
   TurnPacer pacer_;
   const storage::DataDirectory directory_;

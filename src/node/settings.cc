@@ -149,10 +149,14 @@ constexpr auto definitions = std::to_array<Definition>({
      [](Settings& settings, Value value) {
        settings.max_connection_count = value.parse_integer(1, 1'000'000);
      }},
-    {"tls.required_on_loopback",
+    {"sql.slow_statement_ms",
      [](Settings& settings, Value value) {
-       settings.is_tls_required_on_loopback = value.parse_boolean();
+       const Duration duration = value.parse_integer(0, 86'400'000) * 1ms;
+       settings.slow_statement_duration = duration > 0s ? std::optional(duration) : std::nullopt;
      }},
+    {"tls.required_on_loopback",
+     [](Settings& settings,
+        Value value) { settings.is_tls_required_on_loopback = value.parse_boolean(); }},
     {"wan.congestion_control",
      [](Settings& settings, Value value) { settings.wan_congestion_control = value.get_text(); }},
 });

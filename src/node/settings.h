@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -29,6 +30,7 @@ struct Settings {
   std::size_t worker_thread_count = 8;
   std::size_t query_memory_bytes = std::size_t{512} << 20;
   std::size_t max_connection_count = 5000;
+  std::optional<Duration> slow_statement_duration = 5s;
   // These two apply under cross-site load (node/turn_pacer.h).
   Duration turn_interval = 500us;
   Duration loaded_log_flush_interval = 3ms;

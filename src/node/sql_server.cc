@@ -50,26 +50,39 @@ std::size_t get_max_socket_count(const NodeOptions& options, const Settings& set
         "the limit of {} open files allows only {} SQL sockets, but sql.max_connections={}",
         limit.rlim_cur, socket_count, settings.max_connection_count);
   }
-  return std::min(socket_count, settings.max_connection_count + max_excess_socket_count);
+  // Each socket needs a process id, and finding a free one must stay quick.
+  return std::min({socket_count, settings.max_connection_count + max_excess_socket_count,
+                   std::size_t{kv::process_ids_per_node} * 9 / 10});
 }
 
 }  // namespace
 
 SqlServer::SqlServer(net::EventLoop& loop, ReplicaThread& replica, const NodeOptions& options,
                      const Settings& settings, const net::TlsContext& tls)
-    : max_socket_count_(get_max_socket_count(options, settings)),
+    : loop_(loop),
+      max_socket_count_(get_max_socket_count(options, settings)),
       // Some sockets remain to tell further clients why they are refused.
       max_connection_count_(std::min(settings.max_connection_count, max_socket_count_ * 7 / 8)),
-      is_tls_required_on_loopback_(settings.is_tls_required_on_loopback) {
+      is_tls_required_on_loopback_(settings.is_tls_required_on_loopback),
+      session_directory_(loop, replica, options,
+                         std::bind_front(&SqlServer::serve_session_request, this)) {
   const NodeConfig& self = options.config.get_node(options.address);
   listener_.emplace(loop, net::Endpoint{self.get_listen_host(), self.sql_port},
                     std::bind_front(&SqlServer::accept_client, this));
   const auto broadcast_cancel = [this](pgwire::CancelKey key) {
     for (const auto& thread : threads_) thread->cancel_request(key);
   };
+  const auto survey_sessions = [this](const proto::SessionRequest& request,
+                                      kv::SessionSurvey::Callback on_survey) {
+    loop_.post([this, request, on_survey = std::move(on_survey)] {
+      session_directory_.survey_sessions(request, on_survey);
+    });
+  };
   threads_.resize(get_thread_count(options, settings));
+  const SqlThread::NodeServices services{static_cast<std::uint32_t>(threads_.size()),
+                                         broadcast_cancel, survey_sessions};
   for (auto& thread : threads_) {
-    thread = std::make_unique<SqlThread>(replica, options, settings, tls, broadcast_cancel);
+    thread = std::make_unique<SqlThread>(replica, options, settings, tls, services);
   }
 }
 
@@ -98,6 +111,24 @@ SqlCounters SqlServer::get_counters() const {
   return counters;
 }
 
+void SqlServer::serve_session_request(const proto::SessionRequest& request,
+                                      SessionDirectory::ReportCallback on_report) {
+  struct Collection {
+    std::size_t missing_count;
+    SessionDirectory::ReportCallback on_report;
+    proto::SessionReport report;
+  };
+  const auto collection = std::make_shared<Collection>(threads_.size(), std::move(on_report));
+  for (const auto& thread : threads_) {
+    thread->serve_session_request(request, [this, collection](proto::SessionReport report) {
+      loop_.post([collection, report = std::move(report)] {
+        collection->report.MergeFrom(report);
+        if (--collection->missing_count == 0) collection->on_report(std::move(collection->report));
+      });
+    });
+  }
+}
+
 void SqlServer::accept_client(const net::AcceptedSocket& socket) {
   std::size_t socket_count = 0;
   for (const auto& thread : threads_) socket_count += thread->get_socket_count();
@@ -116,7 +147,9 @@ void SqlServer::accept_client(const net::AcceptedSocket& socket) {
   thread->add_client({socket,
                       {.is_tls_available = true,
                        .is_tls_required = !socket.is_loopback || is_tls_required_on_loopback_,
-                       .is_over_connection_limit = is_over_limit && !is_replacement}});
+                       .is_over_connection_limit = is_over_limit && !is_replacement,
+                       .client_host = socket.remote_host,
+                       .client_port = socket.remote_port}});
 }
 
 }  // namespace interlock::node

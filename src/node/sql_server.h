@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "net/listener.h"
+#include "node/session_directory.h"
 #include "node/sql_thread.h"
 
 namespace interlock::node {
@@ -35,13 +36,18 @@ class SqlServer {
   void stop();
 
   SqlCounters get_counters() const;
+  SessionDirectory& get_session_directory() { return session_directory_; }
 
  private:
   void accept_client(const net::AcceptedSocket& socket);
+  void serve_session_request(const proto::SessionRequest& request,
+                             SessionDirectory::ReportCallback on_report);
 
+  net::EventLoop& loop_;
   const std::size_t max_socket_count_;
   const std::size_t max_connection_count_;
   const bool is_tls_required_on_loopback_;
+  SessionDirectory session_directory_;
   std::vector<std::unique_ptr<SqlThread>> threads_;
   std::optional<net::Listener> listener_;
   std::uint64_t accepted_count_ = 0;

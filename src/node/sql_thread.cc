@@ -1,7 +1,10 @@
 #include "node/sql_thread.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
+#include "base/check.h"
 #include "net/secrets.h"
 #include "net/stream.h"
 
@@ -83,17 +86,21 @@ class SqlThread::Client final : private net::StreamHandler, private pgwire::Tran
 };
 
 SqlThread::SqlThread(ReplicaThread& replica, const NodeOptions& options, const Settings& settings,
-                     net::TlsContext tls, std::function<void(pgwire::CancelKey)> broadcast_cancel)
+                     net::TlsContext tls, NodeServices services)
     : tls_(std::move(tls)),
-      broadcast_cancel_(std::move(broadcast_cancel)),
+      services_(std::move(services)),
       query_resources_(replica.get_query_resources()),
       pacer_(settings.turn_interval),
       gateway_(loop_, replica, options),
       workers_(query_worker_count) {
+  CHECK(gateway_.get_index() < services_.thread_count);
   server_ = pgwire::create_server({.database_name = options.config.database,
                                    .administrator_name = options.config.administrator_name,
                                    .administrator_verifier = options.config.administrator_verifier,
-                                   .gateway_index = gateway_.get_index()},
+                                   .address = options.address,
+                                   .gateway_index = gateway_.get_index(),
+                                   .gateway_count = services_.thread_count,
+                                   .slow_statement_duration = settings.slow_statement_duration},
                                   gateway_.get_service(), *this);
 }
 
@@ -142,6 +149,27 @@ void SqlThread::forget_silent_client(std::uint64_t id) {
 void SqlThread::cancel_request(pgwire::CancelKey key) {
   loop_.post([this, key] { server_->cancel_request(key); });
 }
+
+void SqlThread::serve_session_request(const proto::SessionRequest& request,
+                                      std::function<void(proto::SessionReport)> on_report) {
+  loop_.post([this, request, on_report = std::move(on_report)] {
+    server_->serve_session_request(request, on_report);
+  });
+}
+
+void SqlThread::survey_sessions(const proto::SessionRequest& request,
+                                kv::SessionSurvey::Callback on_survey) {
+  // The callback may own objects of this thread, so it never leaves it.
+  const std::uint64_t survey_id = next_survey_id_++;
+  survey_callbacks_[survey_id] = std::move(on_survey);
+  services_.survey_sessions(request, [this, survey_id](kv::SessionSurvey survey) {
+    loop_.post([this, survey_id, survey = std::move(survey)]() mutable {
+      survey_callbacks_.extract(survey_id).mapped()(std::move(survey));
+    });
+  });
+}
+
+void SqlThread::log_event(std::string_view message) { spdlog::info("{}", message); }
 
 void SqlThread::set_isolated(bool is_isolated) {
   loop_.post([this, is_isolated] {

@@ -28,9 +28,17 @@ struct AdmittedClient {
 // Its methods are for the main thread.
 class SqlThread final : private pgwire::ServerEnvironment {
  public:
-  // `broadcast_cancel` runs on this thread, and must call cancel_request() on every SQL thread.
+  // What the thread needs from the node. The functions run on this thread.
+  struct NodeServices {
+    std::uint32_t thread_count = 0;
+    // Must call cancel_request() on every SQL thread.
+    std::function<void(pgwire::CancelKey)> broadcast_cancel;
+    // Its callback may run on any thread.
+    std::function<void(const proto::SessionRequest&, kv::SessionSurvey::Callback)> survey_sessions;
+  };
+
   SqlThread(ReplicaThread& replica, const NodeOptions& options, const Settings& settings,
-            net::TlsContext tls, std::function<void(pgwire::CancelKey)> broadcast_cancel);
+            net::TlsContext tls, NodeServices services);
   ~SqlThread() override;
 
   void start();
@@ -40,6 +48,9 @@ class SqlThread final : private pgwire::ServerEnvironment {
   void add_client(const AdmittedClient& client);
   // Thread-safe.
   void cancel_request(pgwire::CancelKey key);
+  // `on_report` runs on this thread.
+  void serve_session_request(const proto::SessionRequest& request,
+                             std::function<void(proto::SessionReport)> on_report);
   void set_isolated(bool is_isolated);
   // Closes each connection as soon as it is outside a transaction.
   void shut_down_clients();
@@ -60,7 +71,10 @@ class SqlThread final : private pgwire::ServerEnvironment {
   TimePoint get_time() const override { return net::read_clock(); }
   WallTime get_wall_time() const override { return net::read_wall_clock(); }
   void fill_secure_random(std::span<char> bytes) override;
-  void broadcast_cancel(pgwire::CancelKey key) override { broadcast_cancel_(key); }
+  void broadcast_cancel(pgwire::CancelKey key) override { services_.broadcast_cancel(key); }
+  void survey_sessions(const proto::SessionRequest& request,
+                       kv::SessionSurvey::Callback on_survey) override;
+  void log_event(std::string_view message) override;
 
   void forget_silent_client(std::uint64_t id);
   kv::QueryResources& get_query_resources() override { return query_resources_; }
@@ -70,13 +84,15 @@ class SqlThread final : private pgwire::ServerEnvironment {
 
   net::EventLoop loop_;
   const net::TlsContext tls_;
-  const std::function<void(pgwire::CancelKey)> broadcast_cancel_;
+  const NodeServices services_;
   kv::QueryResources& query_resources_;
   TurnPacer pacer_;
   std::atomic<std::size_t> socket_count_ = 0;
   std::atomic<std::size_t> connection_count_ = 0;
   LocalGateway gateway_;
   std::unique_ptr<pgwire::Server> server_;
+  std::uint64_t next_survey_id_ = 0;
+  absl::flat_hash_map<std::uint64_t, kv::SessionSurvey::Callback> survey_callbacks_;
   std::uint64_t next_client_id_ = 0;  // Of the main thread.
   mutable std::mutex silent_mutex_;
   // The admission times of counted clients that have sent nothing, by id. Guarded by silent_mutex_.

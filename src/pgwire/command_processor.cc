@@ -16,6 +16,9 @@ CommandProcessor::CommandProcessor(ClientStream& stream, sql::Engine& engine, Lo
                std::move(login.settings)) {}
 
 Task<> CommandProcessor::process_batch() {
+  // A batch that was already buffered is read without an interruption.
+  if (termination_error_) throw ConnectionEnd{*termination_error_};
+  session_.get_activity().begin_batch();
   const bool was_skipping = is_skipping_until_sync_;
   if (!is_skipping_until_sync_ && stream_.get_batch().front().type != frontend::query) {
     const bool has_succeeded = co_await run_steps(&CommandProcessor::run_messages);
@@ -31,6 +34,7 @@ Task<> CommandProcessor::process_batch() {
     query_ = {};
     write_ready_for_query();
   }
+  session_.get_activity().end_batch();
   // The next batch may already be here, and may wait for a lock that this client must release.
   stream_.send_output();
 }
@@ -53,6 +57,13 @@ Task<bool> CommandProcessor::run_steps(Task<> (CommandProcessor::*run_remaining_
         can_repeat_steps_ && (pending_results_.empty() || !pending_results_.front().has_started));
     failure = co_await resolution;
     if (failure) {
+      session_.get_activity().fail_call(
+          pending_results_.empty() || !pending_results_.front().call.totals
+              ? call_
+              : pending_results_.front().call,
+          *failure);
+      if (termination_error_ && failure->code == error_code::query_canceled)
+        throw ConnectionEnd{*termination_error_};
       advance_checkpoint(pending_results_.empty() ? take_checkpoint()
                                                   : pending_results_.front().checkpoint);
       write_report(stream_.get_output(), Severity::error, *failure);
@@ -86,12 +97,18 @@ Task<> CommandProcessor::execute_statement(sql::CachedStatement& statement, sql:
   return session_.execute_statement(statement, std::move(parameters), ends_batch);
 }
 
+void CommandProcessor::begin_call(sql::CachedStatement& statement) {
+  if (query_.text.empty()) session_.get_activity().add_query_text(statement.get_parsed().text);
+  call_ = session_.get_activity().begin_call(statement);
+}
+
 void CommandProcessor::expect_result(ResultHandler write_result) {
-  pending_results_.push_back({take_checkpoint(), std::move(write_result)});
+  pending_results_.push_back({take_checkpoint(), std::move(write_result), std::move(call_)});
 }
 
 void CommandProcessor::deliver_result(const sql::StatementDescription& description,
                                       sql::StatementResult result) {
+  session_.get_activity().finish_call(pending_results_.front().call, result);
   write_page({description, std::move(result), !pending_results_.front().has_started, true});
   pending_results_.pop_front();
 }
@@ -124,6 +141,7 @@ void CommandProcessor::advance_checkpoint(const Checkpoint& checkpoint) {
 
 void CommandProcessor::restore_checkpoint() {
   pending_results_.clear();
+  call_ = {};
   deferred_notices_.clear();
   next_step_ = checkpoint_.next_step;
   deferred_output_.resize(checkpoint_.deferred_size);

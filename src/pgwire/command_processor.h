@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -35,6 +36,10 @@ class CommandProcessor final : private sql::SessionClient {
   Task<> process_batch();
   void write_ready_for_query();
   sql::Session& get_session() { return session_; }
+  // Makes the next batch, or the cancellation of the running one, end the connection instead.
+  void terminate(const Error& fatal_error) {
+    termination_error_ = std::make_unique<Error>(fatal_error);
+  }
 
  private:
   struct PreparedStatement {
@@ -85,6 +90,7 @@ class CommandProcessor final : private sql::SessionClient {
   struct PendingResult {
     Checkpoint checkpoint;
     ResultHandler write_result;
+    sql::SessionActivity::Call call;
     bool has_started = false;
   };
 
@@ -103,6 +109,7 @@ class CommandProcessor final : private sql::SessionClient {
   std::shared_ptr<const sql::Statement> describe_statement(sql::CachedStatement& statement);
   Task<> execute_statement(sql::CachedStatement& statement, sql::Row parameters, bool ends_batch,
                            ResultHandler write_result);
+  void begin_call(sql::CachedStatement& statement);
   void expect_result(ResultHandler write_result);
   void write_page(ResultPage page);
   Checkpoint take_checkpoint() const;
@@ -165,6 +172,8 @@ class CommandProcessor final : private sql::SessionClient {
   std::string deferred_output_;   // Sent up to checkpoint_.deferred_size.
   std::string deferred_notices_;  // They precede the next result or error.
   std::deque<PendingResult> pending_results_;
+  sql::SessionActivity::Call call_;  // Of the current step, until it expects its result.
+  std::unique_ptr<Error> termination_error_;
   bool can_repeat_steps_ = true;  // False once a step has an effect that cannot be undone.
   bool is_skipping_until_sync_ = false;
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -11,6 +12,7 @@
 
 #include "base/time.h"
 #include "kv/query_resources.h"
+#include "kv/session_survey.h"
 #include "kv/transaction_service.h"
 
 namespace interlock::pgwire {
@@ -28,7 +30,10 @@ struct ServerOptions {
   std::string administrator_verifier;  // From create_scram_verifier().
   // If false, every client is the administrator. Only for simulation and unit tests.
   bool is_authentication_enabled = true;
-  std::uint32_t gateway_index = 0;  // Among the servers of this node; below 256.
+  NodeAddress address;
+  std::uint32_t gateway_index = 0;                  // Among the servers of this node.
+  std::uint32_t gateway_count = 256;                // Any bound on their indexes.
+  std::optional<Duration> slow_statement_duration;  // The default of log_min_duration_statement.
 };
 
 class ServerEnvironment {
@@ -39,6 +44,13 @@ class ServerEnvironment {
   virtual void fill_secure_random(std::span<char> bytes) = 0;
   // Queues Server::cancel_request(key) on every gateway thread of this node, this one included.
   virtual void broadcast_cancel(CancelKey key) = 0;
+  // Passes `request` to Server::serve_session_request() of every gateway thread of the cluster, or
+  // of one node. `on_survey` runs on this thread within 2 s.
+  virtual void survey_sessions(const proto::SessionRequest& /*request*/,
+                               kv::SessionSurvey::Callback on_survey) {
+    std::exchange(on_survey, nullptr)({});
+  }
+  virtual void log_event(std::string_view /*message*/) {}
   virtual kv::QueryResources& get_query_resources() { return kv::get_unlimited_resources(); }
   // Runs `work` on another thread, and then `on_done` on this one. A simulation needs no thread.
   virtual void run_on_worker(std::function<void()> work, std::function<void()> on_done) {
@@ -73,6 +85,8 @@ struct ConnectionOptions {
   // Refuses the start-up with 53300. A CancelRequest is still served.
   bool is_over_connection_limit = false;
   bool is_node_isolated = false;  // The server sets it; see Server::set_isolated().
+  std::string client_host;
+  std::uint16_t client_port = 0;
 };
 
 // How long Connection::shut_down() waits for a connection outside and inside a transaction.
@@ -112,6 +126,9 @@ class Server {
 
   // Cancels the running statement of the connection with `key`, if this server has one.
   virtual void cancel_request(CancelKey key) = 0;
+  // The requester has checked the privileges. `on_report` may run inside this call.
+  virtual void serve_session_request(const proto::SessionRequest& request,
+                                     std::function<void(proto::SessionReport)> on_report) = 0;
 
   // While the node is isolated from its site's leader, it shuts its connections down and refuses
   // new ones with 57P03, so that clients move to another node.

@@ -68,6 +68,7 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
       *parsed.node->copy_stmt, parsed, sql::make_prepare_environment(session_.get_catalog()));
   const sql::StatementDescription& description = plan->get_description();
   session_.check_writable(description);
+  session_.get_authorization().check_plan(description);
   can_repeat_steps_ = false;
   advance_checkpoint(take_checkpoint());
   write_copy_response(stream_.get_output(), Backend::copy_in_response, options,
@@ -86,7 +87,11 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
     chunk_bytes += unread.front().body.size();
     while (reader.read_row(values, session_.get_environment())) {
       if (chunk_bytes < max_chunk_bytes && values.size() < max_chunk_value_count) continue;
-      expect_result([this](const ResultPage& page) { copied_row_count_ += page.result.row_count; });
+      expect_result([this](const ResultPage& page) {
+        copied_row_count_ += page.result.row_count;
+        sql::SessionActivity::add_result(call_, page.result);
+      });
+      call_ = std::move(pending_results_.back().call);  // It ends with the last chunk.
       Task<> execution = session_.execute_plan(plan, std::exchange(values, {}));
       co_await execution;
       co_await session_.flush_results();

@@ -281,6 +281,7 @@ Task<> CommandProcessor::execute_portal(MessageReader reader) {
 Task<> CommandProcessor::start_portal(Portal& portal, std::size_t row_limit) {
   revalidate_statement(*portal.prepared);
   sql::CachedStatement& statement = *portal.prepared->statement;
+  begin_call(statement);
   const std::span<const Message> unread = stream_.get_batch().subspan(next_step_);
   if (statement.get_kind() == sql::StatementKind::copy) {
     // The data replaces the current batch, so no step remains.
@@ -349,6 +350,7 @@ Task<> CommandProcessor::continue_portal(Portal& portal, std::string_view name,
   }
   session_.check_not_failed(*portal.prepared->statement);
   session_.begin_transaction();
+  if (!portal.was_executed) begin_call(*portal.prepared->statement);
   co_await open_portal_cursor(portal, name);
   advance_checkpoint(take_checkpoint());
   const bool could_repeat_steps = std::exchange(can_repeat_steps_, false);
@@ -363,6 +365,7 @@ Task<> CommandProcessor::continue_portal(Portal& portal, std::string_view name,
     if (stream_.is_output_full()) co_await stream_.drain_output();
   }
   end_portal_execution(portal, portal.prepared->get_description(), row_count);
+  session_.get_activity().finish_call(std::exchange(call_, {}), {.row_count = row_count});
   can_repeat_steps_ = could_repeat_steps;
 }
 

@@ -18,8 +18,8 @@ namespace interlock::pgwire {
 namespace {
 
 constexpr Duration authentication_timeout = 10s;
-// A process id is a positive int32: the gateway index, and then a sequence number.
-constexpr int process_sequence_bits = 23;
+// A cancel has no effect between two statements, so a terminated session is canceled until it ends.
+constexpr Duration termination_interval = 100ms;
 
 class ClientConnection;
 
@@ -38,6 +38,8 @@ class GatewayServer final : public Server, private sql::EngineEnvironment {
   std::unique_ptr<Connection> accept_connection(Transport& transport,
                                                 const ConnectionOptions& options) override;
   void cancel_request(CancelKey key) override;
+  void serve_session_request(const proto::SessionRequest& request,
+                             std::function<void(proto::SessionReport)> on_report) override;
   void set_isolated(bool is_isolated) override;
   void run_timers() override { engine_.timers.run_timers(environment_.get_time()); }
   TimePoint get_next_deadline() const override { return engine_.timers.get_next_deadline(); }
@@ -46,8 +48,9 @@ class GatewayServer final : public Server, private sql::EngineEnvironment {
     CancelKey key;
     environment_.fill_secure_random({reinterpret_cast<char*>(&key.secret), sizeof(key.secret)});
     do {
-      last_sequence_ = last_sequence_ % ((1U << process_sequence_bits) - 1) + 1;
-      key.process_id = options_.gateway_index << process_sequence_bits | last_sequence_;
+      last_sequence_ = last_sequence_ % (kv::process_ids_per_node / options_.gateway_count - 1) + 1;
+      key.process_id = kv::get_first_process_id(options_.address) +
+                       last_sequence_ * options_.gateway_count + options_.gateway_index;
     } while (!connections_.try_emplace(key.process_id, &connection).second);
     return key;
   }
@@ -69,6 +72,11 @@ class GatewayServer final : public Server, private sql::EngineEnvironment {
   void run_on_worker(std::function<void()> work, std::function<void()> on_done) override {
     environment_.run_on_worker(std::move(work), std::move(on_done));
   }
+  void survey_sessions(const proto::SessionRequest& request,
+                       kv::SessionSurvey::Callback on_survey) override {
+    environment_.survey_sessions(request, std::move(on_survey));
+  }
+  void log_event(std::string_view message) override { environment_.log_event(message); }
   std::string create_password_verifier(std::string_view password) override {
     // psql's \password and similar tools send a verifier in place of the password.
     if (is_scram_verifier(password)) return std::string(password);
@@ -126,6 +134,24 @@ class ClientConnection final : public Connection {
     if (secret == key_.secret && processor_) processor_->get_session().cancel_statement();
   }
 
+  // Adds the session's row to `report` if `request` concerns it.
+  void serve_session_request(const proto::SessionRequest& request, proto::SessionReport& report) {
+    if (!processor_) return;
+    proto::SessionRow row;
+    processor_->get_session().get_activity().describe_session(row);
+    if ((request.start_time_us() != 0 && request.start_time_us() != row.start_time_us()) ||
+        (request.omits_idle_sessions() && row.state() == proto::SessionRow::IDLE &&
+         row.retry_count() == 0)) {
+      return;
+    }
+    row.set_client_host(options_.client_host);
+    row.set_client_port(options_.client_port);
+    *report.add_sessions() = std::move(row);
+    if (request.kind() == proto::SessionRequest::CANCEL_STATEMENT) cancel_statement(key_.secret);
+    if (request.kind() == proto::SessionRequest::TERMINATE_SESSION)
+      terminate_session(make_shutdown_error());
+  }
+
  private:
   Error make_shutdown_error() const {
     if (is_isolated_) return make_isolation_error(error_code::admin_shutdown);
@@ -146,14 +172,35 @@ class ClientConnection final : public Connection {
     stream_.interrupt(std::move(fatal_error));
   }
 
+  void terminate_session(const Error& fatal_error) {
+    if (!processor_) return;
+    termination_timer_ = server_.get_engine().start_timer(
+        termination_interval, [this, fatal_error] { terminate_session(fatal_error); });
+    processor_->terminate(fatal_error);
+    interrupt_session(fatal_error);
+  }
+
+  // The timer runs until the client's next batch is complete.
+  sql::TimerQueue::Timer start_idle_timer() {
+    const Duration timeout =
+        processor_->get_session().get_settings().get_idle_timeout(is_in_transaction());
+    if (timeout == 0s) return {};
+    return server_.get_engine().start_timer(timeout, [this] {
+      terminate_session(is_in_transaction()
+                            ? Error(error_code::idle_in_transaction_session_timeout,
+                                    "terminating connection due to idle-in-transaction timeout")
+                            : Error(error_code::idle_session_timeout,
+                                    "terminating connection due to idle-session timeout"));
+    });
+  }
+
   void watch_user(const Login& login) {
     if (login.user_name == server_.get_engine().administrator_name) return;
     watch_id_ = server_.get_user_watcher().add_watch(
         login.user_name, login.user_id, [this, name = login.user_name] {
-          dropped_user_error_ =
+          terminate_session(
               Error(error_code::invalid_authorization_specification,
-                    fmt::format("terminating connection because role \"{}\" was dropped", name));
-          interrupt_session(*dropped_user_error_);
+                    fmt::format("terminating connection because role \"{}\" was dropped", name)));
         });
   }
 
@@ -163,14 +210,15 @@ class ClientConnection final : public Connection {
     std::optional<Error> fatal_error;
     try {
       co_await start_session();
-      co_await stream_.read_batch();
-      while (!is_shutting_down_ || is_in_transaction()) {
-        // A batch that was already buffered is read without an interruption.
-        if (dropped_user_error_) throw ConnectionEnd{dropped_user_error_};
+      while (true) {
+        {
+          const sql::TimerQueue::Timer idle_timer = start_idle_timer();
+          co_await stream_.read_batch();
+        }
+        if (is_shutting_down_ && !is_in_transaction()) break;
         co_await processor_->process_batch();
         if (stream_.is_output_full()) co_await stream_.drain_output();
         if (is_shutting_down_ && !is_in_transaction()) start_shutdown_timer(idle_shutdown_timeout);
-        co_await stream_.read_batch();
       }
       fatal_error = make_shutdown_error();
     } catch (const ConnectionEnd& end) {
@@ -213,7 +261,7 @@ class ClientConnection final : public Connection {
   bool is_isolated_ = false;
   sql::TimerQueue::Timer shutdown_timer_;
   std::uint64_t watch_id_ = 0;
-  std::optional<Error> dropped_user_error_;
+  sql::TimerQueue::Timer termination_timer_;
   Task<> task_;  // Last, because its frames refer to the other members.
 };
 
@@ -230,6 +278,27 @@ void GatewayServer::set_isolated(bool is_isolated) {
   for (const auto& [process_id, connection] : std::map(connections_.begin(), connections_.end())) {
     connection->shut_down_isolated();
   }
+}
+
+void GatewayServer::serve_session_request(const proto::SessionRequest& request,
+                                          std::function<void(proto::SessionReport)> on_report) {
+  proto::SessionReport report;
+  if (request.kind() == proto::SessionRequest::RELOAD_CATALOG) {
+    return engine_.catalog_cache.request_load(
+        [on_report = std::move(on_report)](const sql::CatalogLoad&) { on_report({}); });
+  }
+  if (request.kind() == proto::SessionRequest::LIST_STATEMENTS) {
+    engine_.statement_statistics.append_rows(report);
+  } else if (request.kind() == proto::SessionRequest::RESET_STATEMENTS) {
+    engine_.statement_statistics.reset();
+  } else if (const auto entry = connections_.find(request.process_id());
+             entry != connections_.end()) {
+    entry->second->serve_session_request(request, report);
+  } else if (request.process_id() == 0 && request.kind() == proto::SessionRequest::LIST_SESSIONS) {
+    for (const auto& [process_id, connection] : connections_)
+      connection->serve_session_request(request, report);
+  }
+  on_report(std::move(report));
 }
 
 void GatewayServer::cancel_request(CancelKey key) {

@@ -36,6 +36,7 @@ Task<> CommandProcessor::run_query() {
   while (next_step_ < statement_count) {
     sql::Row parameters;
     sql::CachedStatement& statement = bind_query_statement(next_step_++, parameters);
+    begin_call(statement);
     if (statement.get_kind() == sql::StatementKind::copy) {
       const std::span<const Message> no_messages;
       co_await execute_copy(statement.get_parsed(), no_messages);
@@ -66,6 +67,7 @@ void CommandProcessor::split_query() {
   reader.expect_end();
   sql::validate_utf8(text);
   query_.text = text;
+  session_.get_activity().add_query_text(text);
   if (sql::normalize_query(query_.text, query_.normalized)) {
     try {
       absl::InlinedVector<sql::Type, 16> types;

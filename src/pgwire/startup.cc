@@ -10,6 +10,7 @@
 
 #include "pgwire/message_writer.h"
 #include "pgwire/scram.h"
+#include "sql/catalog/role_privileges.h"
 #include "sql/parse/nodes.h"
 #include "sql/session/user_lookup.h"
 #include "sql/types/utf8.h"
@@ -132,25 +133,49 @@ StartupMessage parse_startup_message(std::string_view packet, std::string& outpu
   return message;
 }
 
-// An unknown user has no verifier.
-Task<sql::User> look_up_user(const std::string& name, const StartupContext& context) {
+struct Account {
+  sql::User user;  // An unknown user has no verifier.
+  bool has_direct_connect_privilege = true;
+};
+
+bool can_connect(const sql::Catalog& catalog, std::string_view user_name) {
+  return sql::RolePrivileges(catalog, user_name)
+      .has_privilege({sql::identify_database(""), sql::privilege::connect});
+}
+
+Task<Account> look_up_user(const std::string& name, const StartupContext& context) {
   const ServerOptions& options = context.server_options;
-  sql::User user;
+  Account account;
   if (name == options.administrator_name) {
-    user.password_verifier = options.administrator_verifier;
-    user.is_administrator = true;
-    co_return user;
+    account.user.password_verifier = options.administrator_verifier;
+    account.user.is_administrator = true;
+    co_return account;
   }
   // Always reading it makes DROP USER and a new password take effect at every gateway at once.
   try {
-    const std::shared_ptr<const sql::User> stored =
-        co_await sql::read_current_user(context.engine, name);
-    if (stored) user = *stored;
+    const sql::Catalog rows = co_await sql::read_login_rows(context.engine, name);
+    if (const std::shared_ptr<const sql::User> stored = rows.find_user(name))
+      account.user = *stored;
+    account.has_direct_connect_privilege = can_connect(rows, name);
   } catch (const Error& error) {
     throw_error(error_code::cannot_connect_now, "could not read the list of users: {}",
                 error.message);
   }
-  co_return user;
+  co_return account;
+}
+
+// Only a user who may have the privilege through a role waits for the whole catalog.
+Task<> check_inherited_connect_privilege(const std::string& name, sql::Engine& engine) {
+  const sql::CatalogLoad load = co_await sql::reload_catalog(engine);
+  if (!load.is_usable) {
+    throw_error(error_code::cannot_connect_now, "could not read the list of roles: {}",
+                load.error->message);
+  }
+  if (can_connect(*engine.catalog_cache.get_catalog(), name)) co_return;
+  Error error(error_code::insufficient_privilege,
+              fmt::format("permission denied for database \"{}\"", engine.database_name));
+  error.detail = "User does not have CONNECT privilege.";
+  throw error;
 }
 
 Task<std::string_view> read_sasl_response(ClientStream& stream) {
@@ -195,9 +220,11 @@ Task<bool> run_scram_exchange(ClientStream& stream, std::string verifier,
 
 Task<sql::User> authenticate_user(ClientStream& stream, const std::string& name,
                                   const StartupContext& context) {
-  const sql::User user = co_await look_up_user(name, context);
+  const Account account = co_await look_up_user(name, context);
+  const sql::User& user = account.user;
   std::string verifier = user.password_verifier;
-  if (!is_scram_verifier(verifier)) {
+  if (!is_scram_verifier(verifier) ||
+      user.password_expiry < sql::to_timestamp(context.environment.get_wall_time())) {
     verifier = create_mock_verifier(name, context.server_options.administrator_verifier);
   }
   const bool is_authenticated = co_await run_scram_exchange(stream, verifier, context.environment);
@@ -209,6 +236,8 @@ Task<sql::User> authenticate_user(ClientStream& stream, const std::string& name,
     throw_error(error_code::invalid_authorization_specification,
                 "role \"{}\" is not permitted to log in", name);
   }
+  if (!account.has_direct_connect_privilege)
+    co_await check_inherited_connect_privilege(name, context.engine);
   co_return user;
 }
 
@@ -244,6 +273,11 @@ Task<Login> run_startup(ClientStream& stream, StartupContext context) {
     throw error;
   }
   Login login{message.user_name, user.id, sql::Settings(message.user_name, user.is_administrator)};
+  if (options.slow_statement_duration) {
+    login.settings.set_default_value("log_min_duration_statement",
+                                     std::to_string(*options.slow_statement_duration / 1ms));
+  }
+  for (const auto& [name, value] : user.settings) login.settings.set_default_value(name, value);
   for (const auto& [name, value] : message.settings) login.settings.set_startup_value(name, value);
   co_return login;
 }

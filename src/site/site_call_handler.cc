@@ -60,6 +60,9 @@ std::optional<proto::TextTable> read_view(const SiteCallHandler& handler,
   const auto describe_key = [&](std::string_view key) { return rounds.describe_key(key); };
   if (name == "interlock_sites") return get_site_rows(handler);
   if (name == "interlock_lock_waits") return rounds.get_waits().get_lock_wait_rows();
+  if (name == kv::site_call::list_locks || name == kv::site_call::list_waiting_locks) {
+    return rounds.get_waits().get_lock_rows(name == kv::site_call::list_locks);
+  }
   if (name == "interlock_recent_timeouts") {
     return statistics.get_recent_timeout_rows(handler.context.now, describe_key);
   }
@@ -120,6 +123,26 @@ void estimate_row_count(const SiteCallHandler& handler, const proto::SiteCall& c
       [on_result, row_count] { on_result(make_value_table(*row_count)); });
 }
 
+void estimate_sizes(const SiteCallHandler& handler, const proto::SiteCall& call,
+                    const SiteCallHandler::Callback& on_result) {
+  std::vector<kv::KeyRange> ranges;
+  for (int index = 0; index < call.arguments_size(); index += 2) {
+    if (index + 1 == call.arguments_size() || call.arguments(index) >= call.arguments(index + 1)) {
+      return on_result(Error(error_code::invalid_parameter_value, "expected ranges of keys"));
+    }
+    ranges.push_back({call.arguments(index), call.arguments(index + 1)});
+  }
+  const auto table = std::make_shared<proto::TextTable>();
+  handler.context.run_in_background(
+      txn::WorkKind::operation,
+      [&rows = handler.row_store, site = handler.context.site, ranges = std::move(ranges), table] {
+        for (const kv::KeyRange& range : ranges)
+          kv::add_text_row(*table, site, rows.estimate_row_count(range),
+                           rows.estimate_byte_count(range));
+      },
+      [on_result, table] { on_result(std::move(*table)); });
+}
+
 std::optional<Error> run_tuner_command(tuner::Tuner& tuner, const proto::SiteCall& call) {
   if (call.name() == kv::site_call::reset_timeouts) {
     tuner.reset_timeouts();
@@ -155,6 +178,7 @@ void SiteCallHandler::run_call(const proto::SiteCall& call, const Callback& on_r
   if (call.name() == kv::site_call::estimate_row_count) {
     return estimate_row_count(*this, call, on_result);
   }
+  if (call.name() == kv::site_call::estimate_sizes) return estimate_sizes(*this, call, on_result);
   if (call.name() == kv::site_call::get_next_backup_id) {
     return on_result(make_value_table(backup.get_marked_id() + 1));
   }

@@ -8,6 +8,8 @@ from psycopg import errors
 
 from local_cluster import wait_until
 
+DATA_ROLES = "IN ROLE pg_read_all_data, pg_write_all_data"
+
 
 @pytest.fixture
 def table(cluster, table_name):
@@ -19,7 +21,7 @@ def table(cluster, table_name):
 @pytest.fixture
 def user(cluster, table_name):
     name = f"user_{table_name}"
-    cluster.execute(f"CREATE USER {name} PASSWORD 'secret'")
+    cluster.execute(f"CREATE USER {name} PASSWORD 'secret' {DATA_ROLES}")
     return name
 
 
@@ -109,7 +111,7 @@ def test_session_of_dropped_user_gains_nothing_from_new_user_with_its_name(clust
 
 
 def test_dropping_a_user_ends_its_sessions_and_frees_their_locks(cluster, user, table):
-    cluster.execute(f"CREATE USER other_{user} PASSWORD 'secret'")
+    cluster.execute(f"CREATE USER other_{user} PASSWORD 'secret' {DATA_ROLES}")
     with (cluster.connect(2, user=f"other_{user}", password="secret") as other,
           cluster.connect(2, user=user, password="secret") as idle,
           cluster.connect(3, user=user, password="secret") as holder):

@@ -70,6 +70,7 @@ BindContext BindContext::make_nested(std::string_view description,
   context.enclosing_objects = enclosing_objects;
   context.enclosing_objects.emplace_back(description);
   context.stored_bindings = bindings;
+  context.definer_role = context.relation_role = definer_role;
   if (bindings != nullptr && !bindings->time_zone.empty()) {
     context.literal_environment = {find_time_zone(bindings->time_zone).value_or(TimeZone()),
                                    bindings->timestamp};
@@ -113,13 +114,14 @@ ScopeRange BindContext::make_range(const PgQuery__RangeVar& relation,
   ScopeRange range{relation.alias != nullptr ? relation.alias->aliasname : relation.relname};
   if (stored_bindings != nullptr) {
     for (const auto& [position, name] : stored_bindings->relations.at(relation.relname).columns) {
-      range.columns.push_back({name, std::move(columns[position].value)});
+      range.columns.push_back({name, std::move(columns[position].value), nullptr, position});
     }
     return range;
   }
   for (std::uint32_t position = 0; position < columns.size(); ++position) {
     if (columns[position].name.empty()) continue;
     ScopeColumn& column = range.columns.emplace_back(std::move(columns[position]));
+    column.position = position;
     if (recorded_bindings == nullptr) continue;
     column.record_use = [bindings = recorded_bindings, &relation, name = column.name, position] {
       bindings->relations[relation.relname].columns[position] = name;
@@ -146,6 +148,18 @@ void BindContext::require_definition(std::string key, std::string row) const {
   std::vector<KeyValue>& definitions = get_plan().definitions;
   if (std::ranges::count(definitions, key, &KeyValue::key) != 0) return;
   definitions.push_back({std::move(key), std::move(row)});
+}
+
+void BindContext::require_relation(OwnedObject relation, Privileges privileges, ScopeRange& range,
+                                   ColumnId first_column) const {
+  shared->privileges.add_relation({std::move(relation), privileges, {}, relation_role}, range,
+                                  first_column, get_plan().frame_size);
+}
+
+void BindContext::require_columns(const Table& table, Privileges privileges,
+                                  std::span<const std::uint32_t> positions) const {
+  shared->privileges.add_privilege(
+      {identify_object(table), privileges, {positions.begin(), positions.end()}, relation_role});
 }
 
 TableColumns BindContext::allocate_columns(std::shared_ptr<const Table> table) const {

@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/bind/privilege_collector.h"
 #include "sql/bind/scope.h"
 #include "sql/bind/system_objects.h"
 #include "sql/catalog/catalog.h"
@@ -92,6 +93,8 @@ struct PlanUnderConstruction {
   absl::flat_hash_map<std::uint32_t, std::string> subquery_texts;
   bool is_write = false;           // The statement being bound writes or locks rows.
   bool has_routine_write = false;  // A statement of a routine does.
+  bool is_write = false;
+  PrivilegeCollector privileges;
 };
 
 // The state that the binders of one SQL text share: a statement, or a routine or view in it.
@@ -112,6 +115,12 @@ struct BindContext {
   ScopeRange make_range(const PgQuery__RangeVar& relation, const TableColumns& source) const;
   // Makes the plan invalid once the catalog row at `key` is no longer `row`.
   void require_definition(std::string key, std::string row) const;
+  // Makes the plan need `privileges`, which may be 0, on the relation of `range`, and SELECT on
+  // each column of it that is used. The relation has the ids from `first_column` on.
+  void require_relation(OwnedObject relation, Privileges privileges, ScopeRange& range,
+                        ColumnId first_column) const;
+  void require_columns(const Table& table, Privileges privileges,
+                       std::span<const std::uint32_t> positions) const;
 
   LogicalPlan& get_plan() const { return shared->plan; }
   TableColumns allocate_columns(std::shared_ptr<const Table> table) const;
@@ -144,6 +153,11 @@ struct BindContext {
   const NameBindings* stored_bindings = nullptr;
   NameBindings* recorded_bindings = nullptr;
   std::optional<Environment> literal_environment;
+
+  // Within a SECURITY DEFINER routine, its owner is the current role.
+  std::optional<std::string> definer_role;
+  // Who needs the privileges on the tables and views of the text, if not the session's role.
+  std::optional<std::string> relation_role;
 };
 
 // Throws Error for an unknown or unsupported type.

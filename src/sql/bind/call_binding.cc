@@ -229,7 +229,7 @@ std::vector<Expression> ExpressionBinder::bind_arguments(const PgQuery__FuncCall
         bind_expression(is_named && types == nullptr ? *node->named_arg_expr->arg : *node));
   }
   const auto is_convertible = [](const Expression& argument, Type type) {
-    return can_cast(argument.type.id, type.id, CastContext::implicit);
+    return type.id == TypeId::any || can_cast(argument.type.id, type.id, CastContext::implicit);
   };
   if (types == nullptr || !std::ranges::equal(arguments, *types, is_convertible)) {
     std::vector<std::string> names;
@@ -240,7 +240,9 @@ std::vector<Expression> ExpressionBinder::bind_arguments(const PgQuery__FuncCall
   }
   for (std::size_t index = 0; index < arguments.size(); ++index) {
     arguments[index] =
-        cast_expression(std::move(arguments[index]), (*types)[index], CastContext::implicit);
+        (*types)[index].id == TypeId::any
+            ? resolve_unknown(std::move(arguments[index]))
+            : cast_expression(std::move(arguments[index]), (*types)[index], CastContext::implicit);
   }
   return arguments;
 }

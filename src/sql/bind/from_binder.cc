@@ -23,7 +23,7 @@ void apply_alias(const PgQuery__Alias* alias, ScopeRange& range) {
                 range.columns.size(), alias->n_colnames);
   }
   for (std::size_t index = 0; index < alias->n_colnames; ++index) {
-    use_column(range.columns[index]);
+    name_column(range.columns[index]);
     range.columns[index].name = get_string(*alias->colnames[index]);
   }
 }
@@ -175,6 +175,8 @@ class FromBinder {
     }
     if (const VirtualTable* table = context_.find_virtual_table(relation)) {
       ScopeRange range{relation.relname};
+      if (context_.definer_role)
+        table = context_.system_objects.bind_role(*table, *context_.definer_role);
       logical::ExternalScan scan{table};
       for (const ResultColumn& column : table->columns) {
         range.columns.push_back({column.name, context_.allocate_column(column.type)});
@@ -183,12 +185,17 @@ class FromBinder {
       return add_range(make_logical_node(std::move(scan)), std::move(range), relation.alias);
     }
     if (const auto view = context_.find_view(relation)) {
+      const ColumnId first_column = context_.get_plan().frame_size;
       BoundQuery query = bind_view(context_, *view);
       ScopeRange range = context_.make_range(relation, compute_columns(query));
+      context_.require_relation(identify_object(*view), privilege::select, range, first_column);
       return add_range(std::move(query.node), std::move(range), relation.alias);
     }
     const logical::Scan scan{context_.allocate_columns(context_.get_table(relation))};
-    return add_range(make_logical_node(scan), context_.make_range(relation, scan), relation.alias);
+    ScopeRange range = context_.make_range(relation, scan);
+    context_.require_relation(identify_object(*scan.table), privilege::select, range,
+                              scan.first_column);
+    return add_range(make_logical_node(scan), std::move(range), relation.alias);
   }
 
   FromClause bind_functions(const PgQuery__RangeFunction& range) {
@@ -280,15 +287,18 @@ class FromBinder {
 };
 
 // A routine and a WITH query do not inherit the locking clause of the query that uses them.
-void lock_scans(LogicalNode& node, const ScopeRange& range, bool is_exclusive, LockWait lock_wait) {
+void lock_scans(BindContext& context, LogicalNode& node, const ScopeRange& range, bool is_exclusive,
+                LockWait lock_wait) {
   if (auto* scan = node.get_if<logical::Scan>()) {
     if (scan->first_column < range.first_column || scan->first_column >= range.end_column) return;
+    context.shared->privileges.add_row_lock(scan->first_column);
     scan->is_for_update |= is_exclusive;
     scan->lock_wait = std::max(scan->lock_wait, lock_wait);
   } else if (node.get_if<logical::With>() != nullptr) {
-    lock_scans(node.inputs[1], range, is_exclusive, lock_wait);
+    lock_scans(context, node.inputs[1], range, is_exclusive, lock_wait);
   } else if (node.get_if<logical::Call>() == nullptr) {
-    for (LogicalNode& input : node.inputs) lock_scans(input, range, is_exclusive, lock_wait);
+    for (LogicalNode& input : node.inputs)
+      lock_scans(context, input, range, is_exclusive, lock_wait);
   }
 }
 
@@ -316,7 +326,7 @@ void apply_locking_clause(BindContext& context, const PgQuery__LockingClause& cl
   // A transaction that has written keeps its shared locks, which is all that FOR SHARE asks.
   context.shared->is_write |= !ranges.empty();
   const bool is_exclusive = clause.strength >= PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORNOKEYUPDATE;
-  for (const ScopeRange* range : ranges) lock_scans(node, *range, is_exclusive, lock_wait);
+  for (const ScopeRange* range : ranges) lock_scans(context, node, *range, is_exclusive, lock_wait);
 }
 
 LogicalNode zip_rows(BindContext& context, std::vector<LogicalNode> inputs,

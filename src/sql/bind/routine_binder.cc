@@ -29,6 +29,8 @@ void bind_options(NodeList options, Signature& signature) {
       signature.is_volatile = get_string(argument) == "volatile";
     } else if (name == "as") {
       signature.source_text = get_items(argument).front()->string->sval;
+    } else if (name == "security") {
+      signature.is_security_definer = argument.boolean->boolval != 0;
     } else if (name == "strict") {
       signature.is_strict = argument.boolean->boolval != 0;
     } else if (name != "parallel" && name != "cost" && name != "rows") {
@@ -310,6 +312,10 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
     values.push_back(argument ? std::move(*argument)
                               : bind_default_argument(nested, signature, values.size()));
   }
+  const OwnedObject object = identify_object(*routine);
+  context.shared->privileges.add_privilege({object, privilege::execute, {}, context.definer_role});
+  if (signature.is_security_definer)
+    nested.definer_role = nested.relation_role = get_access(context.catalog, object).owner;
   BoundQuery query = bind_body(nested, node, signature);
   auto& call = *query.node.get_if<logical::Call>();
   call.routine = routine;

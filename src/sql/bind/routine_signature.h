@@ -24,6 +24,7 @@ struct Signature {
   bool returns_row = false;           // `results` are the columns of a table or view.
   bool returns_set = false;
   bool is_volatile = true;
+  bool is_security_definer = false;
   bool is_strict = false;
   bool is_plpgsql = false;
   const char* source_text = nullptr;  // The body in the form AS '...'.

@@ -2,12 +2,21 @@
 
 #include <algorithm>
 
+#include "sql/catalog/role_privileges.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/nodes.h"
 
 namespace interlock::sql {
 
 Expression use_column(const ScopeColumn& column) {
+  if (column.relation_read != nullptr) {
+    column.relation_read->privileges = privilege::select;
+    column.relation_read->columns.insert(column.position);
+  }
+  return name_column(column);
+}
+
+Expression name_column(const ScopeColumn& column) {
   if (column.record_use) column.record_use();
   return column.value;
 }

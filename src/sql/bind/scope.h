@@ -13,15 +13,22 @@
 
 namespace interlock::sql {
 
+struct RequiredPrivilege;
+
 struct ScopeColumn {
   std::string name;
   Expression value;  // A column, except for one that USING merges.
   // While a routine or view is being defined: records its use of a relation's column.
   std::function<void()> record_use;
+  // For a column of a table or view: its position, and the privilege that a use of it extends.
+  std::uint32_t position = 0;
+  RequiredPrivilege* relation_read = nullptr;
 };
 
 // Returns the value of `column`.
 Expression use_column(const ScopeColumn& column);
+// As use_column(), for a statement that names the column without reading it.
+Expression name_column(const ScopeColumn& column);
 
 // A table, view, subquery or function in FROM, under its name or alias.
 struct ScopeRange {

@@ -51,6 +51,7 @@ BoundQuery bind_write(BindContext& context, const Node& node, bool is_top_level)
 BoundQuery bind_copy_from(BindContext& context, const PgQuery__CopyStmt& copy) {
   logical::Insert insert{context.allocate_columns(context.get_table(*copy.relation))};
   const std::vector<std::uint32_t> targets = resolve_copied_columns(*insert.table, copy);
+  context.require_columns(*insert.table, privilege::insert, targets);
   BoundQuery query;
   logical::ExternalScan source;
   std::vector<std::optional<Expression>> values;
@@ -76,7 +77,9 @@ BoundQuery bind_copy_to(BindContext& context, const PgQuery__CopyStmt& copy) {
     return query;
   }
   const logical::Scan scan{context.allocate_columns(context.get_table(*copy.relation))};
-  for (const std::uint32_t position : resolve_copied_columns(*scan.table, copy)) {
+  const std::vector<std::uint32_t> positions = resolve_copied_columns(*scan.table, copy);
+  context.require_columns(*scan.table, privilege::select, positions);
+  for (const std::uint32_t position : positions) {
     const Column& column = scan.table->columns[position];
     query.outputs.push_back(make_column(scan.first_column + position, column.type));
     query.names.push_back(column.name);

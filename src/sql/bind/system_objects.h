@@ -42,6 +42,15 @@ class SystemObjects {
                                                std::size_t argument_count) const = 0;
   // Returns nullptr if there is none. `schema` is empty for an unqualified name.
   virtual const VirtualTable* find_table(std::string_view schema, std::string_view name) const = 0;
+  // These return a variant that runs with `role` as the current role.
+  virtual const SessionFunction* bind_role(const SessionFunction& function,
+                                           const std::string& /*role*/) const {
+    return &function;
+  }
+  virtual const VirtualTable* bind_role(const VirtualTable& table,
+                                        const std::string& /*role*/) const {
+    return &table;
+  }
 };
 
 }  // namespace interlock::sql

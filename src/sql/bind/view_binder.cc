@@ -12,6 +12,7 @@ BoundQuery bind_view(BindContext& context, const View& view) {
   context.require_definition(make_view_key(view.name), encode_view(view));
   const ParsedStatement parsed = parse_query(view.definition).front();
   BindContext nested = context.make_nested("view " + view.name, &view.bindings);
+  nested.relation_role = get_access(context.catalog, identify_object(view)).owner;
   BoundQuery query = bind_query(nested, *parsed.node->view_stmt->query->select_stmt);
   compute_outputs(nested, query);
   std::ranges::transform(view.columns, query.names.begin(), &ViewColumn::name);

@@ -34,6 +34,19 @@ Expression get_default(const BindContext& context, const Column& column) {
   return bind_default(context, column, column.default_text);
 }
 
+// A default of nextval() needs a privilege, and an identity column does not.
+void require_sequence_usage(const BindContext& context, const Table& table,
+                            std::uint32_t position) {
+  if (table.columns[position].default_text.empty()) return;
+  if (const auto sequence =
+          context.catalog.get_sequences().find_by_id(get_sequence_id(table, position))) {
+    context.shared->privileges.add_privilege({identify_object(*sequence),
+                                              privilege::usage | privilege::update,
+                                              {},
+                                              context.definer_role});
+  }
+}
+
 // Returns the value of one column in SET, which may have the form (a, b) = (1, 2) or
 // (a, b) = (SELECT ...). Returns nullopt for DEFAULT.
 std::optional<Expression> bind_assigned_value(BindContext& context, ExpressionBinder& binder,
@@ -70,12 +83,13 @@ class WriteBinder {
         relation_(relation),
         target_(context.allocate_columns(context.get_table(relation))),
         table_(target_.table),
-        scope_(make_scope(context.make_range(relation, target_))) {
+        scope_(make_scope(make_target_range(target_))) {
     context.shared->is_write = true;
   }
 
   BoundQuery bind_modification(NodeList from_items, const Node* where_clause, NodeList assignments,
                                NodeList returning) {
+    if (assignments.empty()) context_.require_columns(*table_, privilege::delete_rows, {});
     LogicalNode input = make_logical_node(logical::Scan{target_, true});
     if (!from_items.empty()) {
       FromClause from = bind_from(context_, from_items);
@@ -114,6 +128,7 @@ class WriteBinder {
     } else {
       inputs.push_back(bind_source(source, insert));
     }
+    context_.require_columns(*table_, privilege::insert, std::span(targets_).first(value_count_));
     if (node.on_conflict_clause != nullptr) bind_conflict_clause(*node.on_conflict_clause, insert);
     BoundQuery query = bind_returning({node.returning_list, node.n_returning_list});
     query.node = {std::move(insert), std::move(inputs)};
@@ -121,6 +136,12 @@ class WriteBinder {
   }
 
  private:
+  ScopeRange make_target_range(const TableColumns& columns) const {
+    ScopeRange range = context_.make_range(relation_, columns);
+    context_.require_relation(identify_object(*columns.table), 0, range, columns.first_column);
+    return range;
+  }
+
   ExpressionBinder make_binder(const Scope& scope, std::string_view clause_name) {
     return {context_, scope, {clause_name, true}};
   }
@@ -133,7 +154,7 @@ class WriteBinder {
 
   std::uint32_t resolve_name(std::string_view name) const {
     if (const ScopeColumn* column = scope_.find_column(scope_.ranges.front().name, name)) {
-      return use_column(*column).index - target_.first_column;
+      return name_column(*column).index - target_.first_column;
     }
     return resolve_column(*table_, name);
   }
@@ -158,6 +179,7 @@ class WriteBinder {
     std::vector<Assignment> assignments;
     for (const Node* node : targets) {
       const std::uint32_t position = resolve_name(node->res_target->name);
+      context_.require_columns(*table_, privilege::update, {&position, 1});
       const Column& column = table_->columns[position];
       const NodeList subscripts(node->res_target->indirection, node->res_target->n_indirection);
       const auto earlier = std::ranges::find(assignments, position, &Assignment::column);
@@ -209,13 +231,14 @@ class WriteBinder {
                 "column \"{}\" is an identity column defined as GENERATED ALWAYS", column.name);
   }
 
-  void check_value_count(std::size_t value_count) const {
+  void check_value_count(std::size_t value_count) {
     if (value_count > targets_.size()) {
       throw_error(error_code::syntax_error, "INSERT has more expressions than target columns");
     }
     for (std::size_t index = 0; !has_column_list_ && index < value_count; ++index) {
-      use_column(scope_.columns[index]);
+      name_column(scope_.columns[index]);
     }
+    value_count_ = value_count;
     if (value_count < targets_.size() && has_column_list_) {
       throw_error(error_code::syntax_error, "INSERT has more target columns than expressions");
     }
@@ -265,7 +288,11 @@ class WriteBinder {
   }
 
   void bind_conflict_clause(const PgQuery__OnConflictClause& clause, logical::Insert& insert) {
-    if (clause.infer != nullptr) insert.conflict_index_position = find_arbiter(*clause.infer);
+    if (clause.infer != nullptr) {
+      const std::uint32_t arbiter = find_arbiter(*clause.infer);
+      insert.conflict_index_position = arbiter;
+      context_.require_columns(*table_, privilege::select, table_->indexes[arbiter].columns);
+    }
     insert.conflict_action = ConflictAction::do_nothing;
     if (clause.action == PG_QUERY__ON_CONFLICT_ACTION__ONCONFLICT_NOTHING) return;
     if (clause.infer == nullptr) {
@@ -275,7 +302,7 @@ class WriteBinder {
     insert.conflict_action = ConflictAction::do_update;
     excluded_ = context_.allocate_columns(table_);
     insert.first_excluded_column = excluded_.first_column;
-    ScopeRange excluded = context_.make_range(relation_, excluded_);
+    ScopeRange excluded = make_target_range(excluded_);
     excluded.name = "excluded";
     Scope scope = scope_;
     scope.append(make_scope(std::move(excluded)));
@@ -317,6 +344,7 @@ class WriteBinder {
   // For INSERT.
   TableColumns excluded_;
   std::vector<std::uint32_t> targets_;
+  std::size_t value_count_ = 0;  // The leading targets that the statement supplies.
   bool has_column_list_ = false;
   bool overrides_identity_ = false;
 };
@@ -374,7 +402,9 @@ logical::RowTemplate make_row_template(const BindContext& context, const Table& 
     const Column& column = table.columns[position];
     const bool is_given = sources[position] != nullptr;
     row.columns.push_back(is_given ? std::move(**sources[position]) : get_default(context, column));
-    if (!is_given && column.identity != Identity::none) row.identity_columns.push_back(position);
+    if (is_given || column.identity == Identity::none) continue;
+    row.identity_columns.push_back(position);
+    require_sequence_usage(context, table, position);
   }
   return row;
 }

@@ -4,6 +4,7 @@
 
 #include "base/ascii.h"
 #include "base/big_endian.h"
+#include "sql/catalog/access.h"
 #include "sql/catalog/keys.h"
 
 namespace interlock::sql {
@@ -114,6 +115,10 @@ std::shared_ptr<const User> Catalog::find_user(std::string_view name) const {
   return find_by_name(users_, name);
 }
 
+const Access* Catalog::find_access(std::string_view key) const {
+  return find_by_name(accesses_, key).get();
+}
+
 void Catalog::add_row(std::string_view key, std::string_view row) {
   const std::optional<CatalogRowKind> kind = get_catalog_row_kind(key);
   if (kind == CatalogRowKind::catalog_version) version_ = load_big_endian(row);
@@ -126,6 +131,8 @@ void Catalog::add_row(std::string_view key, std::string_view row) {
   if (kind == CatalogRowKind::routine) add_descriptor(routines_, decode_routine(row));
   if (kind == CatalogRowKind::view) add_descriptor(views_, decode_view(row));
   if (kind == CatalogRowKind::user) add_descriptor(users_, decode_user(row));
+  if (kind == CatalogRowKind::access)
+    accesses_[std::string(key)] = std::make_shared<Access>(decode_access(row));
 }
 
 void Catalog::remove_row(std::string_view key) {
@@ -140,6 +147,7 @@ void Catalog::remove_row(std::string_view key) {
   if (kind == CatalogRowKind::routine) routines_.erase(to_absl(get_catalog_key_suffix(key)));
   if (kind == CatalogRowKind::view) views_.erase(to_absl(get_catalog_key_suffix(key)));
   if (kind == CatalogRowKind::user) users_.erase(to_absl(get_catalog_key_suffix(key)));
+  if (kind == CatalogRowKind::access) accesses_.erase(to_absl(key));
 }
 
 }  // namespace interlock::sql

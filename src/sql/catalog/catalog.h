@@ -16,6 +16,8 @@
 
 namespace interlock::sql {
 
+struct Access;
+
 struct KeyValue {
   std::string key;
   std::string value;
@@ -71,6 +73,8 @@ class Catalog {
   std::shared_ptr<const Routine> find_routine(std::string_view name) const;
   std::shared_ptr<const View> find_view(std::string_view name) const;
   std::shared_ptr<const User> find_user(std::string_view name) const;
+  // `key` is that of a row of sql/catalog/access.h.
+  const Access* find_access(std::string_view key) const;
 
   const SequenceSet& get_sequences() const { return sequences_; }
   const ByName<Table>& get_tables() const { return tables_; }
@@ -88,6 +92,7 @@ class Catalog {
   ByName<Routine> routines_;
   ByName<View> views_;
   ByName<User> users_;
+  ByName<Access> accesses_;  // By key.
 };
 
 }  // namespace interlock::sql

@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "base/serialization.h"
 #include "proto/catalog.pb.h"
+#include "sql/catalog/role_privileges.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/expression/row_id.h"
 #include "sql/types/row_encoding.h"
@@ -179,6 +180,14 @@ View decode_view(std::string_view row) {
   return view;
 }
 
+User make_unrestricted_user(const User& user) {
+  User unrestricted{user.name, user.password_verifier, user.is_administrator, user.can_login,
+                    user.id};
+  unrestricted.memberships = {{std::string(predefined_role::read_all_data)},
+                              {std::string(predefined_role::write_all_data)}};
+  return unrestricted;
+}
+
 std::string encode_user(const User& user) {
   proto::User encoded;
   encoded.set_name(user.name);
@@ -186,13 +195,69 @@ std::string encode_user(const User& user) {
   encoded.set_is_administrator(user.is_administrator);
   encoded.set_can_login(user.can_login);
   encoded.set_id(user.id);
+  if (user == make_unrestricted_user(user)) return serialize_descriptor(encoded);
+  proto::RoleAttributes& attributes = *encoded.mutable_attributes();
+  attributes.set_inherits_privileges(user.inherits_privileges);
+  attributes.set_can_create_roles(user.can_create_roles);
+  attributes.set_can_create_databases(user.can_create_databases);
+  attributes.set_can_replicate(user.can_replicate);
+  attributes.set_password_expiry(user.password_expiry);
+  for (const Membership& membership : user.memberships) {
+    proto::Membership& encoded_membership = *attributes.add_memberships();
+    encoded_membership.set_role(membership.role);
+    encoded_membership.set_has_admin_option(membership.has_admin_option);
+  }
+  for (const RoleSetting& setting : user.settings) {
+    proto::RoleSetting& encoded_setting = *attributes.add_settings();
+    encoded_setting.set_name(setting.name);
+    encoded_setting.set_value(setting.value);
+  }
   return serialize_descriptor(encoded);
 }
 
 User decode_user(std::string_view row) {
   const auto encoded = parse_descriptor<proto::User>(row);
-  return {encoded.name(), encoded.password_verifier(), encoded.is_administrator(),
-          encoded.can_login(), encoded.id()};
+  User user{encoded.name(), encoded.password_verifier(), encoded.is_administrator(),
+            encoded.can_login(), encoded.id()};
+  if (!encoded.has_attributes()) return make_unrestricted_user(user);
+  const proto::RoleAttributes& attributes = encoded.attributes();
+  user.inherits_privileges = attributes.inherits_privileges();
+  user.can_create_roles = attributes.can_create_roles();
+  user.can_create_databases = attributes.can_create_databases();
+  user.can_replicate = attributes.can_replicate();
+  user.password_expiry = attributes.password_expiry();
+  for (const proto::Membership& membership : attributes.memberships()) {
+    user.memberships.push_back({membership.role(), membership.has_admin_option()});
+  }
+  for (const proto::RoleSetting& setting : attributes.settings()) {
+    user.settings.push_back({setting.name(), setting.value()});
+  }
+  return user;
+}
+
+std::string encode_access(const Access& access) {
+  proto::Access encoded;
+  encoded.set_owner(access.owner);
+  for (const Grant& grant : access.grants) {
+    proto::Grant& encoded_grant = *encoded.add_grants();
+    encoded_grant.set_grantee(grant.grantee);
+    encoded_grant.set_grantor(grant.grantor);
+    encoded_grant.set_privileges(grant.privileges);
+    encoded_grant.set_grant_options(grant.grant_options);
+    if (grant.column) encoded_grant.set_column(*grant.column);
+  }
+  return serialize_descriptor(encoded);
+}
+
+Access decode_access(std::string_view row) {
+  const auto encoded = parse_descriptor<proto::Access>(row);
+  Access access{encoded.owner()};
+  for (const proto::Grant& grant : encoded.grants()) {
+    access.grants.push_back({grant.grantee(), grant.grantor(), grant.privileges(),
+                             grant.grant_options(),
+                             grant.has_column() ? std::optional(grant.column()) : std::nullopt});
+  }
+  return access;
 }
 
 }  // namespace interlock::sql

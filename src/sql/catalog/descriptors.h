@@ -117,13 +117,42 @@ struct View {
   NameBindings bindings;
 };
 
+struct Membership {
+  bool operator==(const Membership&) const = default;
+
+  std::string role;
+  bool has_admin_option = false;
+};
+
+struct RoleSetting {
+  bool operator==(const RoleSetting&) const = default;
+
+  std::string name;
+  std::string value;
+};
+
+// A user or a role.
 struct User {
+  bool operator==(const User&) const = default;
+
   std::string name;
   std::string password_verifier;  // In PostgreSQL's SCRAM-SHA-256 format; empty for none.
   bool is_administrator = false;
   bool can_login = true;
   std::uint64_t id = 0;  // Random. It distinguishes the user from a dropped one of the same name.
+  // These need cluster version 3.
+  bool inherits_privileges = true;
+  bool can_create_roles = false;
+  bool can_create_databases = false;         // Only for display.
+  bool can_replicate = false;                // It may read backups and the log.
+  std::int64_t password_expiry = INT64_MAX;  // A timestamptz.
+  std::vector<Membership> memberships;
+  std::vector<RoleSetting> settings;  // The initial values of its sessions.
 };
+
+// Returns `user` with the only attributes that it can have before cluster version 3, at which every
+// user reads and writes every table.
+User make_unrestricted_user(const User& user);
 
 std::string encode_table(const Table& table);
 std::string encode_routine(const Routine& routine);

@@ -19,6 +19,7 @@ kv::KeyRange get_key_range(KeySpace key_space);
 bool is_table_key(std::string_view key);
 
 enum class CatalogRowKind : char {
+  access = 'a',
   catalog_version = 'c',
   routine = 'f',
   sequence = 'q',

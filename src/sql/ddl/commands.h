@@ -22,5 +22,8 @@ Task<> drop_indexes(SchemaContext& context);
 Task<> drop_views(SchemaContext& context);
 Task<> drop_routines(SchemaContext& context);
 Task<> truncate_tables(SchemaContext& context);
+// True if `routine` has the argument types of `object`, if it gives any.
+bool matches_routine(const PgQuery__ObjectWithArgs& object, PgQuery__ObjectType kind,
+                     const Routine& routine);
 
 }  // namespace interlock::sql

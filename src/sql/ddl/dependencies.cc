@@ -108,6 +108,8 @@ bool update_direct_dependents(SchemaContext& context, CatalogChange& change) {
 bool has_cascade(const Node& node) {
   constexpr auto cascade = PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE;
   if (node.node_case == PG_QUERY__NODE__NODE_DROP_STMT) return node.drop_stmt->behavior == cascade;
+  if (node.node_case == PG_QUERY__NODE__NODE_DROP_OWNED_STMT)
+    return node.drop_owned_stmt->behavior == cascade;
   return node.node_case == PG_QUERY__NODE__NODE_ALTER_TABLE_STMT &&
          std::ranges::any_of(
              NodeList(node.alter_table_stmt->cmds, node.alter_table_stmt->n_cmds),

@@ -29,6 +29,8 @@ NodeList get_dropped_objects(const SchemaContext& context) {
   return {node.objects, node.n_objects};
 }
 
+}  // namespace
+
 bool matches_routine(const PgQuery__ObjectWithArgs& object, PgQuery__ObjectType kind,
                      const Routine& routine) {
   if (kind != PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE &&
@@ -42,8 +44,6 @@ bool matches_routine(const PgQuery__ObjectWithArgs& object, PgQuery__ObjectType 
                               return bind_type(*argument->type_name).id == parameter.type.id;
                             });
 }
-
-}  // namespace
 
 Task<> drop_tables(SchemaContext& context) {
   CatalogChange change;

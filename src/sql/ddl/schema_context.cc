@@ -4,6 +4,7 @@
 
 #include "sql/catalog/keys.h"
 #include "sql/ddl/dependencies.h"
+#include "sql/ddl/ownership.h"
 #include "sql/ddl/sequence_commands.h"
 #include "sql/execute/raw_operations.h"
 
@@ -13,6 +14,7 @@ SchemaContext::SchemaContext(StatementContext& session, const ParsedStatement& p
                              const PrepareEnvironment& environment)
     : session_(session),
       parsed_(parsed),
+      role_(environment.role),
       catalog_(environment.catalog),
       bind_context_{*environment.catalog, *environment.system_objects, budget_, parsed.query} {}
 
@@ -53,8 +55,10 @@ Task<> SchemaContext::apply_change(RoundRunner& runner, CatalogChange change) {
 }
 
 SiteOperations SchemaContext::build_change_operations(CatalogChange& change) {
+  check_change_permitted(*this, change);
   update_sequences(*this, change);
   update_dependents(*this, change);
+  update_access(*this, change);
   change.version = catalog_->make_next_version(draw_id());
   if (session_.is_whole_transaction()) change.writes[make_standalone_marker_key()] = std::nullopt;
   const proto::Operation operation = make_catalog_change_operation(catalog_->get_version(), change);

@@ -21,6 +21,7 @@ class SchemaContext {
   StatementContext& get_session() { return session_; }
   const Node& get_node() const { return *parsed_.node; }
   std::string_view get_text() const { return parsed_.text; }
+  const std::string& get_role() const { return role_; }
   // Returns the catalog with the changes so far. The reference is valid until the next change.
   const Catalog& get_catalog() const { return *catalog_; }
   // Returns a table of get_catalog() that existed when the statement began.
@@ -53,6 +54,7 @@ class SchemaContext {
  private:
   StatementContext& session_;
   const ParsedStatement& parsed_;
+  const std::string& role_;
   std::shared_ptr<const Catalog> catalog_;
   std::vector<Sequence> pending_sequences_;
   BindBudget budget_;

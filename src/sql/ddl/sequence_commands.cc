@@ -220,15 +220,18 @@ Task<> rename_sequence(SchemaContext& context) {
   co_await storing;
 }
 
+void add_sequence_drop(SchemaContext& context, const Sequence& sequence, CatalogChange& change) {
+  drop_defaults(context, sequence, change);
+  drop_sequence(sequence, change);
+}
+
 Task<> drop_sequences(SchemaContext& context) {
   const PgQuery__DropStmt& node = *context.get_node().drop_stmt;
   CatalogChange change;
   for (const Node* object : NodeList(node.objects, node.n_objects)) {
     const auto sequence =
         find_sequence(context, get_object_name(get_items(*object)), node.missing_ok != 0);
-    if (sequence == nullptr) continue;
-    drop_defaults(context, *sequence, change);
-    drop_sequence(*sequence, change);
+    if (sequence != nullptr) add_sequence_drop(context, *sequence, change);
   }
   if (change.writes.empty()) co_return;
   Task<> applying = context.apply_change(context.get_session(), std::move(change));

@@ -15,6 +15,8 @@ Task<> alter_sequence(SchemaContext& context);
 Task<> rename_sequence(SchemaContext& context);
 Task<> drop_sequences(SchemaContext& context);
 
+void add_sequence_drop(SchemaContext& context, const Sequence& sequence, CatalogChange& change);
+
 // The next three change `table`, and record their sequences in SchemaContext::put_sequence().
 
 // Gives a serial or identity column a new sequence.

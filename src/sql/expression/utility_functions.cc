@@ -1,7 +1,10 @@
+#include <fmt/format.h>
+
 #include "base/big_endian.h"
 #include "base/error.h"
 #include "sql/expression/builtin_function.h"
 #include "sql/expression/row_id.h"
+#include "sql/types/cast.h"
 
 namespace interlock::sql {
 namespace {
@@ -40,6 +43,17 @@ Value generate_random_uuid(const Call& call) {
   return Value(std::move(bytes));
 }
 
+// As in PostgreSQL, a unit is used up to 10,240, and halves are rounded away from zero.
+Value format_byte_count(std::int64_t byte_count) {
+  constexpr std::int64_t limit = 10240;
+  if (byte_count > -limit && byte_count < limit) return Value(fmt::format("{} bytes", byte_count));
+  std::int64_t halves = byte_count / 512;
+  std::string_view prefixes = "kMGTP";
+  for (; prefixes.size() > 1 && std::abs(halves) >= 2 * limit - 1; prefixes.remove_prefix(1))
+    halves /= 1024;
+  return Value(fmt::format("{} {}B", (halves + (halves < 0 ? -1 : 1)) / 2, prefixes.front()));
+}
+
 }  // namespace
 
 void throw_repeated_upsert() {
@@ -63,6 +77,18 @@ std::vector<BuiltinFunction> get_utility_functions() {
        {},
        boolean,
        [](const Call&) -> Value { throw_repeated_upsert(); }},
+      {"pg_size_pretty",
+       {bigint},
+       text,
+       [](const Call& call) { return format_byte_count(call.get_value(0).get_integer()); }},
+      {"pg_size_pretty",
+       {numeric},
+       text,
+       [](const Call& call) {
+         return format_byte_count(cast_value(call.get_value(0), numeric, bigint,
+                                             CastContext::assignment, call.environment)
+                                      .get_integer());
+       }},
       {"random", {}, double_precision, draw_fraction, Volatility::per_call},
       {"gen_random_uuid", {}, uuid, generate_random_uuid, Volatility::per_call},
       {row_id_function_name,

@@ -81,12 +81,15 @@ StatementDescription describe_statement(BindContext& context, const Node& node, 
   return description;
 }
 
-LogicalPlan finish_plan(BindContext& context, const PrepareEnvironment& environment,
-                        BoundQuery query) {
+std::shared_ptr<const Statement> finish_plan(BindContext& context,
+                                             const PrepareEnvironment& environment,
+                                             BoundQuery query, StatementDescription description,
+                                             ExplainMode mode = ExplainMode::none) {
+  description.privileges = context.shared->privileges.take_privileges();
   LogicalPlan plan = std::move(context.get_plan());
   plan.root = std::move(query.node);
   rewrite_plan(plan, environment.estimate_row_count);
-  return plan;
+  return make_planned_statement(std::move(description), std::move(plan), mode);
 }
 
 }  // namespace
@@ -114,8 +117,7 @@ std::shared_ptr<const Statement> prepare_statement(const ParsedStatement& parsed
         .returns_rows = true,
         .columns = {{"QUERY PLAN", TypeId::text}}};
   }
-  return make_planned_statement(std::move(description),
-                                finish_plan(context, environment, std::move(query)), mode);
+  return finish_plan(context, environment, std::move(query), std::move(description), mode);
 }
 
 std::shared_ptr<const Statement> prepare_copy_from(const PgQuery__CopyStmt& copy,
@@ -131,9 +133,7 @@ std::shared_ptr<const Statement> prepare_copy_from(const PgQuery__CopyStmt& copy
   for (const ResultColumn& column : description.columns) {
     description.parameter_types.push_back(column.type);
   }
-  return make_planned_statement(std::move(description),
-                                finish_plan(context, environment, std::move(query)),
-                                ExplainMode::none);
+  return finish_plan(context, environment, std::move(query), std::move(description));
 }
 
 std::shared_ptr<const Statement> prepare_copy_to(const PgQuery__CopyStmt& copy,
@@ -143,9 +143,7 @@ std::shared_ptr<const Statement> prepare_copy_to(const PgQuery__CopyStmt& copy,
   BindContext context{*environment.catalog, *environment.system_objects, budget, parsed.query};
   BoundQuery query = bind_copy_to(context, copy);
   StatementDescription description = describe_statement(context, *parsed.node, query);
-  return make_planned_statement(std::move(description),
-                                finish_plan(context, environment, std::move(query)),
-                                ExplainMode::none);
+  return finish_plan(context, environment, std::move(query), std::move(description));
 }
 
 }  // namespace interlock::sql

@@ -16,10 +16,12 @@
 
 namespace interlock::sql {
 
+struct PlanPrivileges;
+
 enum class StatementEffect {
   read,
   write,  // Refused in a read-only transaction. Includes SELECT FOR UPDATE.
-  // Needs the administrator role. It must not be cached: prepare it for each execution, against a
+  // It must not be cached: prepare it for each execution, against a
   // freshly loaded catalog. Later statements are prepared only after it has ended.
   schema_change,
 };
@@ -32,6 +34,7 @@ struct StatementDescription {
   std::vector<Type> parameter_types;
   bool returns_rows = false;  // Describe gives RowDescription rather than NoData.
   std::vector<ResultColumn> columns;
+  std::shared_ptr<PlanPrivileges> privileges;  // Null if it needs none.
 
   // These refine StatementEffect::write.
   bool changes_rows = false;  // A query that does more than lock rows.
@@ -72,6 +75,7 @@ struct PrepareEnvironment {
   std::shared_ptr<const Catalog> catalog;
   const SystemObjects* system_objects = nullptr;
   RowCountEstimator estimate_row_count;  // Called only while the statement is prepared.
+  std::string role;  // Who runs a schema change. Other plans are the same for every role.
 };
 
 // Binds and plans SELECT, INSERT, UPDATE, DELETE, CALL or EXPLAIN. A declared parameter type

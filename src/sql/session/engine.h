@@ -8,11 +8,13 @@
 
 #include "base/time.h"
 #include "kv/query_resources.h"
+#include "kv/session_survey.h"
 #include "kv/transaction_service.h"
 #include "sql/session/catalog_cache.h"
 #include "sql/session/row_count_cache.h"
 #include "sql/session/sequence_client.h"
 #include "sql/session/statement_cache.h"
+#include "sql/session/statement_statistics.h"
 #include "sql/session/timer_queue.h"
 
 namespace interlock::sql {
@@ -29,6 +31,10 @@ class EngineEnvironment {
   virtual kv::QueryResources& get_query_resources() = 0;
   // Runs `work` on another thread, and then `on_done` on this one, possibly inside this call.
   virtual void run_on_worker(std::function<void()> work, std::function<void()> on_done) = 0;
+  // `on_survey` runs on this thread within 2 s, possibly inside this call.
+  virtual void survey_sessions(const proto::SessionRequest& request,
+                               kv::SessionSurvey::Callback on_survey) = 0;
+  virtual void log_event(std::string_view message) = 0;
 };
 
 // The state that the sessions of one gateway thread share. Not thread-safe.
@@ -53,6 +59,7 @@ struct Engine {
   RowCountCache row_count_cache;
   SequenceClient sequence_client;
   StatementCache statement_cache;
+  StatementStatistics statement_statistics;
 };
 
 }  // namespace interlock::sql

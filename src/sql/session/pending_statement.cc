@@ -66,6 +66,7 @@ void PendingStatement::collect_result() {
 
 void PendingStatement::receive_results(Result<OperationResults> results) {
   ++round_count_;
+  if (!results.has_value()) session_.get_authorization().hide_row(results.error());
   if (!results.has_value() && !savepoint_settings_.empty() && can_recover_from(results.error())) {
     round_error_ = std::make_unique<Error>(std::move(results.error()));
     state_ = State::has_results;
@@ -208,12 +209,18 @@ Task<Value> PendingStatement::call_session_function(const SessionFunction& funct
                                                     Row arguments) {
   const auto& definition = static_cast<const SessionFunctionDefinition&>(function);
   Task<Value> call = definition.call(session_, std::move(arguments));
+  if (definition.role)
+    call = session_.get_authorization().run_as_role(*definition.role, std::move(call));
   if (definition.is_immediate) return call;
   return request_task(std::move(call), definition.order);
 }
 
 Task<std::vector<Row>> PendingStatement::read_virtual_table(const VirtualTable& table) {
-  return request_task(static_cast<const VirtualTableDefinition&>(table).read(session_, table));
+  const auto& definition = static_cast<const VirtualTableDefinition&>(table);
+  Task<std::vector<Row>> read = definition.read(session_, table);
+  if (definition.role)
+    read = session_.get_authorization().run_as_role(*definition.role, std::move(read));
+  return request_task(std::move(read));
 }
 
 void PendingStatement::set_transaction_catalog(std::shared_ptr<const Catalog> catalog) {

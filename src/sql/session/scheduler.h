@@ -65,6 +65,11 @@ class Scheduler {
     return can_restart_ && transaction_ && transaction_->has_tentative_timestamp();
   }
   bool has_sent_round() const { return has_sent_round_; }  // In this attempt.
+  bool has_written() const { return has_written_; }
+  // Returns 0 if the attempt has none yet.
+  TransactionId get_transaction_id() const {
+    return transaction_ ? transaction_->get_id() : TransactionId{};
+  }
 
   void discard_statements();
   // Also ends the attempt and releases its locks. The next round begins a new attempt.

@@ -8,6 +8,7 @@
 #include "sql/parse/quoting.h"
 #include "sql/parse/relation_name.h"
 #include "sql/session/future.h"
+#include "sql/session/role_tables.h"
 #include "sql/session/session.h"
 
 namespace interlock::sql {
@@ -17,6 +18,8 @@ using CounterStates = std::vector<proto::CounterState>;
 
 // A transaction's answer is due 5 s after its deadline.
 constexpr Duration counter_timeout = 3s;
+constexpr Privileges can_read = privilege::select | privilege::usage;
+constexpr Privileges can_advance = privilege::update | privilege::usage;
 
 SiteId get_home_site(Session& session) { return session.get_engine().transactions.get_home_site(); }
 
@@ -119,13 +122,17 @@ Task<T> use_sequence(Session& session, Find find, Use use) {
 }
 
 // As use_sequence(), for a function whose first argument names the sequence. Returns NULL if any
-// argument is.
-template <Task<Value> (*use)(Session&, const Sequence&, const Row&)>
+// argument is. The role needs one of `privileges`.
+template <Task<Value> (*use)(Session&, const Sequence&, const Row&), Privileges privileges>
 Task<Value> call_with_sequence(Session& session, Row arguments) {
   if (std::ranges::any_of(arguments, &Value::is_null)) co_return Value();
   const std::string name = parse_relation_name(arguments[0].get_string());
   const auto find = [&](const Catalog& catalog) {
-    if (auto sequence = catalog.get_sequences().find_by_name(name)) return sequence;
+    if (auto sequence = catalog.get_sequences().find_by_name(name)) {
+      session.get_authorization().get_privileges().check_privilege(
+          {identify_object(*sequence), privileges});
+      return sequence;
+    }
     if (catalog.find_table(name))
       throw_error(error_code::wrong_object_type, "\"{}\" is not a sequence", name);
     throw_error(error_code::undefined_table, "relation \"{}\" does not exist", name);
@@ -155,10 +162,13 @@ Task<Value> get_current_value(Session& session, const Sequence& sequence, const 
 
 Task<Value> get_last_session_value(Session& session, Row) {
   const SequenceHistory& history = session.get_sequence_history();
-  if (!session.get_catalog()->get_sequences().find_by_id(history.last_sequence_id)) {
+  const auto sequence = session.get_catalog()->get_sequences().find_by_id(history.last_sequence_id);
+  if (!sequence) {
     throw Error(error_code::object_not_in_prerequisite_state,
                 "lastval is not yet defined in this session");
   }
+  session.get_authorization().get_privileges().check_privilege(
+      {identify_object(*sequence), can_read});
   co_return Value(history.values.at(history.last_sequence_id));
 }
 
@@ -229,9 +239,13 @@ Task<std::vector<Row>> read_pg_sequences(Session& session, const VirtualTable&) 
   for (const auto& [id, found] : catalog->get_sequences().get_all()) {
     const Sequence sequence =
         resolve_site_count(*found, session.get_engine().transactions.get_site_count());
-    const Value last_value = co_await read_last_value(session, sequence, no_arguments);
+    Value last_value;
+    if (session.get_authorization().get_privileges().has_privilege(
+            {identify_object(sequence), can_read})) {
+      last_value = co_await read_last_value(session, sequence, no_arguments);
+    }
     rows.push_back({make_text("public"), Value(sequence.name),
-                    Value(session.get_engine().administrator_name),
+                    Value(get_owner_name(session, identify_object(sequence))),
                     Value(format_type(sequence.type)), Value(sequence.start),
                     Value(sequence.min_value), Value(sequence.max_value), Value(sequence.increment),
                     Value(sequence.is_cycling), Value(sequence.cache_size), last_value});
@@ -273,15 +287,22 @@ std::span<const SessionFunctionDefinition> get_sequence_functions() {
   using enum TypeId;
   constexpr auto at_once = PendingStatement::TaskOrder::before_next_round;
   static const std::vector<SessionFunctionDefinition> functions = {
-      {{"currval", {text}, bigint}, call_with_sequence<get_current_value>, false, at_once},
+      {{"currval", {text}, bigint},
+       call_with_sequence<get_current_value, can_read>,
+       false,
+       at_once},
       {{"interlock_advance_sequence", {text, bigint}, bigint},
-       call_with_sequence<advance_counters>},
+       call_with_sequence<advance_counters, privilege::update>},
       {{"lastval", {}, bigint}, get_last_session_value, false, at_once},
-      {{"nextval", {text}, bigint}, call_with_sequence<take_next_value>, false, at_once},
+      {{"nextval", {text}, bigint},
+       call_with_sequence<take_next_value, can_advance>,
+       false,
+       at_once},
       {{"pg_get_serial_sequence", {text, text}, text}, find_serial_sequence, false, at_once},
-      {{"pg_sequence_last_value", {text}, bigint}, call_with_sequence<read_last_value>},
-      {{"setval", {text, bigint}, bigint}, call_with_sequence<set_value>},
-      {{"setval", {text, bigint, boolean}, bigint}, call_with_sequence<set_value>},
+      {{"pg_sequence_last_value", {text}, bigint}, call_with_sequence<read_last_value, can_read>},
+      {{"setval", {text, bigint}, bigint}, call_with_sequence<set_value, privilege::update>},
+      {{"setval", {text, bigint, boolean}, bigint},
+       call_with_sequence<set_value, privilege::update>},
   };
   return functions;
 }

@@ -4,12 +4,13 @@
 
 #include <utility>
 
+#include "sql/ddl/ownership.h"
 #include "sql/ddl/schema_statement.h"
 #include "sql/parse/nodes.h"
 #include "sql/plan/planned_statement.h"
+#include "sql/session/access_statement.h"
 #include "sql/session/session_commands.h"
 #include "sql/session/system_catalog.h"
-#include "sql/session/user_statements.h"
 
 namespace interlock::sql {
 namespace {
@@ -33,8 +34,8 @@ Session::Session(Engine& engine, SessionClient& client, std::string user_name,
                  std::uint64_t user_id, std::uint32_t process_id, Settings settings)
     : engine_(engine),
       client_(client),
-      user_name_(std::move(user_name)),
-      user_id_(user_id),
+      authorization_(*this, std::move(user_name), user_id),
+      activity_(*this),
       process_id_(process_id),
       settings_(std::move(settings)),
       transaction_(settings_, scheduler_),
@@ -72,6 +73,7 @@ const std::shared_ptr<const Statement>& Session::get_plan(CachedStatement& state
 void Session::begin_statement() {
   begin_transaction();
   transaction_.count_statement();
+  statement_memo_ = {};
   if (transaction_.get_statement_count() == 1) {
     environment_.statement_timestamp = environment_.transaction_timestamp;
   } else if (!scheduler_.has_pending_statements()) {
@@ -108,6 +110,7 @@ Task<> Session::execute_plan(std::shared_ptr<const Statement> plan, Row paramete
     plan = make_read_only_statement(std::move(plan));
   }
   check_writable(plan->get_description());
+  authorization_.check_plan(plan->get_description());
   if (transaction_.has_cursors() && plan->get_description().effect != StatementEffect::read) {
     co_await complete_cursors(false);
   }
@@ -139,13 +142,16 @@ Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_b
   co_await scheduler_.finish_statements();
   co_await complete_cursors(false);
   co_await refresh_catalog(InDoubtChange::fail);
-  std::shared_ptr<const Statement> plan;
-  if (is_user_statement(*parsed.node)) {
-    plan = prepare_user_statement(*parsed.node, *this);
+  std::shared_ptr<const Statement> plan = prepare_access_statement(parsed, *this);
+  if (plan) {
+    access_transaction_number_ = transaction_.get_number();
   } else {
-    plan = prepare_schema_statement(parsed, make_prepare_environment(get_catalog()));
+    PrepareEnvironment environment = make_prepare_environment(get_catalog());
+    environment.role = authorization_.get_current_role();
+    plan = prepare_schema_statement(parsed, environment);
     if (!plan) throw_unsupported(describe_node(*parsed.node));
-    check_administrator(plan->get_description().command);
+    if (!is_checked_by_ownership(*parsed.node))
+      authorization_.check_superuser(plan->get_description().command);
   }
   check_writable(plan->get_description());
   settings_.forbid_read_write_mode();
@@ -243,23 +249,9 @@ Task<> Session::refresh_catalog(InDoubtChange in_doubt_change) {
   if (batch_catalog_ && !scheduler_.has_pending_statements()) batch_catalog_ = get_catalog();
 }
 
-std::shared_ptr<const User> Session::find_own_user() const {
-  const std::shared_ptr<const User> user = get_catalog()->find_user(user_name_);
-  return user && user->id == user_id_ ? user : nullptr;
-}
-
-void Session::check_administrator(std::string_view action) const {
-  if (user_name_ == engine_.administrator_name) return;
-  const std::shared_ptr<const User> user = find_own_user();
-  if (user && user->is_administrator) return;
-  Error error(error_code::insufficient_privilege, fmt::format("permission denied for {}", action));
-  error.detail = fmt::format("User \"{}\" is not an administrator (SUPERUSER).", user_name_);
-  throw error;
-}
-
-Task<> Session::require_administrator(std::string_view action) {
-  if (user_name_ != engine_.administrator_name) co_await refresh_catalog(InDoubtChange::ignore);
-  check_administrator(action);
+Task<> Session::refresh_catalog_once() {
+  if (!statement_memo_.has_refreshed_catalog) co_await refresh_catalog(InDoubtChange::ignore);
+  statement_memo_.has_refreshed_catalog = true;
 }
 
 void Session::check_outside_block(std::string_view command) const {

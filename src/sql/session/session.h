@@ -10,9 +10,11 @@
 
 #include "base/error.h"
 #include "base/task.h"
+#include "sql/session/authorization.h"
 #include "sql/session/engine.h"
 #include "sql/session/scheduler.h"
 #include "sql/session/sequence_functions.h"
+#include "sql/session/session_activity.h"
 #include "sql/session/settings.h"
 #include "sql/session/statement_cache.h"
 #include "sql/session/transaction_state.h"
@@ -40,6 +42,16 @@ class SessionClient {
 // Whether a refresh of the catalog fails while a schema change is running or in doubt. It need not
 // for users, or for a plan, whose table versions the sites check.
 enum class InDoubtChange { fail, ignore };
+
+struct ClusterActivity;
+struct ClusterSizes;
+
+// What the running statement has fetched for a function that it may call for many rows.
+struct StatementMemo {
+  bool has_refreshed_catalog = false;
+  std::shared_ptr<const ClusterActivity> activity;
+  std::shared_ptr<const ClusterSizes> sizes;
+};
 
 // Executes one client's statements. Performs no I/O.
 //
@@ -93,13 +105,9 @@ class Session {
   const std::shared_ptr<const Catalog>& get_catalog() const;
   // Makes get_catalog() include every schema change committed before this call. Throws Error.
   Task<> refresh_catalog(InDoubtChange in_doubt_change);
+  // As refresh_catalog(), but only once in a statement. For a function that many rows call.
+  Task<> refresh_catalog_once();
 
-  // Returns null for the bootstrap administrator, and if the user has been dropped.
-  std::shared_ptr<const User> find_own_user() const;
-  // Throws Error (42501), naming `action`, unless the user is an administrator in get_catalog().
-  void check_administrator(std::string_view action) const;
-  // As check_administrator(), but with a current catalog.
-  Task<> require_administrator(std::string_view action);
   // Throws Error (25001) unless the running statement is the first of an implicit transaction.
   void check_outside_block(std::string_view command) const;
   // Throws Error (25006) if the transaction is read-only and `description` writes.
@@ -118,7 +126,9 @@ class Session {
     environment_.is_read_only = settings_.is_read_only();
     return environment_;
   }
-  const std::string& get_user_name() const { return user_name_; }
+  Authorization& get_authorization() { return authorization_; }
+  SessionActivity& get_activity() { return activity_; }
+  StatementMemo& get_statement_memo() { return statement_memo_; }
   std::uint32_t get_process_id() const { return process_id_; }
 
  private:
@@ -135,13 +145,16 @@ class Session {
 
   Engine& engine_;
   SessionClient& client_;
-  std::string user_name_;
-  std::uint64_t user_id_;
+  Authorization authorization_;
+  SessionActivity activity_;
   std::uint32_t process_id_;
   Settings settings_;
   Environment environment_;
   SequenceHistory sequence_history_;
 
+  StatementMemo statement_memo_;
+  // The number of the last transaction that changed a role, an owner or a privilege.
+  std::optional<std::uint64_t> access_transaction_number_;
   bool is_whole_transaction_ = false;
   bool is_single_query_ = false;
   std::size_t row_limit_ = 0;

@@ -66,12 +66,9 @@ void execute_set(Session& session, const PgQuery__VariableSetStmt& statement) {
   const std::span<PgQuery__Node* const> arguments(statement.args, statement.n_args);
   if (statement.is_local) warn_outside_block(session, "SET LOCAL");
   switch (statement.kind) {
-    case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE: {
-      std::vector<std::string> words;
-      for (const PgQuery__Node* argument : arguments) words.push_back(get_option_text(*argument));
-      settings.set_value(name, fmt::to_string(fmt::join(words, ", ")), statement.is_local);
+    case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE:
+      settings.set_value(name, get_assigned_text(statement), statement.is_local);
       break;
-    }
     case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_CURRENT:
       settings.set_value(name, settings.get_value(name), statement.is_local);
       break;
@@ -86,8 +83,6 @@ void execute_set(Session& session, const PgQuery__VariableSetStmt& statement) {
       settings.reset_values();
       break;
     default:
-      // Connection pools reset these two, which can never have been set.
-      if (name == "role" || name == "session_authorization") break;
       settings.set_value(name, std::nullopt, statement.is_local);
   }
 }
@@ -116,6 +111,7 @@ void discard_session_state(Session& session) {
   session.check_outside_block("DISCARD ALL");
   session.get_client().close_portal("");
   session.get_client().deallocate_statement("");
+  session.get_settings().set_value("session_authorization", std::nullopt, false);
   session.get_settings().reset_values();
   session.get_sequence_history() = {};
 }
@@ -146,6 +142,8 @@ Task<> execute_command(Session& session, const PgQuery__Node& node,
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_VARIABLE_SET_STMT:
       execute_set(session, *node.variable_set_stmt);
+      if (Settings::is_identity(node.variable_set_stmt->name))
+        co_await session.get_authorization().check_identity();
       break;
     case PG_QUERY__NODE__NODE_VARIABLE_SHOW_STMT:
       result.rows = RowPage(execute_show(session.get_settings(), node.variable_show_stmt->name));
@@ -179,6 +177,13 @@ void apply_transaction_options(Settings& settings, std::span<PgQuery__Node* cons
     settings.set_value(fmt::format("{}{}", is_default ? "default_" : "", option.defname),
                        get_option_text(*option.arg), !is_default);
   }
+}
+
+std::string get_assigned_text(const PgQuery__VariableSetStmt& statement) {
+  std::vector<std::string> words;
+  for (const Node* argument : NodeList(statement.args, statement.n_args))
+    words.push_back(get_option_text(*argument));
+  return fmt::to_string(fmt::join(words, ", "));
 }
 
 std::string get_option_text(const PgQuery__Node& node) {

@@ -24,7 +24,13 @@ Task<Value> get_version(Session&, Row) {
   co_return Value(fmt::format("PostgreSQL {} (Interlock)", postgres_version));
 }
 
-Task<Value> get_user_name(Session& session, Row) { co_return Value(session.get_user_name()); }
+Task<Value> get_current_user(Session& session, Row) {
+  co_return Value(session.get_authorization().get_current_role_name());
+}
+
+Task<Value> get_session_user(Session& session, Row) {
+  co_return Value(session.get_authorization().get_session_role_name());
+}
 
 Task<Value> get_schema_name(Session&, Row) { co_return Value(std::string("public")); }
 
@@ -63,6 +69,7 @@ Task<Value> set_setting(Session& session, Row arguments) {
   std::optional<std::string_view> value;
   if (!arguments[1].is_null()) value = arguments[1].get_string();
   session.get_settings().set_value(name, value, arguments[2].is_true());
+  if (Settings::is_identity(name)) co_await session.get_authorization().check_identity();
   co_return Value(session.get_settings().get_value(name));
 }
 
@@ -121,8 +128,18 @@ Task<Value> get_transaction_status(Session& session, Row arguments) {
 // `arguments` are a site, the name of a site call, and its arguments. Those that are NULL are left
 // out.
 Task<Value> run_site_call(Session& session, Row arguments) {
-  co_await session.require_administrator("function interlock_call_site");
   if (arguments[0].is_null() || arguments[1].is_null()) co_return Value();
+  Authorization& authorization = session.get_authorization();
+  co_await authorization.refresh_privileges();
+  if (!kv::is_replication_call(arguments[1].get_string())) {
+    authorization.check_superuser("function interlock_call_site");
+  } else if (const User role = authorization.get_privileges().get_role();
+             !role.can_replicate && !role.is_administrator) {
+    throw_error(
+        error_code::insufficient_privilege,
+        "permission denied for backups and the log: role \"{}\" lacks the REPLICATION attribute",
+        authorization.get_current_role_name());
+  }
   proto::SiteCall call;
   call.set_site(get_site_argument(session, arguments[0]));
   call.set_name(arguments[1].get_string());
@@ -136,8 +153,8 @@ Task<Value> run_site_call(Session& session, Row arguments) {
 // `arguments` are an optional site, and after it an optional list of milliseconds. Returns the
 // number of sites changed.
 Task<Value> run_tuner_command(Session& session, std::string_view name, Row arguments) {
-  const std::string action = fmt::format("function interlock_{}", name);
-  co_await session.require_administrator(action);
+  co_await session.get_authorization().refresh_privileges();
+  session.get_authorization().check_superuser(fmt::format("function interlock_{}", name));
   if (has_null(arguments)) co_return Value();
   proto::SiteCall call;
   call.set_name(std::string(name));
@@ -172,7 +189,7 @@ std::span<const SessionFunctionDefinition> get_session_functions() {
       {{"current_schema", {}, text, stable}, get_schema_name, immediate},
       {{"current_setting", {text}, text, stable}, get_setting, immediate},
       {{"current_setting", {text, boolean}, text, stable}, get_setting, immediate},
-      {{"current_user", {}, text, stable}, get_user_name, immediate},
+      {{"current_user", {}, text, stable}, get_current_user, immediate},
       {{"interlock_call_site", {integer, text, text, text}, text}, run_site_call},
       {{"interlock_home_site", {}, integer, stable}, get_home_site, immediate},
       {{"interlock_pin_timeouts", {}, integer}, call_tuner<pin_timeouts>},
@@ -189,7 +206,7 @@ std::span<const SessionFunctionDefinition> get_session_functions() {
       {{"pg_is_in_recovery", {}, boolean, stable}, get_recovery_state, immediate},
       {{"pg_sleep", {double_precision}, text}, sleep_seconds},
       {{"pg_xact_status", {bigint}, text}, sql::get_transaction_status},
-      {{"session_user", {}, text, stable}, get_user_name, immediate},
+      {{"session_user", {}, text, stable}, get_session_user, immediate},
       {{"set_config", {text, text, boolean}, text}, set_setting},
       {{"txid_current", {}, bigint, stable}, get_transaction_id},
       {{"txid_status", {bigint}, text}, sql::get_transaction_status},

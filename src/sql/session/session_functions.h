@@ -1,6 +1,8 @@
 #pragma once
 
+#include <optional>
 #include <span>
+#include <string>
 
 #include "base/task.h"
 #include "sql/bind/system_objects.h"
@@ -17,6 +19,7 @@ struct SessionFunctionDefinition : SessionFunction {
   bool is_immediate = false;
   PendingStatement::TaskOrder order =
       PendingStatement::TaskOrder::after_earlier_statements;  // Unless it is immediate.
+  std::optional<std::string> role;                            // See SystemObjects::bind_role().
 };
 
 std::span<const SessionFunctionDefinition> get_session_functions();

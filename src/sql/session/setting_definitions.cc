@@ -59,8 +59,8 @@ Normalized normalize_duration(std::string_view value) {
   return fmt::format("{}{}", *duration / length, unit);
 }
 
-Normalized require_zero_duration(std::string_view value) {
-  return parse_duration(value) == 0s ? Normalized("0") : std::nullopt;
+Normalized normalize_optional_duration(std::string_view value) {
+  return value == "-1" ? Normalized(value) : normalize_duration(value);
 }
 
 // SQL_ASCII means no conversion, which is what UTF8 clients get too.
@@ -129,7 +129,8 @@ constexpr auto definitions = std::to_array<SettingDefinition>({
     {"default_transaction_isolation", "serializable", normalize_isolation, isolation_levels},
     {"default_transaction_read_only", "off", normalize_boolean, booleans, true},
     {"extra_float_digits", "1", normalize_float_digits, "1, 2 or 3"},
-    {"idle_in_transaction_session_timeout", "0", require_zero_duration, "0"},
+    {"idle_in_transaction_session_timeout", "0", normalize_duration, durations},
+    {"idle_session_timeout", "0", normalize_duration, durations},
     {"in_hot_standby", "off", nullptr, "", true},
     {"integer_datetimes", "on", nullptr, "", true},
     {"interlock.max_staleness", "0", normalize_duration, durations},
@@ -138,14 +139,16 @@ constexpr auto definitions = std::to_array<SettingDefinition>({
     {"jit", "off", normalize_boolean, booleans},
     {"lc_collate", "C"},
     {"lock_timeout", "0", normalize_duration, durations},
+    {"log_min_duration_statement", "-1", normalize_optional_duration, "-1 or a duration"},
     {"maintenance_work_mem", "64MB", normalize_text},
     {"max_identifier_length", "63"},
     {"password_encryption", "scram-sha-256"},
+    {"role", "none", normalize_name},
     {"search_path", "\"$user\", public", normalize_search_path, "a list that includes public"},
     {"server_encoding", "UTF8", nullptr, "", true},
     {"server_version", postgres_version, nullptr, "", true},
     {"server_version_num", "150000"},
-    {"session_authorization", "", nullptr, "", true},
+    {"session_authorization", "", normalize_name, "", true},
     {"standard_conforming_strings", "on", require_on, "on", true},
     {"statement_timeout", "0", normalize_duration, durations},
     {"synchronous_commit", "on", normalize_synchronous_commit, "a synchronization level"},

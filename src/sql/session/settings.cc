@@ -62,6 +62,12 @@ void store_value(Settings::Values& values, const std::string& name,
   }
 }
 
+void check_permitted(const Settings& settings, std::string_view name) {
+  if (settings.is_permitted(name)) return;
+  throw_error(error_code::insufficient_privilege, "permission denied to set parameter \"{}\"",
+              name);
+}
+
 // A mode lasts for one transaction, and has a default_ setting for the next ones.
 bool is_transaction_mode(std::string_view key) {
   return key.starts_with("transaction_") && key != "transaction_timeout";
@@ -79,7 +85,21 @@ std::string Settings::get_canonical_name(std::string_view name) {
   return definition != nullptr ? std::string(definition->name) : to_lower_case(name);
 }
 
+bool Settings::is_identity(std::string_view name) {
+  return equals_ignoring_case(name, "role") || equals_ignoring_case(name, "session_authorization");
+}
+
+bool Settings::is_permitted(std::string_view name) const {
+  return !equals_ignoring_case(name, "log_min_duration_statement") ||
+         startup_.at("is_superuser") == "on";
+}
+
 void Settings::set_startup_value(std::string_view name, std::string_view value) {
+  check_permitted(*this, name);
+  set_default_value(name, value);
+}
+
+void Settings::set_default_value(std::string_view name, std::string_view value) {
   store_value(startup_, get_canonical_name(name), normalize_value(name, value));
   current_ = startup_;
   update_derived_values();
@@ -88,6 +108,7 @@ void Settings::set_startup_value(std::string_view name, std::string_view value) 
 void Settings::set_value(std::string_view name, std::optional<std::string_view> value,
                          bool is_local) {
   const std::string key = get_canonical_name(name);
+  check_permitted(*this, key);
   std::optional<std::string> stored;
   if (value) {
     stored = normalize_value(name, *value);
@@ -113,11 +134,16 @@ void Settings::set_value(std::string_view name, std::optional<std::string_view> 
     store_value(transaction.after_commit, key, stored);
   }
   update_derived_values();
+  if (key == "session_authorization")
+    set_value("role", value ? std::optional("none") : std::nullopt, is_local);
 }
 
 void Settings::reset_values() {
-  get_transaction_values().after_commit = startup_;
-  current_ = startup_;
+  // As in PostgreSQL, RESET ALL keeps the roles.
+  for (Values* values : {&get_transaction_values().after_commit, &current_}) {
+    absl::erase_if(*values, [](const auto& entry) { return !is_identity(entry.first); });
+    values->insert(startup_.begin(), startup_.end());
+  }
   store_transaction_modes(modes_);
   update_derived_values();
 }
@@ -205,6 +231,21 @@ void Settings::update_derived_values() {
   lock_timeout_ = *parse_duration(get_value("lock_timeout"));
   statement_timeout_ = *parse_duration(get_value("statement_timeout"));
   transaction_timeout_ = *parse_duration(get_value("transaction_timeout"));
+  const auto get_stored_value = [&](const char* name) {
+    const auto entry = current_.find(name);
+    return entry != current_.end() ? std::string_view(entry->second) : "";
+  };
+  idle_in_transaction_timeout_ =
+      parse_duration(get_stored_value("idle_in_transaction_session_timeout")).value_or(0s);
+  idle_session_timeout_ = parse_duration(get_stored_value("idle_session_timeout")).value_or(0s);
+  slow_statement_duration_ =
+      parse_duration(get_stored_value("log_min_duration_statement")).value_or(Duration::max());
+  if (const decltype(identity_) identity(get_stored_value("session_authorization"),
+                                         get_stored_value("role"));
+      identity != identity_) {
+    identity_ = identity;
+    ++identity_version_;
+  }
   max_staleness_ = *parse_duration(get_value("interlock.max_staleness"));
   time_zone_ = *find_time_zone(get_value("TimeZone"));
   modes_ = {get_value("transaction_read_only") == "on",

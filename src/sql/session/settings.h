@@ -3,10 +3,12 @@
 #include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <cstdint>
 #include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/time.h"
 #include "sql/types/environment.h"
@@ -41,9 +43,17 @@ class Settings {
 
   // Returns the spelling of `name` that PostgreSQL reports. Names are case-insensitive.
   static std::string get_canonical_name(std::string_view name);
+  // True for the settings that choose the session's roles. Authorization checks their values.
+  static bool is_identity(std::string_view name);
+  // Changes whenever one of those does.
+  std::uint64_t get_identity_version() const { return identity_version_; }
+  // False if only an administrator may set `name`, and the user is none.
+  bool is_permitted(std::string_view name) const;
 
   // These throw Error. A `value` of nullopt restores the start-up value.
   void set_startup_value(std::string_view name, std::string_view value);
+  // As set_startup_value(), for a value from the catalog or the configuration, not the client.
+  void set_default_value(std::string_view name, std::string_view value);
   void set_value(std::string_view name, std::optional<std::string_view> value, bool is_local);
   void reset_values();
   // Returns nullopt if `name` is unknown.
@@ -67,6 +77,11 @@ class Settings {
   Duration get_lock_timeout() const { return lock_timeout_; }  // 0 selects the learned table.
   Duration get_statement_timeout() const { return statement_timeout_; }
   Duration get_transaction_timeout() const { return transaction_timeout_; }  // 0 is the default.
+  // 0 means none.
+  Duration get_idle_timeout(bool is_in_transaction) const {
+    return is_in_transaction ? idle_in_transaction_timeout_ : idle_session_timeout_;
+  }
+  Duration get_slow_statement_duration() const { return slow_statement_duration_; }
   Duration get_max_staleness() const { return max_staleness_; }
   const TimeZone& get_time_zone() const { return time_zone_; }
   bool is_read_only() const { return modes_.is_read_only; }
@@ -93,6 +108,11 @@ class Settings {
   Duration lock_timeout_ = 0s;
   Duration statement_timeout_ = 0s;
   Duration transaction_timeout_ = 0s;
+  Duration idle_in_transaction_timeout_ = 0s;
+  Duration idle_session_timeout_ = 0s;
+  Duration slow_statement_duration_ = Duration::max();
+  std::pair<std::string, std::string> identity_;
+  std::uint64_t identity_version_ = 0;
   Duration max_staleness_ = 0s;
   TimeZone time_zone_;
   TransactionModes modes_;

@@ -28,10 +28,32 @@ Task<std::vector<Row>> read_site_view(Session& session, const VirtualTable& view
       }
     }
   }
+  co_await hide_keys(session, view, rows);
   co_return rows;
 }
 
 }  // namespace
+
+Task<> hide_keys(Session& session, const VirtualTable& view, std::vector<Row>& rows) {
+  const auto find_column = [&](std::string_view name) -> std::size_t {
+    return std::ranges::find(view.columns, name, &ResultColumn::name) - view.columns.begin();
+  };
+  const std::size_t key_index = std::min(find_column("key"), find_column("rows"));
+  const std::size_t table_index = find_column("table_name");
+  if (key_index == view.columns.size() || rows.empty()) co_return;
+  co_await session.get_authorization().refresh_privileges();
+  const RolePrivileges privileges = session.get_authorization().get_privileges();
+  if (privileges.has_privileges_of(predefined_role::read_all_stats) ||
+      privileges.has_privileges_of(predefined_role::read_all_data))
+    co_return;
+  for (Row& row : rows) {
+    const auto table = table_index < row.size() && !row[table_index].is_null()
+                           ? session.get_catalog()->find_table(row[table_index].get_string())
+                           : nullptr;
+    if (!table || (privileges.get_privileges(identify_object(*table)) & privilege::select) == 0)
+      row[key_index] = Value();
+  }
+}
 
 Task<proto::TextTable> call_site(Session& session, proto::SiteCall call) {
   Future<Result<proto::TextTable>> answer;

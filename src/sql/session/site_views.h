@@ -15,6 +15,10 @@ Task<proto::TextTable> call_site(Session& session, proto::SiteCall call);
 // left out with a warning.
 Task<std::vector<proto::TextTable>> call_all_sites(Session& session, proto::SiteCall call);
 
+// Keys are data. So this sets the column `key` or `rows` of `view` to NULL in each of `rows` whose
+// table_name the session may not read, unless it may read all statistics.
+Task<> hide_keys(Session& session, const VirtualTable& view, std::vector<Row>& rows);
+
 // Returns a table for each of kv::get_system_views().
 std::vector<VirtualTableDefinition> define_site_views();
 

@@ -12,6 +12,7 @@
 
 #include "sql/parse/parser.h"
 #include "sql/plan/statement.h"
+#include "sql/session/statement_statistics.h"
 
 namespace interlock::sql {
 
@@ -46,6 +47,7 @@ class CachedStatement {
       absl::FunctionRef<double(const Table&)> get_row_count);
   // Requires DECLARE.
   const std::shared_ptr<CachedStatement>& get_cursor_query();
+  StatementTotalsCache& get_totals_cache() { return totals_cache_; }
 
  private:
   ParsedStatement parsed_;
@@ -56,6 +58,7 @@ class CachedStatement {
   // What `plan_` assumes. The tables belong to `plan_catalog_`.
   std::vector<std::pair<const Table*, double>> row_counts_;
   std::shared_ptr<CachedStatement> cursor_query_;
+  StatementTotalsCache totals_cache_;
 };
 
 // Statements by text and declared parameter types. Not thread-safe.

@@ -1,27 +1,47 @@
 #include "sql/session/system_catalog.h"
 
+#include <map>
+#include <mutex>
 #include <utility>
 
+#include "sql/session/activity_views.h"
 #include "sql/session/catalog_tables.h"
 #include "sql/session/client_queries.h"
+#include "sql/session/privilege_functions.h"
+#include "sql/session/role_tables.h"
 #include "sql/session/sequence_functions.h"
 #include "sql/session/session_functions.h"
 #include "sql/session/site_views.h"
+#include "sql/session/size_functions.h"
 
 namespace interlock::sql {
 namespace {
 
+// Plans point to definitions, so a variant lives as long as the process. Thread-safe.
+template <typename Definition>
+const Definition* get_variant(const Definition& definition, const std::string& role) {
+  static std::mutex mutex;
+  static std::map<std::pair<const Definition*, std::string>, Definition> variants;
+  const std::lock_guard lock(mutex);
+  const auto [entry, is_new] = variants.try_emplace({&definition, role}, definition);
+  if (is_new) entry->second.role = role;
+  return &entry->second;
+}
+
 class SessionObjects final : public SystemObjects {
  public:
   SessionObjects() : tables_(define_site_views()) {
-    for (const auto define_tables : {define_catalog_tables, define_sequence_views}) {
+    for (const auto define_tables : {define_role_tables, define_activity_views, define_size_views,
+                                     define_catalog_tables, define_sequence_views}) {
       for (VirtualTableDefinition& table : define_tables()) tables_.push_back(std::move(table));
     }
   }
 
   const SessionFunction* find_function(std::string_view name,
                                        std::size_t argument_count) const override {
-    for (const auto functions : {get_session_functions(), get_sequence_functions()}) {
+    for (const auto functions :
+         {get_session_functions(), get_sequence_functions(), get_privilege_functions(),
+          get_activity_functions(), get_size_functions()}) {
       for (const SessionFunction& function : functions) {
         if (function.name == name && function.argument_types.size() == argument_count) {
           return &function;
@@ -38,6 +58,15 @@ class SessionObjects final : public SystemObjects {
       }
     }
     return nullptr;
+  }
+
+  const SessionFunction* bind_role(const SessionFunction& function,
+                                   const std::string& role) const override {
+    return get_variant(static_cast<const SessionFunctionDefinition&>(function), role);
+  }
+
+  const VirtualTable* bind_role(const VirtualTable& table, const std::string& role) const override {
+    return get_variant(static_cast<const VirtualTableDefinition&>(table), role);
   }
 
  private:

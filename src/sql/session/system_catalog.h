@@ -1,7 +1,9 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -16,6 +18,7 @@ class Session;
 struct VirtualTableDefinition : VirtualTable {
   std::string_view schema;
   Task<std::vector<Row>> (*read)(Session& session, const VirtualTable& table) = nullptr;
+  std::optional<std::string> role;  // See SystemObjects::bind_role().
 };
 
 // Returns `catalog` with the session layer's functions and tables.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "sql/parse/nodes.h"
+#include "sql/session/cluster_sessions.h"
 #include "sql/session/session.h"
 #include "sql/session/session_commands.h"
 
@@ -90,10 +91,12 @@ Task<> Session::commit_transaction(bool is_implicit) {
     throw;
   }
   const bool has_changed_catalog = transaction_.get_catalog() != nullptr;
+  const bool has_changed_access = access_transaction_number_ == transaction_.get_number();
   transaction_.finish_commit();
+  activity_.record_commit();
   // If this fails, the first statement that uses the old catalog reloads it. The timeout is
   // short because a commit may be answered after 28.5 s.
-  if (has_changed_catalog) co_await reload_catalog(engine_, 1s);
+  if (has_changed_catalog) co_await publish_catalog(engine_, has_changed_access, 1s);
 }
 
 void Session::begin_block(const PgQuery__TransactionStmt& statement) {

@@ -2,8 +2,10 @@
 
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "kv/error_conversion.h"
+#include "sql/catalog/access.h"
 #include "sql/catalog/keys.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/session/future.h"
@@ -13,15 +15,16 @@ namespace {
 
 constexpr Duration read_timeout = 2s;
 
-// Runs `operation`, or an empty round if it is null, at the home site.
-Task<Result<proto::RoundResult>> run_read(Engine& engine, const proto::Operation* operation) {
+Task<Result<proto::RoundResult>> run_read(Engine& engine, const std::string& name,
+                                          bool takes_locks) {
   proto::Round round;
   round.set_commit(true);
   round.set_lock_timeout_us(catalog_lock_timeout.count());
-  if (operation != nullptr) {
-    proto::Part& part = *round.add_parts();
-    part.set_site(engine.transactions.get_home_site());
-    *part.add_operations() = *operation;
+  proto::Part& part = *round.add_parts();
+  part.set_site(engine.transactions.get_home_site());
+  for (const std::string& key : {make_user_key(name), identify_database("").access_key}) {
+    *part.add_operations() =
+        takes_locks ? make_get_operation(key) : make_unlocked_scan_operation({key, key + '\0'});
   }
   const Future<Result<proto::RoundResult>> finished;
   const std::unique_ptr<kv::Transaction> transaction = engine.transactions.begin_transaction(0);
@@ -34,17 +37,16 @@ Task<Result<proto::RoundResult>> run_read(Engine& engine, const proto::Operation
 
 }  // namespace
 
-Task<std::shared_ptr<const User>> read_current_user(Engine& engine, std::string name) {
-  const std::string key = make_user_key(name);
-  proto::Operation operation = make_get_operation(key);
-  Result<proto::RoundResult> result = co_await run_read(engine, &operation);
-  if (!result.has_value()) {
-    operation = make_unlocked_scan_operation({key, key + '\0'});
-    result = co_await run_read(engine, &operation);
-  }
+Task<Catalog> read_login_rows(Engine& engine, std::string name) {
+  Result<proto::RoundResult> result = co_await run_read(engine, name, true);
+  if (!result.has_value()) result = co_await run_read(engine, name, false);
   if (!result.has_value()) throw result.error();
   if (result->parts(0).has_error()) throw kv::decode_error(result->parts(0).error());
-  co_return decode_catalog(result->parts(0).results(0)).find_user(name);
+  std::vector<KeyValue> rows;
+  for (const proto::OperationResult& read : result->parts(0).results()) {
+    for (KeyValue& row : decode_scanned_rows(read)) rows.push_back(std::move(row));
+  }
+  co_return Catalog(rows);
 }
 
 }  // namespace interlock::sql

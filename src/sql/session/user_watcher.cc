@@ -32,10 +32,16 @@ void UserWatcher::read_users() {
   proto::Part& part = *round.add_parts();
   part.set_site(engine_.transactions.get_home_site());
   *part.add_operations() = make_scan_operation(get_catalog_range(CatalogRowKind::user));
+  *part.add_operations() =
+      make_unlocked_scan_operation(get_catalog_range(CatalogRowKind::catalog_version));
   transaction_ = engine_.transactions.begin_transaction(0);
   transaction_->run_round(
       std::move(round), [this, last_watch_id = last_watch_id_](Result<proto::RoundResult> result) {
         if (result.has_value() && !result->parts(0).has_error()) {
+          if (decode_catalog(result->parts(0).results(1)).get_version() !=
+              engine_.catalog_cache.get_catalog()->get_version()) {
+            engine_.catalog_cache.request_load([](const CatalogLoad&) {});
+          }
           notify_watches(result->parts(0).results(0), last_watch_id);
         }
         transaction_.reset();

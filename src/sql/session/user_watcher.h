@@ -12,7 +12,9 @@
 namespace interlock::sql {
 
 // Tells the sessions of one gateway thread that their user has been dropped. While it has watches,
-// it reads the home site's users at intervals. Not thread-safe.
+// it reads the home site's users at intervals. It then also reloads a catalog that is out of date,
+// which bounds how long a thread that missed publish_catalog() honors a revoked privilege. Not
+// thread-safe.
 class UserWatcher {
  public:
   explicit UserWatcher(Engine& engine) : engine_(engine) {}

@@ -100,23 +100,24 @@ class RocksdbRowStore final : public kv::RowStore {
   }
 
   std::size_t estimate_row_count(const kv::KeyRange& range) const override {
-    constexpr std::size_t max_sample_count = 1000;
-    std::size_t sample_count = 0;
-    std::size_t sample_bytes = 0;
-    scan_rows(range, kv::ScanOrder::descending, [&](std::string_view key, std::string_view row) {
-      sample_bytes += key.size() + row.size();
-      return ++sample_count < max_sample_count;
-    });
-    if (sample_count < max_sample_count) return sample_count;
+    const RangeSample sample = sample_range(range);
+    if (sample.is_complete()) return sample.row_count;
     // Compression makes this too low, and rows that were written more than once make it too high.
     const std::shared_ptr<const Version> version = layers_.get_version();
-    std::size_t row_count = version->database->estimate_byte_count(range.begin, range.end) *
-                            sample_count / sample_bytes;
-    for (const std::shared_ptr<const SortedRun>& run : version->collect_runs()) {
-      row_count += std::ranges::lower_bound(run->writes, range.end, std::less(), &kv::Write::key) -
-                   std::ranges::lower_bound(run->writes, range.begin, std::less(), &kv::Write::key);
-    }
-    return std::max(row_count, sample_count);
+    return std::max(sample.row_count,
+                    version->database->estimate_byte_count(range.begin, range.end) *
+                            sample.row_count / sample.byte_count +
+                        count_buffered_rows(*version, range));
+  }
+
+  std::size_t estimate_byte_count(const kv::KeyRange& range) const override {
+    const RangeSample sample = sample_range(range);
+    if (sample.is_complete()) return sample.byte_count;
+    const std::shared_ptr<const Version> version = layers_.get_version();
+    return std::max(
+        sample.byte_count,
+        version->database->estimate_byte_count(range.begin, range.end) +
+            count_buffered_rows(*version, range) * sample.byte_count / sample.row_count);
   }
 
   std::shared_ptr<const kv::PinnedRows> pin_rows() override {
@@ -171,6 +172,34 @@ class RocksdbRowStore final : public kv::RowStore {
   }
 
  private:
+  // The last rows of a range.
+  struct RangeSample {
+    static constexpr std::size_t max_row_count = 1000;
+
+    bool is_complete() const { return row_count < max_row_count; }
+
+    std::size_t row_count = 0;
+    std::size_t byte_count = 0;
+  };
+
+  RangeSample sample_range(const kv::KeyRange& range) const {
+    RangeSample sample;
+    scan_rows(range, kv::ScanOrder::descending, [&](std::string_view key, std::string_view row) {
+      sample.byte_count += key.size() + row.size();
+      return ++sample.row_count < RangeSample::max_row_count;
+    });
+    return sample;
+  }
+
+  static std::size_t count_buffered_rows(const Version& version, const kv::KeyRange& range) {
+    std::size_t row_count = 0;
+    for (const std::shared_ptr<const SortedRun>& run : version.collect_runs()) {
+      row_count += std::ranges::lower_bound(run->writes, range.end, std::less(), &kv::Write::key) -
+                   std::ranges::lower_bound(run->writes, range.begin, std::less(), &kv::Write::key);
+    }
+    return row_count;
+  }
+
   // RocksDB takes a truncated MANIFEST for a torn write, and opens an older state with no error.
   std::shared_ptr<Database> open_database(std::uint64_t number,
                                           std::uint64_t min_sequence_number) const {

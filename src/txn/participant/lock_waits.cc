@@ -65,7 +65,11 @@ void LockWaits::begin_wait(Branch& branch, std::size_t held_lock_count) {
 
 void LockWaits::end_wait(Branch& branch) {
   const std::optional<LockWait> wait = std::exchange(branch.round->wait, std::nullopt);
-  if (wait) timers_.erase({wait->timer_time, branch.id});
+  if (!wait) return;
+  timers_.erase({wait->timer_time, branch.id});
+  proto::PartResult& result = branch.round->result;
+  result.set_lock_wait_count(result.lock_wait_count() + 1);
+  result.set_lock_wait_us(result.lock_wait_us() + (context_.now - wait->start_time).count());
 }
 
 void LockWaits::set_timer(Branch& branch, TimePoint time) {
@@ -267,6 +271,33 @@ proto::TextTable LockWaits::get_lock_wait_rows() const {
                      get_home_site(holder), wait.held_lock_count,
                      to_milliseconds(context_.now - wait.start_time),
                      to_milliseconds(wait.timeout));
+  }
+  return table;
+}
+
+proto::TextTable LockWaits::get_lock_rows(bool includes_granted) const {
+  // These bound the time for which the listing holds the replica thread.
+  constexpr std::size_t max_granted_count = 10'000;
+  const std::size_t max_branch_count =
+      max_granted_count / std::max<std::size_t>(branches_.size(), 10) + 1;
+  proto::TextTable table;
+  for (const auto& [id, branch] : branches_) {
+    const auto add_row = [&](const lock::LockRequest& request, const auto& waited_us,
+                             const auto& blockers) {
+      const kv::KeyDescription key = describe_key_(request.key);
+      kv::add_text_row(table, context_.site, to_integer(id), key.table_name, key.key_text,
+                       get_mode_name(request.mode), waited_us, blockers);
+    };
+    if (branch->round && branch->round->wait) {
+      std::vector<std::uint64_t> blockers;
+      for (const TransactionId blocker : list_blockers(id)) blockers.push_back(to_integer(blocker));
+      add_row(get_request(*branch), (context_.now - branch->round->wait->start_time).count(),
+              fmt::join(blockers, ","));
+    }
+    if (!includes_granted) continue;
+    const std::vector<lock::LockRequest> held_locks = lock_table_.get_held_locks(id);
+    for (std::size_t index = 0; index < std::min(held_locks.size(), max_branch_count); ++index)
+      add_row(held_locks[index], "", "");
   }
   return table;
 }

@@ -45,6 +45,8 @@ class LockWaits {
 
   const ContentionStatistics& get_statistics() const { return statistics_; }
   proto::TextTable get_lock_wait_rows() const;
+  // Answers kv::site_call::list_locks or list_waiting_locks.
+  proto::TextTable get_lock_rows(bool includes_granted) const;
 
  private:
   void set_timer(Branch& branch, TimePoint time);

@@ -1,0 +1,41 @@
+#include "sql/bind/privilege_collector.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace interlock::sql {
+
+void PrivilegeCollector::add_privilege(RequiredPrivilege required) {
+  // Each row of a long INSERT needs the same sequence.
+  if (required_.empty() || required.object.kind != ObjectKind::sequence ||
+      required != required_.back()) {
+    required_.push_back(std::move(required));
+  }
+}
+
+void PrivilegeCollector::add_relation(RequiredPrivilege required, ScopeRange& range,
+                                      ColumnId first_column, ColumnId end_column) {
+  RequiredPrivilege& read = required_.emplace_back(std::move(required));
+  for (ScopeColumn& column : range.columns) column.relation_read = &read;
+  relations_.push_back({&read, first_column, end_column});
+}
+
+void PrivilegeCollector::add_row_lock(ColumnId first_column) {
+  for (const Relation& relation : relations_) {
+    if (first_column < relation.first_column || first_column >= relation.end_column) continue;
+    add_privilege({relation.read->object, privilege::update, {}, relation.read->role});
+  }
+}
+
+std::shared_ptr<PlanPrivileges> PrivilegeCollector::take_privileges() {
+  if (required_.empty()) return nullptr;
+  auto privileges = std::make_shared<PlanPrivileges>();
+  privileges->required.push_back({identify_public_schema(), privilege::usage});
+  for (RequiredPrivilege& required : required_) {
+    // The target of a write needs no SELECT unless one of its columns was used.
+    if (required.privileges != 0) privileges->required.push_back(std::move(required));
+  }
+  return privileges;
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,167 @@
+#include "sql/catalog/role_privileges.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "base/error.h"
+
+namespace interlock::sql {
+namespace {
+
+using Roles = std::vector<std::shared_ptr<const User>>;
+
+const Roles& get_builtin_roles() {
+  static const Roles builtin_roles = [] {
+    Roles roles{std::make_shared<User>(User{.name = std::string(bootstrap_role),
+                                            .is_administrator = true,
+                                            .can_create_roles = true,
+                                            .can_create_databases = true,
+                                            .can_replicate = true})};
+    for (const std::string_view name : predefined_role::all) {
+      User role{.name = std::string(name), .can_login = false};
+      if (name == predefined_role::monitor) {
+        role.memberships = {{std::string(predefined_role::read_all_settings)},
+                            {std::string(predefined_role::read_all_stats)}};
+      }
+      roles.push_back(std::make_shared<User>(std::move(role)));
+    }
+    return roles;
+  }();
+  return builtin_roles;
+}
+
+std::shared_ptr<const User> find_by_name(const Roles& roles, std::string_view name) {
+  const auto found = std::ranges::find(roles, name, &User::name);
+  return found != roles.end() ? *found : nullptr;
+}
+
+bool covers_column(const Grant& grant, std::optional<std::uint32_t> column) {
+  return !grant.column || grant.column == column;
+}
+
+}  // namespace
+
+std::shared_ptr<const User> find_role(const Catalog& catalog, std::string_view name) {
+  std::shared_ptr<const User> user = catalog.find_user(name);
+  return user ? user : find_by_name(get_builtin_roles(), name);
+}
+
+Roles list_roles(const Catalog& catalog) {
+  Roles roles = get_builtin_roles();
+  for (const auto& [name, user] : catalog.get_users()) roles.push_back(user);
+  return roles;
+}
+
+RolePrivileges::RolePrivileges(const Catalog& catalog, std::string_view role)
+    : catalog_(catalog), role_(find_role(catalog, role)) {
+  if (!role_)
+    role_ = std::make_shared<User>(User{.name = std::string(public_role), .can_login = false});
+  inherited_roles_ = list_memberships(true);
+}
+
+Roles RolePrivileges::list_memberships(bool only_inherited) const {
+  Roles roles{role_};
+  for (std::size_t index = 0; index < roles.size(); ++index) {
+    const User& member = *roles[index];
+    if (only_inherited && !member.inherits_privileges) continue;
+    for (const Membership& membership : member.memberships) {
+      if (find_by_name(roles, membership.role)) continue;
+      if (auto role = find_role(catalog_, membership.role)) roles.push_back(std::move(role));
+    }
+  }
+  return roles;
+}
+
+bool RolePrivileges::has_privileges_of(std::string_view other) const {
+  return is_superuser() || find_by_name(inherited_roles_, other);
+}
+
+bool RolePrivileges::has_membership(std::string_view other) const {
+  return find_by_name(list_memberships(false), other) != nullptr;
+}
+
+bool RolePrivileges::has_admin_option(std::string_view other) const {
+  for (const std::shared_ptr<const User>& member : list_memberships(false)) {
+    for (const Membership& membership : member->memberships) {
+      if (membership.role == other && membership.has_admin_option) return true;
+    }
+  }
+  return is_superuser();
+}
+
+bool RolePrivileges::is_grantee(const Grant& grant) const {
+  return grant.grantee == public_role || has_privileges_of(grant.grantee);
+}
+
+Privileges RolePrivileges::get_privileges(const OwnedObject& object,
+                                          std::optional<std::uint32_t> column) const {
+  Privileges privileges = is_superuser() ? ~Privileges{0} : 0;
+  for (const Grant& grant : get_access(catalog_, object).grants) {
+    if (covers_column(grant, column) && is_grantee(grant)) privileges |= grant.privileges;
+  }
+  const bool is_schema = object.kind == ObjectKind::schema;
+  if (has_privileges_of(predefined_role::read_all_data)) {
+    privileges |= is_schema ? privilege::usage : privilege::select;
+  }
+  if (has_privileges_of(predefined_role::write_all_data)) {
+    privileges |= is_schema ? privilege::usage
+                            : privilege::insert | privilege::update | privilege::delete_rows;
+  }
+  return privileges & get_all_privileges(object.kind);
+}
+
+Privileges RolePrivileges::get_grant_options(const OwnedObject& object,
+                                             std::optional<std::uint32_t> column) const {
+  const Access& access = get_access(catalog_, object);
+  if (has_privileges_of(access.owner)) return get_all_privileges(object.kind);
+  Privileges options = 0;
+  for (const Grant& grant : access.grants) {
+    if (covers_column(grant, column) && is_grantee(grant)) options |= grant.grant_options;
+  }
+  return options;
+}
+
+bool RolePrivileges::has_privilege(const RequiredPrivilege& required) const {
+  const auto is_granted = [&](std::optional<std::uint32_t> column) {
+    return (get_privileges(required.object, column) & required.privileges) != 0;
+  };
+  if (is_granted(std::nullopt)) return true;
+  return required.columns.empty()
+             ? std::ranges::any_of(get_access(catalog_, required.object).grants, is_granted,
+                                   &Grant::column)
+             : std::ranges::all_of(required.columns, is_granted);
+}
+
+Grant RolePrivileges::choose_grantor(const OwnedObject& object, Privileges privileges,
+                                     std::optional<std::uint32_t> column) const {
+  const Access& access = get_access(catalog_, object);
+  if (has_privileges_of(access.owner))
+    return {.grantor = access.owner, .privileges = privileges, .column = column};
+  Grant best{.grantor = role_->name, .column = column};
+  for (const std::shared_ptr<const User>& role : inherited_roles_) {
+    Privileges options = 0;
+    for (const Grant& grant : access.grants) {
+      if (grant.grantee == role->name && covers_column(grant, column))
+        options |= grant.grant_options & privileges;
+    }
+    if (std::popcount(options) <= std::popcount(best.privileges)) continue;
+    best.grantor = role->name;
+    best.privileges = options;
+  }
+  return best;
+}
+
+void RolePrivileges::check_privilege(const RequiredPrivilege& required) const {
+  if (has_privilege(required)) return;
+  throw_error(error_code::insufficient_privilege, "permission denied for {} {}",
+              get_kind_name(required.object.kind), required.object.name);
+}
+
+void RolePrivileges::check_owner(const OwnedObject& object) const {
+  if (has_privileges_of(get_access(catalog_, object).owner)) return;
+  throw_error(error_code::insufficient_privilege, "must be owner of {} {}",
+              get_kind_name(object.kind), object.name);
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,113 @@
+#include "sql/ddl/ownership.h"
+
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/big_endian.h"
+#include "sql/catalog/keys.h"
+#include "sql/catalog/role_privileges.h"
+
+namespace interlock::sql {
+namespace {
+
+SequenceSet::Pointer find_sequence(const Catalog& catalog, std::string_view key) {
+  if (get_catalog_row_kind(key) != CatalogRowKind::sequence) return nullptr;
+  return catalog.get_sequences().find_by_id(load_big_endian(get_catalog_key_suffix(key)));
+}
+
+// Returns the object whose descriptor is at `key`.
+std::optional<OwnedObject> find_object(const Catalog& catalog, std::string_view key) {
+  const auto identify = [](const auto& descriptor) {
+    return descriptor ? std::optional(identify_object(*descriptor)) : std::nullopt;
+  };
+  const std::optional<CatalogRowKind> kind = get_catalog_row_kind(key);
+  if (!kind) return std::nullopt;
+  const std::string_view suffix = get_catalog_key_suffix(key);
+  if (kind == CatalogRowKind::view) return identify(catalog.find_view(suffix));
+  if (kind == CatalogRowKind::routine) return identify(catalog.find_routine(suffix));
+  if (kind != CatalogRowKind::table) return identify(find_sequence(catalog, key));
+  const std::uint64_t table_id = load_big_endian(suffix);
+  for (const auto& [name, table] : catalog.get_tables()) {
+    if (table->id == table_id) return identify(table);
+  }
+  return std::nullopt;
+}
+
+void check_can_create(const RolePrivileges& privileges) {
+  privileges.check_privilege({identify_public_schema(), privilege::create});
+}
+
+}  // namespace
+
+bool is_checked_by_ownership(const Node& statement) {
+  switch (statement.node_case) {
+    case PG_QUERY__NODE__NODE_CREATE_STMT:
+    case PG_QUERY__NODE__NODE_INDEX_STMT:
+    case PG_QUERY__NODE__NODE_VIEW_STMT:
+    case PG_QUERY__NODE__NODE_CREATE_FUNCTION_STMT:
+    case PG_QUERY__NODE__NODE_CREATE_SEQ_STMT:
+    case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
+    case PG_QUERY__NODE__NODE_ALTER_SEQ_STMT:
+    case PG_QUERY__NODE__NODE_RENAME_STMT:
+    case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
+    case PG_QUERY__NODE__NODE_DROP_STMT:
+      return true;
+    default:
+      return false;
+  }
+}
+
+void check_change_permitted(const SchemaContext& context, const CatalogChange& change) {
+  const RolePrivileges privileges(context.get_catalog(), context.get_role());
+  if (privileges.is_superuser()) return;
+  const Node& node = context.get_node();
+  // DROP SEQUENCE changes only the tables that depend on the sequence.
+  if (node.node_case == PG_QUERY__NODE__NODE_DROP_STMT &&
+      node.drop_stmt->remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE) {
+    return;
+  }
+  for (const auto& [key, row] : change.writes) {
+    const std::optional<OwnedObject> object = find_object(context.get_catalog(), key);
+    if (!object) continue;
+    if (node.node_case == PG_QUERY__NODE__NODE_TRUNCATE_STMT && object->kind == ObjectKind::table) {
+      privileges.check_privilege({*object, privilege::truncate});
+    } else {
+      privileges.check_owner(*object);
+    }
+  }
+  if (node.node_case == PG_QUERY__NODE__NODE_INDEX_STMT) check_can_create(privileges);
+}
+
+void update_access(SchemaContext& context, CatalogChange& change) {
+  const Catalog& before = context.get_catalog();
+  const Catalog after = before.apply_change(change);
+  const RolePrivileges privileges(before, context.get_role());
+  const bool can_store = context.get_session().get_cluster_version() >= ClusterVersion::v3;
+  decltype(change.writes) writes;
+  for (const auto& [key, row] : change.writes) {
+    const std::optional<OwnedObject> old_object = find_object(before, key);
+    const std::optional<OwnedObject> object = find_object(after, key);
+    if (old_object && old_object->kind == ObjectKind::sequence) privileges.check_owner(*old_object);
+    std::string owner = context.get_role();
+    // A column's sequence belongs to the owner of its table.
+    if (const SequenceSet::Pointer sequence = find_sequence(after, key)) {
+      if (const auto table = find_object(before, make_table_key(sequence->owner_table_id))) {
+        privileges.check_owner(*table);
+        owner = get_access(before, *table).owner;
+      }
+    }
+    if (object && !old_object) {
+      check_can_create(privileges);
+      const Access access = make_default_access(before, object->kind, owner);
+      if (can_store && access != get_access(before, *object))
+        writes[object->access_key] = encode_access(access);
+    } else if (old_object && !object && before.find_access(old_object->access_key) != nullptr) {
+      writes[old_object->access_key] = std::nullopt;
+    }
+  }
+  for (auto& [key, row] : writes) change.writes[key] = std::move(row);
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,167 @@
+#include "sql/session/access_editor.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "sql/catalog/keys.h"
+#include "sql/ddl/commands.h"
+#include "sql/session/session.h"
+
+namespace interlock::sql {
+
+AccessEditor::AccessEditor(Session& session)
+    : session_(session),
+      catalog_(session.get_catalog()),
+      privileges_(session.get_authorization().get_privileges()) {}
+
+std::vector<AccessEditor::AccessRow> AccessEditor::list_access_rows() const {
+  std::vector<AccessRow> rows = {locate_row(identify_database(session_.get_engine().database_name)),
+                                 locate_row(identify_public_schema())};
+  for (const OwnedObject& object : list_owned_objects(*catalog_))
+    rows.push_back(locate_row(object));
+  for (const std::shared_ptr<const User>& role : list_roles(*catalog_)) {
+    for (const DefaultAccessScope& scope : list_default_access_scopes(role->name)) {
+      if (catalog_->find_access(scope.make_key()) != nullptr) rows.push_back(locate_row(scope));
+    }
+  }
+  return rows;
+}
+
+std::string AccessEditor::name_role(const PgQuery__RoleSpec& role) const {
+  Authorization& authorization = session_.get_authorization();
+  switch (role.roletype) {
+    case PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_PUBLIC:
+      return std::string(public_role);
+    case PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_CSTRING:
+      return authorization.to_role(role.rolename);
+    case PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_SESSION_USER:
+      return authorization.to_role(authorization.get_session_role_name());
+    default:
+      return authorization.to_role(authorization.get_current_role_name());
+  }
+}
+
+std::shared_ptr<const User> AccessEditor::find_role(const std::string& role) const {
+  const auto write = change_.writes.find(make_user_key(role));
+  if (write == change_.writes.end()) return sql::find_role(*catalog_, role);
+  return write->second ? std::make_shared<User>(decode_user(*write->second)) : nullptr;
+}
+
+User AccessEditor::get_role(const std::string& role) const {
+  if (const std::shared_ptr<const User> user = find_role(role)) return *user;
+  throw make_undefined_role_error(role);
+}
+
+User AccessEditor::get_mutable_role(const std::string& role) const {
+  if (role == bootstrap_role) {
+    throw_error(error_code::feature_not_supported,
+                "role \"{}\" is defined by the nodes' configuration files", to_role_name(role));
+  }
+  if (std::ranges::count(predefined_role::all, role) != 0 && !catalog_->find_user(role)) {
+    throw_error(error_code::reserved_name, "role name \"{}\" is reserved", role);
+  }
+  return get_role(role);
+}
+
+std::vector<std::string> AccessEditor::resolve_roles(NodeList roles, bool allows_public) const {
+  std::vector<std::string> names;
+  for (const Node* node : roles) {
+    const std::string& role = names.emplace_back(name_role(*node->role_spec));
+    if (!allows_public || role != public_role) get_role(role);
+  }
+  return names;
+}
+
+std::string AccessEditor::to_role_name(std::string_view role) const {
+  return session_.get_authorization().to_role_name(role);
+}
+
+void AccessEditor::check_member(std::string_view role) const {
+  if (privileges_.is_member_of(role)) return;
+  throw_error(error_code::insufficient_privilege, "must be member of role \"{}\"",
+              to_role_name(role));
+}
+
+OwnedObject AccessEditor::resolve_object(PgQuery__ObjectType type, const Node& name) const {
+  switch (type) {
+    case PG_QUERY__OBJECT_TYPE__OBJECT_TABLE:
+    case PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE:
+      return resolve_relation(type, *name.range_var);
+    case PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION:
+    case PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE:
+    case PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE: {
+      const PgQuery__ObjectWithArgs& object = *name.object_with_args;
+      const std::string_view routine_name = get_object_name({object.objname, object.n_objname});
+      const std::shared_ptr<const Routine> routine = catalog_->find_routine(routine_name);
+      if (routine && matches_routine(object, type, *routine)) return identify_object(*routine);
+      throw_error(error_code::undefined_function, "routine \"{}\" does not exist", routine_name);
+    }
+    case PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA:
+      if (get_string(name) == "public") return identify_public_schema();
+      throw_error(error_code::invalid_schema_name, "schema \"{}\" does not exist",
+                  get_string(name));
+    case PG_QUERY__OBJECT_TYPE__OBJECT_DATABASE:
+      if (get_string(name) == session_.get_engine().database_name)
+        return identify_database(name.string->sval);
+      throw_error(error_code::invalid_catalog_name, "database \"{}\" does not exist",
+                  get_string(name));
+    default:
+      throw_unsupported("an owner or a privilege of this kind of object");
+  }
+}
+
+OwnedObject AccessEditor::resolve_relation(PgQuery__ObjectType type,
+                                           const PgQuery__RangeVar& relation) const {
+  std::optional<OwnedObject> object = find_owned_relation(*catalog_, get_relation_name(relation));
+  if (!object)
+    throw_error(error_code::undefined_table, "relation \"{}\" does not exist", relation.relname);
+  // TABLE stands for any relation.
+  const ObjectKind kind =
+      type == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE ? ObjectKind::sequence : ObjectKind::view;
+  if (type != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE && object->kind != kind) {
+    throw_error(error_code::wrong_object_type, "\"{}\" is not a {}", object->name,
+                get_kind_name(kind));
+  }
+  return std::move(*object);
+}
+
+AccessEditor::AccessRow AccessEditor::locate_row(const OwnedObject& object) {
+  return {object.access_key, fmt::format("{} {}", get_kind_name(object.kind), object.name),
+          make_initial_access(object.kind, bootstrap_role)};
+}
+
+AccessEditor::AccessRow AccessEditor::locate_row(const DefaultAccessScope& scope) const {
+  return {scope.make_key(),
+          fmt::format("default privileges on new {}s belonging to role {}",
+                      get_kind_name(scope.kind), to_role_name(scope.owner)),
+          scope.make_initial_value(), true};
+}
+
+Access AccessEditor::read_access(const AccessRow& row) const {
+  if (const auto write = change_.writes.find(row.key); write != change_.writes.end()) {
+    return write->second ? decode_access(*write->second) : row.initial_value;
+  }
+  const Access* stored = catalog_->find_access(row.key);
+  return stored != nullptr ? *stored : row.initial_value;
+}
+
+void AccessEditor::edit_access(const AccessRow& row, absl::FunctionRef<void(Access&)> edit) {
+  const Access original = read_access(row);
+  Access access = original;
+  edit(access);
+  if (access == original) return;
+  change_.writes[row.key] =
+      access == row.initial_value ? std::nullopt : std::optional(encode_access(access));
+}
+
+void AccessEditor::send_notice(std::string message) const {
+  session_.send_notice(NoticeLevel::notice,
+                       Error(error_code::successful_completion, std::move(message)));
+}
+
+void AccessEditor::send_warning(std::string_view code, std::string message) const {
+  session_.send_notice(NoticeLevel::warning, Error(code, std::move(message)));
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,134 @@
+#include "sql/session/authorization.h"
+
+#include <fmt/format.h>
+
+#include "sql/bind/privilege_collector.h"
+#include "sql/session/session.h"
+
+namespace interlock::sql {
+
+Error make_undefined_role_error(std::string_view role_name) {
+  return {error_code::undefined_object, fmt::format("role \"{}\" does not exist", role_name)};
+}
+
+std::string Authorization::to_role(std::string_view role_name) const {
+  if (role_name == bootstrap_role) throw make_undefined_role_error(role_name);
+  return std::string(role_name == session_.get_engine().administrator_name ? bootstrap_role
+                                                                           : role_name);
+}
+
+std::string Authorization::to_role_name(std::string_view role) const {
+  return role == bootstrap_role ? session_.get_engine().administrator_name : std::string(role);
+}
+
+const Authorization::Identity& Authorization::get_identity() {
+  if (!identity_ || identity_->catalog_version != session_.get_catalog()->get_version() ||
+      identity_->settings_version != session_.get_settings().get_identity_version()) {
+    identity_ = resolve_identity();
+  }
+  return *identity_;
+}
+
+Authorization::Identity Authorization::resolve_identity() const {
+  const Catalog& catalog = *session_.get_catalog();
+  const Settings& settings = session_.get_settings();
+  Identity identity{catalog.get_version(), settings.get_identity_version(),
+                    settings.get_value("session_authorization"), user_name_, to_role(user_name_)};
+  const std::shared_ptr<const User> user = find_role(catalog, identity.current_role);
+  if (!user || user->id != user_id_) identity.current_role = public_role;
+
+  const auto take_role = [&](const std::string& role_name, bool is_permitted,
+                             std::string_view setting) {
+    if (!find_role(catalog, to_role(role_name))) {
+      throw Error(error_code::invalid_parameter_value,
+                  make_undefined_role_error(role_name).message);
+    }
+    if (!is_permitted) {
+      throw_error(error_code::insufficient_privilege, "permission denied to set {} \"{}\"", setting,
+                  role_name);
+    }
+    identity.current_role_name = role_name;
+    identity.current_role = to_role(role_name);
+  };
+  if (identity.session_role_name != user_name_) {
+    take_role(identity.session_role_name,
+              RolePrivileges(catalog, identity.current_role).is_superuser(),
+              "session authorization");
+  }
+  if (const std::string role_name = settings.get_value("role"); role_name != "none") {
+    take_role(role_name,
+              RolePrivileges(catalog, identity.current_role).is_member_of(to_role(role_name)),
+              "role");
+  }
+  return identity;
+}
+
+std::string Authorization::get_current_role_name() {
+  return definer_role_ != nullptr ? to_role_name(*definer_role_) : get_identity().current_role_name;
+}
+
+const std::string& Authorization::get_current_role() {
+  return definer_role_ != nullptr ? *definer_role_ : get_identity().current_role;
+}
+
+RolePrivileges Authorization::get_privileges() {
+  return {*session_.get_catalog(), get_current_role()};
+}
+
+void Authorization::check_plan(const StatementDescription& description) {
+  if (!description.privileges) return;
+  PlanPrivileges& plan = *description.privileges;
+  const Identity& identity = get_identity();
+  if (plan.authorized_version == identity.catalog_version &&
+      plan.authorized_role == identity.current_role)
+    return;
+  const Catalog& catalog = *session_.get_catalog();
+  const RolePrivileges current(catalog, identity.current_role);
+  for (const RequiredPrivilege& required : plan.required) {
+    if (required.role) {
+      RolePrivileges(catalog, *required.role).check_privilege(required);
+    } else {
+      current.check_privilege(required);
+    }
+  }
+  plan.authorized_version = identity.catalog_version;
+  plan.authorized_role = identity.current_role;
+}
+
+void Authorization::check_superuser(std::string_view action) {
+  if (get_privileges().is_superuser()) return;
+  Error error(error_code::insufficient_privilege, fmt::format("permission denied for {}", action));
+  error.detail =
+      fmt::format("User \"{}\" is not an administrator (SUPERUSER).", get_current_role_name());
+  throw error;
+}
+
+void Authorization::hide_row(Error& error) {
+  if (!error.code.starts_with("23") || error.table_name.empty()) return;
+  // The statement's check_plan() has resolved the identity, and this method must not throw.
+  const Catalog& catalog = *session_.get_catalog();
+  const RolePrivileges privileges(catalog, identity_ ? identity_->current_role : public_role);
+  const std::shared_ptr<const Table> table = catalog.find_table(error.table_name);
+  if (table ? (privileges.get_privileges(identify_object(*table)) & privilege::select) == 0
+            : !privileges.is_superuser())
+    error.detail.clear();
+}
+
+Task<> Authorization::refresh_privileges() {
+  co_await check_identity();
+  if (get_current_role() != bootstrap_role) co_await session_.refresh_catalog_once();
+}
+
+Task<> Authorization::check_identity() {
+  bool is_refused = false;
+  try {
+    get_identity();
+  } catch (const Error&) {
+    is_refused = true;
+  }
+  if (!is_refused) co_return;
+  co_await session_.refresh_catalog(InDoubtChange::ignore);
+  get_identity();
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/error.h"
+#include "base/task.h"
+#include "sql/catalog/role_privileges.h"
+
+namespace interlock::sql {
+
+class Session;
+struct PlanPrivileges;
+struct StatementDescription;
+
+// Whose privileges a session has, according to its catalog.
+//
+// A *role* here is a name as the catalog stores it, and a *role name* is what SQL shows. They
+// differ only for the bootstrap administrator. The methods throw Error if SET ROLE or SET SESSION
+// AUTHORIZATION names a role that the user may not take, so no way of changing those settings can
+// skip the check.
+class Authorization {
+ public:
+  Authorization(Session& session, std::string user_name, std::uint64_t user_id)
+      : session_(session), user_name_(std::move(user_name)), user_id_(user_id) {}
+
+  std::string to_role(std::string_view role_name) const;
+  std::string to_role_name(std::string_view role) const;
+
+  // The user who logged in.
+  const std::string& get_user_name() const { return user_name_; }
+  std::string get_session_role_name() { return get_identity().session_role_name; }
+  std::string get_current_role_name();
+  // Returns public_role if the catalog lacks the user who logged in.
+  const std::string& get_current_role();
+  // The result is valid until the session's catalog changes, so not across a suspension.
+  RolePrivileges get_privileges();
+
+  // These throw Error (42501).
+  void check_plan(const StatementDescription& description);
+  void check_superuser(std::string_view action);
+  // Removes the row that a constraint's `error` prints, unless the role may read its table.
+  void hide_row(Error& error);
+  // Brings the catalog up to date, unless the privileges cannot depend on it.
+  Task<> refresh_privileges();
+  // Call it after a setting has changed, to report a role that the user may not take.
+  Task<> check_identity();
+
+  // Runs `task` with `role` as the current role. `role` outlives the task.
+  template <typename T>
+  Task<T> run_as_role(const std::string& role, Task<T> task) {
+    struct Restoration {
+      ~Restoration() { definer_role = nullptr; }
+      const std::string*& definer_role;
+    } const restoration{definer_role_ = &role};
+    co_return co_await task;
+  }
+
+ private:
+  struct Identity {
+    std::uint64_t catalog_version = 0;
+    std::uint64_t settings_version = 0;
+    std::string session_role_name;
+    std::string current_role_name;
+    std::string current_role;
+  };
+
+  const Identity& get_identity();
+  Identity resolve_identity() const;
+
+  Session& session_;
+  const std::string user_name_;
+  const std::uint64_t user_id_;
+  std::optional<Identity> identity_;
+  const std::string* definer_role_ = nullptr;
+};
+
+Error make_undefined_role_error(std::string_view role_name);
+
+}  // namespace interlock::sql

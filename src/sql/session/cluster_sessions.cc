@@ -1,0 +1,123 @@
+#include "sql/session/cluster_sessions.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "kv/site_calls.h"
+#include "sql/session/future.h"
+#include "sql/session/session.h"
+#include "sql/session/site_views.h"
+
+namespace interlock::sql {
+namespace {
+
+std::uint64_t parse_number(absl::string_view text) {
+  std::uint64_t number = 0;
+  return absl::SimpleAtoi(text, &number) ? number : 0;
+}
+
+Task<std::vector<LockRow>> call_for_locks(Session& session, std::string_view call_name) {
+  constexpr int column_count = 7;
+  proto::SiteCall call;
+  call.set_name(std::string(call_name));
+  const std::vector<proto::TextTable> tables = co_await call_all_sites(session, std::move(call));
+  std::vector<LockRow> locks;
+  for (const proto::TextTable& table : tables) {
+    for (const proto::TextRow& row : table.rows()) {
+      if (row.values_size() < column_count) continue;
+      LockRow lock{static_cast<std::uint32_t>(parse_number(row.values(0))),
+                   TransactionId{parse_number(row.values(1))}, row.values(2), row.values(3),
+                   row.values(4)};
+      if (!row.values(5).empty()) lock.wait_duration = Duration(parse_number(row.values(5)));
+      for (const auto id : absl::StrSplit(row.values(6), ',', absl::SkipEmpty()))
+        lock.blockers.push_back(TransactionId{parse_number(id)});
+      locks.push_back(std::move(lock));
+    }
+  }
+  co_return locks;
+}
+
+proto::SessionReport take_report(Session& session, kv::SessionSurvey survey) {
+  std::vector<std::string> names;
+  names.reserve(survey.silent_nodes.size());
+  for (const NodeAddress node : survey.silent_nodes)
+    names.push_back(fmt::format("site {} node {}", node.site, node.node));
+  if (!names.empty()) {
+    const bool is_upgraded =
+        session.get_engine().transactions.get_cluster_version() >= ClusterVersion::v3;
+    session.send_notice(
+        NoticeLevel::warning,
+        Error(error_code::warning,
+              fmt::format("the sessions of {} were skipped: {}", fmt::join(names, ", "),
+                          is_upgraded ? "no answer" : "not every node is upgraded")));
+  }
+  return std::move(survey.report);
+}
+
+// Reads the sessions and the locks of `call_name` at the same time, so that few locks lack a
+// session.
+Task<std::vector<LockRow>> read_cluster_activity(Session& session, std::string_view call_name) {
+  const Future<kv::SessionSurvey> answer;
+  session.get_engine().environment.survey_sessions({}, answer.get_resolver());
+  std::vector<LockRow> locks = co_await call_for_locks(session, call_name);
+  kv::SessionSurvey survey = co_await answer;
+  proto::SessionReport report = take_report(session, std::move(survey));
+
+  auto activity = std::make_shared<ClusterActivity>();
+  for (proto::SessionRow& row : *report.mutable_sessions()) {
+    const std::uint32_t process_id = row.process_id();
+    if (row.transaction_id() != 0)
+      activity->process_ids[TransactionId{row.transaction_id()}] = process_id;
+    activity->sessions[process_id] = std::move(row);
+  }
+  for (const LockRow& lock : locks) {
+    if (!lock.wait_duration) continue;
+    std::vector<TransactionId>& blockers = activity->blockers[lock.transaction_id];
+    blockers.insert(blockers.end(), lock.blockers.begin(), lock.blockers.end());
+  }
+  session.get_statement_memo().activity = std::move(activity);
+  co_return locks;
+}
+
+}  // namespace
+
+std::uint32_t ClusterActivity::find_process_id(TransactionId id) const {
+  const auto found = process_ids.find(id);
+  return found != process_ids.end() ? found->second : 0;
+}
+
+Task<proto::SessionReport> survey_sessions(Session& session, proto::SessionRequest request) {
+  const Future<kv::SessionSurvey> answer;
+  session.get_engine().environment.survey_sessions(request, answer.get_resolver());
+  kv::SessionSurvey survey = co_await answer;
+  co_return take_report(session, std::move(survey));
+}
+
+Task<std::shared_ptr<const ClusterActivity>> get_cluster_activity(Session& session) {
+  if (!session.get_statement_memo().activity)
+    co_await read_cluster_activity(session, kv::site_call::list_waiting_locks);
+  co_return session.get_statement_memo().activity;
+}
+
+Task<std::vector<LockRow>> list_cluster_locks(Session& session) {
+  return (session.get_statement_memo().activity ? call_for_locks : read_cluster_activity)(
+      session, kv::site_call::list_locks);
+}
+
+Task<> publish_catalog(Engine& engine, bool has_changed_access, Duration timeout) {
+  const Future<bool> published;
+  const auto resolve = [resolver = published.get_resolver()] { resolver(true); };
+  const auto timer = engine.start_timer(timeout, resolve);
+  if (has_changed_access) {
+    proto::SessionRequest request;
+    request.set_kind(proto::SessionRequest::RELOAD_CATALOG);
+    engine.environment.survey_sessions(request, [resolve](const kv::SessionSurvey&) { resolve(); });
+  }
+  co_await reload_catalog(engine, timeout);
+  if (has_changed_access) co_await published;
+}
+
+}  // namespace interlock::sql

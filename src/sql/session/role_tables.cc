@@ -1,0 +1,196 @@
+#include "sql/session/role_tables.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "sql/parse/quoting.h"
+#include "sql/session/row_builder.h"
+#include "sql/session/session.h"
+
+namespace interlock::sql {
+namespace {
+
+using Rows = std::vector<Row>;
+
+constexpr std::int64_t bootstrap_role_oid = 10;
+constexpr std::int64_t first_predefined_role_oid = 6000;
+constexpr std::int64_t public_schema_oid = 2200;
+constexpr std::string_view hidden_password = "********";
+
+std::int64_t get_oid(const User& role) {
+  if (role.name == bootstrap_role) return bootstrap_role_oid;
+  const auto* predefined = std::ranges::find(predefined_role::all, role.name);
+  if (predefined != predefined_role::all.end())
+    return first_predefined_role_oid + (predefined - predefined_role::all.begin());
+  return make_oid(role.id);
+}
+
+Value format_access(Session& session, const Access& access, std::optional<std::uint32_t> column) {
+  const auto format_role = [&](const std::string& role) {
+    return role == public_role ? ""
+                               : quote_identifier(session.get_authorization().to_role_name(role));
+  };
+  Row items;
+  for (const Grant& grant : access.grants) {
+    if (grant.column != column) continue;
+    std::string letters;
+    for (const PrivilegeName& name : get_privilege_names()) {
+      if ((grant.privileges & name.privilege) != 0) letters += name.letter;
+      if ((grant.grant_options & name.privilege) != 0) letters += '*';
+    }
+    items.emplace_back(
+        fmt::format("{}={}/{}", format_role(grant.grantee), letters, format_role(grant.grantor)));
+  }
+  return column && items.empty() ? Value() : make_array(std::move(items));
+}
+
+Value format_settings(const User& role) {
+  Row items;
+  for (const RoleSetting& setting : role.settings)
+    items.emplace_back(setting.name + "=" + setting.value);
+  return items.empty() ? Value() : make_array(std::move(items));
+}
+
+Value get_expiry(const User& role) {
+  return make_field_if(role.password_expiry != INT64_MAX, role.password_expiry);
+}
+
+void list_role(Session& session, const User& role, Rows& rows) {
+  rows.push_back(make_row(session.get_authorization().to_role_name(role.name),
+                          role.is_administrator, role.inherits_privileges, role.can_create_roles,
+                          role.can_create_databases, role.can_login, role.can_replicate, -1,
+                          hidden_password, get_expiry(role), false, format_settings(role),
+                          get_oid(role)));
+}
+
+void list_user(Session& session, const User& role, Rows& rows) {
+  if (!role.can_login) return;
+  rows.push_back(make_row(session.get_authorization().to_role_name(role.name), get_oid(role),
+                          role.can_create_databases, role.is_administrator, role.can_replicate,
+                          false, hidden_password, get_expiry(role), format_settings(role)));
+}
+
+void list_memberships(Session& session, const User& role, Rows& rows) {
+  for (const Membership& membership : role.memberships) {
+    rows.push_back(make_row(get_role_oid(*session.get_catalog(), membership.role), get_oid(role),
+                            bootstrap_role_oid, membership.has_admin_option));
+  }
+}
+
+void list_settings(Session&, const User& role, Rows& rows) {
+  if (!role.settings.empty()) rows.push_back(make_row(0, get_oid(role), format_settings(role)));
+}
+
+void list_default_privileges(Session& session, const User& role, Rows& rows) {
+  for (const DefaultAccessScope& scope : list_default_access_scopes(role.name)) {
+    const Access* access = session.get_catalog()->find_access(scope.make_key());
+    if (access == nullptr) continue;
+    rows.push_back(make_row(rows.size() + 1, get_oid(role),
+                            scope.is_in_schema ? public_schema_oid : 0,
+                            std::string(1, static_cast<char>(scope.kind)),
+                            format_access(session, *access, std::nullopt)));
+  }
+}
+
+template <void (*list_rows)(Session&, const User&, Rows&)>
+Task<Rows> read_for_each_role(Session& session, const VirtualTable&) {
+  co_await session.refresh_catalog(InDoubtChange::fail);
+  Rows rows;
+  for (const std::shared_ptr<const User>& role : list_roles(*session.get_catalog()))
+    list_rows(session, *role, rows);
+  co_return rows;
+}
+
+// As in PostgreSQL, a role sees the grants that it has made or received.
+Task<Rows> read_table_privileges(Session& session, const VirtualTable&) {
+  co_await session.refresh_catalog(InDoubtChange::fail);
+  Authorization& authorization = session.get_authorization();
+  const RolePrivileges own = authorization.get_privileges();
+  Rows rows;
+  for (const OwnedObject& object : list_owned_objects(*session.get_catalog())) {
+    if (object.kind != ObjectKind::table && object.kind != ObjectKind::view) continue;
+    const Access& access = get_access(*session.get_catalog(), object);
+    for (const Grant& grant : access.grants) {
+      const bool is_public = grant.grantee == public_role;
+      if (grant.column || !(is_public || own.has_privileges_of(grant.grantee) ||
+                            own.has_privileges_of(grant.grantor)))
+        continue;
+      for (const PrivilegeName& name : get_privilege_names()) {
+        if ((grant.privileges & name.privilege) == 0) continue;
+        const bool is_grantable =
+            (grant.grant_options & name.privilege) != 0 || grant.grantee == access.owner;
+        rows.push_back(make_row(authorization.to_role_name(grant.grantor),
+                                is_public ? "PUBLIC" : authorization.to_role_name(grant.grantee),
+                                session.get_engine().database_name, "public", object.name,
+                                name.keyword, is_grantable ? "YES" : "NO",
+                                name.privilege == privilege::select ? "YES" : "NO"));
+      }
+    }
+  }
+  co_return rows;
+}
+
+}  // namespace
+
+std::int64_t get_role_oid(const Catalog& catalog, std::string_view role) {
+  const std::shared_ptr<const User> user = find_role(catalog, role);
+  return user ? get_oid(*user) : 0;
+}
+
+std::shared_ptr<const User> find_role_by_oid(const Catalog& catalog, std::int64_t oid) {
+  for (std::shared_ptr<const User>& role : list_roles(catalog)) {
+    if (get_oid(*role) == oid) return std::move(role);
+  }
+  return nullptr;
+}
+
+std::string get_owner_name(Session& session, const OwnedObject& object) {
+  return session.get_authorization().to_role_name(get_access(*session.get_catalog(), object).owner);
+}
+
+Value format_grants(Session& session, const OwnedObject& object,
+                    std::optional<std::uint32_t> column) {
+  const Access& access = get_access(*session.get_catalog(), object);
+  return access == make_initial_access(object.kind, access.owner)
+             ? Value()
+             : format_access(session, access, column);
+}
+
+std::vector<VirtualTableDefinition> define_role_tables() {
+  using enum TypeId;
+  // clang-format off
+  const std::vector<ResultColumn> privilege_columns = {
+      {"grantor", text}, {"grantee", text}, {"table_catalog", text}, {"table_schema", text},
+      {"table_name", text}, {"privilege_type", text}, {"is_grantable", text},
+      {"with_hierarchy", text}};
+  return {
+      {{"pg_roles",
+        {{"rolname", name}, {"rolsuper", boolean}, {"rolinherit", boolean},
+         {"rolcreaterole", boolean}, {"rolcreatedb", boolean}, {"rolcanlogin", boolean},
+         {"rolreplication", boolean}, {"rolconnlimit", integer}, {"rolpassword", text},
+         {"rolvaliduntil", timestamptz}, {"rolbypassrls", boolean}, {"rolconfig", text_array},
+         {"oid", oid}}},
+       "pg_catalog", read_for_each_role<list_role>},
+      {{"pg_user",
+        {{"usename", name}, {"usesysid", oid}, {"usecreatedb", boolean}, {"usesuper", boolean},
+         {"userepl", boolean}, {"usebypassrls", boolean}, {"passwd", text},
+         {"valuntil", timestamptz}, {"useconfig", text_array}}},
+       "pg_catalog", read_for_each_role<list_user>},
+      {{"pg_auth_members",
+        {{"roleid", oid}, {"member", oid}, {"grantor", oid}, {"admin_option", boolean}}},
+       "pg_catalog", read_for_each_role<list_memberships>},
+      {{"pg_db_role_setting", {{"setdatabase", oid}, {"setrole", oid}, {"setconfig", text_array}}},
+       "pg_catalog", read_for_each_role<list_settings>},
+      {{"pg_default_acl",
+        {{"oid", oid}, {"defaclrole", oid}, {"defaclnamespace", oid},
+         {"defaclobjtype", single_byte_char}, {"defaclacl", text_array}}},
+       "pg_catalog", read_for_each_role<list_default_privileges>},
+      {{"table_privileges", privilege_columns}, "information_schema", read_table_privileges},
+      {{"role_table_grants", privilege_columns}, "information_schema", read_table_privileges},
+  };
+  // clang-format on
+}
+
+}  // namespace interlock::sql

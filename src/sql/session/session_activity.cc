@@ -1,0 +1,126 @@
+#include "sql/session/session_activity.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "proto/activity.pb.h"
+#include "sql/session/session.h"
+#include "sql/session/statement_text.h"
+
+namespace interlock::sql {
+namespace {
+
+constexpr std::size_t max_query_size = 1024;  // PostgreSQL's track_activity_query_size.
+// A client that is idle for this long after an abort has stopped retrying.
+constexpr Duration max_retry_delay = 3s;
+
+proto::SessionRow::State get_idle_state(const TransactionState& transaction) {
+  if (transaction.get_status() == TransactionStatus::failed)
+    return proto::SessionRow::IDLE_IN_FAILED_TRANSACTION;
+  return transaction.is_open() ? proto::SessionRow::IDLE_IN_TRANSACTION : proto::SessionRow::IDLE;
+}
+
+}  // namespace
+
+SessionActivity::SessionActivity(Session& session)
+    : session_(session), event_time_(session.get_engine().environment.get_wall_time()) {}
+
+void SessionActivity::begin_batch() {
+  const WallTime idle_time =
+      std::exchange(event_time_, session_.get_engine().environment.get_wall_time());
+  is_active_ = true;
+  has_batch_text_ = false;
+  if (session_.get_transaction().is_open()) return;
+  transaction_time_ = event_time_;
+  if (event_time_ - idle_time > max_retry_delay) retry_count_ = 0;
+}
+
+void SessionActivity::add_query_text(std::string_view text) {
+  constexpr std::string_view separator = "; ";
+  if (!std::exchange(has_batch_text_, true)) {
+    query_.clear();
+    query_time_ = event_time_;
+  } else if (query_.size() + separator.size() >= max_query_size || query_.ends_with(text)) {
+    return;
+  } else {
+    query_ += separator;
+  }
+  query_ += truncate_text(text, max_query_size - query_.size());
+}
+
+SessionActivity::Call SessionActivity::begin_call(CachedStatement& statement) {
+  StatementTotalsCache& cache = statement.get_totals_cache();
+  session_.get_engine().statement_statistics.update_cache(
+      cache, statement.get_parsed().text, session_.get_authorization().get_user_name());
+  query_id_ = cache.query_id;
+  if (session_.get_transaction().get_statement_count() == 0) transaction_time_ = event_time_;
+  return {cache.totals, event_time_};
+}
+
+void SessionActivity::add_result(const Call& call, const StatementResult& result) {
+  call.totals->counters[statement_counter::rows] += result.row_count;
+}
+
+void SessionActivity::finish_call(const Call& call, const StatementResult& result) {
+  if (!call.totals) return;
+  add_result(call, result);
+  record_call(call, error_code::successful_completion);
+}
+
+void SessionActivity::fail_call(const Call& call, const Error& error) {
+  if (!call.totals) return;
+  auto& counters = call.totals->counters;
+  ++counters[error.is_retryable() ? statement_counter::aborts : statement_counter::other_errors];
+  if (error.code == error_code::deadlock_detected) {
+    ++counters[statement_counter::lock_timeouts];
+    ++counters[statement_counter::lock_waits];
+  }
+  if (error.is_retryable()) {
+    if (retry_count_++ == 0) first_attempt_time_ = transaction_time_;
+    aborted_query_ = query_;
+  }
+  record_call(call, error.code);
+}
+
+void SessionActivity::record_call(const Call& call, std::string_view outcome) {
+  EngineEnvironment& environment = session_.get_engine().environment;
+  event_time_ = environment.get_wall_time();
+  const Duration duration = std::max(event_time_ - call.start_time, Duration::zero());
+  call.totals->record_call(duration);
+  const Settings& settings = session_.get_settings();
+  if (duration < settings.get_slow_statement_duration()) return;
+  environment.log_event(fmt::format(
+      "slow statement: duration_ms={} sqlstate={} pid={} user={:?} application_name={:?} query={}",
+      to_milliseconds(duration), outcome, session_.get_process_id(), call.totals->user_name,
+      settings.get_value("application_name"), call.totals->query));
+}
+
+void SessionActivity::describe_session(proto::SessionRow& row) const {
+  const auto encode_time = [](WallTime time) { return time.time_since_epoch().count(); };
+  const WallTime now = session_.get_engine().environment.get_wall_time();
+  row.set_process_id(session_.get_process_id());
+  row.set_user_name(session_.get_authorization().get_user_name());
+  row.set_application_name(session_.get_settings().get_value("application_name"));
+  row.set_state(is_active_ ? proto::SessionRow::ACTIVE
+                           : get_idle_state(session_.get_transaction()));
+  row.set_query(redact_passwords(query_));
+  row.set_query_id(query_id_);
+  row.set_transaction_id(to_integer(session_.get_scheduler().get_transaction_id()));
+  row.set_start_time_us(encode_time(start_time_));
+  row.set_query_time_us(encode_time(query_time_));
+  row.set_state_time_us(encode_time(is_active_ && has_batch_text_ ? query_time_ : event_time_));
+  row.set_current_time_us(encode_time(now));
+  const bool is_idle = row.state() == proto::SessionRow::IDLE;
+  if (!is_idle) {
+    row.set_transaction_time_us(encode_time(transaction_time_));
+    row.set_is_read_only(!session_.get_scheduler().has_written());
+  }
+  if (retry_count_ == 0 || (is_idle && now - event_time_ > max_retry_delay)) return;
+  row.set_retry_count(retry_count_);
+  row.set_first_attempt_time_us(encode_time(first_attempt_time_));
+  row.set_aborted_query(redact_passwords(aborted_query_));
+}
+
+}  // namespace interlock::sql

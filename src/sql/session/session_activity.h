@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/error.h"
+#include "base/time.h"
+#include "sql/session/statement_statistics.h"
+
+namespace interlock::proto {
+class SessionRow;
+}
+
+namespace interlock::sql {
+
+class CachedStatement;
+class Session;
+struct StatementResult;
+
+// What a session is doing, for pg_stat_activity, pg_stat_statements and the slow-statement log.
+//
+// Every statement pays for this, so it only copies text and adds to counters of its own thread, and
+// reads the clock once for each batch and result. All else waits until somebody asks.
+class SessionActivity {
+ public:
+  // One execution of a statement.
+  struct Call {
+    std::shared_ptr<StatementTotals> totals;  // Null for none.
+    WallTime start_time;
+  };
+
+  explicit SessionActivity(Session& session);
+
+  void begin_batch();
+  void end_batch() { is_active_ = false; }
+  // The statements of one batch run together, so they are shown together.
+  void add_query_text(std::string_view text);
+  Call begin_call(CachedStatement& statement);
+  // For a part of the result that does not end the call.
+  static void add_result(const Call& call, const StatementResult& result);
+  // These do nothing for an empty `call`.
+  void finish_call(const Call& call, const StatementResult& result);
+  void fail_call(const Call& call, const Error& error);
+  void record_commit() { retry_count_ = 0; }
+
+  // Fills all but the client's address.
+  void describe_session(proto::SessionRow& row) const;
+
+ private:
+  void record_call(const Call& call, std::string_view outcome);
+
+  Session& session_;
+  bool is_active_ = false;
+  bool has_batch_text_ = false;
+  WallTime event_time_;  // Of the latest batch or result.
+  WallTime start_time_ = event_time_;
+  WallTime transaction_time_;
+  WallTime query_time_;
+  std::uint64_t query_id_ = 0;
+  std::string query_;
+
+  // As in proto::SessionRow.
+  std::uint32_t retry_count_ = 0;
+  WallTime first_attempt_time_;
+  std::string aborted_query_;
+};
+
+}  // namespace interlock::sql
