@@ -15,7 +15,7 @@ build: configure
 	cmake --build build --parallel $(JOBS) --target interlock
 
 demo: build
-	build/interlock demo
+	build/interlock demo $(if $(PORT),--base-port $(PORT))
 
 test: packages-test configure
 	cmake --build build --parallel $(JOBS)

@@ -2,9 +2,14 @@ include(GNUInstallDirs)
 install(TARGETS interlock)
 install(FILES interlock.service DESTINATION lib/systemd/system)
 install(FILES interlock.sysusers DESTINATION lib/sysusers.d RENAME interlock.conf)
-install(FILES ${PROJECT_SOURCE_DIR}/README.md alerts.yml TYPE DOC)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples TYPE DOC
-        USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
+# The manual, and each file that it links to, at the same relative path as in the repository.
+install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md alerts.yml TYPE DOC)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples
+                  ${PROJECT_SOURCE_DIR}/journal
+        TYPE DOC USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
+install(FILES alerts.yml DESTINATION ${CMAKE_INSTALL_DOCDIR}/packaging)
+install(FILES ${PROJECT_SOURCE_DIR}/tools/packages.txt ${PROJECT_SOURCE_DIR}/tools/schema.sql
+        DESTINATION ${CMAKE_INSTALL_DOCDIR}/tools)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

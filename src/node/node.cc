@@ -36,7 +36,8 @@ class Node {
       : address_(options.address),
         replica_(options, settings, tls),
         sql_server_(loop_, replica_, options, settings, tls),
-        monitor_(loop_, replica_, options, settings, tls, [this] { return get_report(); }),
+        monitor_(loop_, replica_, sql_server_.get_session_directory(), options, settings, tls,
+                 [this] { return get_report(); }),
         maintenance_(loop_, replica_, options) {}
 
   void run() {
@@ -53,7 +54,8 @@ class Node {
   enum class Phase { running, draining_clients, stopping_replica };
 
   NodeReport get_report() const {
-    return {address_, replica_.get_report(), sql_server_.get_counters(), phase_ != Phase::running};
+    return {address_, replica_.get_report(), sql_server_.get_counters(), phase_ != Phase::running,
+            start_time_};
   }
 
   void start_draining() {
@@ -82,6 +84,7 @@ class Node {
   }
 
   const NodeAddress address_;
+  const WallTime start_time_ = net::read_wall_clock();
   net::EventLoop loop_;
   ReplicaThread replica_;
   SqlServer sql_server_;

@@ -62,14 +62,36 @@ NodeMask NodeMonitor::get_heard_nodes(SiteId site) const {
   return nodes;
 }
 
+NodeMask NodeMonitor::get_silent_nodes() const {
+  return ((get_node_bit(members_.size()) - 1) << 1) & ~get_heard_nodes(address_.site);
+}
+
+NodeMask NodeMonitor::get_recovering_nodes() const {
+  NodeMask nodes = 0;
+  for (NodeId node = 1; node <= members_.size(); ++node) {
+    const proto::NodeReport* report = find_report(node);
+    if (report != nullptr && report->commit_index() == 0) nodes |= get_node_bit(node);
+  }
+  return nodes;
+}
+
 std::vector<NodeId> NodeMonitor::list_unavailable_nodes() const {
-  const NodeMask heard_nodes = get_heard_nodes(address_.site);
+  const NodeMask unavailable_nodes = get_silent_nodes() | get_recovering_nodes();
   std::vector<NodeId> nodes;
   for (NodeId node = 1; node <= members_.size(); ++node) {
-    if (node == address_.node) continue;
+    if (node != address_.node && (unavailable_nodes & get_node_bit(node)) != 0)
+      nodes.push_back(node);
+  }
+  return nodes;
+}
+
+std::vector<NodeId> NodeMonitor::list_disconnected_nodes() const {
+  std::vector<NodeId> nodes;
+  for (NodeId node = 1; node <= members_.size(); ++node) {
     const proto::NodeReport* report = find_report(node);
-    const bool is_recovering = report != nullptr && report->commit_index() == 0;
-    if ((heard_nodes & get_node_bit(node)) == 0 || is_recovering) nodes.push_back(node);
+    if (report != nullptr && report->commit_index() != 0 &&
+        (report_.connected_sites() & ~report->connected_sites()) != 0)
+      nodes.push_back(node);
   }
   return nodes;
 }

@@ -55,6 +55,11 @@ class NodeMonitor {
   NodeMask get_heard_nodes(SiteId site) const;
   // Returns the nodes of this site that are silent, or have not caught up.
   std::vector<NodeId> list_unavailable_nodes() const;
+  // The same, by cause, and with this node.
+  NodeMask get_silent_nodes() const;
+  NodeMask get_recovering_nodes() const;
+  // Returns the available nodes of this site that lack a link to a site which this node reaches.
+  std::vector<NodeId> list_disconnected_nodes() const;
   // True if this node cannot reach its site's leader, and other nodes presumably can.
   bool is_isolated() const { return is_isolated_; }
   // More than 1 while links between followers lose packets. TCP then stalls for longer than the

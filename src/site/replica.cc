@@ -160,8 +160,13 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     const bool is_serving = has_leader && !status.is_recovering && !is_isolated &&
                             !lineage_guard_.is_site_refused() &&
                             !lineage_guard_.is_awaiting_acceptance(environment_.get_time());
-    return {status, is_serving, state_.get_cluster_version(), is_isolated,
-            is_serving ? "" : lineage_guard_.get_problem()};
+    return {status,
+            is_serving,
+            state_.get_cluster_version(),
+            is_isolated,
+            is_serving ? "" : lineage_guard_.get_problem(),
+            node_monitor_.get_silent_nodes(),
+            node_monitor_.get_recovering_nodes()};
   }
 
  private:

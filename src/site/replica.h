@@ -83,6 +83,9 @@ struct ReplicaStatus {
   // It cannot reach its site's leader, and other nodes presumably can. Its clients should go there.
   bool is_isolated = false;
   std::string problem;  // The operator's mistake that keeps it from serving, if any.
+  // Bit N stands for node N of its site.
+  std::uint64_t silent_nodes = 0;
+  std::uint64_t recovering_nodes = 0;
 };
 
 // One node's share of a site: Raft, the state machine and, while it leads, the coordinator, the

@@ -43,7 +43,8 @@ proto::TextTable get_site_rows(const SiteCallHandler& handler) {
       to_milliseconds(retries.oldest_age),
       fmt::format("{}", fmt::join(handler.node_monitor.list_unavailable_nodes(), ",")),
       statistics.read_only_commit_count, format_percentile(statistics.read_latencies, 50),
-      format_percentile(statistics.read_latencies, 99));
+      format_percentile(statistics.read_latencies, 99),
+      fmt::join(handler.node_monitor.list_disconnected_nodes(), ","));
   return table;
 }
 
@@ -66,7 +67,8 @@ std::optional<proto::TextTable> read_view(const SiteCallHandler& handler,
   if (name == "interlock_recent_timeouts") {
     return statistics.get_recent_timeout_rows(handler.context.now, describe_key);
   }
-  if (name == "interlock_hot_rows") return statistics.get_hot_row_rows(start_time, describe_key);
+  if (name == "interlock_hot_rows")
+    return statistics.get_hot_row_rows(handler.context.now, start_time, describe_key);
   if (name == "interlock_abort_causes") return statistics.get_abort_cause_rows(start_time);
   if (name == "interlock_in_doubt") return handler.participant.get_in_doubt_rows();
   if (name == "interlock_mirrors")

@@ -14,14 +14,15 @@ def get_credentials(cluster):
     return f"{status['user']}:{status['password']}"
 
 
-def fetch_path(cluster, node, path, credentials=None, use_tls=False):
+def fetch_path(cluster, node, path, credentials=None, use_tls=False, source_host=""):
     """Returns the status and the text of the response. `node` is an entry of `local status`."""
     address = (node["host"], node["http_port"])
+    options = {"timeout": 30, "source_address": (source_host, 0)}
     if use_tls:
         context = ssl.create_default_context(cafile=get_authority_path(cluster))
-        connection = http.client.HTTPSConnection(*address, context=context, timeout=30)
+        connection = http.client.HTTPSConnection(*address, context=context, **options)
     else:
-        connection = http.client.HTTPConnection(*address, timeout=30)
+        connection = http.client.HTTPConnection(*address, **options)
     headers = {}
     if credentials is not None:
         headers["Authorization"] = "Basic " + base64.b64encode(credentials.encode()).decode()

@@ -69,7 +69,8 @@ def test_blocker_at_another_site_is_shown_and_terminated(cluster, table, connect
 
 
 @pytest.mark.parametrize("function, expected_error", [
-    ("pg_cancel_backend", errors.QueryCanceled), ("pg_terminate_backend", errors.AdminShutdown)])
+    ("pg_cancel_backend", "due to user request"),
+    ("pg_terminate_backend", "due to administrator command")])
 def test_user_ends_a_running_statement_of_its_own(connect_as, function, expected_error):
     sleeper, other = connect_as("clerk", 2), connect_as("clerk", 3)
     with ThreadPoolExecutor() as executor:
@@ -77,7 +78,7 @@ def test_user_ends_a_running_statement_of_its_own(connect_as, function, expected
         wait_until(lambda: other.execute(
             f"SELECT {function}(pid) FROM pg_stat_activity WHERE usename = current_user "
             "AND state = 'active' AND pid <> pg_backend_pid()").fetchall() == [(True,)])
-        with pytest.raises(expected_error):
+        with pytest.raises(psycopg.OperationalError, match=expected_error):
             result.result()
 
 

@@ -2,6 +2,7 @@
 import json
 import re
 import socket
+import subprocess
 import time
 
 import pytest
@@ -39,6 +40,44 @@ def test_other_paths_need_the_password(cluster, path):
     for wrong in [None, "", user, f"{user}:", f"{user}:{password}x", f"other:{password}"]:
         assert fetch_path(cluster, node, path, wrong)[0] == 401
     assert fetch_path(cluster, node, path, credentials)[0] == (404 if path == "/unknown" else 200)
+
+
+def test_monitoring_role_is_admitted_even_without_a_leader(create_cluster):
+    cluster = create_cluster(site_count=1)
+    node, *others = cluster.get_nodes(1)
+
+    def fetch_statuses(credentials):
+        return {fetch_path(cluster, node, path, credentials)[0]
+                for path in ("/", "/status", "/metrics")}
+
+    cluster.execute("CREATE ROLE on_call IN ROLE pg_monitor; "
+                    "CREATE USER watcher PASSWORD 'a:b' IN ROLE on_call; "
+                    "CREATE USER former PASSWORD 'secret' IN ROLE on_call; "
+                    "CREATE ROLE disabled PASSWORD 'secret' IN ROLE on_call; "
+                    "CREATE USER clerk PASSWORD 'secret' IN ROLE pg_read_all_data")
+    wait_until(lambda: fetch_statuses("former:secret") == {200})
+    cluster.execute("REVOKE on_call FROM former")
+    wait_until(lambda: fetch_statuses("former:secret") == {401})
+    for credentials in ("watcher:a", "clerk:secret", "disabled:secret", "pg_monitor:",
+                        ":" + cluster.get_status()["password"]):
+        assert fetch_statuses(credentials) == {401}
+    for other in others:
+        cluster.run_command("kill", site=1, node=other["node"])
+    wait_until(lambda: fetch_path(cluster, node, "/health")[0] == 503)
+    assert fetch_statuses("watcher:a:b") == {200}
+
+
+def test_client_at_another_address_must_use_https(cluster):
+    addresses = subprocess.check_output(["hostname", "--all-ip-addresses"], text=True).split()
+    source_host = next((address for address in addresses if "." in address), None)
+    if source_host is None:
+        pytest.skip("this machine has no IPv4 address but loopback")
+    node, credentials = cluster.wait_for_leader(1), get_credentials(cluster)
+    for path, given_credentials, use_tls, expected_status in [
+            ("/health", None, False, 200), ("/", None, False, 403), ("/", None, True, 401),
+            ("/status", credentials, False, 403), ("/status", credentials, True, 200)]:
+        assert fetch_path(cluster, node, path, given_credentials, use_tls,
+                          source_host)[0] == expected_status
 
 
 def test_only_the_leader_reports_the_metrics_of_its_site(cluster, table_name):

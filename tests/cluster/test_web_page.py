@@ -8,19 +8,12 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
 
-from browser import open_web_page
+from browser import (count_elements, count_line_segments, get_text, list_overflowing_elements,
+                     open_web_page, set_viewport, wait_for_health)
 from http_client import fetch_status
 from local_cluster import wait_until
 
 MARKUP = "<img src=x onerror=alert(1)>"
-
-
-def get_text(driver, selector):
-    return driver.execute_script("return document.querySelector(arguments[0]).innerText", selector)
-
-
-def count_elements(driver, selector):
-    return driver.execute_script("return document.querySelectorAll(arguments[0]).length", selector)
 
 
 def cause_lock_timeout(cluster):
@@ -53,8 +46,7 @@ def check_selection_and_settings_stay(driver):
 
 
 def check_phone_shows_main_figures(driver):
-    driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
-                           {"width": 360, "height": 640, "deviceScaleFactor": 2, "mobile": True})
+    set_viewport(driver, 360, 640)
     assert driver.execute_script("""
         scrollTo(0, 0);
         return document.documentElement.scrollWidth <= 360 &&
@@ -100,15 +92,11 @@ def test_page_names_failed_nodes_and_shows_an_outage(create_cluster):
     _, follower, survivor = cluster.get_nodes(2)
     name = f"Site 2 node {follower['node']}"
     with open_web_page(cluster, cluster.wait_for_leader(1)) as driver:
-        def count_line_segments():
-            return driver.execute_script("return document.querySelectorAll('#commit-chart path')[1]"
-                                         "?.getAttribute('d').split('M').length - 1")
-
         cluster.run_command("kill", site=2, node=follower["node"])
         wait_until(lambda: get_text(driver, "#health") == f"{name} is down")
         cluster.run_command("restart", site=2, node=follower["node"])
         wait_until(lambda: f"{name} is back" in get_text(driver, "#health"))
-        wait_until(lambda: count_line_segments() == 1)
+        wait_until(lambda: count_line_segments(driver, 2) == 1)
 
         failed = [node["node"] for node in cluster.get_nodes(2) if node["node"] != survivor["node"]]
         for node in failed:
@@ -121,7 +109,7 @@ def test_page_names_failed_nodes_and_shows_an_outage(create_cluster):
         wait_until(lambda: get_text(driver, "#health") == "Site 2 does not answer")
         for node in failed:
             cluster.run_command("restart", site=2, node=node)
-        wait_until(lambda: count_line_segments() == 2)
+        wait_until(lambda: count_line_segments(driver, 2) == 2)
 
 
 def test_page_shows_waiters_trials_and_all_in_doubt_transactions(create_cluster):
@@ -155,3 +143,101 @@ def test_page_shows_waiters_trials_and_all_in_doubt_transactions(create_cluster)
         assert re.search(r"\d\d:\d\d:\d\d\tSite 1.*200 → 450 ms with 3 locks held\t-99.8%\t\+10%",
                          trials)
         assert re.search(r"Site 1(\t[\d.,]+){4}", get_text(driver, "#timeouts"))
+
+
+def test_page_shows_the_root_blocker_and_whole_keys_at_every_width(create_cluster):
+    cluster = create_cluster(nodes_per_site=1)
+    names = [f"Hamburg Billwerder to Basel Badischer Bahnhof on 2027-01-0{day}" for day in range(4)]
+    cluster.execute("CREATE TABLE items (name text PRIMARY KEY, note text); "
+                    "CREATE USER clerk PASSWORD 'secret'; GRANT ALL ON items TO clerk")
+    with (open_web_page(cluster, cluster.wait_for_leader(1)) as driver,
+          contextlib.ExitStack() as stack):
+        connections = [stack.enter_context(contextlib.closing(cluster.connect(
+            site, user="clerk", password="secret", options="-c lock_timeout=24s",
+            application_name=MARKUP))) for site in (3, 2, 1, 2)]
+        updates = [f"UPDATE items SET note = '{MARKUP}' WHERE name = '{name}'" for name in names]
+        cluster.execute("INSERT INTO items SELECT unnest(%s::text[])", [names])
+        ids = []
+        for connection, update in zip(connections, updates):
+            connection.execute("BEGIN")
+            ids.append(connection.execute("SELECT pg_current_xact_id()::text").fetchone()[0])
+            connection.execute(update)
+        for connection, update in zip(connections[1:], updates):
+            connection.pgconn.send_query(update.encode())
+
+        command = f"SELECT pg_terminate_backend({connections[0].info.backend_pid});"
+        session = (rf"clerk \({re.escape(MARKUP)}\)\tSite 3 node 1\t127[\d.]+:\d+\t"
+                   + re.escape(f"idle in transaction\t{updates[0]}\t{command}"))
+        wait_until(lambda: re.search(rf"{ids[0]}\t3\t0\t[\d.]+ s\t{session}",
+                                     get_text(driver, "#blockers")))
+        assert re.search(f"write\t{session}", get_text(driver, "#long-transactions"))
+        assert count_elements(driver, "#blockers tbody tr") == 1
+        assert count_elements(driver, "img") == 0
+        for width in (1280, 360):
+            set_viewport(driver, width, 640)
+            waits = get_text(driver, "#lock-waits")
+            assert " → ".join(ids[2::-1]) in waits and all(name in waits for name in names[:3])
+            assert list_overflowing_elements(driver, "html, .limited, .limited td") == []
+        driver.find_element(By.ID, "blockers").send_keys(Keys.TAB)
+        assert count_elements(driver, "#lock-waits:focus") == 1
+
+        assert cluster.execute(command) == [(True,)]
+        wait_until(lambda: command not in get_text(driver, "#blockers"))
+
+
+def test_page_follows_hot_rows_aborts_and_retries(create_cluster):
+    cluster = create_cluster(site_count=1, nodes_per_site=1)
+    cluster.execute("CREATE TABLE items (id integer PRIMARY KEY); "
+                    "INSERT INTO items VALUES (1), (2)")
+    with (open_web_page(cluster, cluster.wait_for_leader(1)) as driver,
+          cluster.connect() as holder, cluster.connect(options="-c lock_timeout=1") as victim):
+        def abort_and_read(row_id, selector):
+            with holder.transaction(force_rollback=True):
+                holder.execute(f"DELETE FROM items WHERE id = {row_id}")
+                with pytest.raises(psycopg.errors.DeadlockDetected):
+                    victim.execute(f"SELECT FROM items WHERE id = {row_id} FOR UPDATE")
+            return get_text(driver, selector)
+
+        wait_until(lambda: re.search(r"\d+% of the attempts of site 1 are aborted",
+                                     abort_and_read(1, "#health")))
+        assert count_elements(driver, "#health.warning") == 1
+        wait_until(lambda: "WHERE id = 1 FOR UPDATE" in abort_and_read(1, "#retries"))
+        wait_until(lambda: re.search(r"\(1\)\t0\t.* s ago", get_text(driver, "#hot-rows")))
+        abort_and_read(2, "#hot-rows")
+        wait_until(lambda: "(2)\t1\t1\t1" in get_text(driver, "#hot-rows tbody tr"))
+
+
+def test_page_shows_8_sites_with_mirrors_and_a_long_read_over_https(create_cluster):
+    cluster = create_cluster(site_count=8, nodes_per_site=1)
+    cluster.execute("CREATE TABLE items (site integer PRIMARY KEY) "
+                    "WITH (site_column = 'site', mirrored = true)")
+    with (open_web_page(cluster, cluster.wait_for_leader(1), "https") as driver,
+          cluster.connect(8) as reader):
+        set_viewport(driver, 1280, 800)
+        wait_for_health(driver, "good", "All nodes of 8 sites serve")
+        wait_until(lambda: get_text(driver, "#mirrors").count("\t1\tready\t") == 8)
+        reader.execute("BEGIN READ ONLY DEFERRABLE")
+        reader.execute("SELECT count(*) FROM items")
+        wait_until(lambda: re.search(r"s\tread\t.*Site 8 node 1.*SELECT count",
+                                     get_text(driver, "#long-transactions")))
+        wait_until(lambda: count_elements(driver, "#commit-chart path[d*=L]") == 8)
+        assert list_overflowing_elements(driver, "html, .table") == []
+
+        # The samples of the previous 29 minutes are copies of the first one.
+        driver.execute_script("""
+            for (const samples of samplesBySite.values()) {
+              for (let count = 0; count < 174; ++count) {
+                samples.unshift({...samples[0], time_ms: samples[0].time_ms - 10000});
+              }
+            }
+            redrawCharts();""")
+
+        def count_points():
+            return driver.execute_script("return document.querySelector('#commit-chart path')"
+                                         ".getAttribute('d').split('h').length - 1")
+
+        assert count_points() < 100
+        driver.execute_script("location.hash = 'range=1800'")
+        wait_until(lambda: count_points() > 170)
+        assert get_text(driver, "#range option:checked") == "30 minutes"
+        assert driver.get_log("browser") == []

@@ -1,7 +1,5 @@
 #include "node/monitor/monitor.h"
 
-#include <absl/strings/escaping.h>
-#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
@@ -12,7 +10,6 @@
 #include "node/monitor/metrics.h"
 #include "node/monitor/status_json.h"
 #include "node/monitor/web_page.h"
-#include "pgwire/scram.h"
 
 namespace interlock::node {
 namespace {
@@ -64,16 +61,16 @@ net::Endpoint get_http_endpoint(const NodeOptions& options) {
 
 }  // namespace
 
-Monitor::Monitor(net::EventLoop& loop, ReplicaThread& replica, const NodeOptions& options,
-                 const Settings& settings, const net::TlsContext& tls,
+Monitor::Monitor(net::EventLoop& loop, ReplicaThread& replica, SessionDirectory& sessions,
+                 const NodeOptions& options, const Settings& settings, const net::TlsContext& tls,
                  std::function<NodeReport()> get_report)
-    : administrator_name_(options.config.administrator_name),
-      administrator_verifier_(options.config.administrator_verifier),
+    : authenticator_(loop, replica, options.config),
       is_tls_required_on_loopback_(settings.is_tls_required_on_loopback),
       certificate_expiry_time_(tls.get_expiry_time()),
       get_report_(std::move(get_report)),
       gateway_(loop, replica, options),
       views_(gateway_.get_service(), std::bind_front(&Monitor::record_view, this)),
+      sessions_(sessions),
       histories_(options.config.sites.size()),
       server_(loop, get_http_endpoint(options), tls,
               std::bind_front(&Monitor::handle_request, this)),
@@ -98,12 +95,18 @@ void Monitor::handle_request(const net::HttpRequest& request, Responder respond)
   if (!request.is_encrypted && (!request.is_loopback || is_tls_required_on_loopback_)) {
     return respond({.status = 403, .body = "TLS is required: use https:// on this port\n"});
   }
-  if (!is_authenticated(request)) {
-    return respond(
+  authenticator_.authenticate(request.authorization, [this, request, respond = std::move(respond)](
+                                                         bool is_admitted) {
+    if (is_admitted) return handle_authenticated_request(request, respond);
+    respond(
         {.status = 401,
-         .body = "the administrator's name and password are required\n",
+         .body =
+             "the name and password of an administrator or a member of pg_monitor are required\n",
          .headers = {{"WWW-Authenticate", R"(Basic realm="Interlock", charset="UTF-8")"}}});
-  }
+  });
+}
+
+void Monitor::handle_authenticated_request(const net::HttpRequest& request, Responder respond) {
   if (request.path == "/") return respond(make_page_response());
   if (request.path == "/status") return serve_status(request, std::move(respond));
   if (request.path == "/metrics") {
@@ -113,19 +116,6 @@ void Monitor::handle_request(const net::HttpRequest& request, Responder respond)
     });
   }
   respond({.status = 404, .body = "the paths are /, /health, /metrics and /status\n"});
-}
-
-bool Monitor::is_authenticated(const net::HttpRequest& request) const {
-  const std::string scheme = "Basic ";
-  std::string credentials;
-  if (!absl::StartsWithIgnoreCase(request.authorization, scheme) ||
-      !absl::Base64Unescape(request.authorization.substr(scheme.size()), &credentials)) {
-    return false;
-  }
-  const std::size_t separator = credentials.find(':');
-  return separator != std::string::npos &&
-         pgwire::verify_password(credentials.substr(separator + 1), administrator_verifier_) &&
-         credentials.substr(0, separator) == administrator_name_;
 }
 
 void Monitor::serve_status(const net::HttpRequest& request, Responder respond) {
@@ -141,11 +131,16 @@ void Monitor::serve_status(const net::HttpRequest& request, Responder respond) {
       keys.push_back(make_status_view_key(site, view.name, query->range_seconds));
     }
   }
-  views_.refresh_views(std::move(keys), [this, query = *query, respond = std::move(respond)] {
+  // Both are read at the same time, so that the holders of locks still have their sessions.
+  const auto on_refreshed = [this, query = *query, respond = std::move(respond),
+                             missing_count = std::make_shared<int>(2)] {
+    if (--*missing_count > 0) return;
     respond({.content_type = json_type,
-             .body = format_status(get_report_(), views_, histories_,
+             .body = format_status(get_report_(), views_, sessions_.get_report(), histories_,
                                    WallTime(query.since_ms * 1ms), query.range_seconds)});
-  });
+  };
+  views_.refresh_views(std::move(keys), on_refreshed);
+  sessions_.refresh_sessions(on_refreshed);
 }
 
 void Monitor::record_view(const ViewKey& key, const Result<proto::TextTable>& table) {

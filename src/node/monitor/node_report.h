@@ -13,6 +13,7 @@ struct NodeReport {
   ReplicaReport replica;
   SqlCounters sql;
   bool is_stopping = false;
+  WallTime start_time;
 
   bool is_serving() const { return replica.status.is_serving && !is_stopping; }
 

@@ -1,7 +1,11 @@
 #include "node/monitor/status_json.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
+#include <vector>
 
+#include "kv/session_survey.h"
 #include "kv/site_calls.h"
 
 namespace interlock::node {
@@ -59,6 +63,69 @@ Json convert_history(const SiteHistory& history, WallTime since) {
   return samples;
 }
 
+Json list_nodes(std::uint64_t node_mask) {
+  Json nodes = Json::array();
+  for (NodeId node = 1; node <= max_nodes_per_site; ++node) {
+    if ((node_mask >> node & 1) != 0) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+// Each node's clock gives the ages of its own sessions.
+double get_age_ms(const proto::SessionRow& session, std::int64_t time_us) {
+  return time_us == 0 ? 0 : to_milliseconds(Duration(session.current_time_us() - time_us));
+}
+
+Json convert_session(const proto::SessionRow& session) {
+  const NodeAddress node = kv::get_process_node(session.process_id());
+  return {{"pid", session.process_id()},
+          {"site", node.site},
+          {"node", node.node},
+          {"user", session.user_name()},
+          {"application_name", session.application_name()},
+          {"client", fmt::format("{}:{}", session.client_host(), session.client_port())},
+          {"state", kv::get_state_name(session.state())},
+          {"query", session.query()},
+          {"transaction_id",
+           session.transaction_id() != 0 ? Json(std::to_string(session.transaction_id())) : Json()},
+          {"age_ms", get_age_ms(session, session.transaction_time_us())},
+          {"is_read_only", session.is_read_only()},
+          {"retries", session.retry_count()},
+          {"retry_age_ms", get_age_ms(session, session.first_attempt_time_us())},
+          {"aborted_query", session.aborted_query()}};
+}
+
+// Thousands of sessions may be active. This keeps those that `view_rows` name, and those with the
+// oldest transactions and retries.
+Json convert_sessions(const proto::SessionReport& report, const Json& view_rows) {
+  constexpr std::size_t oldest_count = 20;
+  std::set<std::string> transaction_ids;
+  for (const char* view : {"interlock_lock_waits", "interlock_recent_timeouts"}) {
+    for (const Json& row : view_rows.at(view)) {
+      for (const char* column : {"transaction_id", "holder_id"})
+        transaction_ids.insert(row.value(column, ""));
+    }
+  }
+  std::set<std::uint32_t> oldest_process_ids;
+  for (const auto get_time :
+       {&proto::SessionRow::transaction_time_us, &proto::SessionRow::first_attempt_time_us}) {
+    std::vector<std::pair<double, std::uint32_t>> ages;
+    for (const proto::SessionRow& session : report.sessions())
+      ages.emplace_back(get_age_ms(session, (session.*get_time)()), session.process_id());
+    std::ranges::sort(ages, std::greater());
+    ages.resize(std::min(ages.size(), oldest_count));
+    for (const auto& [age_ms, process_id] : ages) oldest_process_ids.insert(process_id);
+  }
+  Json sessions = Json::array();
+  for (const proto::SessionRow& session : report.sessions()) {
+    if (oldest_process_ids.contains(session.process_id()) ||
+        transaction_ids.contains(std::to_string(session.transaction_id()))) {
+      sessions.push_back(convert_session(session));
+    }
+  }
+  return sessions;
+}
+
 Json make_health(const NodeReport& report) {
   Json health = {{"site", report.address.site},
                  {"node", report.address.node},
@@ -78,12 +145,17 @@ ViewKey make_status_view_key(SiteId site, std::string_view view, std::uint32_t r
 std::string format_health(const NodeReport& report) { return serialize_json(make_health(report)); }
 
 std::string format_status(const NodeReport& report, const ViewCache& views,
+                          const proto::SessionReport& sessions,
                           std::span<const SiteHistory> histories, WallTime since,
                           std::uint32_t range_seconds) {
   const raft::Status& raft = report.replica.status.raft;
   Json node = make_health(report);
   node.update(Json{{"term", raft.term},
                    {"leader_node", raft.leader},
+                   {"start_time_ms", to_unix_milliseconds(report.start_time)},
+                   {"is_isolated", report.replica.status.is_isolated},
+                   {"silent_nodes", list_nodes(report.replica.status.silent_nodes)},
+                   {"recovering_nodes", list_nodes(report.replica.status.recovering_nodes)},
                    {"commit_index", raft.commit_index},
                    {"applied_index", raft.applied_index},
                    {"sql_connections", report.sql.open_connections},
@@ -111,6 +183,7 @@ std::string format_status(const NodeReport& report, const ViewCache& views,
   return serialize_json({{"time_ms", to_unix_milliseconds(net::read_wall_clock())},
                          {"node", std::move(node)},
                          {"sites", std::move(sites)},
+                         {"sessions", convert_sessions(sessions, view_rows)},
                          {"views", std::move(view_rows)}});
 }
 

@@ -18,6 +18,7 @@ std::string format_health(const NodeReport& report);
 
 // `histories` has one element for each site. The document holds their samples after `since`.
 std::string format_status(const NodeReport& report, const ViewCache& views,
+                          const proto::SessionReport& sessions,
                           std::span<const SiteHistory> histories, WallTime since,
                           std::uint32_t range_seconds);
 

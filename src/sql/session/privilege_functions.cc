@@ -11,6 +11,7 @@
 
 #include "sql/parse/relation_name.h"
 #include "sql/session/role_tables.h"
+#include "sql/session/row_builder.h"
 #include "sql/session/session.h"
 
 namespace interlock::sql {
@@ -36,11 +37,23 @@ std::string resolve_role(Session& session, const Value& argument) {
   return role;
 }
 
+std::optional<OwnedObject> find_object_by_oid(Session& session, ObjectKind kind, std::int64_t oid) {
+  if (kind == ObjectKind::schema) return identify_public_schema();
+  if (kind == ObjectKind::database) return identify_database(session.get_engine().database_name);
+  for (const auto& [name, table] : session.get_catalog()->get_tables()) {
+    if (make_oid(table->id) == oid) return identify_object(*table);
+  }
+  for (const auto& [id, sequence] : session.get_catalog()->get_sequences().get_all()) {
+    if (make_oid(id) == oid) return identify_object(*sequence);
+  }
+  return std::nullopt;
+}
+
 // Returns nullopt for an unknown oid.
 std::optional<OwnedObject> resolve_object(Session& session, ObjectKind kind,
                                           const Value& argument) {
   const Catalog& catalog = *session.get_catalog();
-  if (is_oid(argument)) return std::nullopt;
+  if (is_oid(argument)) return find_object_by_oid(session, kind, argument.get_integer());
   const std::string& name = argument.get_string();
   if (kind == ObjectKind::schema) {
     if (name == "public") return identify_public_schema();

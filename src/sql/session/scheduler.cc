@@ -236,6 +236,7 @@ Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round
   interrupt_wait_ = [&transaction] { transaction.cancel(); };
   Result<proto::RoundResult> result = co_await finished;
   interrupt_wait_ = nullptr;
+  if (result.has_value()) session_.get_activity().record_round(*result);
   if (result.has_value()) is_speculating_ = result->is_speculative();
   has_attempt_ended_ =
       !result.has_value() ||

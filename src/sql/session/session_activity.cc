@@ -75,7 +75,7 @@ void SessionActivity::fail_call(const Call& call, const Error& error) {
   ++counters[error.is_retryable() ? statement_counter::aborts : statement_counter::other_errors];
   if (error.code == error_code::deadlock_detected) {
     ++counters[statement_counter::lock_timeouts];
-    ++counters[statement_counter::lock_waits];
+    ++lock_wait_count_;
   }
   if (error.is_retryable()) {
     if (retry_count_++ == 0) first_attempt_time_ = transaction_time_;
@@ -84,17 +84,28 @@ void SessionActivity::fail_call(const Call& call, const Error& error) {
   record_call(call, error.code);
 }
 
+void SessionActivity::record_round(const proto::RoundResult& result) {
+  for (const proto::PartResult& part : result.parts()) {
+    lock_wait_count_ += part.lock_wait_count();
+    lock_wait_duration_ += Duration(part.lock_wait_us());
+  }
+}
+
 void SessionActivity::record_call(const Call& call, std::string_view outcome) {
   EngineEnvironment& environment = session_.get_engine().environment;
   event_time_ = environment.get_wall_time();
   const Duration duration = std::max(event_time_ - call.start_time, Duration::zero());
   call.totals->record_call(duration);
+  const Duration wait_duration = std::exchange(lock_wait_duration_, {});
+  call.totals->counters[statement_counter::lock_waits] += std::exchange(lock_wait_count_, 0);
+  call.totals->counters[statement_counter::lock_wait_us] += wait_duration.count();
   const Settings& settings = session_.get_settings();
   if (duration < settings.get_slow_statement_duration()) return;
   environment.log_event(fmt::format(
-      "slow statement: duration_ms={} sqlstate={} pid={} user={:?} application_name={:?} query={}",
-      to_milliseconds(duration), outcome, session_.get_process_id(), call.totals->user_name,
-      settings.get_value("application_name"), call.totals->query));
+      "slow statement: duration_ms={} lock_wait_ms={} sqlstate={} pid={} user={:?} "
+      "application_name={:?} query={}",
+      to_milliseconds(duration), to_milliseconds(wait_duration), outcome, session_.get_process_id(),
+      call.totals->user_name, settings.get_value("application_name"), call.totals->query));
 }
 
 void SessionActivity::describe_session(proto::SessionRow& row) const {

@@ -10,8 +10,9 @@
 #include "sql/session/statement_statistics.h"
 
 namespace interlock::proto {
+class RoundResult;
 class SessionRow;
-}
+}  // namespace interlock::proto
 
 namespace interlock::sql {
 
@@ -43,6 +44,8 @@ class SessionActivity {
   // These do nothing for an empty `call`.
   void finish_call(const Call& call, const StatementResult& result);
   void fail_call(const Call& call, const Error& error);
+  // Its lock waits count for the next call that ends.
+  void record_round(const proto::RoundResult& result);
   void record_commit() { retry_count_ = 0; }
 
   // Fills all but the client's address.
@@ -60,6 +63,8 @@ class SessionActivity {
   WallTime query_time_;
   std::uint64_t query_id_ = 0;
   std::string query_;
+  std::uint64_t lock_wait_count_ = 0;
+  Duration lock_wait_duration_{};
 
   // As in proto::SessionRow.
   std::uint32_t retry_count_ = 0;

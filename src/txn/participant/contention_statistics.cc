@@ -51,8 +51,16 @@ ContentionStatistics::KeyCounts& ContentionStatistics::get_key_counts(std::strin
   return key_counts[to_absl(key)];
 }
 
+void ContentionStatistics::record_wait(std::string_view key, TimePoint now) {
+  KeyCounts& counts = get_key_counts(key, now);
+  ++counts.wait_count;
+  counts.last_wait_time = now;
+}
+
 void ContentionStatistics::record_timeout(LockTimeout timeout) {
-  ++get_key_counts(timeout.key, timeout.time).timeout_count;
+  KeyCounts& counts = get_key_counts(timeout.key, timeout.time);
+  ++counts.timeout_count;
+  counts.last_wait_time = timeout.time;
   const std::pair sites(get_home_site(timeout.holder), get_home_site(timeout.waiter));
   ++intervals_.back().abort_counts[sites];
   ++abort_counts_[sites];
@@ -73,8 +81,8 @@ proto::TextTable ContentionStatistics::get_recent_timeout_rows(TimePoint now,
   return table;
 }
 
-proto::TextTable ContentionStatistics::get_hot_row_rows(std::optional<TimePoint> start_time,
-                                                        KeyDescriber describe_key) const {
+ContentionStatistics::CountsByKey ContentionStatistics::sum_key_counts(
+    std::optional<TimePoint> start_time) const {
   CountsByKey totals;
   for (const Interval& interval : intervals_) {
     if (interval.end_time <= start_time) continue;
@@ -82,13 +90,32 @@ proto::TextTable ContentionStatistics::get_hot_row_rows(std::optional<TimePoint>
       KeyCounts& total = totals[key];
       total.wait_count += counts.wait_count;
       total.timeout_count += counts.timeout_count;
+      total.last_wait_time = std::max(total.last_wait_time, counts.last_wait_time);
     }
   }
+  return totals;
+}
+
+proto::TextTable ContentionStatistics::get_hot_row_rows(TimePoint now,
+                                                        std::optional<TimePoint> start_time,
+                                                        KeyDescriber describe_key) const {
+  const CountsByKey totals = sum_key_counts(start_time);
+  const CountsByKey recent_totals =
+      sum_key_counts(std::max(start_time, std::optional(now - interval_duration)));
+  // A row that has just become hot is listed before its total has caught up.
+  auto keys = find_hottest_keys(totals);
+  for (const auto& [key, counts] : find_hottest_keys(recent_totals)) {
+    if (std::ranges::count(std::views::keys(keys), key) == 0)
+      keys.emplace_back(key, totals.at(key));
+  }
   proto::TextTable table;
-  for (const auto& [key, counts] : find_hottest_keys(totals)) {
+  for (const auto& [key, counts] : keys) {
     const kv::KeyDescription description = describe_key(key);
+    const auto recent = recent_totals.find(key);
     kv::add_text_row(table, site_, description.table_name, description.key_text, counts.wait_count,
-                     counts.timeout_count);
+                     counts.timeout_count,
+                     recent != recent_totals.end() ? recent->second.wait_count : 0,
+                     to_milliseconds(now - counts.last_wait_time));
   }
   return table;
 }

@@ -36,13 +36,13 @@ class ContentionStatistics {
 
   explicit ContentionStatistics(SiteId site) : site_(site) {}
 
-  void record_wait(std::string_view key, TimePoint now) { ++get_key_counts(key, now).wait_count; }
+  void record_wait(std::string_view key, TimePoint now);
   void record_timeout(LockTimeout timeout);
 
   proto::TextTable get_recent_timeout_rows(TimePoint now, KeyDescriber describe_key) const;
   // These count from `start_time`, to within 5 s, and at most the last 30 minutes that had waits.
   // Without it, the second counts since this object was made.
-  proto::TextTable get_hot_row_rows(std::optional<TimePoint> start_time,
+  proto::TextTable get_hot_row_rows(TimePoint now, std::optional<TimePoint> start_time,
                                     KeyDescriber describe_key) const;
   proto::TextTable get_abort_cause_rows(std::optional<TimePoint> start_time) const;
 
@@ -50,6 +50,7 @@ class ContentionStatistics {
   struct KeyCounts {
     std::uint64_t wait_count = 0;
     std::uint64_t timeout_count = 0;
+    TimePoint last_wait_time;
   };
 
   using CountsByKey = absl::flat_hash_map<std::string, KeyCounts>;
@@ -64,6 +65,7 @@ class ContentionStatistics {
 
   static std::vector<std::pair<std::string, KeyCounts>> find_hottest_keys(
       const CountsByKey& counts);
+  CountsByKey sum_key_counts(std::optional<TimePoint> start_time) const;
   KeyCounts& get_key_counts(std::string_view key, TimePoint now);
 
   SiteId site_;

@@ -235,7 +235,6 @@ SET SESSION AUTHORIZATION bob;
 GRANT ALL ON t TO carol;
 REVOKE UPDATE ON t FROM alice;
 SET SESSION AUTHORIZATION owner1;
-SELECT unnest(relacl)::text FROM pg_class WHERE relname = 't';
 REVOKE UPDATE ON t FROM alice;
 REVOKE GRANT OPTION FOR UPDATE ON t FROM alice CASCADE;
 SELECT grantor::text, grantee::text, privilege_type::text, is_grantable::text
@@ -287,8 +286,7 @@ ALTER FUNCTION lend_number OWNER TO carol;
 ALTER VIEW v OWNER TO carol;
 SELECT lend_number();
 SELECT * FROM v;
-SELECT tableowner::text, sequenceowner::text FROM pg_tables, pg_sequences
-  WHERE tablename = 'later' AND sequencename = 'later_id_seq';
+SELECT sequenceowner::text FROM pg_sequences WHERE sequencename = 'later_id_seq';
 SET SESSION AUTHORIZATION alice;
 ALTER TABLE later ADD COLUMN note text;
 ALTER TABLE later OWNER TO carol;

@@ -22,15 +22,31 @@ TEST(ContentionStatistics, CountsOnlyTheRequestedTimeRange) {
   for (int index = 0; index < 30; ++index) record_timeouts("old" + std::to_string(index), 2, 0s, 9);
   record_timeouts("new", 3, 60s, 2);
 
-  const proto::TextTable rows = statistics.get_hot_row_rows(TimePoint(30s), describe_key);
+  const proto::TextTable rows =
+      statistics.get_hot_row_rows(TimePoint(1h), TimePoint(30s), describe_key);
   ASSERT_EQ(rows.rows_size(), 1);
   EXPECT_EQ(rows.rows(0).values(2), "new");
   EXPECT_EQ(rows.rows(0).values(3), "2");
-  EXPECT_EQ(statistics.get_hot_row_rows({}, describe_key).rows(0).values(2), "old0");
+  EXPECT_EQ(statistics.get_hot_row_rows(TimePoint(1h), {}, describe_key).rows(0).values(2), "old0");
   const proto::TextTable causes = statistics.get_abort_cause_rows(TimePoint(30s));
   ASSERT_EQ(causes.rows_size(), 1);
   EXPECT_EQ(causes.rows(0).values(1), "3");
   EXPECT_EQ(statistics.get_abort_cause_rows({}).rows(0).values(3), "270");
+}
+
+TEST(ContentionStatistics, ListsANewHotRowBehindManyOldOnes) {
+  ContentionStatistics statistics(1);
+  for (int index = 0; index < 300; ++index)
+    statistics.record_wait(std::to_string(index % 30), TimePoint(0s));
+  statistics.record_wait("new", TimePoint(60s));
+  const proto::TextTable rows = statistics.get_hot_row_rows(
+      TimePoint(61s), {},
+      [](std::string_view key) { return kv::KeyDescription{"table", std::string(key)}; });
+  ASSERT_EQ(rows.rows_size(), 21);
+  EXPECT_EQ(rows.rows(0).values(5), "0");
+  EXPECT_EQ(rows.rows(20).values(2), "new");
+  EXPECT_EQ(rows.rows(20).values(5), "1");
+  EXPECT_EQ(rows.rows(20).values(6), "1000");
 }
 
 TEST(LatencyWindow, ForgetsOldSamples) {

@@ -5,21 +5,16 @@ const retentionMs = 30 * 60 * 1000;
 const maxSampleGapMs = 25000;
 
 // The values of the selectors, by id. They are kept in the URL, so a reload or a link has them too.
-const settings = new URLSearchParams(location.hash.slice(1));
+let settings = null;
 const samplesBySite = new Map();
 let latestStatus = null;
 let latestStatusTime = null;  // By performance.now().
 let highlightedSite = null;
 
-const getElement = id => document.getElementById(id);
 const formatTime = timeMs => new Date(timeMs).toLocaleTimeString("en-GB");
 const sumValues = values => values.reduce((total, value) => total + (value ?? 0), 0);
 const getAbortRate = sample => sample.lock_timeout_rate + sample.other_abort_rate;
-const getLargestRows = (rows, column) => [...rows].sort((a, b) => b[column] - a[column]);
-
-const makeTextColumn = (title, name) => ({title, render: row => row[name]});
-const makeNumberColumn = (title, name) => ({title, render: row => row[name], isNumber: true});
-const makeSiteColumn = (title, name) => ({title, render: row => row[name] ? createSiteLabel(row[name]) : null});
+const getLargestRows = (rows, column) => [...rows].sort((a, b) => (b[column] ?? 0) - (a[column] ?? 0));
 
 // Joins each site's state, its row of interlock_sites, its tuner mode and its latest rates.
 function getSiteRows(status) {
@@ -39,38 +34,6 @@ function getSiteRows(status) {
 // An empty table means "nothing" only if some site has answered.
 const describeEmpty = (status, text) => status.sites.some(site => site.error === null) ? text : "No data";
 
-function listProblems(node, sites) {
-  if (node.problem) return [node.problem];
-  // Without its own leader, this node cannot know anything about the other sites.
-  if (!node.leader_node) return ["This site has no leader"];
-  return sites.flatMap(({site, error, unavailable_nodes: nodes}) => {
-    if (error !== null) return [`Site ${site} does not answer`];
-    return nodes ? nodes.split(",").map(number => `Site ${site} node ${number} is down`) : [];
-  });
-}
-
-// Problems that have ended stay in the header for a minute, by text, with the time at which each ended or null.
-const recentProblems = new Map();
-
-function renderHealth({node, time_ms: timeMs}, sites) {
-  const problems = listProblems(node, sites);
-  const isComplete = sites.every(site => site.error === null);
-  for (const [text, endTimeMs] of recentProblems) {
-    if (endTimeMs === null && isComplete && !problems.includes(text)) recentProblems.set(text, timeMs);
-    if (endTimeMs !== null && endTimeMs < timeMs - 60000) recentProblems.delete(text);
-  }
-  for (const text of problems.filter(problem => problem.endsWith("is down"))) recentProblems.set(text, null);
-  const returns = [...recentProblems].filter(([, endTimeMs]) => endTimeMs !== null)
-    .map(([text]) => text.replace("is down", "is back"));
-  if (problems.length > 0) return setHealth(isComplete ? "warning" : "bad", problems.join("; "));
-  setHealth("good", [`All nodes of ${sites.length} sites serve`, ...returns].join("; "));
-}
-
-function setHealth(className, text) {
-  getElement("health").className = `badge ${className}`;
-  getElement("health").textContent = text;
-}
-
 function renderSummary({node}, sites) {
   getElement("node").textContent = `Served by site ${node.site}, node ${node.node} (${node.role})`;
   const sampled = sites.filter(site => site.commit_rate !== undefined);
@@ -87,22 +50,11 @@ function renderSummary({node}, sites) {
     oldestRetryMs > 0 ? formatDuration(oldestRetryMs) : oldestRetryMs === 0 ? "none" : "no data";
 }
 
-function renderSiteState(site) {
-  if (site.error !== null && !latestStatus.node.leader_node) {
-    const isOwnSite = site.site === latestStatus.node.site;
-    return createElement("span", isOwnSite ? "badge bad" : "badge", isOwnSite ? "no leader" : "no data");
-  }
-  if (site.error !== null) return createElement("span", "badge bad", site.error);
-  if (site.unavailable_nodes) return createElement("span", "badge warning", `node ${site.unavailable_nodes} down`);
-  if (site.unreachable_sites) return createElement("span", "badge warning", `cannot reach ${site.unreachable_sites}`);
-  return createElement("span", "badge good", "serving");
-}
-
-function renderSites(sites) {
+function renderSites({node}, sites) {
   const focusedRowIndex = document.activeElement.closest("#sites tr")?.rowIndex;
   renderTable(getElement("sites"), [
     makeSiteColumn("Site", "site"),
-    {title: "State", render: renderSiteState},
+    {title: "State", render: site => renderSiteState(site, node)},
     makeTextColumn("Tuner", "mode"),
     makeNumberColumn("Leader node", "leader_node"),
     makeNumberColumn("Commits/s", "commit_rate"),
@@ -158,26 +110,6 @@ function renderCharts(status) {
   ], tables.filter(({points}) => points.length > 0), "No data");
 }
 
-function renderAbortCauses(status) {
-  const counts = new Map();
-  for (const row of status.views.interlock_abort_causes) {
-    const pair = `${row.holder_site}:${row.victim_site}`;
-    counts.set(pair, (counts.get(pair) ?? 0) + row.aborts);
-  }
-  const container = getElement("abort-causes");
-  const columns = status.sites.map(({site: victim}) => ({
-    title: victim,
-    render: ({site: holder}) => (counts.get(`${holder}:${victim}`) ?? 0).toLocaleString("en-US", {notation: "compact"}),
-  }));
-  renderTable(container, [makeSiteColumn("", "site"), ...columns], counts.size > 0 ? status.sites : [],
-    describeEmpty(status, "No lock timeouts"));
-  const maximum = Math.max(1, ...counts.values());
-  for (const cell of container.querySelectorAll("td:not(:first-child)")) {
-    const count = counts.get(`${cell.parentElement.rowIndex}:${cell.cellIndex}`) ?? 0;
-    cell.style.background = `rgb(224 72 90 / ${0.04 + 0.56 * count / maximum})`;
-  }
-}
-
 function renderVerdict({verdict}) {
   const className = {"accepted": "good", "accepted as helpful": "accent", "rejected as selfish": "warning"}[verdict];
   return createElement("span", `badge ${className ?? ""}`, verdict);
@@ -203,49 +135,41 @@ function renderTrials(status) {
   ], trials, describeEmpty(status, "No trials"));
 }
 
-const keyColumns = [makeSiteColumn("Site", "site"), makeTextColumn("Table", "table_name"), makeTextColumn("Key", "key")];
-
-// Returns the ids from the holder that `wait` waits for to the first one that does not wait itself.
-function listBlockers(wait, waitsByTransaction) {
-  const ids = [];
-  for (; wait?.holder_id && !ids.includes(wait.holder_id); wait = waitsByTransaction.get(wait.holder_id)) {
-    ids.push(wait.holder_id);
-  }
-  return ids;
-}
-
-function renderLockWaits(status) {
-  const waits = status.views.interlock_lock_waits;
-  const waitsByTransaction = new Map(waits.map(wait => [wait.transaction_id, wait]));
-  renderTable(getElement("lock-waits"), [
-    ...keyColumns,
-    makeNumberColumn("Waited, ms", "waited_ms"),
-    makeSiteColumn("Waiter", "home_site"),
-    makeSiteColumn("Holder", "holder_site"),
-    {title: "Waits for transactions", render: wait => listBlockers(wait, waitsByTransaction).join(" → ")},
-  ], getLargestRows(waits, "waited_ms"), describeEmpty(status, "None"));
+function renderMirrors(status) {
+  const rows = status.sites.flatMap(({site}) => {
+    const copies = getLargestRows(status.views.interlock_mirrors.filter(row => row.site === site), "lag_ms");
+    const unready = copies.filter(row => !row.is_ready);
+    const listTables = tableCopies => [...new Set(tableCopies.map(row => row.table_name))];
+    return copies.slice(0, 1).map(slowest => ({...slowest, tableCount: listTables(copies).length, unready: listTables(unready)}));
+  });
+  renderTable(getElement("mirrors"), [
+    makeSiteColumn("Site", "site"),
+    makeNumberColumn("Tables", "tableCount"),
+    makeWrappedColumn("State", ({unready}) => unready.length === 0 ? createElement("span", "badge good", "ready") :
+      createElement("span", "warning", `not ready: ${unready.join(", ")}`)),
+    makeDurationColumn("Largest lag", "lag_ms"),
+    makeSiteColumn("Behind", "source_site"),
+  ], rows, describeEmpty(status, "No mirrored tables"));
 }
 
 function renderDetails(status) {
   const {views} = status;
-  renderTable(getElement("hot-rows"), [
-    ...keyColumns,
-    makeNumberColumn("Waits", "waits"),
-    makeNumberColumn("Timeouts", "timeouts"),
-  ], getLargestRows(views.interlock_hot_rows, "waits"), describeEmpty(status, "No contended rows"));
   renderTable(getElement("in-doubt"), [
     makeSiteColumn("Site", "site"),
     makeTextColumn("Transaction", "transaction_id"),
     makeSiteColumn("Coordinator", "coordinator_site"),
     makeNumberColumn("Age, ms", "age_ms"),
-    makeTextColumn("Rows", "rows"),
+    makeWrappedColumn("Rows", row => row.rows),
   ], getLargestRows(views.interlock_in_doubt, "age_ms"), describeEmpty(status, "None"));
 }
 
 function mergeHistory(status) {
+  // A restarted node has no samples of the time in which it was down.
+  const hasRestarted = latestStatus !== null && latestStatus.node.start_time_ms !== status.node.start_time_ms;
   for (const {site, history} of status.sites) {
     const samples = (samplesBySite.get(site) ?? []).filter(sample => sample.time_ms > status.time_ms - retentionMs);
     const lastTimeMs = samples.at(-1)?.time_ms ?? 0;
+    if (hasRestarted) samples.push({time_ms: lastTimeMs});
     samplesBySite.set(site, samples.concat(history.filter(sample => sample.time_ms > lastTimeMs)));
   }
 }
@@ -263,19 +187,22 @@ async function refreshStatus() {
     document.querySelector("main").className = "stale";
     const age = latestStatus === null ? "" :
       ` The figures are ${formatDuration(performance.now() - latestStatusTime)} old.`;
-    return setHealth("bad", `This node does not answer: ${error.message}.${age}`);
+    return showProblems([{text: `This node does not answer: ${error.message}.${age}`, isSevere: true, remedy: "The figures below are stale."}]);
   }
   document.querySelector("main").className = "";
+  mergeHistory(status);
   latestStatus = status;
   latestStatusTime = performance.now();
-  mergeHistory(status);
   const sites = getSiteRows(status);
   renderHealth(status, sites);
   renderSummary(status, sites);
-  renderSites(sites);
+  renderSites(status, sites);
   renderCharts(status);
   renderAbortCauses(status);
   renderLockWaits(status);
+  renderLongTransactions(status);
+  renderHotRows(status);
+  renderMirrors(status);
   renderDetails(status);
   renderTrials(status);
 }
@@ -292,18 +219,23 @@ function highlightSite(event) {
   redrawCharts();
 }
 
-for (const option of document.querySelectorAll("option")) {
-  if (settings.get(option.parentElement.id) === option.value) option.selected = true;
+function applySettings() {
+  settings = new URLSearchParams(location.hash.slice(1));
+  for (const option of document.querySelectorAll("option")) {
+    if (settings.get(option.parentElement.id) === option.value) option.selected = true;
+  }
+  redrawCharts();
+  refreshStatus();
 }
+
 for (const table of document.querySelectorAll(".table")) table.tabIndex = 0;  // The keyboard can scroll it.
 addEventListener("change", ({target}) => {
   settings.set(target.id, target.value);
   location.replace(`#${settings}`);
-  redrawCharts();
-  refreshStatus();
 });
+addEventListener("hashchange", applySettings);
 addEventListener("resize", redrawCharts);
 addEventListener("mouseover", highlightSite);
 addEventListener("focusin", highlightSite);
 setInterval(() => document.hidden || refreshStatus(), pollIntervalMs);
-refreshStatus();
+applySettings();

@@ -3,6 +3,8 @@
 const maxTableRows = 100;
 const siteColors = ["#3b76e8", "#ef8a2b", "#23a566", "#e0485a", "#9163dc", "#14a6bd", "#d35fb0", "#a39a1e"];
 
+const getElement = id => document.getElementById(id);
+
 function getSiteColor(site) {
   return siteColors[site - 1] ?? `hsl(${(site * 137.5) % 360} 55% 52%)`;
 }
@@ -19,6 +21,11 @@ function createElement(tag, className, ...children) {
   element.className = className;
   element.append(...children);
   return element;
+}
+
+// Writing the same text again would discard a selection, and make a screen reader repeat it.
+function setText(element, text) {
+  if (element.textContent !== text) element.textContent = text;
 }
 
 function createSiteLabel(site) {
@@ -38,16 +45,25 @@ function hasSelection(container) {
   return !selection.isCollapsed && container.contains(selection.anchorNode);
 }
 
-// A column is {title, render(row), isNumber}. render() returns a string, a number or an element.
+// A column is {title, render(row), isNumber, isWrapped}. render() returns a string, a number or an element.
+const makeTextColumn = (title, name) => ({title, render: row => row[name]});
+const makeNumberColumn = (title, name) => ({title, render: row => row[name], isNumber: true});
+const makeSiteColumn = (title, name) => ({title, render: row => row[name] ? createSiteLabel(row[name]) : null});
+const makeDurationColumn = (title, name) => ({title, render: row => row[name] ? formatDuration(row[name]) : null, isNumber: true});
+const makeWrappedColumn = (title, render) => ({title, render, isWrapped: true});
+
 // Shows the first maxTableRows of `rows`.
 function renderTable(container, columns, rows, emptyMessage) {
-  container.classList.toggle("paused", hasSelection(container));
-  if (hasSelection(container)) return;
+  const heading = container.closest("section").querySelector("h2");
+  heading.querySelector(".paused")?.remove();
+  if (hasSelection(container)) {
+    return heading.append(createElement("span", "badge warning paused", "Paused while text is selected"));
+  }
   if (rows.length === 0) return container.replaceChildren(createElement("p", "empty", emptyMessage));
   const createCell = (tag, column, value) => {
     const content = typeof value === "number" ? formatNumber(value) : value ?? "–";
-    const cell = createElement(tag, column.isNumber ? "number" : "", content);
-    if (typeof value === "string") cell.title = value;
+    const cell = createElement(tag, column.isNumber ? "number" : column.isWrapped ? "wrapped" : "", content);
+    cell.dataset.title = column.title;
     return cell;
   };
   const header = createElement("tr", "", ...columns.map(column => createCell("th", column, column.title)));
