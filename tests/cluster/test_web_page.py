@@ -134,7 +134,10 @@ def test_page_shows_waiters_trials_and_all_in_doubt_transactions(create_cluster)
         status["views"]["interlock_in_doubt"] = 120 * [{"site": 1, "age_ms": 1}]
         status["views"]["interlock_trials"] = [{
             "site": 1, "age_ms": 0, "locks_held": 3, "timeout_ms": 200, "tried_timeout_ms": 450,
-            "own_gain": -6.439, "neighbour_gain": 0.0953, "verdict": "rejected"}]
+            "own_gain": -6.439, "neighbour_gain": 0.0953, "verdict": "rejected",
+            "score_gain": -0.2231, "score_noise": 0.0296}, {
+            "site": 1, "age_ms": 1, "kind": "operator", "change": "reset", "own_gain": None,
+            "verdict": "applied"}]
         in_doubt, trials = driver.execute_script("""
             renderDetails(arguments[0]);
             renderTrials(arguments[0]);
@@ -142,6 +145,8 @@ def test_page_shows_waiters_trials_and_all_in_doubt_transactions(create_cluster)
         assert in_doubt.startswith("100 of 120")
         assert re.search(r"\d\d:\d\d:\d\d\tSite 1.*200 → 450 ms with 3 locks held\t-99.8%\t\+10%",
                          trials)
+        assert "+10%\t-20% ± 3%\trejected" in trials
+        assert "operator\treset\t–\t–\t–\tapplied" in trials
         assert re.search(r"Site 1(\t[\d.,]+){4}", get_text(driver, "#timeouts"))
 
 

@@ -14,7 +14,7 @@ const sessionColumns = [
 
 // A transaction that has committed or lost its client has no session, and ends by itself.
 const terminationColumn = makeWrappedColumn("To end it",
-  ({pid}) => pid ? createElement("code", "", `SELECT pg_terminate_backend(${pid});`) : null);
+  ({pid}) => pid ? createElement("code", "command", `SELECT pg_terminate_backend(${pid});`) : null);
 const makeStatementColumn = (title, name) => makeWrappedColumn(title, row => row[name] ? createElement("code", "", row[name]) : null);
 
 // Returns the ids from the holder that `wait` waits for to the first one that does not wait itself.
@@ -95,7 +95,7 @@ function renderLongTransactions(status) {
 function renderHotRows(status) {
   renderTable(getElement("hot-rows"), [
     ...keyColumns,
-    makeNumberColumn("Waits, last 10 s", "recent_waits"),
+    makeNumberColumn("Recent waits", "recent_waits"),
     makeNumberColumn("Waits", "waits"),
     makeNumberColumn("Timeouts", "timeouts"),
     {title: "Last wait", isNumber: true, render: row => row.last_wait_ms == null ? null : `${formatDuration(row.last_wait_ms)} ago`},

@@ -115,22 +115,29 @@ function renderVerdict({verdict}) {
   return createElement("span", `badge ${className ?? ""}`, verdict);
 }
 
+// The tuner's gains are logarithms of ratios.
+function formatGain(gain, signDisplay = "always") {
+  return gain == null ? null : Math.expm1(gain).toLocaleString("en-US", {style: "percent", signDisplay, maximumFractionDigits: 1});
+}
+
+function describeChange({change, verdict, timeout_ms: before, tried_timeout_ms: after, locks_held: count}) {
+  if (before == null) return change;
+  const text = `${formatNumber(before)} → ${formatNumber(after)} ms with ${count} ${count === 1 ? "lock" : "locks"} held`;
+  return verdict === "applied" ? `${text}: ${change}` : text;
+}
+
 function renderTrials(status) {
-  // The tuner's gains are differences of logarithms.
-  const makeEffectColumn = (title, name) => ({
-    title,
-    isNumber: true,
-    render: row => Math.expm1(row[name]).toLocaleString("en-US", {style: "percent", signDisplay: "always", maximumFractionDigits: 1}),
-  });
+  const makeEffectColumn = (title, name) => ({title, isNumber: true, render: row => formatGain(row[name])});
   const trials = [...status.views.interlock_trials].sort((a, b) => a.age_ms - b.age_ms);
   renderTable(getElement("trials"), [
     {title: "Time", render: row => row.age_ms == null ? null : formatTime(status.time_ms - row.age_ms)},
     makeSiteColumn("Site", "site"),
     makeTextColumn("Kind", "kind"),
-    {title: "Largest change", render: row => row.timeout_ms == null ? row.change :
-      `${formatNumber(row.timeout_ms)} → ${formatNumber(row.tried_timeout_ms)} ms with ${row.locks_held} locks held`},
+    makeWrappedColumn("Largest change", describeChange),
     makeEffectColumn("Effect here", "own_gain"),
     makeEffectColumn("Effect elsewhere", "neighbour_gain"),
+    {title: "Overall score", isNumber: true,
+      render: row => row.score_gain == null ? null : `${formatGain(row.score_gain)} ± ${formatGain(row.score_noise, "never")}`},
     {title: "Verdict", render: renderVerdict},
   ], trials, describeEmpty(status, "No trials"));
 }
