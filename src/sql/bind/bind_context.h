@@ -93,7 +93,6 @@ struct PlanUnderConstruction {
   absl::flat_hash_map<std::uint32_t, std::string> subquery_texts;
   bool is_write = false;           // The statement being bound writes or locks rows.
   bool has_routine_write = false;  // A statement of a routine does.
-  bool is_write = false;
   PrivilegeCollector privileges;
 };
 

@@ -122,6 +122,7 @@ std::optional<Expression> ExpressionBinder::bind_row_as_json(const Node& node) {
   }
   if (range != nullptr && range->table != nullptr) {
     // Even in a view or routine, a table's row has the columns that the table has now.
+    use_whole_row(*range);
     for (ScopeColumn& column : make_table_range(*range->table, "", range->first_column).columns) {
       add_field(std::move(column.name), std::move(column.value));
     }

@@ -16,6 +16,7 @@ void PrivilegeCollector::add_privilege(RequiredPrivilege required) {
 void PrivilegeCollector::add_relation(RequiredPrivilege required, ScopeRange& range,
                                       ColumnId first_column, ColumnId end_column) {
   RequiredPrivilege& read = required_.emplace_back(std::move(required));
+  range.relation_read = &read;
   for (ScopeColumn& column : range.columns) column.relation_read = &read;
   relations_.push_back({&read, first_column, end_column});
 }

@@ -21,6 +21,13 @@ Expression name_column(const ScopeColumn& column) {
   return column.value;
 }
 
+void use_whole_row(const ScopeRange& range) {
+  for (std::uint32_t position = 0; position < range.table->columns.size(); ++position) {
+    if (!range.table->columns[position].is_hidden)
+      use_column({.position = position, .relation_read = range.relation_read});
+  }
+}
+
 const ScopeRange* Scope::find_range(std::string_view name) const {
   const auto range = std::ranges::find(ranges, name, &ScopeRange::name);
   return range == ranges.end() ? nullptr : &*range;

@@ -39,9 +39,13 @@ struct ScopeRange {
   ColumnId first_column = 0;
   ColumnId end_column = 0;
   bool is_scalar = false;  // A function with one column, which `name` also refers to.
+  RequiredPrivilege* relation_read = nullptr;  // As in its columns.
   // Set if an outer join can replace its row with NULLs. This column is NULL exactly then.
   std::optional<Expression> row_marker;
 };
+
+// Records a read of every column that the table of `range` has now.
+void use_whole_row(const ScopeRange& range);
 
 // The column names that an expression can use.
 struct Scope {
