@@ -36,11 +36,16 @@ class MemoryBudget {
 // One user's share of a budget, which must outlive it. Not thread-safe.
 class MemoryReservation {
  public:
-  explicit MemoryReservation(MemoryBudget& budget) : budget_(&budget) {}
+  // `owner_total`, if not null, is the sum of the sizes of one owner's reservations.
+  explicit MemoryReservation(MemoryBudget& budget, std::size_t* owner_total = nullptr)
+      : budget_(&budget), owner_total_(owner_total) {}
   MemoryReservation(MemoryReservation&& other) noexcept
-      : budget_(other.budget_), size_(std::exchange(other.size_, 0)) {}
+      : budget_(other.budget_),
+        owner_total_(other.owner_total_),
+        size_(std::exchange(other.size_, 0)) {}
   MemoryReservation& operator=(MemoryReservation other) noexcept {
     std::swap(budget_, other.budget_);
+    std::swap(owner_total_, other.owner_total_);
     std::swap(size_, other.size_);
     return *this;
   }
@@ -49,21 +54,26 @@ class MemoryReservation {
   // Changes nothing, and returns false, if the budget lacks the additional bytes.
   [[nodiscard]] bool try_resize(std::size_t size) {
     if (size > size_ && !budget_->try_reserve(size - size_)) return false;
-    if (size < size_) budget_->release(size_ - size);
-    size_ = size;
+    finish_resize(size);
     return true;
   }
   // As try_resize(), but it may exceed the limit.
   void resize(std::size_t size) {
     if (size > size_) budget_->reserve(size - size_);
-    if (size < size_) budget_->release(size_ - size);
-    size_ = size;
+    finish_resize(size);
   }
 
   std::size_t get_size() const { return size_; }
 
  private:
+  void finish_resize(std::size_t size) {
+    if (size < size_) budget_->release(size_ - size);
+    if (owner_total_ != nullptr) *owner_total_ += size - size_;
+    size_ = size;
+  }
+
   MemoryBudget* budget_;
+  std::size_t* owner_total_;
   std::size_t size_ = 0;
 };
 

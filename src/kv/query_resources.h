@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -15,7 +17,7 @@ class TemporaryFile {
  public:
   virtual ~TemporaryFile() = default;
 
-  virtual void append(std::string_view bytes) = 0;
+  virtual void write(std::uint64_t offset, std::string_view bytes) = 0;
   // Fills `bytes`, which must be within the file.
   virtual void read(std::uint64_t offset, std::span<char> bytes) const = 0;
 };
@@ -24,15 +26,31 @@ class TemporaryFile {
 class QueryResources {
  public:
   QueryResources() = default;
-  explicit QueryResources(std::size_t memory_limit) : memory_(memory_limit) {}
+  explicit QueryResources(std::size_t memory_limit)
+      : memory_(memory_limit),
+        measured_memory_(2 * std::max(memory_limit, min_hard_limit)),
+        cursor_memory_(std::max(memory_limit, min_hard_limit)) {}
   virtual ~QueryResources() = default;
 
+  // What operators plan with: as it fills, they spill, read smaller pages, and wait.
   MemoryBudget& get_memory() { return memory_; }
+  // The hard limit on all that running statements allocate; see QueryMeter.
+  MemoryBudget& get_measured_memory() { return measured_memory_; }
+  // The rows and suspended statements of cursors. A client can hold those without a time limit, so
+  // they count toward neither budget above.
+  MemoryBudget& get_cursor_memory() { return cursor_memory_; }
+  std::atomic<std::size_t>& get_suspended_cursor_count() { return suspended_cursor_count_; }
   // Returns null if there is no disk, as in a simulation. Throws Error.
   virtual std::unique_ptr<TemporaryFile> create_temporary_file() { return nullptr; }
 
  private:
+  // A few values of the largest size must fit, however early operators are told to spill.
+  static constexpr std::size_t min_hard_limit = std::size_t{256} << 20;
+
   MemoryBudget memory_;
+  MemoryBudget measured_memory_;
+  MemoryBudget cursor_memory_;
+  std::atomic<std::size_t> suspended_cursor_count_ = 0;
 };
 
 // Has no limit and no disk.

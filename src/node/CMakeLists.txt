@@ -8,6 +8,7 @@ interlock_add_library(node interlock_net interlock_pgwire interlock_site interlo
 # Sanitizers bring their own allocator.
 if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
   target_link_libraries(interlock_node PUBLIC ${JEMALLOC_LIBRARY})
+  set_source_files_properties(thread_monitor.cc PROPERTIES COMPILE_DEFINITIONS INTERLOCK_HAS_JEMALLOC)
 endif()
 
 # Embeds the web page, with its style sheet and scripts inline.

@@ -10,6 +10,7 @@
 #include "node/monitor/monitor.h"
 #include "node/replica_thread.h"
 #include "node/sql_server.h"
+#include "node/thread_monitor.h"
 #include "pgwire/connection.h"
 #include "storage/data_directory.h"
 
@@ -42,6 +43,7 @@ class Node {
 
   void run() {
     loop_.handle_stop_signals([this] { start_draining(); });
+    install_thread_monitor();
     replica_.start();
     sql_server_.start();
     loop_.run([this] { return finish_turn(); });

@@ -35,11 +35,14 @@ class UnlinkedFile final : public kv::TemporaryFile {
   }
   ~UnlinkedFile() override { close(descriptor_); }
 
-  void append(std::string_view bytes) override {
+  void write(std::uint64_t offset, std::string_view bytes) override {
     if (size_ >= next_space_check_) check_free_space();
-    size_ += bytes.size();
+    size_ = std::max(size_, offset + bytes.size());
     while (!bytes.empty()) {
-      bytes.remove_prefix(check_file_call(write(descriptor_, bytes.data(), bytes.size()), "write"));
+      const ssize_t size = check_file_call(
+          pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset)), "write");
+      bytes.remove_prefix(size);
+      offset += size;
     }
   }
 

@@ -13,6 +13,7 @@
 #include "node/query_resources.h"
 #include "node/threads.h"
 #include "node/turn_pacer.h"
+#include "node/worker_pool.h"
 #include "site/replica.h"
 #include "storage/data_directory.h"
 

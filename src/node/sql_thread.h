@@ -14,6 +14,7 @@
 #include "node/local_gateway.h"
 #include "node/threads.h"
 #include "node/turn_pacer.h"
+#include "node/worker_pool.h"
 #include "pgwire/connection.h"
 
 namespace interlock::node {

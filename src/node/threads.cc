@@ -5,10 +5,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include <boost/asio/defer.hpp>
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <cstring>
+#include <utility>
 
 #include "net/secrets.h"
 
@@ -36,27 +34,6 @@ std::uint64_t generate_seed() {
   std::uint64_t seed = 0;
   std::memcpy(&seed, net::generate_random_bytes(sizeof(seed)).data(), sizeof(seed));
   return seed;
-}
-
-WorkerPool::WorkerPool(std::size_t thread_count)
-    : pool_(std::make_unique<boost::asio::thread_pool>(thread_count)) {}
-
-WorkerPool::~WorkerPool() = default;
-
-void WorkerPool::stop() {
-  pool_->stop();
-  pool_->join();
-}
-
-void WorkerPool::post_task(std::function<void()> task) {
-  boost::asio::post(*pool_, std::move(task));
-}
-
-void WorkerPool::start_tasks() {
-  if (added_tasks_.empty()) return;
-  boost::asio::post(*pool_, [&pool = *pool_, tasks = std::exchange(added_tasks_, {})]() mutable {
-    for (std::function<void()>& task : tasks) boost::asio::defer(pool, std::move(task));
-  });
 }
 
 }  // namespace interlock::node

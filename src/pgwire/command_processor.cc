@@ -161,6 +161,11 @@ void CommandProcessor::write_ready_for_query() {
 void CommandProcessor::send_notice(sql::NoticeLevel level, const Error& notice) {
   write_report(deferred_notices_,
                level == sql::NoticeLevel::warning ? Severity::warning : Severity::notice, notice);
+  // A notice may arrive at any time. Unlike deferred ones, these appear twice if the step repeats.
+  constexpr std::size_t max_deferred_bytes = std::size_t{64} << 10;
+  if (deferred_notices_.size() > max_deferred_bytes) {
+    stream_.get_output() += std::exchange(deferred_notices_, {});
+  }
 }
 
 void CommandProcessor::deallocate_statement(std::string_view name) {

@@ -97,6 +97,7 @@ class CommandProcessor final : private sql::SessionClient {
   void deliver_result(const sql::StatementDescription& description,
                       sql::StatementResult result) override;
   void deliver_page(const sql::StatementDescription& description, sql::RowPage rows) override;
+  bool is_output_full() const override { return stream_.is_output_full(); }
   void notify_when_drained(std::function<void()> callback) override {
     stream_.notify_when_drained(std::move(callback));
   }

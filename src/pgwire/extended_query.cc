@@ -308,9 +308,8 @@ void CommandProcessor::write_portal_page(Portal& portal, ResultPage& page) {
     return;
   }
   if (page.is_first) portal.cursor = std::make_shared<sql::Cursor>(session_, sql::CursorOptions());
-  // A write may have committed already, and the last page was in memory anyway.
-  portal.cursor->add_rows(page.result.rows,
-                          page.is_last || description.effect != sql::StatementEffect::read);
+  // A write may have committed already.
+  portal.cursor->add_rows(page.result.rows, description.effect != sql::StatementEffect::read);
   if (!page.is_last) return;
   portal.cursor->mark_complete();
   std::uint64_t row_count = 0;

@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/serialization.h"
 #include "kv/error_conversion.h"
+#include "kv/query_meter.h"
 #include "proto/catalog.pb.h"
 #include "proto/program.pb.h"
 #include "sql/catalog/additive_change.h"
@@ -78,6 +79,8 @@ class Executor final : public kv::OperationExecutor {
     view.charge_work(base_work + decoding_work_per_byte *
                                      (operation.program().size() + operation.arguments().size()));
     const std::shared_ptr<const CachedProgram> cached = get_program(operation.program(), view);
+    kv::QueryMeter meter(resources_.get_measured_memory(), view);
+    const kv::QueryMeter::Scope scope(&meter);
     const auto* program = std::get_if<DecodedProgram>(cached.get());
     if (program == nullptr)
       return std::get<CompiledFragment>(*cached).run(operation, view, resources_);

@@ -121,7 +121,8 @@ class GroupingScan final : public Operator {
         : environment(parent.get_context().environment),
           frame(parent.values, environment, parent.get_resources()),
           tester(owner.scan_->get_plan().conditions),
-          table(frame, owner.group_) {
+          table(frame, owner.group_),
+          meter(parent.get_resources().get_measured_memory(), *environment.work_meter) {
       environment.random_state[0] += number * 0x9e37'79b9'7f4a'7c15;
     }
 
@@ -129,6 +130,7 @@ class GroupingScan final : public Operator {
     Frame frame;
     RowTester tester;
     GroupTable table;
+    kv::QueryMeter meter;
   };
   // Each is allocated by the thread that uses it, so they share no cache lines.
   using Partitions = std::array<std::unique_ptr<Partition>, max_partition_count>;
@@ -163,6 +165,7 @@ class GroupingScan final : public Operator {
     const auto add_row = [&](std::size_t number, std::string_view key, std::string_view row) {
       std::unique_ptr<Partition>& partition = partitions[number];
       if (!partition) partition = std::make_unique<Partition>(frame, *this, number);
+      const kv::QueryMeter::Scope scope(&partition->meter);
       if (!scan_->load_row(partition->frame, partition->tester, key, row)) return;
       GroupTable& table = partition->table;
       table.add_row();

@@ -1,9 +1,20 @@
 #include "sql/operators/frame.h"
 
+#include <bit>
+
 #include "sql/operators/subquery.h"
 #include "sql/types/key_encoding.h"
 
 namespace interlock::sql {
+namespace {
+
+// Rounds up by at most a sixteenth, so that writes of similar sizes can use each other's extents.
+std::size_t get_extent_bytes(std::size_t byte_count) {
+  const std::size_t step = std::max<std::size_t>(std::bit_floor(byte_count) / 16, 4096);
+  return (byte_count + step - 1) / step * step;
+}
+
+}  // namespace
 
 Frame::Frame(Row initial_values, Environment& environment, kv::QueryResources& resources,
              const SubqueryPlans* subqueries)
@@ -32,8 +43,18 @@ bool Frame::can_spill() {
 
 std::uint64_t Frame::write_temporary(std::string_view bytes) {
   charge_row(bytes.size());
-  temporary_file_->append(bytes);
-  return std::exchange(temporary_bytes_, temporary_bytes_ + bytes.size());
+  const std::size_t extent_bytes = get_extent_bytes(bytes.size());
+  std::vector<std::uint64_t>& offsets = free_offsets_[extent_bytes];
+  if (offsets.empty())
+    offsets.push_back(std::exchange(temporary_bytes_, temporary_bytes_ + extent_bytes));
+  const std::uint64_t offset = offsets.back();
+  offsets.pop_back();
+  temporary_file_->write(offset, bytes);
+  return offset;
+}
+
+void Frame::release_temporary(std::uint64_t offset, std::size_t byte_count) {
+  free_offsets_[get_extent_bytes(byte_count)].push_back(offset);
 }
 
 void Frame::read_temporary(std::uint64_t offset, std::span<char> bytes) {

@@ -71,9 +71,16 @@ class Frame : public SubqueryEvaluator {
   }
 
   kv::QueryResources& get_resources() { return resources_; }
-  // Appends `bytes` to the execution's temporary file, and returns their offset.
+  // Returns an empty share of QueryResources::get_memory(), which the frame must outlive.
+  MemoryReservation make_reservation() {
+    return MemoryReservation(resources_.get_memory(), &reserved_bytes_);
+  }
+  std::size_t get_reserved_bytes() const { return reserved_bytes_; }
+  // Writes `bytes` to the execution's temporary file, and returns their offset.
   std::uint64_t write_temporary(std::string_view bytes);
   void read_temporary(std::uint64_t offset, std::span<char> bytes);
+  // Lets a later write reuse the space of an earlier one.
+  void release_temporary(std::uint64_t offset, std::size_t byte_count);
   bool can_spill();
 
   // Throws Error if deeper calls could overflow the stack.
@@ -100,9 +107,12 @@ class Frame : public SubqueryEvaluator {
   EvaluationContext context_;
   kv::QueryResources& resources_;
   const SubqueryPlans* subqueries_;
-  absl::flat_hash_map<const void*, std::shared_ptr<void>> states_;
+  std::size_t reserved_bytes_ = 0;
   std::unique_ptr<kv::TemporaryFile> temporary_file_;
   std::uint64_t temporary_bytes_ = 0;
+  absl::flat_hash_map<std::size_t, std::vector<std::uint64_t>> free_offsets_;  // By extent size.
+  // Last, because the states release their memory and extents.
+  absl::flat_hash_map<const void*, std::shared_ptr<void>> states_;
 };
 
 // Gives a variable another value until the end of the scope.

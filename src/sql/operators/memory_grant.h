@@ -14,8 +14,7 @@ Error make_memory_error(Frame& frame, std::string_view subject);
 // One data structure's share of the node's query memory.
 class MemoryGrant {
  public:
-  explicit MemoryGrant(Frame& frame)
-      : frame_(frame), reservation_(frame.get_resources().get_memory()) {}
+  explicit MemoryGrant(Frame& frame) : frame_(frame), reservation_(frame.make_reservation()) {}
 
   // Returns false if a structure of `byte_count` bytes should move to disk. Throws Error if it can
   // neither grow nor move.

@@ -42,6 +42,9 @@ void Spool::write_blocks() {
 }
 
 void Spool::clear() {
+  for (const Block& block : blocks_) {
+    if (block.file_size != 0) frame_.release_temporary(block.file_offset, block.file_size);
+  }
   blocks_.clear();
   written_block_count_ = record_count_ = byte_count_ = 0;
   location_ = Location::memory;

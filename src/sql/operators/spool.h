@@ -19,6 +19,8 @@ class Spool {
   // Location::disk requires Frame::can_spill().
   explicit Spool(Frame& frame, Location location = Location::memory)
       : frame_(frame), grant_(frame), location_(location) {}
+  Spool(Spool&&) = default;
+  ~Spool() { clear(); }
 
   void add_record(std::string_view record);
   // Adds a record of the values of `columns` in the frame.

@@ -1,11 +1,12 @@
 #include "sql/plan/execution.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "sql/operators/memory_grant.h"
 
 namespace interlock::sql {
 namespace {
 
-// Estimates, which can be several times too low.
 constexpr kv::Work max_gateway_work = std::chrono::milliseconds(1);
 constexpr kv::Work worker_slice = std::chrono::milliseconds(10);
 
@@ -26,6 +27,19 @@ Row extend_row(Row row, std::size_t size) {
   return row;
 }
 
+// Errs on the high side, or a statement with many rounds would seem to grow.
+std::size_t estimate_allocated_bytes(const SiteOperations& operations) {
+  std::size_t byte_count = 2 * operations.capacity() * sizeof(SiteOperation);
+  for (const auto& [site, operation] : operations) {
+    const std::size_t other_bytes =
+        operation.ByteSizeLong() - operation.program().size() - operation.arguments().size();
+    byte_count += kv::QueryMeter::get_allocated_bytes(operation.program()) +
+                  kv::QueryMeter::get_allocated_bytes(operation.arguments()) + 2 * other_bytes +
+                  std::size_t{192} * (4 + operation.locks_size() + operation.version_checks_size());
+  }
+  return byte_count;
+}
+
 }  // namespace
 
 Execution::Execution(std::shared_ptr<const CompiledPlan> plan, Row parameters,
@@ -34,6 +48,7 @@ Execution::Execution(std::shared_ptr<const CompiledPlan> plan, Row parameters,
             context.get_query_resources(), &plan->subqueries),
       home_site(context.get_home_site()),
       site_count(context.get_site_count()),
+      has_cursor(context.has_cursor()),
       plan_(std::move(plan)),
       body_(std::move(body)),
       fiber_([this] {
@@ -84,6 +99,8 @@ Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& co
 
 void Execution::resume_fiber(kv::Work allowed_work) noexcept {
   allowed_work_ = allowed_work;
+  meter_.restart_clock();
+  const kv::QueryMeter::Scope scope(&meter_);
   try {
     fiber_.resume();
   } catch (const Error&) {
@@ -142,8 +159,23 @@ void Execution::check_writable() const {
 }
 
 void Execution::send_page() {
-  use_context(
-      [&](StatementContext& context) { return context.send_rows(std::exchange(result.rows, {})); });
+  meter_.disown_bytes(result.rows.get_allocated_bytes());
+  // While a cursor waits for its client, its memory counts toward the budget of cursors instead.
+  std::optional<std::size_t> released_bytes;
+  const absl::Cleanup reserve_again = [&] {
+    if (!released_bytes) return;
+    get_resources().get_memory().reserve(*released_bytes);
+    --get_resources().get_suspended_cursor_count();
+  };
+  use_context([&](StatementContext& context) {
+    if (has_cursor) {
+      context.set_suspended_bytes(meter_.get_byte_count());
+      meter_.release_reservation();
+      get_resources().get_memory().release(released_bytes.emplace(get_reserved_bytes()));
+      ++get_resources().get_suspended_cursor_count();
+    }
+    return context.send_rows(std::exchange(result.rows, {}));
+  });
 }
 
 void Execution::wait_for_admission() {
@@ -209,6 +241,11 @@ void Execution::forget_reads() {
 
 void Execution::run_round(Continuation later_work) {
   must_not_fail = is_write && later_work == Continuation::cannot_fail;
+  meter_.set_may_fail(!must_not_fail);
+  // A small statement saves the estimate.
+  if (meter_.get_byte_count() + queued_bytes_ >= result_page_bytes) {
+    meter_.disown_bytes(estimate_allocated_bytes(queued_operations_));
+  }
   OperationResults results(is_dry_run ? queued_operations_.size() : 0);
   if (!is_dry_run) {
     results = get_from_context<OperationResults>([&](StatementContext& context) {
@@ -218,6 +255,7 @@ void Execution::run_round(Continuation later_work) {
   }
   if (trace) trace->end_round(later_work, results);
   for (const proto::OperationResult& result : results) {
+    meter_.adopt_bytes(kv::QueryMeter::get_allocated_bytes(result.data()));
     has_paused_read_ |= !result.resume_key().empty();
   }
   auto next_result = std::make_move_iterator(results.begin());

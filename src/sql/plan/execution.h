@@ -12,6 +12,7 @@
 
 #include "base/fiber.h"
 #include "base/task.h"
+#include "kv/query_meter.h"
 #include "sql/execute/plan_compiler.h"
 #include "sql/plan/plan_trace.h"
 #include "sql/plan/statement.h"
@@ -78,6 +79,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   void forget_reads();
 
   // Awaits a task on the gateway's thread. Its error ends the statement, but see add_savepoint().
+  // The task must copy what it keeps: memory that leaves the fiber would count as the statement's.
   void use_context(absl::FunctionRef<Task<>(StatementContext&)> make_task);
   template <typename T>
   T get_from_context(absl::FunctionRef<Task<T>(StatementContext&)> make_task) {
@@ -98,6 +100,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   StatementResult result;  // Without the rows that were sent already.
   const SiteId home_site;
   const SiteId site_count;
+  const bool has_cursor;
   Row copied_values;  // The rows of COPY FROM, concatenated.
   bool returns_rows = false;
   bool is_write = false;  // The statement writes.
@@ -129,7 +132,8 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   int savepoint_count_ = 0;
   std::optional<Error> task_error_;
   bool has_paused_read_ = false;
-  MemoryReservation admission_{get_resources().get_memory()};
+  MemoryReservation admission_ = make_reservation();
+  kv::QueryMeter meter_{get_resources().get_measured_memory(), *this};
 
   kv::Work allowed_work_{};  // Until the fiber must leave its thread.
   const absl::FunctionRef<Task<>(StatementContext&)>* make_task_ = nullptr;

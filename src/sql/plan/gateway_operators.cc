@@ -121,7 +121,7 @@ Value call_session_function(const SessionFunction& function, Frame& frame, Row a
     Execution::from(frame).wait_for_queue();
   }
   return Execution::from(frame).get_from_context<Value>([&](StatementContext& context) {
-    return context.call_session_function(function, std::move(arguments));
+    return context.call_session_function(function, arguments);
   });
 }
 

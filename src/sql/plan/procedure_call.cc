@@ -42,7 +42,7 @@ bool handles_error(const Step& handler, const Error& error) {
 
 Task<> send_message(StatementContext& context, bool is_warning, std::string message) {
   is_warning ? context.add_warning(std::move(message)) : context.add_notice(std::move(message));
-  co_return;
+  return context.drain_notices();
 }
 
 // One execution of a procedure.
@@ -222,7 +222,7 @@ class ProcedureRun {
     std::string message = make_error(step).message;
     execution_.wait_for_queue();
     execution_.use_context([&](StatementContext& context) {
-      return send_message(context, step.kind == StepKind::send_warning, std::move(message));
+      return send_message(context, step.kind == StepKind::send_warning, message);
     });
   }
 

@@ -121,12 +121,16 @@ class SiteRead : public Operator {
     return page;
   }
 
-  // Pages shrink as the node's memory runs out.
+  // Pages shrink as the node's memory runs out. A suspended cursor keeps its pages, so those
+  // also shrink with the number of cursors.
   static std::size_t limit_page_bytes(Execution& execution, const State& state) {
     const MemoryBudget& budget = execution.get_resources().get_memory();
     const std::size_t free_bytes =
         budget.get_limit() - std::min(budget.get_limit(), budget.get_used_bytes());
-    const std::size_t round_bytes = std::min(max_round_bytes, free_bytes / 32);
+    const std::size_t cursor_count =
+        execution.has_cursor ? execution.get_resources().get_suspended_cursor_count().load() : 0;
+    const std::size_t round_bytes =
+        std::min(max_round_bytes / (1 + cursor_count / 2), free_bytes / 32);
     return std::min(state.page_bytes, std::max(min_page_bytes, round_bytes / state.streams.size()));
   }
 
@@ -139,7 +143,7 @@ class SiteRead : public Operator {
     }
     state.page_bytes = std::clamp(8 * state.page_bytes, min_page_bytes, max_page_bytes);
     execution.wait_for_admission();
-    state.memory.emplace(execution.get_resources().get_memory());
+    state.memory = execution.make_reservation();
     state.page_bytes = limit_page_bytes(execution, state);
     // A page is copied on its way from the message to the client.
     state.memory->resize(2 * state.page_bytes * state.streams.size());

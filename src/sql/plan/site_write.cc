@@ -222,7 +222,7 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
     std::vector<Chunk> chunks;
     std::vector<Row> rows;
     MemoryGrant grant(execution);
-    MemoryReservation encoded_memory(execution.get_resources().get_memory());
+    MemoryReservation encoded_memory = execution.make_reservation();
     std::size_t row_bytes = 0;
     std::size_t encoded_bytes = 0;
     const auto add_row = [&](const logical::RowTemplate& row) {

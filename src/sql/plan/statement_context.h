@@ -54,6 +54,9 @@ class StatementContext : public RoundRunner {
   // These send a NOTICE or a WARNING to the client.
   virtual void add_notice(std::string message) = 0;
   virtual void add_warning(std::string message) = 0;
+  // A statement that sends any number of those awaits this after each. It returns once the client
+  // can take more.
+  virtual Task<> drain_notices() { co_return; }
 
   // A savepoint within the statement. While there is one, a round's error for which
   // can_recover_from() is true is thrown by run_operations().
@@ -65,6 +68,9 @@ class StatementContext : public RoundRunner {
   // Sends leading rows of the result, of about 256 KiB; StatementResult has the rest. Returns once
   // the client can take more. For a cursor, other statements may run meanwhile, but no write.
   virtual Task<> send_rows(RowPage page) = 0;
+  virtual bool has_cursor() const { return false; }
+  // Tells the cursor how much memory the statement keeps during the next send_rows().
+  virtual void set_suspended_bytes(std::size_t /*byte_count*/) {}
   // True if a read of a further site could still require the statement to run again, which
   // send_rows() would make impossible. After an Error with stale_catalog, it is false.
   virtual bool has_tentative_snapshot() const { return false; }

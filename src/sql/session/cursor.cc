@@ -12,6 +12,11 @@ namespace {
 // Bounds what one read copies, and what the client's stream then buffers.
 constexpr std::size_t max_read_bytes = std::size_t{256} << 10;
 
+// For the touched pages of a suspended statement's stack.
+constexpr std::size_t stack_bytes = std::size_t{64} << 10;
+// A session's cursors may always have this much, whatever those of other sessions hold.
+constexpr std::size_t guaranteed_session_bytes = std::size_t{1} << 20;
+
 std::size_t estimate_buffer_bytes(const RowPage& rows) {
   return rows.get_bytes().size() + rows.size() * sizeof(std::string);
 }
@@ -21,10 +26,13 @@ std::size_t estimate_buffer_bytes(const RowPage& rows) {
 Cursor::Cursor(Session& session, CursorOptions options)
     : session_(session),
       options_(options),
-      memory_(session.get_engine().environment.get_query_resources().get_memory()) {}
+      session_bytes_(session.get_cursor_bytes()),
+      memory_(session.get_engine().environment.get_query_resources().get_cursor_memory(),
+              session_bytes_.get()) {}
 
 void Cursor::add_page(const RowPage& rows, std::unique_ptr<PendingStatement> rest) {
-  add_rows(rows, rows_.empty());
+  statement_bytes_ = rest ? statement_bytes_ + stack_bytes : 0;
+  add_rows(rows, false);
   statement_ = std::move(rest);
   is_complete_ = statement_ == nullptr;
   deadline_timer_ = {};
@@ -34,21 +42,35 @@ void Cursor::add_page(const RowPage& rows, std::unique_ptr<PendingStatement> res
       session_.get_engine().timers.start_timer(session_.get_scheduler().get_deadline(), [this] {
         is_expired_ = true;
         statement_.reset();
+        statement_bytes_ = 0;
+        reserve_memory(row_bytes_, true);
       });
 }
 
-void Cursor::add_rows(const RowPage& rows, bool must_succeed) {
-  const std::size_t byte_count = memory_.get_size() + estimate_buffer_bytes(rows);
-  if (must_succeed) {
-    memory_.resize(byte_count);
-  } else if (!memory_.try_resize(byte_count)) {
-    Error error(
-        error_code::out_of_memory,
-        fmt::format("the node has no memory for the {} MiB of a cursor's rows", byte_count >> 20));
+// A session must leave a quarter of its own amount free, so the one that holds most fails first.
+void Cursor::reserve_memory(std::size_t row_bytes, bool must_succeed) {
+  const MemoryBudget& budget =
+      session_.get_engine().environment.get_query_resources().get_cursor_memory();
+  const std::size_t size = row_bytes + statement_bytes_;
+  const std::size_t session_bytes = *session_bytes_ + size - memory_.get_size();
+  const std::size_t node_bytes = budget.get_used_bytes() + size - memory_.get_size();
+  if (!must_succeed && size > memory_.get_size() && session_bytes > guaranteed_session_bytes &&
+      node_bytes + session_bytes / 4 > budget.get_limit()) {
+    Error error(error_code::out_of_memory,
+                fmt::format("out of memory: the cursors of this session need {} MiB, and all "
+                            "cursors of the node share {} MiB",
+                            session_bytes >> 20, budget.get_limit() >> 20));
     error.hint =
-        "A cursor holds its rows if it is SCROLL or WITH HOLD, or once its transaction writes.";
+        "Close cursors, or raise node.query_memory_mib. A cursor holds all its rows if it is "
+        "SCROLL or WITH HOLD, or once its transaction writes.";
     throw error;
   }
+  memory_.resize(size);
+  row_bytes_ = row_bytes;
+}
+
+void Cursor::add_rows(const RowPage& rows, bool must_succeed) {
+  reserve_memory(row_bytes_ + estimate_buffer_bytes(rows), must_succeed);
   for (std::string_view unread = rows.get_bytes(); !unread.empty();) {
     rows_.emplace_back(consume_encoded_row(unread));
   }
@@ -85,7 +107,7 @@ RowPage Cursor::read_buffered_rows(std::uint64_t max_count) {
     }
     ++position_;
   }
-  if (!options_.is_scrollable) memory_.resize(memory_.get_size() - estimate_buffer_bytes(rows));
+  if (!options_.is_scrollable) reserve_memory(row_bytes_ - estimate_buffer_bytes(rows), true);
   if (rows.empty() && is_complete_) position_ = get_known_row_count() + 1;
   return rows;
 }
@@ -110,6 +132,7 @@ void Cursor::close() {
   deadline_timer_ = {};
   statement_.reset();
   rows_.clear();
+  row_bytes_ = statement_bytes_ = 0;
   memory_.resize(0);
 }
 

@@ -36,6 +36,8 @@ class Cursor {
   // Takes rows of a statement that runs to its end by itself. Throws Error (53200) if the node
   // lacks the memory, unless `must_succeed`.
   void add_rows(const RowPage& rows, bool must_succeed);
+  // Sets the memory of the statement that the next add_page() suspends.
+  void set_statement_bytes(std::size_t byte_count) { statement_bytes_ = byte_count; }
   void mark_complete() { is_complete_ = true; }
 
   bool is_suspended() const { return statement_ != nullptr; }
@@ -58,12 +60,16 @@ class Cursor {
  private:
   std::uint64_t get_known_row_count() const { return dropped_row_count_ + rows_.size(); }
   Task<> fetch_page();
+  void reserve_memory(std::size_t row_bytes, bool must_succeed);
 
   Session& session_;
   CursorOptions options_;
   std::deque<std::string> rows_;         // Encoded.
   std::uint64_t dropped_row_count_ = 0;  // Those before rows_.
   std::uint64_t position_ = 0;
+  std::size_t row_bytes_ = 0;
+  std::size_t statement_bytes_ = 0;
+  std::shared_ptr<std::size_t> session_bytes_;
   MemoryReservation memory_;
   std::unique_ptr<PendingStatement> statement_;
   TimerQueue::Timer deadline_timer_;

@@ -205,6 +205,19 @@ void PendingStatement::add_notice(std::string message) {
                        Error(error_code::successful_completion, std::move(message)));
 }
 
+Task<> PendingStatement::drain_notices() {
+  if (!session_.get_client().is_output_full()) co_return;
+  const Future<bool> drained;
+  session_.get_client().notify_when_drained([resolve = drained.get_resolver()] { resolve(true); });
+  Task<> request = request_void_task(session_.get_scheduler().wait_until_deadline(drained),
+                                     TaskOrder::before_next_round);
+  co_await request;
+}
+
+void PendingStatement::set_suspended_bytes(std::size_t byte_count) {
+  cursor_->set_statement_bytes(byte_count);
+}
+
 Task<Value> PendingStatement::call_session_function(const SessionFunction& function,
                                                     Row arguments) {
   const auto& definition = static_cast<const SessionFunctionDefinition&>(function);

@@ -68,12 +68,14 @@ class PendingStatement final : public StatementContext {
   Environment& get_environment() override;
   void add_notice(std::string message) override;
   void add_warning(std::string message) override;
+  Task<> drain_notices() override;
   Task<std::uint64_t> add_savepoint() override;
   Task<> end_savepoint(std::uint64_t savepoint, bool rolls_back) override;
   bool can_recover_from(const Error& error) const override;
   Task<> send_rows(RowPage page) override;
   bool has_cursor() const override { return cursor_ != nullptr; }
   std::size_t take_row_limit() override;
+  void set_suspended_bytes(std::size_t byte_count) override;
   bool has_tentative_snapshot() const override;
   std::size_t get_round_count() const override { return round_count_; }
   Task<> run_on_worker(std::function<void()> slice) override;

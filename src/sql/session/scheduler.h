@@ -97,6 +97,7 @@ class Scheduler {
   Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations> rounds);
   // Throws Error at once if the statement is canceled.
   Task<> wait_for_event(const Future<bool>& event);
+  Task<> wait_until_deadline(const Future<bool>& event);  // Also at the deadline.
   Task<> sleep_for(Duration duration);
   Task<> deliver_page(RowPage page);
   Task<> run_on_worker(std::function<void()> slice);
@@ -105,7 +106,6 @@ class Scheduler {
   void start_statement_timer();
   bool is_commit_observable() const { return has_written_ || is_id_revealed_; }
   bool can_commit_with_round() const;
-  Task<> wait_until_deadline(const Future<bool>& event);
   bool has_unfinished_statement() const;
   bool may_speculate(const proto::Round& round) const;
   bool needs_validation() const;

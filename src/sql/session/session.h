@@ -31,6 +31,7 @@ class SessionClient {
   virtual void deliver_result(const StatementDescription& description, StatementResult result) = 0;
   // Takes leading rows of the next result.
   virtual void deliver_page(const StatementDescription& description, RowPage rows) = 0;
+  virtual bool is_output_full() const = 0;
   // Runs `callback` once the client can take more rows, possibly inside this call.
   virtual void notify_when_drained(std::function<void()> callback) = 0;
   virtual void send_notice(NoticeLevel level, const Error& notice) = 0;
@@ -120,6 +121,8 @@ class Session {
   TransactionState& get_transaction() { return transaction_; }
   const TransactionState& get_transaction() const { return transaction_; }
   SequenceHistory& get_sequence_history() { return sequence_history_; }
+  // The memory of all cursors of this session, which may outlive it.
+  const std::shared_ptr<std::size_t>& get_cursor_bytes() const { return cursor_bytes_; }
   Settings& get_settings() { return settings_; }
   Environment& get_environment() {
     environment_.time_zone = settings_.get_time_zone();
@@ -151,6 +154,7 @@ class Session {
   Settings settings_;
   Environment environment_;
   SequenceHistory sequence_history_;
+  std::shared_ptr<std::size_t> cursor_bytes_ = std::make_shared<std::size_t>();
 
   StatementMemo statement_memo_;
   // The number of the last transaction that changed a role, an owner or a privilege.

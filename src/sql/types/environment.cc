@@ -10,6 +10,7 @@
 
 #include "base/ascii.h"
 #include "base/big_endian.h"
+#include "kv/query_meter.h"
 #include "sql/types/datetime.h"
 #include "sql/types/datetime_text.h"
 #include "sql/types/utf8.h"
@@ -77,6 +78,7 @@ std::array<std::uint64_t, 2> Environment::draw_secret_bits() {
 
 void Environment::report_work() {
   const kv::Work work = std::exchange(unreported_work, {});
+  kv::QueryMeter::count_estimated_work(work);
   if (work_meter != nullptr) work_meter->charge_work(work);
 }
 

@@ -17,6 +17,7 @@ namespace interlock::sql {
 namespace {
 
 constexpr int max_json_depth = 256;
+constexpr std::size_t max_added_digit_count = std::size_t{16} << 20;
 constexpr std::string_view escape_letters = "\"\\bfnrt/";
 constexpr std::string_view escaped_characters = "\"\\\b\f\n\r\t/";
 
@@ -46,6 +47,7 @@ class JsonReader {
       throw_error(error_code::statement_too_complex, "JSON nesting exceeds the limit of {} levels",
                   max_json_depth);
     }
+    kv::QueryMeter::count_value();
     skip_white_space();
     const char* start = input_.begin();
     if (input_.starts_with('{')) {
@@ -59,7 +61,7 @@ class JsonReader {
       if (output != nullptr) output->append(start, input_.begin());
     } else {
       read_number();
-      if (output != nullptr) *output += Numeric::parse({start, input_.begin()})->to_string();
+      if (output != nullptr) append_number(*output, {start, input_.begin()});
     }
     return {start, input_.begin()};
   }
@@ -144,6 +146,17 @@ class JsonReader {
     if (exponent.size() - input_.size() > 9) throw_numeric_overflow();
   }
 
+  // A number with an exponent has up to 300 times as many bytes in its normal form.
+  void append_number(std::string& output, std::string_view text) {
+    const std::string digits = Numeric::parse(text)->to_string();
+    added_digit_count_ += digits.size() - std::min(digits.size(), text.size());
+    if (added_digit_count_ > max_added_digit_count) {
+      throw_error(error_code::program_limit_exceeded,
+                  "the exponents in a jsonb value add more than {} digits", max_added_digit_count);
+    }
+    output += digits;
+  }
+
   void read_digits() {
     if (input_.empty() || !absl::ascii_isdigit(input_.front())) throw_invalid_json(input_);
     input_.remove_prefix(std::min(input_.find_first_not_of("0123456789"), input_.size()));
@@ -188,6 +201,7 @@ class JsonReader {
   }
 
   std::string_view input_;
+  std::size_t added_digit_count_ = 0;
 };
 
 }  // namespace

@@ -161,6 +161,7 @@ void append_key_value(std::string& key, const Value& value) {
     case ValueKind::numeric:
       return append_numeric(key, value.get_numeric());
     case ValueKind::string:
+      kv::QueryMeter::count_value(value.get_string().size());
       return append_string(key, value.get_string());
     case ValueKind::interval:
       return append_interval(key, value.get_interval());

@@ -1,7 +1,5 @@
 #include "sql/types/row_encoding.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <bit>
 
 #include "base/big_endian.h"
@@ -85,12 +83,11 @@ std::int64_t consume_integer(std::string_view& input) {
   return consume_integer(input, tag);
 }
 
-Value parse_array(std::string_view content) {
+Value consume_non_integer(std::string_view& input, unsigned char tag, int depth = 0);
+
+Value parse_array(std::string_view content, int depth) {
   // Arrays nest only as the rows that an aggregate collects.
   constexpr int max_depth = 4;
-  thread_local int depth = 0;
-  ++depth;
-  const absl::Cleanup leave_level = [] { --depth; };
   const std::uint64_t dimension_count = consume_varint(content);
   if (depth > max_depth || dimension_count > max_array_dimension_count) throw_malformed_encoding();
   Array array{std::vector<ArrayDimension>(dimension_count)};
@@ -103,11 +100,15 @@ Value parse_array(std::string_view content) {
                  static_cast<std::int32_t>(consume_integer(content))};
   }
   array.elements.resize(element_count);
-  for (Value& element : array.elements) consume_value(content, element);
+  for (Value& element : array.elements) {
+    const unsigned char tag = consume_byte(content);
+    element = is_integer_tag(tag) ? Value(consume_integer(content, tag))
+                                  : consume_non_integer(content, tag, depth);
+  }
   return Value(std::move(array));
 }
 
-Value consume_non_integer(std::string_view& input, unsigned char tag) {
+Value consume_non_integer(std::string_view& input, unsigned char tag, int depth) {
   if (tag >= short_string_tag) {
     return Value(std::string(consume_prefix(input, tag - short_string_tag)));
   }
@@ -133,7 +134,7 @@ Value consume_non_integer(std::string_view& input, unsigned char tag) {
     case jsonb_tag:
       return Value(Jsonb{std::string(consume_bytes(input))});
     case array_tag:
-      return parse_array(consume_bytes(input));
+      return parse_array(consume_bytes(input), depth + 1);
     case padded_string_tag: {
       const auto padding = static_cast<std::uint32_t>(consume_varint(input));
       return Value(std::string(consume_bytes(input)), padding);
@@ -166,6 +167,7 @@ std::uint64_t consume_varint(std::string_view& input) {
 }
 
 void append_bytes(std::string& output, std::string_view bytes) {
+  kv::QueryMeter::count_value(bytes.size());
   append_varint(output, bytes.size());
   output.append(bytes);
 }

@@ -49,11 +49,14 @@ std::size_t estimate_row_bytes(std::span<const Value> row) {
   return byte_count;
 }
 
-Value::Value(Jsonb value) : data_(std::make_shared<const JsonbDocument>(std::move(value.text))) {}
+Value::Value(Jsonb value) : data_(std::make_shared<const JsonbDocument>(std::move(value.text))) {
+  kv::QueryMeter::count_value(get_jsonb().size());
+}
 
 Value::Value(Array value) {
   value.heap_bytes = sizeof(Array) + estimate_row_bytes(value.elements);
   data_ = std::make_shared<Array>(std::move(value));
+  kv::QueryMeter::count_value(get_array().elements.size() * sizeof(Value));
 }
 
 const std::string& Value::get_jsonb() const { return get_document().get_text(); }
@@ -130,6 +133,7 @@ void check_array_size(std::size_t element_count, std::size_t dimension_count) {
 }
 
 int compare_values(const Value& left, const Value& right) {
+  kv::QueryMeter::count_value(left.get_kind() == ValueKind::string ? left.get_string().size() : 0);
   if (right.is_null()) return left.is_null() ? 0 : -1;
   switch (left.get_kind()) {
     case ValueKind::integer:

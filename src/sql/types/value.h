@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/tagged_integer.h"
+#include "kv/query_meter.h"
 #include "sql/types/numeric.h"
 
 namespace interlock::sql {
@@ -40,6 +41,8 @@ enum class ValueKind { null, integer, floating, numeric, string, interval, jsonb
 //
 // The trailing spaces of a char take no part in comparisons and keys. A char(n) has them from its
 // type. A char without a length, such as the result of CASE, keeps their count in get_padding().
+//
+// Building or copying a value that may use the heap is a checkpoint of kv::QueryMeter.
 class Value {
  public:
   Value() = default;  // NULL.
@@ -48,12 +51,23 @@ class Value {
   template <typename Tag, typename Integer>
   explicit Value(TaggedInteger<Tag, Integer> value) : Value(value.get_value()) {}
   explicit Value(double value) : data_(value) {}
-  explicit Value(Numeric value) : data_(std::move(value)) {}
+  explicit Value(Numeric value) : data_(std::move(value)) { kv::QueryMeter::count_value(); }
   explicit Value(std::string value, std::uint32_t padding = 0)
-      : data_(std::move(value)), padding_(padding) {}
+      : data_(std::move(value)), padding_(padding) {
+    kv::QueryMeter::count_value(get_string().size());
+  }
   explicit Value(Interval value) : data_(value) {}
   explicit Value(Jsonb value);
   explicit Value(Array value);
+  Value(const Value& other) : data_(other.data_), padding_(other.padding_) { count_copy(); }
+  Value(Value&&) noexcept = default;
+  Value& operator=(const Value& other) {
+    data_ = other.data_;
+    padding_ = other.padding_;
+    count_copy();
+    return *this;
+  }
+  Value& operator=(Value&&) noexcept = default;
 
   ValueKind get_kind() const { return static_cast<ValueKind>(data_.index()); }
   bool is_null() const { return data_.index() == 0; }
@@ -86,9 +100,15 @@ class Value {
     auto* string = std::get_if<std::string>(&data_);
     (string != nullptr ? *string : data_.emplace<std::string>()).assign(value);
     padding_ = 0;
+    kv::QueryMeter::count_value(value.size());
   }
 
  private:
+  // Copies of other kinds share their memory.
+  void count_copy() const {
+    if (get_kind() == ValueKind::string) kv::QueryMeter::count_value(get_string().size());
+  }
+
   // The attribute lets padding_ use the unused bytes at the end of the variant.
   [[no_unique_address]] std::variant<std::monostate, std::int64_t, double, Numeric, std::string,
                                      Interval, std::shared_ptr<const JsonbDocument>,

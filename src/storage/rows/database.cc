@@ -17,6 +17,7 @@
 #include <climits>
 #include <optional>
 
+#include "kv/query_meter.h"
 #include "storage/io/failure.h"
 #include "storage/io/file.h"
 
@@ -419,9 +420,16 @@ void Database::scan_rows(const RunList& runs, const kv::KeyRange& range, kv::Sca
     counter.add_tombstone();
     return true;
   };
-  for (is_ascending ? iterator->SeekToFirst() : iterator->SeekToLast();
-       skip_ranges(*iterator, empty_ranges, order);
-       is_ascending ? iterator->Next() : iterator->Prev()) {
+  const auto move_iterator = [&](bool is_first) {
+    const kv::QueryMeter::Scope unmetered(nullptr);  // It fills the block cache.
+    if (is_first) {
+      is_ascending ? iterator->SeekToFirst() : iterator->SeekToLast();
+    } else {
+      is_ascending ? iterator->Next() : iterator->Prev();
+    }
+    return skip_ranges(*iterator, empty_ranges, order);
+  };
+  for (bool is_first = true; move_iterator(is_first); is_first = false) {
     const std::string_view key = iterator->key().ToStringView();
     bool is_hidden = merger.is_in_erased_range(key);
     while (write != nullptr && (is_ascending ? write->key <= key : write->key >= key)) {

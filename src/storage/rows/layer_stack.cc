@@ -7,6 +7,7 @@
 #include <shared_mutex>
 #include <utility>
 
+#include "kv/query_meter.h"
 #include "storage/rows/batch_layer.h"
 
 namespace interlock::storage {
@@ -129,6 +130,7 @@ void LayerStack::scan_rows(const kv::KeyRange& range, kv::ScanOrder order, kv::R
 }
 
 void LayerStack::cache_rows(const Version& version, std::span<const Lookup> lookups) {
+  const kv::QueryMeter::Scope unmetered(nullptr);
   const std::lock_guard lock(mutex_);
   // While the active buffer is the same, it has every write made since the lookups began.
   if (version.layers.front() != active_buffer_) return;

@@ -1,5 +1,7 @@
 #include "storage/rows/parallel_scan.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <atomic>
 #include <future>
@@ -11,6 +13,10 @@ namespace {
 
 // A scan of at most this many rows is not worth splitting.
 constexpr std::size_t max_unsplit_row_count = 4096;
+
+// Of all scans in the process. Further ones use only their own thread.
+constexpr std::size_t max_parallel_scan_count = 8;
+std::atomic<std::size_t> parallel_scan_count = 0;
 
 }  // namespace
 
@@ -28,6 +34,8 @@ void scan_in_parallel(const kv::RowReader& rows, const Database& database,
     return true;
   });
   if (!remainder) return;
+  if (++parallel_scan_count > max_parallel_scan_count) limits.thread_count = 1;
+  const absl::Cleanup end_scan = [] { --parallel_scan_count; };
 
   const std::vector<kv::KeyRange> partitions =
       database.split_range(*remainder, limits.partition_count);

@@ -18,7 +18,10 @@ using Request = proto::SnapshotRead;
 constexpr std::size_t max_live_part_bytes = std::size_t{16} << 10;
 // The estimated work of live runs may be this far ahead of the time that has passed.
 constexpr Duration max_live_work_burst = 20ms;
-constexpr std::size_t max_worker_run_count = 32;
+// Of the runs that started recently. Older ones share the workers in time slices, and must not keep
+// short ones from starting.
+constexpr std::size_t max_recent_run_count = 32;
+constexpr Duration recent_run_duration = 500ms;
 
 Error make_too_old_error(SiteId site) {
   Error error = make_site_error(site, "no longer has the rows of the transaction's snapshot");
@@ -118,21 +121,24 @@ void SnapshotExecutor::continue_read(Read& read) {
 
 // A result may be large, so a run starts only if it could leave again.
 void SnapshotExecutor::start_queued_runs() {
+  const TimePoint now = environment_.get_time();
+  std::erase_if(recent_runs_,
+                [&](const auto& recent) { return now - recent.second > recent_run_duration; });
   auto run = queued_runs_.begin();
   auto kept_end = run;
-  for (; run != queued_runs_.end() && worker_run_count_ < max_worker_run_count; ++run) {
+  for (; run != queued_runs_.end() && recent_runs_.size() < max_recent_run_count; ++run) {
     if (!run->job->is_canceled && environment_.is_congested(std::get<0>(run->key))) {
       std::swap(*kept_end++, *run);
       continue;
     }
-    ++worker_run_count_;
-    environment_.run_in_background(std::move(run->work),
-                                   lifetime_.bind_callback([this, key = run->key, job = run->job] {
-                                     --worker_run_count_;
-                                     if (Read* finished = find_read(key, job))
-                                       finish_run(*finished);
-                                     start_queued_runs();
-                                   }));
+    recent_runs_.emplace_back(run->job.get(), now);
+    environment_.run_in_background(
+        std::move(run->work), lifetime_.bind_callback([this, key = run->key, job = run->job] {
+          std::erase_if(recent_runs_,
+                        [&](const auto& recent) { return recent.first == job.get(); });
+          if (Read* finished = find_read(key, job)) finish_run(*finished);
+          start_queued_runs();
+        }));
   }
   queued_runs_.erase(kept_end, run);
 }

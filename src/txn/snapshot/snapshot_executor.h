@@ -126,7 +126,8 @@ class SnapshotExecutor {
   absl::btree_map<Key, std::unique_ptr<Read>> reads_;
   std::vector<Key> waiting_keys_;
   std::vector<QueuedRun> queued_runs_;  // Oldest first.
-  std::size_t worker_run_count_ = 0;
+  std::vector<std::pair<const Job*, TimePoint>>
+      recent_runs_;  // Unfinished, with their start times.
   // Live runs take at most half of the replica thread's time.
   TimePoint live_work_end_time_;
 };

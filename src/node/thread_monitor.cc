@@ -1,0 +1,47 @@
+#include "node/thread_monitor.h"
+
+#include <jemalloc/jemalloc.h>
+
+#include <ctime>
+
+#include "base/check.h"
+#include "kv/query_meter.h"
+#include "node/worker_pool.h"
+
+namespace interlock::node {
+namespace {
+
+const std::uint64_t* get_thread_counter([[maybe_unused]] const char* name) {
+  static constexpr std::uint64_t zero = 0;
+  const std::uint64_t* counter = &zero;
+#ifdef INTERLOCK_HAS_JEMALLOC  // A sanitizer's allocator has no counters.
+  std::size_t size = sizeof(counter);
+  CHECK(mallctl(name, static_cast<void*>(&counter), &size, nullptr, 0) == 0);
+#endif
+  return counter;
+}
+
+kv::Work read_time(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+class ProcessThreadMonitor final : public kv::ThreadMonitor {
+ public:
+  AllocationCounters get_allocation_counters() const override {
+    return {get_thread_counter("thread.allocatedp"), get_thread_counter("thread.deallocatedp")};
+  }
+  kv::Work read_wall_time() const override { return read_time(CLOCK_MONOTONIC); }
+  kv::Work read_cpu_time() const override { return read_time(CLOCK_THREAD_CPUTIME_ID); }
+  void yield_worker() const override { WorkerPool::yield_slot(); }
+};
+
+}  // namespace
+
+void install_thread_monitor() {
+  static const ProcessThreadMonitor monitor;
+  kv::set_thread_monitor(&monitor);
+}
+
+}  // namespace interlock::node

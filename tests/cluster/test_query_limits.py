@@ -1,0 +1,111 @@
+"""No statement or cursor exhausts a node's memory, outlives its cancel, or blocks other clients."""
+import contextlib
+import re
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from servers import run_cluster
+
+MAX_RSS_MIB = 1500
+ROW_COUNT = 100_000
+ENDLESS_REPORT = ("SELECT count(*) FROM items a, items b, items c WHERE a.id < 5000 "
+                  "AND b.id < 5000 AND c.id < 5000 AND a.id + b.id + c.id = 1")
+
+
+@pytest.fixture(scope="module")
+def node():
+    settings = ["node.query_memory_mib=64", "node.gateway_threads=1", "node.worker_threads=2"]
+    with run_cluster(site_count=1, nodes_per_site=1, settings=settings) as cluster:
+        cluster.execute("CREATE TABLE items (id integer PRIMARY KEY, body text); INSERT INTO items "
+                        f"SELECT n, repeat('x', 200) || n FROM generate_series(1, {ROW_COUNT}) n")
+        yield cluster
+
+
+def assert_node_is_healthy(node):
+    assert node.execute("SELECT count(DISTINCT body) FROM items") == [(ROW_COUNT,)]
+    status = Path(f"/proc/{node.get_nodes(1)[0]['pid']}/status").read_text()
+    assert int(re.search(r"VmHWM:\s*(\d+)", status)[1]) >> 10 < MAX_RSS_MIB
+
+
+@pytest.mark.parametrize("source", [
+    "items WHERE id = 1", "(SELECT repeat('x', 200 + n) AS body FROM generate_series(1, 1) n) rows",
+], ids=["site", "gateway"])
+@pytest.mark.parametrize("columns", [
+    ", ".join(f"repeat(body, {80000 - index})" for index in range(400)),
+    "cardinality(array_fill(repeat(body, 5000), ARRAY[100000]))",
+], ids=["wide_row", "array"])
+def test_large_values_get_an_error(node, columns, source):
+    with pytest.raises((psycopg.errors.OutOfMemory, psycopg.errors.ProgramLimitExceeded)):
+        node.execute(f"SELECT {columns} FROM {source}")
+    assert_node_is_healthy(node)
+
+
+@pytest.mark.parametrize("step", [
+    "texts := texts || texts",
+    "texts := texts || texts; PERFORM FROM items WHERE id = cardinality(texts)",
+], ids=["without_rounds", "with_rounds"])
+def test_growing_variable_gets_an_error(node, step):
+    with pytest.raises(psycopg.errors.OutOfMemory, match="node.query_memory_mib"):
+        node.execute("DO $$ DECLARE texts text[] := ARRAY[repeat('x', 1000000)]; "
+                     f"BEGIN LOOP {step}; END LOOP; END $$")
+    assert_node_is_healthy(node)
+
+
+def test_memory_that_has_left_a_statement_does_not_count(node):
+    """Each statement passes on more than the limit of 341 MiB."""
+    with node.connect() as connection, connection.transaction():
+        connection.execute("DECLARE texts CURSOR FOR SELECT repeat(repeat('x', 1000), 1000) || n "
+                           "FROM generate_series(1, 400) n")
+        assert connection.execute("MOVE ALL texts").rowcount == 400
+    node.execute("DO $$ DECLARE text text := repeat('x', 1000000); BEGIN FOR n IN 1..400 LOOP "
+                 "PERFORM FROM items WHERE id = n AND body = text; END LOOP; END $$")
+
+
+def test_unread_notices_make_their_statement_wait(node):
+    with node.connect() as connection:
+        connection.execute("CREATE SEQUENCE notice_numbers")
+        notice_sizes = []
+        connection.add_notice_handler(
+            lambda notice: notice_sizes.append(len(notice.message_primary)))
+        connection.pgconn.send_query(
+            b"DO $$ BEGIN FOR n IN 1..1000 LOOP PERFORM nextval('notice_numbers'); "
+            b"RAISE NOTICE '%', repeat(repeat('x', 100), 1000); END LOOP; END $$")
+        for _ in range(5):
+            assert_node_is_healthy(node)
+        assert node.execute("SELECT nextval('notice_numbers')")[0][0] < 1000
+        results = list(iter(connection.pgconn.get_result, None))
+        assert [result.command_status for result in results] == [b"DO"]
+        assert notice_sizes == [100_000] * 1000
+
+
+@pytest.mark.parametrize("declaration", [
+    "CURSOR FOR SELECT * FROM items", "CURSOR FOR SELECT * FROM items ORDER BY body",
+    "CURSOR WITH HOLD FOR SELECT repeat(repeat('x', 1000), 10000)"], ids=["scan", "sort", "held"])
+def test_idle_cursors_leave_memory_for_other_sessions(node, declaration):
+    with contextlib.closing(node.connect()) as connection:
+        connection.execute("BEGIN READ ONLY DEFERRABLE")
+        with pytest.raises(psycopg.errors.OutOfMemory, match="the cursors of this session"):
+            for index in range(1000):
+                connection.execute(f"SAVEPOINT before_cursor; DECLARE rows{index} {declaration}")
+        assert_node_is_healthy(node)
+        with node.connect() as other, other.transaction(), other.cursor("rows") as cursor:
+            assert len(cursor.execute("SELECT * FROM items").fetchall()) == ROW_COUNT
+
+
+def test_long_reports_share_the_workers(node):
+    with contextlib.ExitStack() as stack:
+        for _ in range(40):
+            report = stack.enter_context(contextlib.closing(node.connect()))
+            report.pgconn.send_query(f"BEGIN READ ONLY DEFERRABLE; {ENDLESS_REPORT}".encode())
+        assert len(node.execute("SELECT * FROM items WHERE id BETWEEN 1 AND 20")) == 20
+
+
+def test_function_without_its_own_checks_ends_after_a_timeout(node):
+    """Each statement would occupy one of the gateway's two workers for an hour."""
+    for _ in range(2):
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            node.execute("SET statement_timeout = '1s'; SELECT to_jsonb(array_fill('a'::text, "
+                         "ARRAY[800000])) - array_fill('b'::text, ARRAY[800000])")
+    assert node.execute("SELECT count(*) FROM generate_series(1, 200000)") == [(200_000,)]
