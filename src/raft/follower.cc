@@ -152,10 +152,16 @@ void Follower::send_responses() {
   }
 
   const LogIndex durable_index = std::min(session_.matched_index, node_.log.get_durable_index());
-  if (node_.is_recovering && session_.admission_index != 0 &&
-      durable_index >= session_.admission_index) {
-    node_.finish_recovery();
+  const bool is_admitted = node_.is_recovering && session_.admission_index != 0 &&
+                           durable_index >= session_.admission_index;
+  if (is_admitted) {
+    node_.mark_initialized();
     node_.log.flush();
+  }
+  // Once a node reports that it has caught up, another may lose its disk. So a crash must no longer
+  // leave this one marked as empty.
+  if (is_admitted && node_.log.is_hard_state_durable()) {
+    node_.finish_recovery();
     session_.is_response_due = true;
     node_.callbacks.log_event(
         fmt::format("caught up with leader={} at index={}", session_.leader, durable_index));

@@ -32,6 +32,10 @@ struct NodeState {
   void finish_recovery() {
     is_recovering = false;
     options.force_recovery = false;
+    mark_initialized();
+  }
+
+  void mark_initialized() {
     HardState hard_state = log.get_hard_state();
     hard_state.is_initialized = true;
     log.set_hard_state(hard_state);

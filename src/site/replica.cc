@@ -11,6 +11,7 @@
 
 #include "base/random.h"
 #include "kv/error_conversion.h"
+#include "site/commit_reply_cache.h"
 #include "site/follower_reads.h"
 #include "site/leader.h"
 #include "site/lineage_guard.h"
@@ -354,12 +355,13 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
 
   // The gateway's own node replies too, so the client gets its result even if the leader fails.
   void send_commit_reply(const proto::CommitRecord& commit) {
-    if (!leader_ && commit.gateway().node() != options_.address.node) return;
     proto::GatewayReply reply;
     reply.mutable_round()->set_transaction_id(commit.transaction_id());
     reply.mutable_round()->set_round_number(commit.round_number());
     *reply.mutable_round()->mutable_results() = commit.results();
-    send_to_gateway(commit.gateway(), std::move(reply));
+    const bool is_own_gateway = commit.gateway().node() == options_.address.node;
+    if (!is_own_gateway) commit_replies_.add_reply(reply.round(), environment_.get_time());
+    if (leader_ || is_own_gateway) send_to_gateway(commit.gateway(), std::move(reply));
   }
 
   void announce_term(Term term) {
@@ -379,6 +381,11 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   }
 
   void send_to_gateway(const proto::GatewayAddress& gateway, proto::GatewayReply reply) {
+    if (reply.status().status() == proto::TRANSACTION_COMMITTED) {
+      if (auto round = commit_replies_.find_reply(TransactionId{reply.status().transaction_id()})) {
+        *reply.mutable_round() = std::move(*round);
+      }
+    }
     reply.set_gateway_index(gateway.index());
     reply.set_incarnation(gateway.incarnation());
     reply.set_cluster_version(to_integer(state_.get_cluster_version()));
@@ -455,6 +462,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   txn::FailureDetector failure_detector_;
   SupportedVersions supported_versions_;
   absl::btree_set<NodeAddress> incompatible_nodes_;  // Each is reported once.
+  CommitReplyCache commit_replies_;
   LineageGuard lineage_guard_;
   FollowerReads follower_reads_{
       {options_.address.site, state_.get_versions(), row_store_, executor_, failure_detector_},

@@ -162,9 +162,10 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
     Phase phase = Phase::idle;
     std::uint32_t round_number = 0;
     bool is_commit_sent = false;
-    bool has_savepoint = false;   // As in the last round that was sent.
-    bool is_interrupted = false;  // The outstanding round was canceled.
-    proto::RoundRequest round;    // Until it is sent.
+    bool expects_results = false;  // As in the last round that was sent.
+    bool has_savepoint = false;    // As in the last round that was sent.
+    bool is_interrupted = false;   // The outstanding round was canceled.
+    proto::RoundRequest round;     // Until it is sent.
     std::function<void(Result<proto::RoundResult>)> on_result;
     std::optional<Error> error;
     TimePoint next_probe_time;
@@ -223,6 +224,7 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
     const TimePoint now = environment_.get_time();
     attempt.phase = Phase::sent;
     attempt.is_commit_sent = attempt.round.commit();
+    attempt.expects_results = !attempt.round.parts().empty();
     attempt.has_savepoint = attempt.round.has_savepoint();
     attempt.next_probe_time = now + (attempt.is_interrupted ? resend_interval : probe_delay);
     attempt.progress_deadline =
@@ -339,7 +341,8 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
     }
   }
 
-  // A commit is reported by its RoundReply, which this node's replica takes from the log.
+  // A commit with results is reported by its RoundReply, which this node's replica takes from the
+  // log.
   void receive_status(const proto::StatusReply& reply) {
     if (reply.status() != proto::TRANSACTION_PENDING) {
       abandon_times_.erase(TransactionId{reply.transaction_id()});
@@ -348,6 +351,9 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
     if (attempt == nullptr) return;
     if (attempt->phase == Phase::resolving && reply.status() == proto::TRANSACTION_ABORTED) {
       complete_round(*attempt, Phase::ended, *attempt->error);
+    } else if (attempt->phase == Phase::resolving && !attempt->expects_results &&
+               reply.status() == proto::TRANSACTION_COMMITTED) {
+      complete_round(*attempt, Phase::ended, proto::RoundResult());
     } else if (reply.status() == proto::TRANSACTION_PENDING) {
       attempt->progress_deadline =
           std::max(attempt->progress_deadline, environment_.get_time() + progress_timeout);

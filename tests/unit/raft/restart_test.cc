@@ -48,6 +48,22 @@ TEST(Restart, RestartedNodeCountsNeitherForCommitNorConfirmation) {
   site.wait_for_convergence();
 }
 
+TEST(Restart, DiskIsNotEmptyOnceItsNodeHasCaughtUp) {
+  TestSite site(3);
+  site.wait_for_convergence();
+  site.commit_entries(5);
+  site.crash_node(2);
+  site.get_image(2) = {};
+  site.start_node(2);
+  ASSERT_TRUE(site.run_until([&] { return !site.get_status(2).is_recovering; }));
+  site.start_node(2);
+  site.crash_node(3);
+  site.get_image(3) = {};
+  site.start_node(3);
+  site.wait_for_convergence();
+  EXPECT_EQ(site.get_process(3).get_applied_count(), 5);
+}
+
 void stop_gracefully(TestSite& site, NodeId node) {
   ASSERT_TRUE(site.get_process(node).log->record_stop());
   ASSERT_TRUE(site.run_until([&] { return site.get_status(node).is_stop_recorded; }));
