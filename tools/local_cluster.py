@@ -49,6 +49,7 @@ class LocalCluster:
     nodes_per_site: int = 3
     rtt_ms: str = "80:120"
     settings: tuple[str, ...] = ()  # KEY=VALUE
+    executable: Path = EXECUTABLE  # Also of the nodes that a command starts.
 
     @property
     def sites(self) -> range:
@@ -60,7 +61,7 @@ class LocalCluster:
         selection = [f"--{name}={value}" for name, value in (("site", site), ("node", node))
                      if value is not None]
         result = subprocess.run(
-            [EXECUTABLE, "local", command, "--data-dir", self.directory, *selection,
+            [self.executable, "local", command, "--data-dir", self.directory, *selection,
              *map(str, arguments)], capture_output=True, text=True)
         if result.returncode != 0:
             raise RuntimeError(f"interlock local {command} failed: {result.stderr}")
@@ -110,11 +111,12 @@ class LocalCluster:
 @contextlib.contextmanager
 def run_local_cluster(directory: Path, site_count: int, nodes_per_site: int = 3,
                       rtt_ms: str = LocalCluster.rtt_ms,
-                      settings: Iterable[str] = ()) -> Iterator[LocalCluster]:
+                      settings: Iterable[str] = (),
+                      executable: Path = EXECUTABLE) -> Iterator[LocalCluster]:
     """Yields a running cluster on free ports, and stops it afterwards."""
     with reserve_ports(compute_port_count(site_count, nodes_per_site)) as base_port:
         cluster = LocalCluster(directory, base_port, site_count, nodes_per_site, rtt_ms,
-                               tuple(settings))
+                               tuple(settings), executable)
         cluster.start()
         try:
             yield cluster

@@ -1,10 +1,12 @@
 """What the fault tests share."""
 import contextlib
+import dataclasses
 import os
 import subprocess
 from unittest import mock
 
 from faults.checker import Checker
+from faults.client import FEATURES
 from faults.connection import Connection
 from faults.history import read_records
 from faults.injector import export_credentials
@@ -15,13 +17,16 @@ LIGHT_LOAD = RunOptions(clients_per_node=1, process_count=2, booking_clients=6, 
 
 
 @contextlib.contextmanager
-def check_history(cluster):
+def check_history(cluster, features=FEATURES):
     """Yields an Injector while clients run, and then asserts that their history has no anomaly."""
     directory = cluster.directory / "history"
     directory.mkdir()
+    options = dataclasses.replace(LIGHT_LOAD, features=features)
     with (mock.patch.dict(os.environ),
-          record_local_history(cluster, LIGHT_LOAD, directory) as injector):
+          record_local_history(cluster, options, directory) as injector):
         wait_for_commits(cluster, cluster.sites)
+        if "mirrors" in features:
+            wait_until(lambda: count_speculative_transactions(cluster))
         yield injector
         wait_for_commits(cluster, cluster.sites)
     checker = Checker(list(read_records(directory)))
@@ -45,6 +50,11 @@ def execute_with_retries(cluster, sql, site=1):
     """Returns the rows as lists of text."""
     with connect_to_site(cluster, site) as connection:
         return connection.fetch_rows(sql)
+
+
+def count_speculative_transactions(cluster):
+    rows = execute_with_retries(cluster, "SELECT sum(transactions) FROM interlock_speculation")
+    return int(rows[0][0] or 0)
 
 
 def wait_for_commits(cluster, sites, commit_count=20):

@@ -8,6 +8,7 @@ import pytest
 
 from fault_support import (check_history, connect_to_node, execute_with_retries, get_node, read_log,
                            wait_for_commits)
+from faults.client import FEATURES
 from faults.injector import FAULTS, Injector
 from local_cluster import get_endpoint, wait_until
 
@@ -16,9 +17,11 @@ FAULT_SECONDS = 4
 SHORT_LOG = ["raft.checkpoint_entries=100", "raft.retained_log_mib=1"]
 
 
-def test_history_has_no_anomaly_under_every_fault(create_cluster):
+@pytest.mark.parametrize("has_mirrors", [False, True])
+def test_history_has_no_anomaly_under_every_fault(create_cluster, has_mirrors):
     cluster = create_cluster(rtt_ms="20:40")
-    with check_history(cluster) as injector:
+    features = tuple(feature for feature in FEATURES if has_mirrors or feature != "mirrors")
+    with check_history(cluster, features) as injector:
         for inject_fault, site in zip(FAULTS.values(), itertools.cycle(cluster.sites)):
             with inject_fault(injector, site):
                 time.sleep(FAULT_SECONDS)

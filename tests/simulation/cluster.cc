@@ -23,6 +23,7 @@ Cluster::Cluster(Context& context, const Scenario& scenario)
          ++address.node) {
       Node& node = nodes_.emplace(address, Node{{address, Clock(context)}}).first->second;
       node.machine.disk.log.hard_state.is_initialized = true;
+      if (scenario.has_upgrade) node.machine.supported_version = min_active_cluster_version;
       start_node(node);
     }
   }
@@ -47,8 +48,11 @@ Node* Cluster::find_leader(SiteId site) {
 void Cluster::start_node(Node& node) {
   context_.trace_event("{} starts", node.machine.address);
   site_histories_[node.machine.address.site].checked_indexes[node.machine.address.node] = 0;
-  node.process = std::make_unique<Process>(context_, scenario_, network_, node.machine,
-                                           [this, &node] { check_raft_invariants(node); });
+  node.process =
+      std::make_unique<Process>(context_, scenario_, network_, node.machine, [this, &node] {
+        check_raft_invariants(node);
+        if (scenario_.has_upgrade) check_cluster_version(node);
+      });
 }
 
 bool Cluster::has_converged() {
@@ -63,6 +67,31 @@ bool Cluster::has_converged() {
 void Cluster::record_fault(SiteId site, SiteId other_site, TimePoint end_time) {
   TimePoint& recorded = fault_end_times_[std::minmax(site, other_site)];
   recorded = std::max(recorded, end_time);
+  const TimePoint now = context_.get_time();
+  if (disturbances_.empty() || disturbances_.back().end_time < now)
+    disturbances_.push_back({now, now});
+  TimePoint& disturbance_end_time = disturbances_.back().end_time;
+  disturbance_end_time = std::max(disturbance_end_time, end_time + recovery_allowance);
+}
+
+TimePoint Cluster::find_last_undisturbed_time(TimePoint time) const {
+  const auto next = std::ranges::lower_bound(disturbances_, time, {}, &Disturbance::end_time);
+  return next == disturbances_.end() ? time : std::min(time, next->start_time);
+}
+
+bool Cluster::is_version_active(ClusterVersion version) const {
+  return std::ranges::all_of(nodes_, [&](const auto& entry) {
+    return entry.second.process && entry.second.process->get_status().cluster_version == version;
+  });
+}
+
+void Cluster::check_cluster_version(const Node& node) const {
+  const ClusterVersion version = node.process->get_status().cluster_version;
+  for (const auto& [address, other] : nodes_) {
+    if (other.machine.supported_version >= version) continue;
+    throw Violation("early activation: {} is at cluster version {}, which {} does not support",
+                    node.machine.address, to_integer(version), address);
+  }
 }
 
 bool Cluster::is_undisturbed_since(SiteId site, SiteId other_site, TimePoint time) const {

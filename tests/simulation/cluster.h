@@ -48,6 +48,10 @@ class Cluster {
   // True if no fault has affected the two sites, or the links between them, since shortly before
   // `time`.
   bool is_undisturbed_since(SiteId site, SiteId other_site, TimePoint time) const;
+  // Returns the latest time up to `time` at which every site had recovered from every fault.
+  TimePoint find_last_undisturbed_time(TimePoint time) const;
+
+  bool is_version_active(ClusterVersion version) const;  // At every node.
 
  private:
   struct SiteHistory {
@@ -56,13 +60,20 @@ class Cluster {
     std::map<NodeId, LogIndex> checked_indexes;
   };
 
+  struct Disturbance {
+    TimePoint start_time;
+    TimePoint end_time;
+  };
+
   void check_raft_invariants(Node& node);
+  void check_cluster_version(const Node& node) const;
 
   Context& context_;
   const Scenario& scenario_;
   Network network_;
   std::map<SiteId, SiteHistory> site_histories_;
   std::map<std::pair<SiteId, SiteId>, TimePoint> fault_end_times_;
+  std::vector<Disturbance> disturbances_;  // Disjoint and ascending.
   std::function<void(Node&)> election_observer_;
   std::map<NodeAddress, Node> nodes_;
 };

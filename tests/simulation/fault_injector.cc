@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration expected_graceful_stop_duration = 3s;
 constexpr Duration max_leader_isolation = 1400ms;
+constexpr Duration max_handover_delay = 1s;  // After the end of the cut that causes it.
+constexpr Duration upgrade_poll_interval = 500us;
 
 bool is_stopping(const Node& node) { return node.process && node.process->is_stopping(); }
 
@@ -16,7 +18,10 @@ bool is_stopping(const Node& node) { return node.process && node.process->is_sto
 
 FaultInjector::FaultInjector(Context& context, const Scenario& scenario, Cluster& cluster)
     : context_(context), scenario_(scenario), cluster_(cluster) {
-  cluster.set_election_observer([this](Node& node) { isolate_new_leader(node); });
+  cluster.set_election_observer([this](Node& node) {
+    excuse_handover(node);
+    isolate_new_leader(node);
+  });
   cluster.get_network().set_send_observer(std::bind_front(&FaultInjector::observe_message, this));
 }
 
@@ -112,8 +117,10 @@ void FaultInjector::inject_fault(FaultKind kind, Node& node, SiteId other_site) 
     case FaultKind::cut_node_link: {
       record_node_fault("cut one link of node", node, duration);
       Node& peer = draw_node(random.draw_chance(0.6) ? site : other_site);
-      if (peer.machine.address.site != site)
-        record_fault_while_leading(peer, context_.get_time() + duration);
+      if (peer.machine.address.site != site) {
+        TimePoint& end_time = link_cut_end_times_[peer.machine.address];
+        end_time = std::max(end_time, context_.get_time() + duration);
+      }
       return cut_links({&node}, {&peer}, duration);
     }
     case FaultKind::isolate_site:
@@ -196,14 +203,42 @@ void FaultInjector::record_node_fault(std::string_view name, const Node& node, D
 }
 
 // A leader that has lost a link to another site may hand over, which aborts its site's
-// transactions. While `node` is a follower, its site must stay available.
-void FaultInjector::record_fault_while_leading(const Node& node, TimePoint end_time) {
-  if (context_.get_time() >= end_time) return;
-  const SiteId site = node.machine.address.site;
-  const Duration step = 20ms;
-  if (cluster_.find_leader(site) == &node) cluster_.record_fault(site, site, context_.get_time());
-  context_.loop.schedule_task(
-      step, [this, &node, end_time] { record_fault_while_leading(node, end_time); });
+// transactions. Unless it does, its site must stay available.
+void FaultInjector::excuse_handover(const Node& new_leader) {
+  const SiteId site = new_leader.machine.address.site;
+  const NodeAddress previous{site,
+                             std::exchange(last_leaders_[site], new_leader.machine.address.node)};
+  const auto cut = link_cut_end_times_.find(previous);
+  if (cut != link_cut_end_times_.end() && context_.get_time() <= cut->second + max_handover_delay) {
+    cluster_.record_fault(site, site, context_.get_time());
+  }
+}
+
+Task<> FaultInjector::upgrade_nodes() {
+  std::vector<Node*> nodes;
+  for (auto& [address, node] : cluster_.get_nodes()) {
+    const auto index = static_cast<std::ptrdiff_t>(context_.random.draw_below(nodes.size() + 1));
+    nodes.insert(nodes.begin() + index, &node);
+  }
+  // The new version usually becomes active while the load still runs.
+  const Duration mean_interval = scenario_.load_duration / (2 * std::ssize(nodes));
+  for (Node* node : nodes) {
+    co_await context_.sleep_for(context_.draw_exponential(mean_interval));
+    const Duration downtime = context_.draw_duration(2 * upgrade_poll_interval, 300ms);
+    if (context_.random.draw_chance(0.7)) {
+      stop_node_gracefully(*node, downtime);
+    } else {
+      crash_node(*node, downtime);
+    }
+    while (node->process) co_await context_.sleep_for(upgrade_poll_interval);
+    node->machine.supported_version = latest_cluster_version;
+  }
+  while (context_.get_time() < end_time_) {
+    co_await context_.sleep_for(100ms);
+    if (!cluster_.is_version_active(latest_cluster_version)) continue;
+    ++context_.statistics["upgrades under load"];
+    break;
+  }
 }
 
 void FaultInjector::crash_node(Node& node, Duration duration) {

@@ -17,6 +17,8 @@ class FaultInjector {
 
   // Starts faults until `end_time`, and finishes when all of them have ended.
   Task<> inject_faults(TimePoint end_time);
+  // Restarts each node with the latest cluster version, in random order.
+  Task<> upgrade_nodes();
 
  private:
   // Affects `node`, its site, or their links to `other_site`.
@@ -30,7 +32,7 @@ class FaultInjector {
   void record_fault(std::string_view name, SiteId site, SiteId other_site, Duration duration);
   void record_node_fault(std::string_view name, const Node& node, Duration duration);
 
-  void record_fault_while_leading(const Node& node, TimePoint end_time);
+  void excuse_handover(const Node& new_leader);
   void crash_node(Node& node, Duration duration);
   void stop_node_gracefully(Node& node, Duration duration);
   void replace_disk(Node& node, bool is_empty, Duration duration);
@@ -53,6 +55,8 @@ class FaultInjector {
   TimePoint end_time_;
   TimePoint last_fault_end_time_;
   std::size_t waiting_fault_count_ = 0;
+  std::map<SiteId, NodeId> last_leaders_;
+  std::map<NodeAddress, TimePoint> link_cut_end_times_;  // At the far end of a cut between sites.
   std::map<NodeAddress, std::vector<Disk>> disk_copies_;
   std::map<SiteId, Node*> replaced_disk_nodes_;
   // The number of further leaders of each site to isolate just after their election.

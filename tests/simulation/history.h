@@ -70,6 +70,7 @@ struct Transaction {
   // If set, its statements may speculate. Unless it commits, they may then also miss the writes
   // that other home sites acknowledged after this.
   std::optional<TimePoint> mirror_time;
+  bool is_declared_read_only = false;  // Such a block never speculates.
 };
 
 struct History {

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "base/cluster_version.h"
 #include "simulation/context.h"
 #include "support/memory_log_store.h"
 #include "support/memory_row_store.h"
@@ -57,6 +58,7 @@ struct Disk {
 struct Machine {
   NodeAddress address;
   Clock clock;
+  ClusterVersion supported_version = latest_cluster_version;  // Of the installed release.
   Disk disk;
   TimePoint slow_disk_end_time;
   Duration min_slow_disk_latency{};

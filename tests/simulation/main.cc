@@ -25,6 +25,7 @@ struct RunnerOptions : SimulationOptions {
   unsigned job_count = std::thread::hardware_concurrency();
   std::uint64_t max_failure_count = 20;
   bool runs_races = false;
+  std::vector<std::pair<std::string, std::uint64_t>> min_counts;
 };
 
 // Each seed runs in its own process, so that a failed CHECK or an endless loop fails only that
@@ -33,7 +34,7 @@ class SeedRunner {
  public:
   explicit SeedRunner(const RunnerOptions& options) : options_(options) {}
 
-  // Returns true if every seed passed.
+  // Returns true if every seed passed, and the statistics reach their required counts.
   bool run_seeds() {
     const unsigned job_count = options_.trace_level == TraceLevel::none ? options_.job_count : 1;
     for (std::uint64_t seed = options_.seeds.first;
@@ -43,8 +44,14 @@ class SeedRunner {
     }
     while (!children_.empty()) wait_for_child();
     for (const auto& [name, count] : statistics_) fmt::print("{:>12} {}\n", count, name);
+    bool has_coverage = true;
+    for (const auto& [name, min_count] : options_.min_counts) {
+      if (statistics_[name] >= min_count) continue;
+      fmt::print("low coverage: \"{}\" is {}, below {}\n", name, statistics_[name], min_count);
+      has_coverage = false;
+    }
     fmt::print("{} seeds, {} failed\n", seed_count_, failure_count_);
-    return failure_count_ == 0;
+    return failure_count_ == 0 && has_coverage;
   }
 
  private:
@@ -116,6 +123,12 @@ int main(int argument_count, char** arguments) {
                        "Add clients that check scans with LIMIT");
   application.add_flag("--progress-clients", options.has_progress_clients,
                        "Add clients that check that every retried transaction commits");
+  application.add_flag("--upgrade", options.has_upgrade,
+                       "Start at the previous cluster version, and upgrade the nodes under load");
+  application
+      .add_option("--require", options.min_counts,
+                  "Fail unless a statistic reaches a count, as NAME=COUNT")
+      ->delimiter('=');
   application.add_flag("--races", options.runs_races,
                        "Run scripted races instead of random faults");
   application.add_flag("--skip-invariants", options.skips_invariants,

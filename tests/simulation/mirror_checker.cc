@@ -72,7 +72,10 @@ Task<> MirrorChecker::compare_snapshots(TimePoint end_time) {
     const SiteId source = draw_site();
     for (const Node* node : nodes) take_samples(*node, source);
     std::erase_if(samples_, [this](const Sample& sample) {
-      return check_sample(sample) || context_.get_time() > sample.expiry;
+      if (check_sample(sample)) return true;
+      const bool is_expired = context_.get_time() > sample.expiry;
+      if (is_expired) ++context_.statistics["mirror snapshots expired"];
+      return is_expired;
     });
   }
 }

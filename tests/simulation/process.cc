@@ -74,6 +74,7 @@ Process::Process(Context& context, const Scenario& scenario, Network& network, M
        .mirrors = mirrors_.get(),
        .has_mirrors_on_followers = scenario.has_mirrors_on_followers,
        .min_unversioned_bytes_per_second = scenario.min_unversioned_bytes_per_second,
+       .supported_version = machine.supported_version,
        .seed = context.random.draw_bits()},
       log_store_, row_store_, *executor_, *this);
   gateway_ = txn::create_gateway({.address = machine.address,

@@ -74,6 +74,7 @@ struct Scenario {
   // Unlike the others, these two are rarely blocked, so they stay active during a fault.
   SiteId audited_site_count = 0;
   bool has_schema_changes = false;
+  bool has_upgrade = false;  // The nodes start at the previous cluster version.
   // draw_mirror_scenario() sets these.
   bool has_mirrors = false;  // Tables are created with mirrored = true.
   bool has_mirrors_on_followers = false;

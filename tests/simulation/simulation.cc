@@ -22,12 +22,18 @@ namespace {
 
 constexpr std::size_t limit_clients_per_site = 2;
 
+Scenario draw_scenario(Random& random, const SimulationOptions& options) {
+  Scenario scenario =
+      options.has_mirrors ? draw_mirror_scenario(random) : simulation::draw_scenario(random);
+  scenario.has_upgrade = options.has_upgrade;
+  return scenario;
+}
+
 class Simulation {
  public:
   Simulation(Context& context, const SimulationOptions& options)
       : context_(context),
-        scenario_(options.has_mirrors ? draw_mirror_scenario(context.random)
-                                      : draw_scenario(context.random)),
+        scenario_(draw_scenario(context.random, options)),
         cluster_(context, scenario_),
         fault_injector_(context, scenario_, cluster_),
         workload_(context, scenario_),
@@ -65,6 +71,7 @@ class Simulation {
 
     const TimePoint end_time = context_.get_time() + scenario_.load_duration;
     start_task(fault_injector_.inject_faults(end_time));
+    if (scenario_.has_upgrade) start_task(fault_injector_.upgrade_nodes());
     start_task(schema_client_.change_schema(end_time));
     start_task(mirror_checker_.switch_mirrors(end_time));
     start_task(mirror_checker_.compare_snapshots(end_time + 3s));
@@ -87,6 +94,8 @@ class Simulation {
                    scenario_.load_duration + 2 * scenario_.max_fault_duration + 120s);
 
     wait_for_convergence();
+    wait_until("not upgraded: the latest cluster version is not active", 10s,
+               [this] { return cluster_.is_version_active(latest_cluster_version); });
     start_task(wait_for_idle_sites());
     wait_for_tasks("locks left: a site still has locks or transactions", 10s);
     for (TransactionClient& client : clients_) start_task(client.resolve_outcomes());

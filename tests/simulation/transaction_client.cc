@@ -91,6 +91,7 @@ Task<> TransactionClient::run_probes(TimePoint end_time) {
     const bool is_block = random.draw_chance(0.5);
     if (is_block && random.draw_chance(0.5)) {
       steps.insert(steps.begin(), make_fixed_step("SET TRANSACTION READ ONLY, DEFERRABLE"));
+      workload_.get_history().transactions[number].is_declared_read_only = true;
     }
     if (is_block) allow_staleness(number, steps);
     ++context_.statistics["probes of a commit"];
@@ -106,7 +107,7 @@ void TransactionClient::allow_staleness(TransactionNumber number, std::vector<St
                                                           staleness / 1ms)));
   // The age is measured by the home site's clock, and by messages that a fault can delay.
   workload_.get_history().transactions[number].snapshot_time =
-      scenario_.fault_kinds.empty() ? context_.get_time() - staleness : TimePoint::min();
+      cluster_.find_last_undisturbed_time(context_.get_time()) - staleness;
 }
 
 Task<> TransactionClient::resolve_outcomes() {
@@ -172,9 +173,10 @@ Task<> TransactionClient::run_transaction(TransactionNumber number, std::vector<
       workload_.get_history().transactions[number].snapshot_time;
   if (!snapshot_time) snapshot_time = start_time;
   workload_.get_history().transactions[number].home_site = client_.get_site();
-  if (scenario_.has_mirrors && ending != Ending::implicit_commit) {
+  if (scenario_.has_mirrors && ending != Ending::implicit_commit &&
+      !workload_.get_history().transactions[number].is_declared_read_only) {
     workload_.get_history().transactions[number].mirror_time =
-        scenario_.fault_kinds.empty() ? start_time - max_mirror_age : TimePoint::min();
+        cluster_.find_last_undisturbed_time(start_time) - max_mirror_age;
   }
   has_interrupted_ = false;
   Response response;

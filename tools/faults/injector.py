@@ -1,5 +1,6 @@
 """Faults on a local cluster. Each lasts for a `with` block, and is repaired at its end."""
 import contextlib
+import dataclasses
 import os
 import shutil
 from collections.abc import Callable, Iterator
@@ -9,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from faults.history import Fault, get_time
-from local_cluster import LocalCluster, get_endpoint
+from local_cluster import EXECUTABLE, LocalCluster, get_endpoint
 
 Node = dict[str, Any]  # An entry of `interlock local status`.
 
@@ -27,6 +28,7 @@ class Injector:
     def __init__(self, cluster: LocalCluster) -> None:
         self.cluster = cluster
         self.faults: list[Fault] = []
+        self._upgraded_endpoints: set[str] = set()
 
     def get_follower(self, site: int) -> Node:
         self.cluster.wait_for_leader(site)
@@ -34,9 +36,14 @@ class Injector:
 
     def run_command(self, command: str, *nodes: Node) -> None:
         """Runs `interlock local COMMAND` for all `nodes` at once."""
+        def run_for_node(node: Node) -> None:
+            cluster = self.cluster
+            if get_endpoint(node) in self._upgraded_endpoints:
+                cluster = dataclasses.replace(cluster, executable=EXECUTABLE)
+            cluster.run_command(command, site=node["site"], node=node["node"])
+
         with ThreadPoolExecutor(len(nodes)) as executor:
-            list(executor.map(lambda node: self.cluster.run_command(
-                command, site=node["site"], node=node["node"]), nodes))
+            list(executor.map(run_for_node, nodes))
 
     @contextlib.contextmanager
     def record_fault(self, name: str, *nodes: Node) -> Iterator[None]:
@@ -85,6 +92,12 @@ class Injector:
         with self.record_fault("graceful restart", node):
             self.run_command("restart", node)
             yield
+
+    def upgrade_node(self, node: Node) -> None:
+        """Restarts `node` gracefully with this build, which its later restarts use too."""
+        self._upgraded_endpoints.add(get_endpoint(node))
+        with self.record_fault("upgrade", node):
+            self.run_command("restart", node)
 
     @contextlib.contextmanager
     def erase_disk(self, node: Node) -> Iterator[None]:

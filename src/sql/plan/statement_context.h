@@ -68,7 +68,6 @@ class StatementContext : public RoundRunner {
   // Sends leading rows of the result, of about 256 KiB; StatementResult has the rest. Returns once
   // the client can take more. For a cursor, other statements may run meanwhile, but no write.
   virtual Task<> send_rows(RowPage page) = 0;
-  virtual bool has_cursor() const { return false; }
   // Tells the cursor how much memory the statement keeps during the next send_rows().
   virtual void set_suspended_bytes(std::size_t /*byte_count*/) {}
   // True if a read of a further site could still require the statement to run again, which
