@@ -164,7 +164,8 @@ void CommandProcessor::send_notice(sql::NoticeLevel level, const Error& notice) 
   // A notice may arrive at any time. Unlike deferred ones, these appear twice if the step repeats.
   constexpr std::size_t max_deferred_bytes = std::size_t{64} << 10;
   if (deferred_notices_.size() > max_deferred_bytes) {
-    stream_.get_output() += std::exchange(deferred_notices_, {});
+    stream_.get_output() += deferred_notices_;
+    deferred_notices_.clear();
   }
 }
 

@@ -1,10 +1,17 @@
 """Concurrent work that passes through every kind of thread. `make sanitize` runs it too, on builds
 that are many times slower, so it retries every abort and sets no time limit."""
+import contextlib
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
+
+from fault_support import count_speculative_transactions, execute_with_retries
+from faults.injector import FAULTS, Injector
+from local_cluster import wait_until
 from servers import PLACEMENT, RETRYABLE_ERRORS
 
-SETTINGS = ["raft.checkpoint_entries=100", "raft.retained_log_mib=1"]
+SETTINGS = ["raft.checkpoint_entries=100", "raft.retained_log_mib=1"]  # 100 is the minimum.
 ACCOUNT_COUNT = 20
 BULK_ROW_COUNT = 6000
 
@@ -66,3 +73,66 @@ def test_transfers_scans_and_bulk_writes_survive_a_restart(create_cluster):
             connection, "SELECT sum(balance) FROM accounts WHERE site = 2") == [(90,)]
         assert execute_until_committed(
             connection, "SELECT count(*) FROM items") == [(2 * BULK_ROW_COUNT,)]
+
+
+def transfer_by_statements(connection, account_id):
+    with connection.transaction():
+        connection.execute("UPDATE stocks SET sold = sold + 1 WHERE site = 2 AND id = 1")
+        for site, change in ((1, -1), (2, 1)):
+            row = f"site = {site} AND id = {account_id % ACCOUNT_COUNT}"
+            (balance,), = connection.execute(f"SELECT balance FROM accounts WHERE {row}")
+            connection.execute(f"UPDATE accounts SET balance = {balance + change} WHERE {row}")
+
+
+def check_stale_total(connection):
+    with connection.transaction():
+        connection.execute("SET LOCAL interlock.max_staleness = '5s'")
+        assert connection.execute("SELECT sum(balance) FROM accounts").fetchone()[0] in (0, None)
+
+
+def test_statements_on_mirrors_survive_faults(create_cluster):
+    cluster = create_cluster(site_count=2, settings=SETTINGS)
+    for table, column in (("accounts", "balance"), ("stocks", "sold")):
+        execute_with_retries(cluster, f"""
+            CREATE TABLE {table} (site integer, id integer, {column} bigint, PRIMARY KEY (site, id))
+                WITH (site_column = 'site', mirrored = true)""")
+    execute_with_retries(cluster, "INSERT INTO accounts SELECT site, id, 0 FROM "
+                         f"generate_series(1, 2) site, generate_series(0, {ACCOUNT_COUNT}) id")
+    execute_with_retries(cluster, "INSERT INTO stocks VALUES (2, 1, 0)")
+    stopped, commits = threading.Event(), []
+
+    def run_client(parameters):
+        while not stopped.is_set():
+            with (contextlib.suppress(psycopg.OperationalError),
+                  psycopg.connect(**parameters, autocommit=True) as connection):
+                while not stopped.is_set():
+                    with contextlib.suppress(*RETRYABLE_ERRORS):
+                        transfer_by_statements(connection, parameters["port"] + len(commits))
+                        commits.append(parameters["port"])
+                        check_stale_total(connection)
+            stopped.wait(0.1)
+
+    def wait_for_transfers():
+        expected_count = len(commits) + 30
+        wait_until(lambda: len(commits) >= expected_count, timeout_seconds=300)
+
+    injector = Injector(cluster)
+    with ThreadPoolExecutor(6) as executor:
+        clients = [executor.submit(run_client, cluster.get_connection_parameters(site, node))
+                   for site in (1, 2) for node in (1, 2, 3)]
+        try:
+            wait_until(lambda: count_speculative_transactions(cluster), timeout_seconds=300)
+            for name, site in (("kill_leader", 1), ("partition_site", 2), ("restart_leader", 2),
+                               ("pause_leader", 1), ("empty_disk", 1)):
+                wait_for_transfers()
+                with FAULTS[name](injector, site):
+                    stopped.wait(2.5)
+            wait_for_transfers()
+        finally:
+            stopped.set()
+        for client in clients:
+            client.result()
+    [[total, moved, sold]] = execute_with_retries(cluster, """
+        SELECT sum(balance), sum(balance) FILTER (WHERE site = 2), (SELECT sold FROM stocks)
+        FROM accounts""")
+    assert total == "0" and moved == sold and int(sold) >= len(commits)

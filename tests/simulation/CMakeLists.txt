@@ -10,10 +10,24 @@ add_executable(simulate_bookings bookings/main.cc)
 target_compile_options(simulate_bookings PRIVATE ${INTERLOCK_WARNINGS})
 target_link_libraries(simulate_bookings PRIVATE interlock_simulation)
 
-add_test(NAME simulation COMMAND simulate --seeds 1:2000)
+# Each required count is about a quarter of the usual one. It fails if a check stops running.
+add_test(NAME simulation
+         COMMAND simulate --seeds 1:2000 --require "transactions committed=100000"
+                 --require "availability probes=5000" --require "sales refused=3000"
+                 --require "rollbacks to a savepoint=5000" --require "snapshots installed=100"
+                 --require "pg_xact_status: committed=5000" --require "schema changes committed=400")
 add_test(NAME simulation_with_limit_clients COMMAND simulate --limit-clients --seeds 1:500)
-add_test(NAME simulation_with_mirrors COMMAND simulate --mirrors --seeds 1:50)
-add_test(NAME simulation_with_progress_clients COMMAND simulate --progress-clients --seeds 1:60)
+add_test(NAME simulation_with_mirrors
+         COMMAND simulate --mirrors --seeds 1:300 --require "mirror snapshots compared=100000"
+                 --require "mirrors rebuilt=50" --require "mirrors switched=100")
+add_test(NAME simulation_with_progress_clients
+         COMMAND simulate --progress-clients --seeds 1:60 --require "transfers committed=1000")
+add_test(NAME simulation_with_mirrors_and_progress_clients
+         COMMAND simulate --mirrors --progress-clients --seeds 1:40 --require "transfers committed=500")
+add_test(NAME simulation_of_upgrades
+         COMMAND simulate --upgrade --seeds 1:200 --require "upgrades under load=30")
+add_test(NAME simulation_of_upgrades_with_mirrors
+         COMMAND simulate --upgrade --mirrors --seeds 1:60 --require "upgrades under load=10")
 add_test(NAME simulation_of_races COMMAND simulate --races --seeds 1:50)
 # Two processes have different address layouts, and therefore different hash table orders.
 add_test(NAME simulation_is_reproducible

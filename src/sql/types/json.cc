@@ -17,7 +17,7 @@ namespace interlock::sql {
 namespace {
 
 constexpr int max_json_depth = 256;
-constexpr std::size_t max_added_digit_count = std::size_t{16} << 20;
+constexpr std::size_t max_added_digit_count = std::size_t{1} << 20;
 constexpr std::string_view escape_letters = "\"\\bfnrt/";
 constexpr std::string_view escaped_characters = "\"\\\b\f\n\r\t/";
 

@@ -12,11 +12,14 @@ TEST(CommitOutcomeTest, NodeThatCatchesUpBySnapshotGetsTheResults) {
   scenario.raft.retained_log_bytes = scenario.raft.max_retained_log_bytes = 0;
   ScriptedCluster cluster(1, scenario);
   Context& context = cluster.get_context();
-  cluster.run_setup("CREATE TABLE items (site integer, id integer) WITH (site_column = 'site')");
+  cluster.run_setup(
+      "CREATE TABLE items (site integer, id integer, PRIMARY KEY (site, id)) WITH (site_column = "
+      "'site')");
   const auto connect_client = [&](bool is_at_leader) -> SqlClient& {
     while (true) {
       SqlClient& client = cluster.add_client(1);
-      cluster.run_query(client, "INSERT INTO items VALUES (1, 0)");
+      cluster.run_query(
+          client, "INSERT INTO items VALUES (1, 0); DELETE FROM items WHERE site = 1 AND id = 0");
       if ((client.get_node() == cluster.get_cluster().find_leader(1)) == is_at_leader)
         return client;
     }
@@ -30,7 +33,8 @@ TEST(CommitOutcomeTest, NodeThatCatchesUpBySnapshotGetsTheResults) {
   context.loop.run_for(20ms);
   cluster.add_node_fault({&node}, cluster.list_nodes(1), {.loss_probability = 1}, 600ms);
   for (const TimePoint end_time = context.get_time() + 600ms; context.get_time() < end_time;) {
-    cluster.run_query(writer, "INSERT INTO items VALUES (1, 0)");
+    cluster.run_query(
+        writer, "INSERT INTO items VALUES (1, 0); DELETE FROM items WHERE site = 1 AND id = 0");
   }
   context.loop.run_for(7s);
   ASSERT_TRUE(response);
