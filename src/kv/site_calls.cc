@@ -47,7 +47,8 @@ std::span<const SystemView> get_system_views() {
        {{"site", integer}, {"trial", bigint}, {"kind", text}, {"proposer_site", integer},
         {"change", text}, {"own_gain", real}, {"neighbour_gain", real}, {"verdict", text},
         {"age_ms", real}, {"locks_held", integer}, {"timeout_ms", real},
-        {"tried_timeout_ms", real}}},
+        {"tried_timeout_ms", real}, {"score_gain", real}, {"score_noise", real},
+        {"duration_ms", real}, {"tried_timeouts_ms", text}}},
   };
   // clang-format on
   return views;

@@ -2,116 +2,131 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
-#include "tuner/timeout_table.h"
+#include "base/check.h"
+#include "tuner/search_space.h"
 
-// journal/learner.md has the measurements behind these constants.
 namespace interlock::tuner {
 namespace {
 
 using Change = proto::TableChange;
-
-constexpr std::array shape_cycle = {Change::LEVEL, Change::SLOPE, Change::FIRST_ENTRY,
-                                    Change::LEVEL, Change::SLOPE, Change::NEIGHBOURS};
+using proto::Trial;
 
 constexpr double initial_distance = 0.5;
-constexpr double min_distance = 0.12;
-constexpr double max_distance = 0.7;
-constexpr double distance_adaptation_rate = 0.15;
-constexpr double long_table_distance = 1;
-constexpr double balancing_distance = 0.25;
+constexpr double fair_share_distance = 0.4;
+constexpr double min_distance = 0.15;
+constexpr double max_distance = 1;
+constexpr double distance_factor = 1.6;
 
-// A gain's strength is its size in standard errors. Noise alone has a mean strength of 0.8.
-constexpr double target_strength = 1;
-constexpr double clear_strength = 2;
-constexpr double max_strength = 4;
-constexpr double step_per_strength = 0.35;
-constexpr double balancing_step_per_strength = 0.11;
+constexpr Duration min_interval = 30s;
+constexpr Duration max_interval = 300s;
+// What the trials of one change may cost, as a share of all commits.
+constexpr double max_lost_share = 0.002;
+constexpr double max_score_change = 0.15;
 
-// The largest multiples of a change to apply.
-constexpr double max_first_step = 1;
-constexpr double max_repeated_step = 2;
-constexpr double max_reversing_step = 0.7;  // The optimum is between the last two tables.
-// Timeouts that are too long cost far more than ones that are too short, so only a step that lowers
-// the level may go further than this distance.
-constexpr double max_lengthening_distance = 0.45;
+constexpr Duration min_suspension = 2min;
+constexpr Duration max_suspension = 30min;
+// A larger fall of the score is new congestion, which ends a suspension.
+constexpr double max_suspended_score_loss = 0.3;
 
-double draw_sign(Random& random) { return random.draw_chance(0.5) ? 1 : -1; }
+bool is_outdated(std::optional<double> recorded_score, double score) {
+  return !recorded_score || std::abs(*recorded_score - score) > max_score_change;
+}
+
+double scale_distance(double distance, double factor) {
+  return std::copysign(std::clamp(std::abs(distance) * factor, min_distance, max_distance),
+                       distance);
+}
 
 }  // namespace
 
-double compute_signal_share(double noise) {
-  constexpr double typical_gain = 0.06;
-  return 1 / (1 + std::pow(noise / typical_gain, 2));
+LocalSearch::LocalSearch(Random& random) {
+  const auto add_candidate = [this](Change::Shape shape, double distance) {
+    Change& change = candidates_.emplace_back().change;
+    change.set_shape(shape);
+    change.set_distance(distance);
+  };
+  add_candidate(Change::SHORT_TABLE, 0);
+  add_candidate(Change::DEFAULT_TABLE, 0);
+  add_candidate(Change::PEER_TABLE, 0);
+  add_candidate(Change::FAIR_SHARE, fair_share_distance);
+  for (const Change::Shape shape : {Change::LEVEL, Change::FIRST_ENTRY, Change::SLOPE}) {
+    const double distance = random.draw_chance(0.5) ? initial_distance : -initial_distance;
+    add_candidate(shape, distance);
+    add_candidate(shape, -distance);
+  }
 }
 
-Change make_level_change(double distance) {
-  Change change;
-  change.set_distance(distance);
-  return change;
+std::optional<Change> LocalSearch::find_due_change(
+    TimePoint now, double score, const std::function<bool(const Change&)>& is_useful) const {
+  if (now < suspension_end_time_ && score > suspension_score_ - max_suspended_score_loss) {
+    return std::nullopt;
+  }
+  std::optional<Change> earliest;
+  TimePoint earliest_time = now;
+  for (const Candidate& candidate : candidates_) {
+    const TimePoint due_time =
+        is_outdated(candidate.score, score) ? candidate.min_due_time : candidate.due_time;
+    if (due_time >= earliest_time || !is_useful(candidate.change)) continue;
+    if (!is_search_step(candidate.change)) return candidate.change;
+    earliest = candidate.change;
+    earliest_time = due_time;
+  }
+  return earliest;
 }
 
-LocalSearch::LocalSearch() { distances_.fill(initial_distance); }
+void LocalSearch::record_result(TimePoint now, const Change& change, const Result& result) {
+  Candidate& tried = get_candidate(change.shape(), change.distance());
+  if (is_outdated(std::exchange(tried.score, result.score), result.score)) tried.interval = {};
+  const double lost_share =
+      -std::expm1(std::min(result.gain.value() + 2 * result.gain.noise(), 0.0));
+  const auto repayment_time =
+      std::chrono::round<Duration>(result.duration * lost_share / max_lost_share);
+  tried.interval =
+      std::clamp(std::max(2 * tried.interval, repayment_time), min_interval, max_interval);
+  tried.due_time = now + tried.interval;
+  tried.min_due_time = now + min_interval;
 
-Change LocalSearch::draw_change(Random& random, bool is_table_long,
-                                std::uint32_t last_entry) const {
-  if (is_table_long) {
-    return make_level_change(draw_sign(random) * long_table_distance);
+  if (change.shape() == Change::DEFAULT_TABLE) return record_review(now, result);
+  if (is_search_step(change)) {
+    // A step that loses may have passed the optimum, and one without effect was too small.
+    tried.change.set_distance(scale_distance(change.distance(), result.outcome == Trial::REJECTED
+                                                                    ? 1 / distance_factor
+                                                                    : distance_factor));
   }
-  Change change = winning_change_;
-  if (!is_following_direction()) {
-    change.set_shape(shape_cycle[shape_index_]);
-    change.set_last_entry(last_entry);
-    // The waits that matter most are those of transactions that hold many of their locks.
-    const double share = change.shape() == Change::SLOPE ? random.draw_uniform(0.4, 0.7)
-                                                         : random.draw_uniform(0.3, 1);
-    change.set_center(std::max<std::uint32_t>(std::lround(share * last_entry), 1));
-    if (last_entry == 1 && change.shape() == Change::SLOPE) change.set_shape(Change::FIRST_ENTRY);
+  if (result.outcome != Trial::ACCEPTED) return;
+  suspension_end_time_ = {};
+
+  // The new table is reviewed once it has had the time to do slow harm. Further changes do not
+  // postpone that.
+  Candidate& review =
+      get_candidate(is_balancing(change) ? Change::PEER_TABLE : Change::DEFAULT_TABLE, 0);
+  if (std::exchange(review.score, std::nullopt) || review.min_due_time == TimePoint{}) {
+    review.min_due_time = now + min_interval;
   }
-  change.set_distance(draw_sign(random) * distances_[change.shape()]);
-  return change;
+  if (!is_search_step(change)) return;
+  tried.due_time = tried.min_due_time = TimePoint::min();
+  Candidate& opposite = get_candidate(change.shape(), -change.distance());
+  opposite.change.set_distance(scale_distance(-change.distance(), 0.5));
+  opposite.due_time = opposite.min_due_time = now;
 }
 
-double LocalSearch::record_gain(const Change& change, Gain gain) {
-  const double strength = std::abs(gain.value) / gain.noise;
-  const double sign = std::copysign(1.0, gain.value);
-  const double winning_distance = sign * change.distance();
-  // Positive if the same direction won as in the previous trial, and negative if its opposite did.
-  const double agreement = winning_distance * winning_change_.distance();
-  const bool is_clear = strength > clear_strength;
-
-  if (!is_clear || agreement <= 0) {
-    const double error = target_strength - std::min(strength, max_strength);
-    double& distance = distances_[change.shape()];
-    distance = std::clamp(distance * std::exp(distance_adaptation_rate * error), min_distance,
-                          max_distance);
-  }
-  if (is_clear && agreement >= 0) {
-    winning_change_ = change;
-    winning_change_.set_distance(winning_distance);
-  } else {
-    winning_change_.Clear();
-    shape_index_ = (shape_index_ + 1) % shape_cycle.size();
-  }
-
-  const double distance = std::abs(change.distance());
-  double max_step = agreement > 0 || distance > max_distance ? max_repeated_step : max_first_step;
-  if (agreement < 0) max_step = max_reversing_step;
-  if (change.shape() != Change::LEVEL || winning_distance > 0) {
-    max_step = std::min(max_step, max_lengthening_distance / distance);
-  }
-  // A change of the load also looks like a clear gain, but rarely twice in the same direction.
-  const double confidence = is_clear && agreement > 0 ? 1 : compute_signal_share(gain.noise);
-  return sign * std::min(confidence * step_per_strength * strength, max_step);
+// If the default table clearly wins, trials may have been misled, and would be again.
+void LocalSearch::record_review(TimePoint now, const Result& result) {
+  if (result.outcome == Trial::REJECTED) suspension_ /= 2;
+  if (result.gain.value() <= 2 * result.gain.noise()) return;
+  suspension_ = std::clamp(4 * suspension_, min_suspension, max_suspension);
+  suspension_end_time_ = now + suspension_;
+  suspension_score_ = result.score;
 }
 
-Change draw_balancing_change(Random& random) {
-  return make_level_change(draw_sign(random) * balancing_distance);
-}
-
-double compute_balancing_step(Gain gain) {
-  return balancing_step_per_strength *
-         std::clamp(gain.value / gain.noise, -max_strength, max_strength);
+LocalSearch::Candidate& LocalSearch::get_candidate(Change::Shape shape, double distance) {
+  const auto found = std::ranges::find_if(candidates_, [&](const Candidate& candidate) {
+    return candidate.change.shape() == shape && candidate.change.distance() * distance >= 0;
+  });
+  CHECK(found != candidates_.end());
+  return *found;
 }
 
 }  // namespace interlock::tuner

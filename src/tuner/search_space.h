@@ -2,7 +2,6 @@
 
 #include <array>
 #include <span>
-#include <string>
 
 #include "proto/tuner.pb.h"
 #include "tuner/timeout_table.h"
@@ -11,20 +10,15 @@ namespace interlock::tuner {
 
 // Moves timeout tables in the coordinates log(timeout + RTT/2). The offset matters because an abort
 // costs a round trip anyway: 1 ms and 10 ms behave alike, and a search in log(timeout) stalls
-// there. Every result is a valid table: within bounds, and never falling from entry 1 on.
+// there. Every step gives a valid table: within bounds, and never falling from entry 1 on.
 class SearchSpace {
  public:
   explicit SearchSpace(Duration round_trip_time);
 
-  // Returns `table` moved by `multiple` times `change`.
   TimeoutsMs apply_change(const TimeoutsMs& table, const proto::TableChange& change,
-                          double multiple) const;
-  // Returns `table` moved by the share `weight` of its distance to the median of `targets`, if
-  // there are any.
-  TimeoutsMs approach_median(const TimeoutsMs& table, std::span<const TimeoutsMs> targets,
-                             double weight) const;
-  // Returns the root mean square of the differences of the coordinates.
-  double compute_distance(const TimeoutsMs& first, const TimeoutsMs& second) const;
+                          const TimeoutsMs& peer_table) const;
+  // Returns whether a trial could tell the tables apart.
+  bool are_distinct(const TimeoutsMs& first, const TimeoutsMs& second) const;
 
  private:
   using Point = std::array<double, timeout_table_size>;
@@ -35,7 +29,11 @@ class SearchSpace {
   double offset_ms_;
 };
 
-// Returns a text for the view interlock_trials, such as "level +0.30".
-std::string describe_change(const proto::TableChange& change);
+// A step to a neighbour of the table, which has an opposite.
+bool is_search_step(const proto::TableChange& change);
+// One site changes its table relative to its peers'.
+bool is_balancing(const proto::TableChange& change);
+// The table must beat the candidate to stay.
+bool is_review(const proto::TableChange& change);
 
 }  // namespace interlock::tuner

@@ -3,130 +3,181 @@
 #include <algorithm>
 #include <cmath>
 
+#include "tuner/search_space.h"
+
+// journal/tuner_trials.md has the measurements behind these constants.
 namespace interlock::tuner {
 namespace {
 
-// Added to each count, so that a window without commits has a finite logarithm.
-constexpr double prior_commit_count = 2;
-// A site's weight is its slowdown to this power. Solo trials balance the sites, so there a site
-// that is 12% slower weighs twice as much. In joint trials such uneven weights would only add
-// noise.
-constexpr double solo_fairness_exponent = 6;
-constexpr double joint_fairness_exponent = 2;
-constexpr double max_slowdown = 1.5;
-// Sites with equal load differ by up to this factor from noise and from their round trips.
+using proto::Trial;
+
+constexpr Duration dispersion_bin_duration = 3 * window_duration;
+constexpr double prior_bin_count = 2;  // With a dispersion of 1.
+constexpr double max_baseline_drift = 0.1;
+
+// A smaller gain may be a drift of the load, however many commits show it.
+constexpr double min_gain = 0.02;
+// By how much a whole table must win, and a table must beat the candidate of a review.
+constexpr double min_table_gain = 0.01;
+// Only a larger difference keeps a table without the full duration of a trial.
+constexpr double large_gain = 0.1;
+// In standard errors.
+constexpr double clear_strength = 2;
+constexpr double early_acceptance_strength = 3;
+// From then on, a step that is behind at all has lost.
+constexpr Duration futility_time = 12s;
+
+// A balanced site's weight is its slowdown to this power: twice as much if it is 7% slower.
+constexpr double fairness_exponent = 10;
+constexpr double max_slowdown = 1.25;
+// Sites with equal load differ by up to this factor from their round trips.
 constexpr double tolerated_slowdown = 1.1;
 
-bool is_similar(const proto::TrialReport& first, const proto::TrialReport& second) {
-  return have_similar_transactions(first.rounds_per_commit(), second.rounds_per_commit());
+double compute_slowdown(const LoadTotals& own, const LoadTotals& peers) {
+  return own.in_flight_seconds / (own.committed_rounds + 1) /
+         (peers.in_flight_seconds / (peers.committed_rounds + 1));
 }
 
-// Only similar sites are compared. A round of a one-batch transaction carries all its lock waits,
-// so equal time per round would favour it over a transaction with one row per round.
-double compute_slowdown(const TrialReports& reports, const proto::TrialReport& report) {
-  ReportTotals peers;
-  for (const auto& [source, other] : reports) {
-    if (is_similar(report, other)) peers.add_report(other);
+// Returns the variance of the logarithm of the ratio of two Poisson counts.
+double compute_variance(const LoadTotals& first, const LoadTotals& second) {
+  return 1 / first.get_smoothed_commits() + 1 / second.get_smoothed_commits();
+}
+
+proto::Gain make_gain(double value, double variance) {
+  proto::Gain gain;
+  gain.set_value(value);
+  gain.set_noise(std::sqrt(variance));
+  return gain;
+}
+
+double compute_fairness_weight(SiteId site, const SiteLoads& before, const SiteLoads& tried,
+                               const std::set<SiteId>& balanced_sites) {
+  if (!balanced_sites.contains(site)) return 1;
+  // Both intervals count alike, so that a change and its reverse have the same weights.
+  double product = 1;
+  for (SiteLoads loads : {before, tried}) {
+    std::erase_if(loads, [&](const auto& entry) { return !balanced_sites.contains(entry.first); });
+    product *= compute_slowdown(loads.at(site), sum_loads(loads));
   }
-  if (peers.in_flight_seconds <= 0) return 1;
-  return std::clamp(ReportTotals(report).get_seconds_per_round() / peers.get_seconds_per_round(),
-                    1 / max_slowdown, max_slowdown);
+  return std::pow(std::clamp(std::sqrt(product), 1.0, max_slowdown), fairness_exponent);
 }
 
-Gain compute_gain(const proto::TrialReport& report) {
-  const ReportTotals first(report.with_change());
-  const ReportTotals second(report.with_opposite());
-  if (first.in_flight_seconds <= 0 || second.in_flight_seconds <= 0) return {0, 1};
-  const Gain first_score = compute_window_score(first);
-  const Gain second_score = compute_window_score(second);
-  return {first_score.value - second_score.value,
-          std::hypot(first_score.noise, second_score.noise)};
-}
-
-// Commits on a saturated row come in bursts, so a gain can vary far more than its counts suggest.
-// Returns how much more the gains of the sites that tried one change vary, and at least 1.
-double compute_noise_factor(const TrialReports& reports) {
-  double precision_sum = 0;
-  double gain_sum = 0;
-  double square_sum = 0;
-  int site_count = 0;
-  for (const auto& [source, report] : reports) {
-    if (!report.is_joint()) continue;
-    const Gain gain = compute_gain(report);
-    const double precision = std::pow(gain.noise, -2);
-    precision_sum += precision;
-    gain_sum += precision * gain.value;
-    square_sum += precision * gain.value * gain.value;
-    ++site_count;
-  }
-  if (site_count < 2) return 1;
-  const double chi_square = square_sum - gain_sum * gain_sum / precision_sum;
-  return std::sqrt(std::max(chi_square / (site_count - 1), 1.0));
+double compute_tolerated_loss(double noise, Duration elapsed, const proto::TableChange& change) {
+  // The default table may need the whole trial to undo the harm that the table has done.
+  if (is_review(change)) return large_gain + clear_strength * noise;
+  const double remaining_share = std::max(1 - elapsed / (1.0 * futility_time), 0.0);
+  if (is_search_step(change)) return remaining_share * clear_strength * noise;
+  // A whole table, even a better one, loses at first while the queues adjust.
+  return remaining_share * large_gain + clear_strength * noise;
 }
 
 }  // namespace
 
-Gain compute_window_score(const ReportTotals& totals) {
-  if (totals.in_flight_seconds <= 0) return {0, 1};
-  const double commit_count = totals.commits + prior_commit_count;
-  const double backlog_growth =
-      std::max(1 - totals.latency_seconds / totals.in_flight_seconds, -1.0);
-  const double latency_variance = std::max(
-      totals.squared_latency_seconds - std::pow(totals.latency_seconds, 2) / commit_count, 0.0);
-  return {.value = std::log(commit_count / totals.in_flight_seconds) - backlog_growth,
-          .noise = std::sqrt(1 / commit_count +
-                             latency_variance / std::pow(totals.in_flight_seconds, 2))};
+double compute_score(const LoadTotals& totals) {
+  return std::log(totals.get_smoothed_commits() / totals.in_flight_seconds);
 }
 
-TrialScore compute_score(const TrialReports& reports, SiteId site) {
-  ReportTotals all;
-  for (const auto& [source, report] : reports) all.add_report(report);
-  const proto::TrialReport& own_report = reports.at(site);
-  TrialScore score{.own = compute_gain(own_report)};
-  score.timeouts_per_commit = all.get_timeouts_per_commit();
-  if (all.in_flight_seconds <= 0) return score;
+Baseline measure_baseline(const LoadHistory& history, TimePoint begin, TimePoint end,
+                          std::optional<SiteId> only_site) {
+  const auto sum_interval = [&](TimePoint first, TimePoint last) {
+    return sum_loads(history.sum_windows(first, last, only_site));
+  };
+  Baseline baseline{history.sum_windows(begin, end)};
+  const TimePoint middle = begin + (end - begin) / 2;
+  const LoadTotals first_half = sum_interval(begin, middle);
+  const LoadTotals second_half = sum_interval(middle, end);
+  if (first_half.seconds == 0 || second_half.seconds == 0) return baseline;
+  baseline.is_steady =
+      std::abs(compute_score(first_half) - compute_score(second_half)) <
+      max_baseline_drift + 2 * std::sqrt(compute_variance(first_half, second_half));
 
-  const double fairness_exponent =
-      own_report.is_joint() ? joint_fairness_exponent : solo_fairness_exponent;
-  double own_weight = 0;
+  const double commit_rate = std::exp(compute_score(sum_interval(begin, end)));
+  double chi_square = 0;
+  int bin_count = 0;
+  for (; end - dispersion_bin_duration >= begin; end -= dispersion_bin_duration, ++bin_count) {
+    const LoadTotals bin = sum_interval(end - dispersion_bin_duration, end);
+    const double expected_count = commit_rate * bin.in_flight_seconds;
+    chi_square += std::pow(bin.get_smoothed_commits() - expected_count, 2) / (expected_count + 1);
+  }
+  baseline.dispersion =
+      (chi_square + prior_bin_count) / (std::max(bin_count - 1, 0) + prior_bin_count);
+  return baseline;
+}
+
+std::optional<Evidence> compare_loads(const Baseline& baseline, const SiteLoads& tried,
+                                      const Objective& objective) {
+  double weight_sum = 0;
   double changed_weight = 0;
-  double weighted_gain = 0;
-  double weighted_variance = 0;
-  for (const auto& [source, report] : reports) {
-    const double weight = ReportTotals(report).in_flight_seconds *
-                          std::pow(compute_slowdown(reports, report), fairness_exponent);
-    const Gain gain = compute_gain(report);
-    weighted_gain += weight * gain.value;
-    weighted_variance += std::pow(weight * gain.noise, 2);
-    if (source == site) own_weight = weight;
-    if (source == site || (own_report.is_joint() && report.is_joint())) changed_weight += weight;
+  double gain_sum = 0;
+  double variance_sum = 0;
+  double rate_before = 0;
+  double rate_after = 0;
+  LoadTotals all_before;
+  LoadTotals all_after;
+  for (const auto& [site, before] : baseline.loads) {
+    if (!tried.contains(site)) continue;
+    const LoadTotals& after = tried.at(site);
+    const double weight =
+        before.in_flight_seconds / before.seconds *
+        compute_fairness_weight(site, baseline.loads, tried, objective.balanced_sites);
+    weight_sum += weight;
+    if (objective.changed_sites.contains(site)) changed_weight += weight;
+    gain_sum += weight * (compute_score(after) - compute_score(before));
+    variance_sum += weight * weight * compute_variance(before, after);
+    rate_before += before.get_smoothed_commits() / before.seconds;
+    rate_after += after.get_smoothed_commits() / after.seconds;
+    all_before += before;
+    all_after += after;
   }
-  if (!(changed_weight > 0)) return score;
-  score.neighbour_gain = own_weight > 0 ? weighted_gain / own_weight - score.own.value : 0;
-  score.total = {weighted_gain / changed_weight, std::sqrt(weighted_variance) / changed_weight};
-  if (own_report.is_joint()) score.total.noise *= compute_noise_factor(reports);
-  return score;
+  if (changed_weight == 0 || all_before.commits + all_after.commits == 0) return std::nullopt;
+  return Evidence{
+      make_gain(gain_sum / weight_sum,
+                baseline.dispersion * variance_sum / (weight_sum * weight_sum)),
+      // Arrivals at a fixed offered rate vary as a Poisson process, however steady the score is.
+      make_gain(std::log(rate_after / rate_before),
+                std::max(baseline.dispersion, 1.0) * compute_variance(all_before, all_after)),
+      changed_weight / weight_sum};
 }
 
-double compute_disadvantage(const TrialReports& reports, SiteId site) {
-  const proto::TrialReport& own_report = reports.at(site);
-  ReportTotals peers;
-  for (const auto& [source, report] : reports) {
-    // Matching a selfish or pinned site's timeouts would cost every site.
-    if (!report.timeouts_ms().empty() && is_similar(own_report, report)) peers.add_report(report);
+std::optional<Evidence> compare_own_loads(const Baseline& baseline, SiteLoads tried, SiteId site) {
+  SiteLoads own;
+  own.insert(tried.extract(site));
+  std::optional<Evidence> evidence = compare_loads(baseline, own, {{site}});
+  if (!evidence || tried.empty()) return evidence;
+  if (const auto control = compare_loads(baseline, tried, {{tried.begin()->first}})) {
+    evidence->score_gain.set_value(evidence->score_gain.value() - control->score_gain.value());
   }
-  if (peers.in_flight_seconds <= 0) return 0;
-  const ReportTotals own(own_report);
-  const double slowdown =
-      std::min(own.get_seconds_per_round() / peers.get_seconds_per_round(), max_slowdown);
-  const double attempt_ratio =
-      (1 + own.get_timeouts_per_commit()) / (1 + peers.get_timeouts_per_commit());
-  return std::log(std::max(1.0, std::min(slowdown / tolerated_slowdown, attempt_ratio)));
+  return evidence;
 }
 
-std::string_view get_verdict(const TrialScore& score, Gain decisive_gain) {
-  if (decisive_gain.value > 0) return score.own.value < 0 ? "accepted as helpful" : "accepted";
-  return score.own.value > 0 ? "rejected as selfish" : "rejected";
+Trial::Outcome decide_outcome(const Evidence& evidence, Duration elapsed,
+                              const proto::TableChange& change) {
+  // As if the whole effect fell on the sites that changed.
+  const double gain = evidence.score_gain.value() / evidence.changed_share;
+  const double noise = evidence.score_gain.noise() / evidence.changed_share;
+  // The commits can contradict the score: the load may have changed, and the score rewards aborting
+  // the slow transactions of clients that never retry.
+  const proto::Gain& commit_gain = evidence.commit_gain;
+  if (commit_gain.value() * gain < 0 &&
+      std::abs(commit_gain.value()) > min_gain + clear_strength * commit_gain.noise()) {
+    return is_review(change) && commit_gain.value() > 0 ? Trial::RESTORED : Trial::INCONCLUSIVE;
+  }
+  if (gain > large_gain + early_acceptance_strength * noise) return Trial::ACCEPTED;
+  if (gain < -compute_tolerated_loss(noise, elapsed, change)) return Trial::REJECTED;
+  if (elapsed < max_trial_duration) return Trial::RUNNING;
+
+  // Steps that chance accepts would add up. Whole tables cannot, so there the estimate decides.
+  if (gain >
+      (is_search_step(change) ? std::max(min_gain, clear_strength * noise) : min_table_gain)) {
+    return Trial::ACCEPTED;
+  }
+  if (is_review(change) && gain > -min_table_gain) return Trial::RESTORED;
+  return gain < 0 ? Trial::REJECTED : Trial::INCONCLUSIVE;
+}
+
+bool is_disadvantaged(const LoadTotals& own, const LoadTotals& peers) {
+  return compute_slowdown(own, peers) > tolerated_slowdown + 1 / std::sqrt(own.commits + 1) &&
+         own.get_timeouts_per_commit() > peers.get_timeouts_per_commit();
 }
 
 }  // namespace interlock::tuner

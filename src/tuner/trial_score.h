@@ -1,47 +1,64 @@
 #pragma once
 
-#include <string_view>
+#include <optional>
+#include <set>
 
 #include "base/ids.h"
+#include "base/time.h"
 #include "proto/tuner.pb.h"
-#include "tuner/local_search.h"
-#include "tuner/report_totals.h"
+#include "tuner/load_history.h"
 
+// The statistics of a trial, as pure functions. A trial runs a candidate table without a break, and
+// compares it with the time before, in which the table had reached its steady state. Alternating
+// short windows would hide every effect that accumulates, such as a queue that grows.
 namespace interlock::tuner {
 
-// Returns the logarithm of the commits per second of in-flight time, less the growth of the
-// backlog.
-//
-// The first term is the throughput of clients in a closed loop, and the inverse latency at a fixed
-// offered rate. Alone it is blind to slow harm: while clients join a queue or a livelock one by
-// one, the others commit as before. So each second by which the unfinished transactions have aged
-// in all counts as one more second in flight, because on average a transaction has as long to go as
-// it has run. That growth is the in-flight time less the latencies of the commits, and 0 in a
-// steady state.
-Gain compute_window_score(const ReportTotals& totals);
+inline constexpr Duration max_trial_duration = 20s;
 
-// A site's gain is the difference of the scores of a trial's two windows.
-struct TrialScore {
-  Gain own;
-  // The sum of the other sites' gains, each times its weight relative to this site's.
-  double neighbour_gain = 0;
-  // The weighted mean of all gains, per unit of weight of the sites that made the same change. Its
-  // noise is 0 if those sites ran no transactions.
-  Gain total;
-  double timeouts_per_commit = 0;  // Of all sites.
+// Returns the logarithm of the commits per second of in-flight time. That is the throughput of
+// clients in a closed loop, and the inverse latency at a fixed offered rate.
+double compute_score(const LoadTotals& totals);
+
+// The load under the table, just before a trial.
+struct Baseline {
+  SiteLoads loads;
+  // The variance of the commit counts, as a multiple of a Poisson process's. Commits on a saturated
+  // row come in bursts, and so do those of a busy machine.
+  double dispersion = 1;
+  bool is_steady = false;  // Its two halves have about the same score.
 };
 
-// Scores a trial for `site`, whose report must be among `reports`. A site weighs in proportion to
-// its transactions in flight, and more if they are slower per round than similar sites'.
-TrialScore compute_score(const TrialReports& reports, SiteId site);
+// The dispersion and the steadiness are those of `only_site`, or of all sites together.
+Baseline measure_baseline(const LoadHistory& history, TimePoint begin, TimePoint end,
+                          std::optional<SiteId> only_site);
 
-// Returns how far `site` is behind the similar cooperating sites because of lock timeouts, as a
-// difference of logarithms. It is 0 unless the site is clearly slower and also needs more attempts
-// per commit: longer timeouts do not help a site that is slow from distance or think time.
-double compute_disadvantage(const TrialReports& reports, SiteId site);
+struct Objective {
+  std::set<SiteId> changed_sites;  // They run the candidate.
+  // Among these, a site that is slower than the others weighs more.
+  std::set<SiteId> balanced_sites;
+};
 
-// Returns "accepted", "accepted as helpful", "rejected" or "rejected as selfish". `decisive_gain`
-// is the gain on which the site acts.
-std::string_view get_verdict(const TrialScore& score, Gain decisive_gain);
+struct Evidence {
+  proto::Gain score_gain;    // The mean over the sites, weighted by their transactions in flight.
+  proto::Gain commit_gain;   // Of their commits per second in all.
+  double changed_share = 0;  // Of the weight.
+};
+
+// The coordination bias: every site's throughput counts, whichever sites changed. Returns nullopt
+// unless a changed site had transactions both before and in the trial.
+std::optional<Evidence> compare_loads(const Baseline& baseline, const SiteLoads& tried,
+                                      const Objective& objective);
+
+// Without the bias. Selfish sites do not take turns, so `site` uses the others as a control group:
+// it takes whatever happens to them for a change of the load, and not for its own effect.
+std::optional<Evidence> compare_own_loads(const Baseline& baseline, SiteLoads tried, SiteId site);
+
+// A sequential test, after `elapsed` of a trial of `change`.
+proto::Trial::Outcome decide_outcome(const Evidence& evidence, Duration elapsed,
+                                     const proto::TableChange& change);
+
+// Returns whether `own` is clearly slower than `peers` and also needs more attempts. Longer
+// timeouts do not help a site that is slow from distance or think time.
+bool is_disadvantaged(const LoadTotals& own, const LoadTotals& peers);
 
 }  // namespace interlock::tuner

@@ -4,43 +4,46 @@
 
 #include <algorithm>
 #include <cmath>
-#include <ranges>
 #include <utility>
-#include <vector>
 
 #include "kv/text_table.h"
+#include "tuner/search_space.h"
 
 namespace interlock::tuner {
 namespace {
 
-using Phase = TrialSchedule::Phase;
+using Change = proto::TableChange;
+using proto::Trial;
 
 constexpr double min_pinned_timeout_ms = 0.1;
 constexpr double max_pinned_timeout_ms = 25'000;
-constexpr double long_timeout_ms = 800;
-constexpr double solo_trial_share = 0.25;
-// With fewer timeouts, neither window's table can have mattered.
-constexpr double min_timeouts_per_commit = 0.001;
-constexpr double initial_table_weight = 0.25;
-constexpr double peer_table_weight = 0.04;
-// Solo trials alone are too rare and too noisy to keep a hub's table above its peers', so each
-// trial also raises a site's level by this share of its disadvantage.
-constexpr double disadvantage_weight = 0.5;
-// A change by one site must stand out from the effects of the other sites' changes.
-constexpr double min_solo_distance = 0.4;
-constexpr std::uint64_t min_applied_trial_count = 4;
-constexpr double min_signal_share = 0.6;
-// A table that was stored or configured gets this many trials before it is compared.
-constexpr std::uint64_t min_compared_trial_count = 2;
-constexpr double comparison_length_factor = 2.5;
-constexpr double max_window_length_factor = 3;
-constexpr double window_length_decay = 0.99;  // After each trial.
-// A baseline replaces the table partly if it wins by more standard errors than this, and entirely
-// with one more.
-constexpr double min_baseline_strength = 1;
-// With fewer commits in a trial, a site that has no timeouts may simply be idle.
-constexpr double min_uncontended_commit_count = 200;
-constexpr std::size_t max_history_size = 256;
+constexpr double max_backoff_factor = 20;
+
+// A window that ends later than this shows that the process was paused.
+constexpr Duration max_timer_delay = 1s;
+// With fewer, the load does not need the sites that are unreachable.
+constexpr double outage_aborts_per_commit = 0.01;
+// A few clients that conflict are no load to learn from.
+constexpr double min_in_flight_count = 5;
+// With fewer, no table that was measured beats the default one, so trials could only cost.
+constexpr double congested_timeouts_per_commit = 0.03;
+
+constexpr Duration min_steady_duration = 4s;
+constexpr Duration max_baseline_duration = 10s;
+// The table runs at least this long after a candidate has lost.
+constexpr Duration recovery_duration = 8s;
+// The queue on a saturated row keeps a candidate's loss for far longer than the trial. So the next
+// step waits until the score is back within this margin, or for this long.
+constexpr double recovery_margin = 0.02;
+constexpr Duration recovery_timeout = 60s;
+// Transactions that began under the previous table are not measured.
+constexpr double min_settle_seconds = 0.4;
+constexpr double max_settle_seconds = 2;
+constexpr Duration min_measure_duration = 2 * window_duration;
+// A trial whose outcome has not arrived by then has lost its proposer.
+constexpr Duration outcome_timeout = max_trial_duration + 3s;
+// In each window. Sites thus take turns.
+constexpr double proposal_probability = 0.5;
 
 TimeoutsMs make_initial_table(const TunerOptions& options) {
   TimeoutsMs table = default_timeouts_ms;
@@ -48,25 +51,28 @@ TimeoutsMs make_initial_table(const TunerOptions& options) {
   return table;
 }
 
-// The last of `timeouts_ms`, which must not be empty, fills the remaining entries.
-template <typename Values>
-TimeoutsMs make_table(const Values& timeouts_ms) {
-  TimeoutsMs table;
-  for (int index = 0; index < std::ssize(table); ++index) {
-    table[index] = timeouts_ms[std::min<int>(index, std::ssize(timeouts_ms) - 1)];
-  }
-  return table;
+double count_in_flight(const SiteLoads& loads) {
+  double count = 0;
+  for (const auto& [site, totals] : loads) count += totals.in_flight_seconds / totals.seconds;
+  return count;
 }
 
-bool is_comparison(const proto::TableChange& change) {
-  return change.shape() == proto::TableChange::DEFAULT_TABLE ||
-         change.shape() == proto::TableChange::BEST_TABLE;
+// The first third of a table's time shows mostly the queues that the previous table left.
+TimePoint skip_transient(TimePoint start_time, TimePoint now) {
+  return start_time + (now - start_time) / 3;
 }
 
-bool has_transactions(const TrialReports& reports) {
-  return std::ranges::any_of(reports, [](const auto& entry) {
-    return entry.second.with_change().in_flight_seconds() > 0;
-  });
+Duration compute_settle_duration(const Baseline& baseline) {
+  const LoadTotals totals = sum_loads(baseline.loads);
+  const double latency_seconds = totals.in_flight_seconds / (totals.commits + 1);
+  return window_duration + from_milliseconds(1000 * std::clamp(latency_seconds, min_settle_seconds,
+                                                               max_settle_seconds));
+}
+
+// Orders the proposals of different sites by their importance.
+Duration get_proposal_delay(const Change& change) {
+  if (is_search_step(change)) return 3s;
+  return is_balancing(change) ? 1s : 0s;
 }
 
 }  // namespace
@@ -75,67 +81,66 @@ Tuner::Tuner(const TunerOptions& options, SiteId site, SiteId site_count,
              const proto::TunerState& state, std::uint64_t seed, TimePoint now)
     : options_(options),
       site_(site),
+      site_count_(site_count),
       random_(seed),
+      now_(now),
       table_(make_initial_table(options)),
       is_pinned_(state.is_pinned()),
       last_applied_trial_(state.last_applied_trial()),
-      prior_(!state.timeouts_ms().empty()),
-      schedule_(site, site_count, last_applied_trial_, now) {
+      meter_(now),
+      window_end_time_(now + window_duration),
+      search_(random_),
+      steady_start_time_(now),
+      last_trial_number_(last_applied_trial_),
+      log_(site) {
   // With the tuner off, the setting takes precedence over what was learned before.
   if (!state.timeouts_ms().empty() && (is_pinned_ || options.mode != TunerMode::off)) {
-    table_ = make_table(state.timeouts_ms());
+    replace_table(make_table(state.timeouts_ms()), "restart", "table of the previous leader");
+    is_state_dirty_ = false;
   }
   update_active_table();
 }
 
 void Tuner::record_attempt_start(TimePoint now, const Attempt& attempt) {
-  const std::optional<TimePoint>& abort_time = attempt.previous_end_time;
-  meter_.record_start(now, abort_time ? std::optional(now - *abort_time) : std::nullopt);
+  // A longer delay belongs mostly to windows that have been reported.
+  meter_.record_start(now,
+                      std::min(now - attempt.previous_end_time.value_or(now), window_duration));
 }
 
-void Tuner::record_attempt_end(TimePoint now, const Attempt& attempt, AttemptOutcome outcome,
+void Tuner::record_attempt_end(TimePoint now, const Attempt& /*attempt*/, AttemptOutcome outcome,
                                std::uint32_t round_count, std::uint32_t lock_count) {
-  meter_.record_end(now, attempt.previous_end_time.has_value());
-  if (outcome == AttemptOutcome::committed) {
-    meter_.record_commit(now - attempt.first_start_time, round_count);
-  } else if (outcome == AttemptOutcome::lock_timeout) {
-    meter_.record_lock_timeout();
-    profile_.record_lock_timeout(lock_count);
-  }
+  meter_.record_end(now, outcome, round_count, lock_count);
 }
 
 void Tuner::receive_message(TimePoint now, SiteId source, const proto::TunerMessage& message) {
-  if (message.has_report()) schedule_.add_report(source, message.report());
-  if (message.has_plan() && schedule_.is_preferred(message.plan())) {
-    if (schedule_.get_phase() == Phase::collecting_reports) finish_trial(now);
-    if (message.plan().number() > schedule_.get_plan().number()) discard_trial(now);
-    start_trial(now, message.plan());
+  if (!message.has_report()) return;
+  now_ = now;
+  record_report(source, message.report());
+  if (message.report().has_trial() && is_cooperating()) {
+    follow_trial(source, message.report().trial());
   }
 }
 
 void Tuner::set_site_reachable(SiteId site, bool is_reachable) {
-  if (unreachable_sites_[site] == is_reachable) has_reachability_changed_ = true;
+  if (unreachable_sites_[site] == is_reachable) is_window_disturbed_ = true;
   unreachable_sites_[site] = !is_reachable;
 }
 
 TunerOutput Tuner::advance_time(TimePoint now) {
-  if (std::exchange(has_reachability_changed_, false)) {
-    discard_trial(now);
-    schedule_.abandon_trial(now);
-  }
-  while (now >= schedule_.get_deadline()) {
-    if (schedule_.get_phase() == Phase::awaiting_plan) {
-      if (!is_learning()) break;
-      propose_trial(now);
-    } else if (schedule_.get_phase() == Phase::collecting_reports) {
-      finish_trial(now);
-    } else if (auto report = schedule_.advance_phase(now, meter_, get_message_timeout())) {
-      report_windows(std::move(*report));
+  now_ = now;
+  TunerOutput output;
+  if (now >= window_end_time_) {
+    proto::TunerReport report = finish_window();
+    if (trial_)
+      evaluate_trial(*trial_);
+    else if (is_learning())
+      propose_trial();
+    describe_table(report);
+    if (proposed_trial_) *report.mutable_trial() = *proposed_trial_;
+    if (cluster_version_ >= ClusterVersion::v3) {
+      *output.broadcast.emplace().mutable_report() = std::move(report);
     }
-    update_active_table();
   }
-
-  TunerOutput output{.broadcast = std::exchange(pending_message_, std::nullopt)};
   if (std::exchange(is_state_dirty_, false)) {
     proto::TunerState& state = output.state.emplace();
     state.mutable_timeouts_ms()->Add(table_.begin(), table_.end());
@@ -146,13 +151,15 @@ TunerOutput Tuner::advance_time(TimePoint now) {
 }
 
 TimePoint Tuner::get_next_deadline() const {
-  if (is_state_dirty_ || has_reachability_changed_) return {};
-  const bool is_passive = schedule_.get_phase() == Phase::awaiting_plan && !is_learning();
-  return is_passive ? TimePoint::max() : schedule_.get_deadline();
+  return is_state_dirty_ ? TimePoint{} : window_end_time_;
 }
 
 Duration Tuner::get_retry_backoff() const {
-  return options_.retry_backoff_enabled ? profile_.get_retry_backoff(round_trip_time_) : 0us;
+  if (!options_.retry_backoff_enabled) return {};
+  const Duration unit = std::max<Duration>(round_trip_time_ / 5, 2ms);
+  if (options_.mode == TunerMode::off) return unit;
+  return from_milliseconds(to_milliseconds(unit) *
+                           std::min(1 + timeouts_per_commit_, max_backoff_factor));
 }
 
 std::optional<Error> Tuner::pin_timeouts(std::span<const double> timeouts_ms) {
@@ -168,15 +175,15 @@ std::optional<Error> Tuner::pin_timeouts(std::span<const double> timeouts_ms) {
                              min_pinned_timeout_ms, max_pinned_timeout_ms));
   }
   is_pinned_ = true;
-  replace_table(timeouts_ms.empty() ? table_ : make_table(timeouts_ms));
+  apply_command(timeouts_ms.empty() ? table_ : make_table(timeouts_ms), "pin");
   return std::nullopt;
 }
 
-void Tuner::reset_timeouts() { replace_table(make_initial_table(options_)); }
+void Tuner::reset_timeouts() { apply_command(make_initial_table(options_), "reset"); }
 
 void Tuner::resume_tuning() {
   is_pinned_ = false;
-  replace_table(options_.mode == TunerMode::off ? make_initial_table(options_) : table_);
+  apply_command(options_.mode == TunerMode::off ? make_initial_table(options_) : table_, "resume");
 }
 
 proto::TextTable Tuner::get_timeout_rows() const {
@@ -189,288 +196,232 @@ proto::TextTable Tuner::get_timeout_rows() const {
   return rows;
 }
 
-proto::TextTable Tuner::get_trial_rows(TimePoint now) const {
-  proto::TextTable rows;
-  for (const TrialRecord& trial : history_) {
-    kv::add_text_row(rows, site_, trial.plan.number(), trial.is_joint ? "joint" : "solo",
-                     trial.is_joint ? SiteId(trial.plan.proposer()) : site_,
-                     describe_change(trial.change), fmt::format("{:.4f}", trial.score.own.value),
-                     fmt::format("{:.4f}", trial.score.neighbour_gain), trial.verdict,
-                     to_milliseconds(now - trial.end_time), trial.entry,
-                     fmt::format("{:.1f}", trial.timeout_ms),
-                     fmt::format("{:.1f}", trial.tried_timeout_ms));
+SiteLoads Tuner::sum_recent_loads() const {
+  return history_.sum_windows(now_ - max_baseline_duration, now_);
+}
+
+Baseline Tuner::measure_table() const {
+  const TimePoint begin =
+      std::max(skip_transient(steady_start_time_, now_), now_ - max_baseline_duration);
+  return measure_baseline(history_, begin, now_,
+                          is_cooperating() ? std::nullopt : std::optional(site_));
+}
+
+SiteLoads Tuner::measure_candidate(const RunningTrial& trial) const {
+  const TimePoint settle_end_time = trial.start_time + compute_settle_duration(trial.baseline);
+  return history_.sum_windows(std::max(settle_end_time, skip_transient(trial.start_time, now_)),
+                              now_);
+}
+
+proto::TunerReport Tuner::finish_window() {
+  proto::TunerReport report;
+  *report.mutable_counts() = meter_.take_counts(now_);
+  report.set_is_disturbed(std::exchange(is_window_disturbed_, false) ||
+                          now_ > window_end_time_ + max_timer_delay || is_outage(report.counts()));
+  window_end_time_ = now_ + window_duration;
+  describe_table(report);
+  record_report(site_, report);
+  if (count_in_flight(history_.sum_windows(now_ - 3 * window_duration, now_)) <
+      min_in_flight_count) {
+    restart_measurement();
   }
-  return rows;
+  timeouts_per_commit_ = sum_loads(history_.sum_windows(now_ - min_steady_duration, now_, site_))
+                             .get_timeouts_per_commit();
+  return report;
 }
 
-bool Tuner::has_long_table() const { return get_typical_timeout_ms() > long_timeout_ms; }
-
-bool Tuner::has_contention() const {
-  return profile_.get_timeouts_per_commit() >= min_timeouts_per_commit;
-}
-
-// Where most tables do equally well, or trials are mostly noise, exploration can only cost.
-double Tuner::get_change_scale() const {
-  return uses_small_changes_ && !has_long_table() ? 0.5 : 1;
-}
-
-// Sites start a trial up to one message delay apart, and their reports take another.
-Duration Tuner::get_message_timeout() const { return 2 * round_trip_time_ + 50ms; }
-
-proto::TableChange Tuner::draw_change() {
-  proto::TableChange change =
-      search_.draw_change(random_, has_long_table(), profile_.get_last_used_entry());
-  if (!uses_joint_trials() && std::abs(change.distance()) < min_solo_distance) {
-    change.set_distance(std::copysign(min_solo_distance, change.distance()));
-  }
-  return change;
-}
-
-void Tuner::propose_trial(TimePoint now) {
-  if (!pending_message_) pending_message_.emplace();
-  proto::TrialPlan& plan = *pending_message_->mutable_plan();
-  plan.Clear();
-  plan.set_number(schedule_.get_plan().number() + 1);
-  plan.set_proposer(site_);
-  plan.set_rounds_per_commit(profile_.get_rounds_per_commit());
-  const std::optional<BaselineMonitor::Baseline> baseline =
-      uses_joint_trials() && has_contention() && applied_trial_count_ >= min_compared_trial_count
-          ? baselines_.find_due_baseline(table_, get_search_space())
-          : std::nullopt;
-  profile_.choose_windows(plan, has_contention() ? get_typical_timeout_ms() : 0,
-                          baseline ? comparison_length_factor : window_length_factor_);
-  const bool is_solo = random_.draw_chance(solo_trial_share) && !search_.is_following_direction() &&
-                       !has_long_table();
-  if (baseline) {
-    plan.mutable_joint_change()->set_shape(*baseline);
-    plan.mutable_joint_change()->set_distance(random_.draw_chance(0.5) ? 1 : -1);
-  } else if (uses_joint_trials() && !is_solo) {
-    *plan.mutable_joint_change() = draw_change();
-    plan.set_previous_winning_distance(search_.get_winning_distance());
-  }
-  start_trial(now, plan);
-}
-
-void Tuner::start_trial(TimePoint now, const proto::TrialPlan& plan) {
-  schedule_.start_trial(now, plan);
-  trial_.reset();
-  if (!uses_joint_trials()) {
-    if (is_learning()) trial_ = TrialRecord{plan, draw_change()};
-  } else if (!plan.has_joint_change()) {
-    trial_ = TrialRecord{plan, draw_balancing_change(random_)};
-  } else if (profile_.is_similar(plan.rounds_per_commit())) {
-    trial_ = TrialRecord{plan, plan.joint_change(), true};
-    if (is_comparison(trial_->change)) {
-      trial_->baseline = baselines_.find_table(trial_->change.shape()).value_or(table_);
-    } else {
-      search_.adopt_direction(trial_->change, plan.previous_winning_distance());
-    }
-  }
-  if (trial_) trial_->is_applied = has_contention();
-  update_active_table();
-}
-
-void Tuner::report_windows(proto::TrialReport report) {
-  // Trials are of use only to sites with contention, so those propose first. A site that has just
-  // joined the others first learns from their plans how far the search has come.
-  report.set_can_propose(is_learning() && has_contention() &&
-                         applied_trial_count_ >= min_applied_trial_count);
-  report.set_is_joint(trial_ && trial_->is_joint && trial_->is_applied);
-  report.set_rounds_per_commit(profile_.get_rounds_per_commit());
+void Tuner::describe_table(proto::TunerReport& report) const {
+  if (is_cooperating()) report.mutable_timeouts_ms()->Assign(table_.begin(), table_.end());
   report.set_last_applied_trial(last_applied_trial_);
-  if (is_cooperating()) report.mutable_timeouts_ms()->Add(table_.begin(), table_.end());
-  schedule_.add_report(site_, report);
-  *pending_message_.emplace().mutable_report() = std::move(report);
 }
 
-void Tuner::finish_trial(TimePoint now) {
-  const proto::TrialPlan& plan = schedule_.get_plan();
-  if (schedule_.is_trial_valid()) {
-    profile_.record_trial(plan, schedule_.get_reports(), site_);
-    if (has_contention() && !is_comparison(plan.joint_change())) {
-      baselines_.record_trial(schedule_.get_reports(),
-                              2 * Duration(plan.settle_us() + plan.measure_us()), table_,
-                              get_search_space());
+// Clients that fail or wait for a missing site are not the load that the table is for, and a
+// minority of the sites sees little of that load.
+bool Tuner::is_outage(const proto::WindowCounts& counts) const {
+  if (unreachable_sites_.none()) return false;
+  const bool are_clients_affected =
+      counts.in_flight_seconds() > 0 &&
+      static_cast<double>(counts.other_aborts()) >=
+          outage_aborts_per_commit * static_cast<double>(counts.commits());
+  return are_clients_affected || 2 * unreachable_sites_.count() > site_count_;
+}
+
+void Tuner::record_report(SiteId source, const proto::TunerReport& report) {
+  history_.add_window(now_, source, report.counts());
+  reports_[source] = report;
+  last_trial_number_ = std::max(last_trial_number_, report.last_applied_trial());
+  if (report.is_disturbed()) restart_measurement();
+}
+
+void Tuner::follow_trial(SiteId proposer, const Trial& state) {
+  const bool has_running_number = trial_ && state.number() == trial_->state.number();
+  if (has_running_number && proposer == trial_->proposer) {
+    trial_->state = state;
+    if (state.outcome() != Trial::RUNNING) finish_trial(state.outcome());
+  } else if (state.number() > last_trial_number_) {
+    finish_trial(Trial::DISCARDED);
+    last_trial_number_ = state.number();
+    if (state.outcome() == Trial::RUNNING) start_trial(proposer, state);
+  } else if (has_running_number && proposer < trial_->proposer &&
+             state.outcome() == Trial::RUNNING) {
+    start_trial(proposer, state);  // Of simultaneous proposals, the lowest site's wins.
+  }
+}
+
+void Tuner::restart_measurement() {
+  finish_trial(Trial::DISCARDED);
+  steady_start_time_ = now_;
+}
+
+void Tuner::propose_trial() {
+  const PeerGroup peers = find_peers();
+  // A site that missed a trial has a stale table, which costs the others as a selfish one does.
+  if (peers.last_applied_trial > last_applied_trial_ && options_.joint_trials) {
+    last_applied_trial_ = peers.last_applied_trial;
+    if (peers.table != table_) {
+      is_window_disturbed_ = true;
+      return replace_table(peers.table, "peers", "result of a missed trial");
     }
   }
-  if (trial_ && is_cooperating() && has_contention()) catch_up_with_peers();
-  if (trial_ && has_transactions(schedule_.get_reports())) {
-    summarize_trial(now);
-    learn_from_trial();
-    add_to_history(*trial_);
+  const TimePoint ready_time = std::max(next_trial_time_, steady_start_time_ + min_steady_duration);
+  if (now_ < ready_time || !has_lock_timeouts(sum_recent_loads(), site_) ||
+      !random_.draw_chance(proposal_probability)) {
+    return;
   }
-  if (is_learning() && schedule_.is_trial_valid() && !is_comparison(plan.joint_change())) {
-    approach_prior();
+  const Baseline baseline = measure_table();
+  if (!baseline.is_steady || !baseline.loads.contains(site_)) return;
+  const auto complete_change = [this](Change change) {
+    change.set_last_entry(meter_.get_last_used_entry());
+    return change;
+  };
+  const double score = compute_score(sum_loads(baseline.loads));
+  const std::optional<Change> change = search_.find_due_change(now_, score, [&](const Change& due) {
+    return is_useful(complete_change(due), baseline, peers);
+  });
+  if (!change || now_ < ready_time + get_proposal_delay(*change)) return;
+  if (is_search_step(*change) && is_cooperating() &&
+      score < score_before_trial_ - recovery_margin && now_ < next_trial_time_ + recovery_timeout) {
+    return;
   }
-  trial_.reset();
-  schedule_.finish_trial(now, get_message_timeout());
+  Trial state;
+  state.set_number(last_trial_number_ + 1);
+  *state.mutable_change() = complete_change(*change);
+  state.set_is_joint(is_cooperating() && options_.joint_trials && !is_balancing(*change));
+  start_trial(site_, state);
+  if (is_cooperating()) proposed_trial_ = std::move(state);
 }
 
-void Tuner::summarize_trial(TimePoint now) {
-  const TimeoutsMs tried = trial_->baseline.value_or(
-      get_search_space().apply_change(table_, trial_->change, get_change_scale()));
-  const std::size_t entry_count =
-      std::min<std::size_t>(profile_.get_last_used_entry() + 1, timeout_table_size);
-  const std::size_t entry =
-      std::ranges::max(std::views::iota(std::size_t{0}, entry_count), {},
-                       [&](std::size_t index) { return std::abs(tried[index] - table_[index]); });
-  trial_->end_time = now;
-  trial_->entry = entry;
-  trial_->timeout_ms = table_[entry];
-  trial_->tried_timeout_ms = tried[entry];
+bool Tuner::is_useful(const Change& change, const Baseline& baseline,
+                      const PeerGroup& peers) const {
+  // A selfish site searches only where it can gain on the others.
+  if (!is_cooperating() && change.shape() != Change::LEVEL) return false;
+  const bool shares_table = is_cooperating() && options_.joint_trials;
+  if (is_balancing(change) && !shares_table) return false;
+  if (change.shape() == Change::FAIR_SHARE &&
+      !is_disadvantaged(sum_recent_loads().at(site_), peers.load)) {
+    return false;
+  }
+  const TimeoutsMs& table = shares_table && !is_balancing(change) ? peers.table : table_;
+  const LoadTotals& load = shares_table ? peers.load : baseline.loads.at(site_);
+  if (table == default_timeouts_ms && !is_balancing(change) &&
+      load.get_timeouts_per_commit() < congested_timeouts_per_commit) {
+    return false;
+  }
+  const SearchSpace space(round_trip_time_);
+  return space.are_distinct(table, space.apply_change(table, change, peers.table));
 }
 
-void Tuner::discard_trial(TimePoint now) {
-  if (trial_ && trial_->is_applied) {
-    summarize_trial(now);
-    trial_->verdict = "discarded";
-    add_to_history(*trial_);
+void Tuner::start_trial(SiteId proposer, const Trial& state) {
+  last_trial_number_ = state.number();
+  proposed_trial_.reset();
+  const PeerGroup peers = find_peers();
+  RunningTrial& trial = trial_.emplace(RunningTrial{
+      state,
+      proposer,
+      now_,
+      measure_table(),
+      {.changed_sites = state.is_joint() ? peers.sites : std::set{proposer},
+       .balanced_sites = is_balancing(state.change()) ? peers.sites : std::set<SiteId>{}}});
+  if (proposer == site_ ||
+      (state.is_joint() && options_.joint_trials && peers.sites.contains(proposer))) {
+    trial.candidate =
+        SearchSpace(round_trip_time_).apply_change(table_, state.change(), peers.table);
   }
-  trial_.reset();
   update_active_table();
 }
 
-void Tuner::add_to_history(const TrialRecord& trial) {
-  history_.push_back(trial);
-  if (history_.size() > max_history_size) history_.pop_front();
-}
-
-void Tuner::learn_from_trial() {
-  TrialRecord& trial = *trial_;
-  trial.score = compute_score(schedule_.get_reports(), site_);
-  if (!schedule_.is_trial_valid()) {
-    trial.verdict = "discarded";
+void Tuner::evaluate_trial(RunningTrial& trial) {
+  const Duration elapsed = now_ - trial.start_time;
+  if (elapsed > outcome_timeout) return finish_trial(Trial::DISCARDED);
+  if (trial.proposer != site_ ||
+      elapsed < compute_settle_duration(trial.baseline) + min_measure_duration) {
     return;
   }
-  if (!trial.is_applied || trial.score.total.noise == 0) {
-    trial.verdict = "no effect";
-    search_ = {};
-    return;
-  }
-
-  if (trial.baseline) {
-    learn_from_comparison();
-  } else {
-    // The coordination bias: a cooperative site acts on every site's gain, not on its own.
-    const Gain gain = is_cooperating() ? trial.score.total : trial.score.own;
-    trial.verdict = get_verdict(trial.score, gain);
-    take_step(trial, gain);
-  }
-  if (trial.is_joint || !uses_joint_trials()) {
-    uses_small_changes_ = trial.score.timeouts_per_commit < light_timeouts_per_commit ||
-                          (trial.is_joint && !trial.baseline &&
-                           compute_signal_share(trial.score.total.noise) < min_signal_share);
-  }
-  last_applied_trial_ = trial.plan.number();
-  ++applied_trial_count_;
-  is_state_dirty_ = true;
+  const SiteLoads tried = measure_candidate(trial);
+  const std::optional<Evidence> evidence =
+      is_cooperating() ? compare_loads(trial.baseline, tried, trial.objective)
+                       : compare_own_loads(trial.baseline, tried, site_);
+  if (!evidence) return;
+  const Trial::Outcome outcome = decide_outcome(*evidence, elapsed, trial.state.change());
+  if (outcome == Trial::RUNNING) return;
+  *trial.state.mutable_gain() = evidence->score_gain;
+  finish_trial(outcome);
 }
 
-void Tuner::learn_from_comparison() {
-  TrialRecord& trial = *trial_;
-  // From here on the gains are the baseline's, whichever window it had.
-  for (double* gain :
-       {&trial.score.own.value, &trial.score.neighbour_gain, &trial.score.total.value}) {
-    *gain *= trial.change.distance();
-  }
-  const Gain advantage = trial.score.total;
-  trial.verdict = get_verdict(trial.score, advantage);
-  const double weight =
-      std::clamp(advantage.value / advantage.noise - min_baseline_strength, 0.0, 1.0);
-  table_ = get_search_space().approach_median(table_, {&trial.baseline.value(), 1}, weight);
-  baselines_.record_comparison(trial.change.shape(), (1 - weight) * advantage.value);
-  if (weight < 1) return;
-  search_ = {};
-  if (applied_trial_count_ <= min_compared_trial_count)
-    return;  // No trial chose the table that lost.
-  window_length_factor_ = std::min(1.5 * window_length_factor_, max_window_length_factor);
-}
+void Tuner::finish_trial(Trial::Outcome outcome) {
+  if (!trial_) return;
+  RunningTrial trial = std::move(*trial_);
+  trial_.reset();
+  trial.state.set_outcome(outcome);
+  if (proposed_trial_) proposed_trial_ = trial.state;
+  const bool is_changed = changes_table(trial.state);
+  steady_start_time_ = now_;
+  const bool is_measured = outcome != Trial::DISCARDED;
+  if (is_measured && !is_changed) next_trial_time_ = now_ + recovery_duration;
+  if (!trial.candidate) return;
 
-void Tuner::approach_prior() {
-  const SearchSpace space = get_search_space();
-  if (has_contention()) {
-    // Short timeouts serve all sites at the expense of one's own, so the prior is part of the bias.
-    if (!is_cooperating()) return;
-    ReportTotals totals;
-    for (const auto& [source, report] : schedule_.get_reports()) {
-      if (profile_.is_similar(report.rounds_per_commit())) totals.add_report(report);
-    }
-    table_ = prior_.update_table(table_, totals, search_.is_following_direction(), space);
-    is_state_dirty_ = true;
-    return;
+  const Duration duration = now_ - trial.start_time;
+  const SiteLoads tried = is_measured ? measure_candidate(trial) : SiteLoads{};
+  log_.add_entry({.time = now_,
+                  .table = table_,
+                  .candidate = *trial.candidate,
+                  .last_used_entry = trial.state.change().last_entry(),
+                  .trial = trial.state,
+                  .proposer = trial.proposer,
+                  .duration = duration},
+                 trial.baseline.loads, tried);
+  if (!tried.empty() && !trial.baseline.loads.empty()) {
+    score_before_trial_ = compute_score(sum_loads(trial.baseline.loads));
+    search_.record_result(
+        now_, trial.state.change(),
+        {outcome, is_changed ? compute_score(sum_loads(tried)) : score_before_trial_,
+         trial.state.gain(), duration});
   }
-  // What an earlier load taught is forgotten once another runs without contention.
-  const TimeoutsMs initial_table = make_initial_table(options_);
-  if (ReportTotals(schedule_.get_reports().at(site_)).commits >= min_uncontended_commit_count &&
-      space.compute_distance(table_, initial_table) > 0.01) {
-    table_ = space.approach_median(table_, {&initial_table, 1}, initial_table_weight);
-    prior_ = TablePrior(false);
+  if (is_changed) {
+    table_ = *trial.candidate;
+    if (trial.state.is_joint()) last_applied_trial_ = trial.state.number();
     is_state_dirty_ = true;
   }
+  update_active_table();
 }
 
-void Tuner::take_step(const TrialRecord& trial, Gain gain) {
-  const SearchSpace space = get_search_space();
-  const double multiple = uses_joint_trials() && !trial.is_joint
-                              ? compute_balancing_step(gain)
-                              : search_.record_gain(trial.change, gain);
-  // A site keeps a difference from its peers only while trials keep supporting it. Their tables are
-  // from before this trial's step, so this comes first.
-  if (is_cooperating()) {
-    table_ = space.approach_median(table_, get_peer_tables(last_applied_trial_), peer_table_weight);
-  }
-  table_ = space.apply_change(table_, trial.change, multiple * get_change_scale());
-  if (is_cooperating()) {
-    const double disadvantage = compute_disadvantage(schedule_.get_reports(), site_);
-    table_ = space.apply_change(table_, make_level_change(disadvantage), disadvantage_weight);
-  }
-  window_length_factor_ = std::pow(window_length_factor_, window_length_decay);
-}
-
-// Returns the tables of the cooperating sites with similar transactions, this one included.
-std::vector<TimeoutsMs> Tuner::get_peer_tables(std::uint64_t min_applied_trial) const {
-  std::vector<TimeoutsMs> tables;
-  for (const auto& [source, report] : schedule_.get_reports()) {
-    if (!report.timeouts_ms().empty() && report.last_applied_trial() >= min_applied_trial &&
-        profile_.is_similar(report.rounds_per_commit())) {
-      tables.push_back(make_table(report.timeouts_ms()));
-    }
-  }
-  return tables;
-}
-
-// A site that missed trials has a stale table, which can cost every site as much as a selfish one.
-void Tuner::catch_up_with_peers() {
-  const std::vector<TimeoutsMs> tables = get_peer_tables(last_applied_trial_ + 1);
-  if (tables.empty()) return;
-  table_ = get_search_space().approach_median(table_, tables, 1);
-  applied_trial_count_ = 0;
-  is_state_dirty_ = true;
-}
-
-void Tuner::replace_table(const TimeoutsMs& table) {
+void Tuner::replace_table(const TimeoutsMs& table, std::string_view kind, std::string_view cause) {
+  log_.add_entry({.time = now_, .table = table_, .candidate = table, .kind = kind, .cause = cause});
   table_ = table;
-  search_ = {};
-  baselines_ = {};
-  trial_.reset();
-  schedule_.invalidate_trial();
   is_state_dirty_ = true;
   update_active_table();
+}
+
+void Tuner::apply_command(const TimeoutsMs& table, std::string_view cause) {
+  restart_measurement();
+  is_window_disturbed_ = true;
+  search_ = LocalSearch(random_);
+  replace_table(table, "operator", cause);
 }
 
 void Tuner::update_active_table() {
-  TimeoutsMs table = table_;
-  const Phase phase = schedule_.get_phase();
-  if (trial_ && phase != Phase::collecting_reports && trial_->is_applied) {
-    const double sign =
-        phase == Phase::settling_opposite || phase == Phase::measuring_opposite ? -1 : 1;
-    if (!trial_->baseline) {
-      table = get_search_space().apply_change(table_, trial_->change, sign * get_change_scale());
-    } else if (sign * trial_->change.distance() > 0) {
-      table = *trial_->baseline;
-    }
-  }
-  std::ranges::transform(table, active_table_.begin(), from_milliseconds);
+  std::ranges::transform(trial_ ? trial_->candidate.value_or(table_) : table_,
+                         active_table_.begin(), from_milliseconds);
 }
 
 }  // namespace interlock::tuner

@@ -1,38 +1,29 @@
 #pragma once
 
 #include <bitset>
-#include <cstddef>
 #include <cstdint>
-#include <deque>
+#include <map>
 #include <optional>
 #include <span>
 #include <string_view>
-#include <vector>
 
+#include "base/cluster_version.h"
 #include "base/error.h"
 #include "base/ids.h"
 #include "base/random.h"
 #include "base/time.h"
 #include "proto/operation.pb.h"
 #include "proto/tuner.pb.h"
-#include "tuner/baseline_monitor.h"
+#include "tuner/load_history.h"
 #include "tuner/load_meter.h"
-#include "tuner/load_profile.h"
 #include "tuner/local_search.h"
-#include "tuner/search_space.h"
-#include "tuner/table_prior.h"
+#include "tuner/peer_group.h"
 #include "tuner/timeout_table.h"
-#include "tuner/trial_schedule.h"
+#include "tuner/trial_log.h"
 #include "tuner/trial_score.h"
 #include "tuner/tuner_options.h"
 
 namespace interlock::tuner {
-
-enum class AttemptOutcome {
-  committed,
-  lock_timeout,  // 40P01.
-  other_abort,   // Rollback, constraint error, unreachable site, deadline.
-};
 
 struct Attempt {
   TimePoint first_start_time;                  // Of the transaction's first attempt.
@@ -48,6 +39,11 @@ struct TunerOutput {
 
 // Learns the timeouts of the transactions whose home is one site. It lives on the site's leader for
 // one term. Not thread-safe. Performs no I/O; `now` never decreases between calls.
+//
+// Every site reports each window's counts to all others, so any site can score a trial on the whole
+// cluster's throughput. Cooperating sites run one trial at a time. Any of them proposes it and then
+// decides its outcome, and the proposer's peers follow its reports. No safety property depends on
+// their agreement: a site that misses an outcome adopts its peers' table.
 class Tuner {
  public:
   // `state` is the last logged TunerOutput::state, or empty.
@@ -64,8 +60,10 @@ class Tuner {
   void receive_message(TimePoint now, SiteId source, const proto::TunerMessage& message);
   // Every site starts as reachable. Repeating the current value is harmless.
   void set_site_reachable(SiteId site, bool is_reachable);
-  // Sets the typical round trip to another site, the unit of all the tuner's times.
+  // Sets the typical round trip to another site, the unit of steps and of the backoff.
   void set_round_trip_time(Duration round_trip_time) { round_trip_time_ = round_trip_time; }
+  // Below version 3 the site keeps its table and sends nothing.
+  void set_cluster_version(ClusterVersion version) { cluster_version_ = version; }
 
   // Does the work that is due. Call it at get_next_deadline(); an earlier call is cheap.
   [[nodiscard]] TunerOutput advance_time(TimePoint now);
@@ -85,80 +83,76 @@ class Tuner {
 
   // Return the rows of the views interlock_timeouts and interlock_trials, site column included.
   proto::TextTable get_timeout_rows() const;
-  proto::TextTable get_trial_rows(TimePoint now) const;
+  proto::TextTable get_trial_rows(TimePoint now) const { return log_.get_rows(now); }
 
  private:
-  struct TrialRecord {
-    proto::TrialPlan plan;
-    proto::TableChange change;
-    bool is_joint = false;
-    std::optional<TimeoutsMs> baseline;  // Set in a comparison.
-    // Other sites' contention says nothing about the table of a site whose waits do not time out.
-    bool is_applied = false;
-    TrialScore score;
-    std::string_view verdict;
-    // Set when it ends: the entry that the change moved most, and its two values.
-    TimePoint end_time;
-    std::size_t entry = 0;
-    double timeout_ms = 0;
-    double tried_timeout_ms = 0;
+  struct RunningTrial {
+    proto::Trial state;
+    SiteId proposer;
+    TimePoint start_time;
+    Baseline baseline;
+    Objective objective;
+    std::optional<TimeoutsMs> candidate;  // Set if this site takes part.
   };
 
-  bool is_learning() const { return options_.mode != TunerMode::off && !is_pinned_; }
+  bool is_learning() const {
+    return options_.mode != TunerMode::off && !is_pinned_ && cluster_version_ >= ClusterVersion::v3;
+  }
   bool is_cooperating() const { return is_learning() && options_.mode == TunerMode::cooperative; }
-  bool uses_joint_trials() const { return is_cooperating() && options_.joint_trials; }
-  SearchSpace get_search_space() const { return SearchSpace(round_trip_time_); }
-  double get_typical_timeout_ms() const { return table_[timeout_table_size / 2]; }
-  bool has_long_table() const;
-  bool has_contention() const;
-  double get_change_scale() const;
-  Duration get_message_timeout() const;
+  SiteLoads sum_recent_loads() const;
+  PeerGroup find_peers() const { return find_peer_group(site_, sum_recent_loads(), reports_); }
+  Baseline measure_table() const;
+  SiteLoads measure_candidate(const RunningTrial& trial) const;
 
-  proto::TableChange draw_change();
-  void propose_trial(TimePoint now);
-  void start_trial(TimePoint now, const proto::TrialPlan& plan);
-  void report_windows(proto::TrialReport report);
-  void finish_trial(TimePoint now);
-  void summarize_trial(TimePoint now);
-  void discard_trial(TimePoint now);
-  void add_to_history(const TrialRecord& trial);
-  void learn_from_trial();
-  void learn_from_comparison();
-  void approach_prior();
-  void take_step(const TrialRecord& trial, Gain gain);
-  std::vector<TimeoutsMs> get_peer_tables(std::uint64_t min_applied_trial) const;
-  void catch_up_with_peers();
-  // For operator commands: the running trial no longer says anything about the table.
-  void replace_table(const TimeoutsMs& table);
+  proto::TunerReport finish_window();
+  void describe_table(proto::TunerReport& report) const;
+  bool is_outage(const proto::WindowCounts& counts) const;
+  void record_report(SiteId source, const proto::TunerReport& report);
+  void follow_trial(SiteId proposer, const proto::Trial& state);
+  void restart_measurement();
+
+  void propose_trial();
+  bool is_useful(const proto::TableChange& change, const Baseline& baseline,
+                 const PeerGroup& peers) const;
+  void start_trial(SiteId proposer, const proto::Trial& state);
+  void evaluate_trial(RunningTrial& trial);
+  void finish_trial(proto::Trial::Outcome outcome);
+
+  // For every change of the table that is not a trial's outcome. `kind` and `cause` are literals.
+  void replace_table(const TimeoutsMs& table, std::string_view kind, std::string_view cause);
+  void apply_command(const TimeoutsMs& table, std::string_view cause);
   void update_active_table();
 
   TunerOptions options_;
   SiteId site_;
+  SiteId site_count_;
   Random random_;
-  std::bitset<max_site_count + 1> unreachable_sites_;
-  bool has_reachability_changed_ = false;
+  TimePoint now_;
   Duration round_trip_time_ = 100ms;
+  ClusterVersion cluster_version_ = ClusterVersion::v2;
+  std::bitset<max_site_count + 1> unreachable_sites_;
 
   TimeoutsMs table_;
-  TimeoutTable active_table_;  // table_ with the change of the current window.
-  bool is_pinned_ = false;
+  TimeoutTable active_table_;  // table_, or the candidate of the running trial.
+  bool is_pinned_;
   std::uint64_t last_applied_trial_;
-  std::uint64_t applied_trial_count_ = 0;  // Since this leader started, or missed a trial.
+  bool is_state_dirty_ = false;
 
   LoadMeter meter_;
-  LoadProfile profile_;
-  LocalSearch search_;
-  BaselineMonitor baselines_;
-  TablePrior prior_;
-  // Lengthens the windows once a comparison has shown that shorter trials led the table astray.
-  double window_length_factor_ = 1;
-  bool uses_small_changes_ = false;
-  TrialSchedule schedule_;
-  std::optional<TrialRecord> trial_;  // Set while this site's table takes part in a trial.
-  std::deque<TrialRecord> history_;
+  TimePoint window_end_time_;
+  bool is_window_disturbed_ = true;  // The first follows a change of leader.
+  double timeouts_per_commit_ = 0;   // Of this site, recently.
+  LoadHistory history_;
+  std::map<SiteId, proto::TunerReport> reports_;  // The last of each site, this one included.
 
-  std::optional<proto::TunerMessage> pending_message_;
-  bool is_state_dirty_ = false;
+  LocalSearch search_;
+  TimePoint steady_start_time_;  // Since then, the tables have run under load without a fault.
+  TimePoint next_trial_time_;
+  double score_before_trial_ = 0;  // The last one that this site took part in.
+  std::uint64_t last_trial_number_;
+  std::optional<RunningTrial> trial_;
+  std::optional<proto::Trial> proposed_trial_;  // For TunerReport::trial.
+  TrialLog log_;
 };
 
 }  // namespace interlock::tuner

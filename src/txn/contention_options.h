@@ -15,6 +15,7 @@ struct ContentionOptions {
   bool caches_rows = true;
   bool speculates = true;  // See docs/speculation.md.
   bool sends_timeout_notices = true;
+  bool delays_home_part = true;  // See journal/lock_scheduling.md.
 };
 
 }  // namespace interlock::txn

@@ -58,7 +58,7 @@ def test_long_timeout_keeps_a_queue_behind_a_cross_site_deadlock(create_cluster)
 
 def test_learned_table_survives_a_restart(create_cluster):
     cluster = create_cluster(site_count=2, nodes_per_site=1,
-                             settings=["tuner.initial_timeout_ms=50"])
+                             settings=["tuner.initial_timeout_ms=1500"])
     create_rows(cluster)
     rows = list(itertools.product(cluster.sites, range(1, ROWS_PER_SITE + 1)))
     stop_event = threading.Event()
@@ -79,8 +79,8 @@ def test_learned_table_survives_a_restart(create_cluster):
         try:
             wait_until(lambda: cluster.execute(
                 "SELECT DISTINCT site FROM interlock_trials WHERE kind = 'joint' "
-                "AND change NOT LIKE 'return%' "
-                "AND verdict NOT IN ('discarded', 'no effect') ORDER BY 1") == [(1,), (2,)] or None,
+                "AND (verdict LIKE 'accepted%' OR verdict = 'restored') "
+                "ORDER BY 1") == [(1,), (2,)] or None,
                 timeout_seconds=120)
         finally:
             stop_event.set()
@@ -91,7 +91,7 @@ def test_learned_table_survives_a_restart(create_cluster):
     cluster.execute("SELECT interlock_pin_timeouts(1)")
     cluster.execute("DELETE FROM wagons WHERE site = 1")
     learned_table = read_table(cluster, 1)
-    assert learned_table != [(50, "pinned")] * 10
+    assert learned_table != [(1500, "pinned")] * 10
     cluster.run_command("restart", site=1)
     cluster.wait_until_serving()
     assert read_table(cluster, 1) == learned_table

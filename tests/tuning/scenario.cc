@@ -71,6 +71,7 @@ Setters bind_settings(Scenario& scenario) {
       {"remembered_locks", bind_number(scenario.contention.remembers_locks)},
       {"learned_upgrades", bind_number(scenario.contention.learns_upgrades)},
       {"row_cache", bind_number(scenario.contention.caches_rows)},
+      {"home_delay", bind_number(scenario.contention.delays_home_part)},
       {"timeout_notices", bind_number(scenario.contention.sends_timeout_notices)},
   };
 }

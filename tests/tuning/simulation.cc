@@ -255,7 +255,10 @@ class Simulation {
       first_values.push_back(rows.empty() ? "" : rows[0][0]);
       if (batch.think_time > 0s) co_await context_.sleep_for(batch.think_time);
     }
-    if (response.is_in_transaction) co_await connection.execute_query("ROLLBACK");
+    if (response.is_in_transaction) {
+      co_await context_.sleep_for(reserve_cpu(connection.get_site(), 1));
+      co_await connection.execute_query("ROLLBACK");
+    }
     co_return response;
   }
 

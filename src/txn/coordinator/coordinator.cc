@@ -349,7 +349,9 @@ void Coordinator::schedule_home_part(Transaction& transaction, Duration longest_
   if (home == nullptr || !needs_request(transaction, *home)) return;
   TimePoint start_time = context_.now + longest_round_trip / 2;
   start_time -= start_time.time_since_epoch() % home_part_granularity;
-  if (start_time <= context_.now) return send_execute(transaction, *home);
+  if (start_time <= context_.now || !context_.contention.delays_home_part) {
+    return send_execute(transaction, *home);
+  }
   home->is_reply_pending = true;
   deferred_home_parts_.emplace(start_time, transaction.id);
 }

@@ -2,80 +2,101 @@
 
 #include <gtest/gtest.h>
 
-#include <cstdint>
-
-#include "tuner/load_profile.h"
+#include <cmath>
+#include <functional>
 
 namespace interlock::tuner {
 namespace {
 
-// Returns the report of a cooperating site with 100 clients and two equal windows of 1 s.
-proto::TrialReport make_report(std::uint64_t commit_count, std::uint64_t timeout_count,
-                               std::uint64_t rounds_per_commit = 1) {
-  proto::TrialReport report;
-  proto::WindowCounts& window = *report.mutable_with_change();
-  window.set_commits(commit_count);
-  window.set_lock_timeouts(timeout_count);
-  window.set_committed_rounds(commit_count * rounds_per_commit);
-  window.set_in_flight_seconds(100);
-  *report.mutable_with_opposite() = window;
-  report.set_rounds_per_commit(static_cast<double>(rounds_per_commit));
-  report.add_timeouts_ms(100);
-  return report;
+using proto::Trial;
+
+// Of a site with `client_count` transactions in flight for 10 s.
+LoadTotals make_load(double commit_count, double timeout_count = 0, double client_count = 100) {
+  return {.seconds = 10,
+          .commits = commit_count,
+          .lock_timeouts = timeout_count,
+          .committed_rounds = commit_count,
+          .in_flight_seconds = 10 * client_count};
 }
 
-double compute_disadvantage_beside(const proto::TrialReport& own, const proto::TrialReport& peer) {
-  return compute_disadvantage({{1, own}, {2, peer}, {3, peer}, {4, peer}}, 1);
+Trial::Outcome decide_trial(const SiteLoads& before, const SiteLoads& tried, Duration elapsed,
+                            bool is_review = false, const Objective& objective = {{1}}) {
+  const std::optional<Evidence> evidence = compare_loads({before}, tried, objective);
+  proto::TableChange change;
+  if (is_review) change.set_shape(proto::TableChange::DEFAULT_TABLE);
+  return evidence ? decide_outcome(*evidence, elapsed, change) : Trial::DISCARDED;
+}
+
+// The standard error is 0.45%.
+Trial::Outcome decide_ratio(double ratio, Duration elapsed, bool is_review = false) {
+  return decide_trial({{1, make_load(1e5)}}, {{1, make_load(ratio * 1e5)}}, elapsed, is_review);
+}
+
+Baseline measure_windows(const std::function<int(int index)>& get_commit_count) {
+  constexpr int window_count = 18;
+  LoadHistory history;
+  TimePoint now;
+  for (int index = 0; index < window_count; ++index) {
+    proto::WindowCounts counts;
+    counts.set_seconds(0.5);
+    counts.set_in_flight_seconds(50);
+    counts.set_commits(get_commit_count(index));
+    history.add_window(now += window_duration, 1, counts);
+  }
+  return measure_baseline(history, {}, now, {});
+}
+
+TEST(TrialScoreTest, OnlyALargeGainIsAcceptedBeforeTheFullDuration) {
+  EXPECT_EQ(decide_ratio(1.2, 3s), Trial::ACCEPTED);
+  EXPECT_EQ(decide_ratio(1.08, 19s), Trial::RUNNING);
+  EXPECT_EQ(decide_ratio(1.08, 20s), Trial::ACCEPTED);
+  EXPECT_EQ(decide_ratio(1.01, 20s), Trial::INCONCLUSIVE);
+  EXPECT_EQ(decide_ratio(0.98, 3s), Trial::REJECTED);
+}
+
+TEST(TrialScoreTest, ReviewPutsTheBurdenOfProofOnTheTable) {
+  EXPECT_EQ(decide_ratio(0.8, 3s, true), Trial::REJECTED);
+  EXPECT_EQ(decide_ratio(0.95, 19s, true), Trial::RUNNING);
+  EXPECT_EQ(decide_ratio(0.95, 20s, true), Trial::REJECTED);
+  EXPECT_EQ(decide_ratio(1, 20s, true), Trial::RESTORED);
+}
+
+TEST(TrialScoreTest, FewCommitsProveNothing) {
+  EXPECT_EQ(decide_trial({{1, make_load(10)}}, {{1, make_load(15)}}, 20s), Trial::INCONCLUSIVE);
+  EXPECT_FALSE(compare_loads({{{1, make_load(0)}}}, {{1, make_load(0, 0, 10)}}, {{1}}));
+}
+
+TEST(TrialScoreTest, LowerLatencyDoesNotExcuseFewerCommits) {
+  const SiteLoads before = {{1, make_load(1e5)}};
+  EXPECT_EQ(decide_trial(before, {{1, make_load(1e5, 0, 50)}}, 3s), Trial::ACCEPTED);
+  EXPECT_EQ(decide_trial(before, {{1, make_load(0.95e5, 0, 50)}}, 3s), Trial::INCONCLUSIVE);
+}
+
+TEST(TrialScoreTest, BalancingMayTakeCommitsFromFasterSitesOnly) {
+  const Objective objective{.changed_sites = {1}, .balanced_sites = {1, 2}};
+  const auto make_loads = [](double own_count, double other_count) {
+    return SiteLoads{{1, make_load(own_count)}, {2, make_load(other_count)}};
+  };
+  const SiteLoads even = make_loads(9900, 9900);
+  EXPECT_EQ(decide_trial(make_loads(8000, 12'000), even, 20s, false, objective), Trial::ACCEPTED);
+  EXPECT_EQ(decide_trial(even, make_loads(12'000, 8000), 20s, false, objective), Trial::REJECTED);
+}
+
+TEST(BaselineTest, BurstsRaiseTheDispersion) {
+  EXPECT_LT(measure_windows([](int) { return 1000; }).dispersion, 1);
+  EXPECT_GT(measure_windows([](int index) { return index / 3 % 2 * 400 + 800; }).dispersion, 50);
+}
+
+TEST(BaselineTest, ChangeOfLoadIsNotSteady) {
+  EXPECT_TRUE(measure_windows([](int index) { return 1000 + index; }).is_steady);
+  EXPECT_FALSE(measure_windows([](int index) { return index < 14 ? 1000 : 400; }).is_steady);
 }
 
 TEST(DisadvantageTest, NeedsBothSlowdownAndMoreTimeouts) {
-  const proto::TrialReport peer = make_report(500, 500);
-  EXPECT_GT(compute_disadvantage_beside(make_report(300, 900), peer), 0.2);
-  EXPECT_EQ(compute_disadvantage_beside(make_report(300, 200), peer), 0);
-  EXPECT_EQ(compute_disadvantage_beside(make_report(480, 1500), peer), 0);
-}
-
-TEST(DisadvantageTest, IgnoresDissimilarAndNonCooperatingSites) {
-  const proto::TrialReport own = make_report(300, 900);
-  EXPECT_EQ(compute_disadvantage_beside(own, make_report(500, 500, 4)), 0);
-  proto::TrialReport selfish_peer = make_report(500, 500);
-  selfish_peer.clear_timeouts_ms();
-  EXPECT_EQ(compute_disadvantage_beside(own, selfish_peer), 0);
-}
-
-TEST(DisadvantageTest, IdleSiteHasNone) {
-  proto::TrialReport idle;
-  idle.add_timeouts_ms(100);
-  EXPECT_EQ(compute_disadvantage_beside(idle, make_report(500, 500)), 0);
-  EXPECT_EQ(compute_disadvantage_beside(idle, idle), 0);
-}
-
-TEST(TrialScoreTest, SlowerSiteWeighsMoreOnlyAmongSimilarSites) {
-  const auto get_neighbour_weight = [](const proto::TrialReport& own) {
-    proto::TrialReport neighbour = make_report(300, 0);
-    neighbour.mutable_with_change()->set_commits(330);
-    const TrialReports reports = {{1, own}, {2, neighbour}};
-    return compute_score(reports, 1).neighbour_gain / compute_score(reports, 2).own.value;
-  };
-  EXPECT_GT(get_neighbour_weight(make_report(400, 0)), 4);
-  EXPECT_NEAR(get_neighbour_weight(make_report(100, 0, 4)), 1, 1e-9);
-}
-
-TEST(TrialScoreTest, WindowInWhichUnfinishedTransactionsAgeScoresLess) {
-  proto::TrialReport report = make_report(500, 100);
-  report.mutable_with_opposite()->set_latency_seconds(100);
-  // The same commits, but 20 of the 100 clients spent the window on one transaction each.
-  report.mutable_with_change()->set_latency_seconds(80);
-  EXPECT_NEAR(compute_score({{1, report}}, 1).total.value, -0.2, 1e-9);
-}
-
-TEST(LoadProfileTest, SettlingTimeCountsSlowSitesByTheirClients) {
-  proto::TrialPlan plan;
-  plan.set_measure_us(1'000'000);
-  LoadProfile profile;
-  profile.record_trial(plan, {{1, make_report(500, 0)}, {2, make_report(50, 0, 4)}}, 1);
-  profile.choose_windows(plan, 100, 1);
-  EXPECT_NEAR(static_cast<double>(plan.settle_us()), 1.1e6, 0.05e6);  // Between 0.2 s and 2 s.
+  const LoadTotals peers = make_load(5000, 5000);
+  EXPECT_TRUE(is_disadvantaged(make_load(3000, 9000), peers));
+  EXPECT_FALSE(is_disadvantaged(make_load(3000, 2000), peers));
+  EXPECT_FALSE(is_disadvantaged(make_load(4800, 15'000), peers));
 }
 
 }  // namespace

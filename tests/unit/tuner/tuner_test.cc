@@ -12,10 +12,11 @@
 namespace interlock::tuner {
 namespace {
 
+using ::testing::AnyOf;
 using ::testing::Contains;
 using ::testing::Each;
-using ::testing::ElementsAre;
 using ::testing::HasSubstr;
+using ::testing::IsEmpty;
 using ::testing::Not;
 
 constexpr Duration step = 50ms;
@@ -31,6 +32,7 @@ class TunerTest : public ::testing::Test {
 
   void start_site(int site, const TunerOptions& options) {
     tuners[site] = std::make_unique<Tuner>(options, site + 1, site_count, states[site], site, now);
+    tuners[site]->set_cluster_version(cluster_version);
     for (int client = 0; client < 100; ++client) tuners[site]->record_attempt_start(now, {now});
   }
 
@@ -41,13 +43,36 @@ class TunerTest : public ::testing::Test {
         const int commit_count = static_cast<int>(get_commits_per_step(site));
         for (int index = 0; index < 2 * commit_count; ++index) {
           const bool is_timeout = index % 2 == 0 && site < contended_site_count;
-          tuners[site]->record_attempt_start(now, {now});
-          tuners[site]->record_attempt_end(
-              now, {now}, is_timeout ? AttemptOutcome::lock_timeout : AttemptOutcome::committed, 1,
-              10);
+          run_attempt(site, is_timeout ? AttemptOutcome::lock_timeout : AttemptOutcome::committed);
+        }
+        for (int index = 0; index < failures_per_step; ++index) {
+          run_attempt(site, AttemptOutcome::other_abort);
         }
       }
       for (int site = 0; site < site_count; ++site) advance_site(site);
+    }
+  }
+
+  void run_attempt(int site, AttemptOutcome outcome) {
+    tuners[site]->record_attempt_start(now, {now});
+    tuners[site]->record_attempt_end(now, {now}, outcome, 1, 10);
+    total_commit_count += outcome == AttemptOutcome::committed;
+  }
+
+  // Returns the mean commits of one site in one step.
+  double measure_commits(Duration duration) {
+    total_commit_count = 0;
+    run_for(duration);
+    return total_commit_count / static_cast<double>(site_count * (duration / step));
+  }
+
+  // -1 ends the isolation.
+  void isolate_site(int target) {
+    isolated_site = target;
+    for (int site = 0; site < site_count; ++site) {
+      for (int peer = 0; peer < site_count; ++peer) {
+        tuners[site]->set_site_reachable(peer + 1, (site == target) == (peer == target));
+      }
     }
   }
 
@@ -88,6 +113,7 @@ class TunerTest : public ::testing::Test {
   }
 
   TimePoint now{1h};
+  double total_commit_count = 0;
   std::array<std::unique_ptr<Tuner>, site_count> tuners;
   std::array<proto::TunerState, site_count> states;
   std::function<double(int)> get_commits_per_step = [this](int site) {
@@ -95,6 +121,8 @@ class TunerTest : public ::testing::Test {
   };
   int contended_site_count = site_count;  // The others have no timeouts.
   int isolated_site = -1;
+  int failures_per_step = 0;  // Attempts that need an unreachable site.
+  ClusterVersion cluster_version = ClusterVersion::v3;
 };
 
 TEST_F(TunerTest, FindsTheOptimumFromEitherSide) {
@@ -115,8 +143,10 @@ TEST_F(TunerTest, BiasRejectsSelfishChangesAndAcceptsHelpfulOnes) {
   start_sites({.initial_timeout_ms = 100, .joint_trials = false});
   run_for(120s);
   EXPECT_LT(get_learned_timeout_ms(0), 50);
-  EXPECT_THAT(get_verdicts(0), Contains("rejected as selfish"));
   EXPECT_THAT(get_verdicts(0), Contains("accepted as helpful"));
+  run_for(300s);  // The sites take turns, and a step back is tried last.
+  EXPECT_THAT(get_verdicts(0), Contains("rejected as selfish"));
+  EXPECT_LT(get_learned_timeout_ms(0), 50);
 }
 
 TEST_F(TunerTest, SelfishSitesLengthenTheirTimeouts) {
@@ -127,7 +157,7 @@ TEST_F(TunerTest, SelfishSitesLengthenTheirTimeouts) {
   double product = 1;
   for (int site = 0; site < site_count; ++site) product *= get_learned_timeout_ms(site);
   EXPECT_GT(std::pow(product, 1.0 / site_count), 300);
-  EXPECT_THAT(get_verdicts(0), ElementsAre("accepted", "no effect", "rejected"));
+  EXPECT_THAT(get_verdicts(0), Not(Contains(AnyOf("accepted as helpful", "rejected as selfish"))));
 }
 
 TEST_F(TunerTest, TableStaysWithoutTimeoutsOrLoad) {
@@ -137,7 +167,7 @@ TEST_F(TunerTest, TableStaysWithoutTimeoutsOrLoad) {
   get_commits_per_step = [](int) { return 0; };
   run_for(1h);
   EXPECT_EQ(get_learned_timeout_ms(0), 20);
-  EXPECT_THAT(get_verdicts(0), ElementsAre("no effect"));
+  EXPECT_THAT(get_verdicts(0), IsEmpty());
 }
 
 TEST_F(TunerTest, LearnsTheFirstEntry) {
@@ -153,11 +183,11 @@ TEST_F(TunerTest, LearnsTheFirstEntry) {
 TEST_F(TunerTest, ContentionAtOneSiteLeavesTheOtherTables) {
   contended_site_count = 1;
   get_commits_per_step = [this](int site) {
-    return site == 0 ? 200 * std::exp(-0.3 * get_level(site)) : 400;
+    return site == 0 ? 200 * std::exp(-0.3 * get_level(site)) : 50;
   };
   start_sites({});
   run_for(120s);
-  EXPECT_LT(get_learned_timeout_ms(0), 50);
+  EXPECT_LT(get_learned_timeout_ms(0), 20);
   for (int site = 1; site < site_count; ++site) {
     EXPECT_EQ(tuners[site]->get_timeouts()[5], from_milliseconds(default_timeouts_ms[5]));
     EXPECT_EQ(get_learned_timeout_ms(site), default_timeouts_ms[5]);
@@ -176,13 +206,115 @@ TEST_F(TunerTest, ReturnsFromALocalOptimumToTheDefaultTable) {
   EXPECT_GT(get_learned_timeout_ms(0), 0.6 * default_timeouts_ms[5]);
 }
 
+// Short timeouts gain 20% at once, and then lose 50% within two minutes, of which they regain half
+// in 14 s after they end.
+TEST_F(TunerTest, TableWithSlowHarmDoesNotStay) {
+  double harm = 0;
+  get_commits_per_step = [&](int site) {
+    const bool is_short = get_level(site) < -0.3;
+    if (site == 0) harm += is_short ? (1 - harm) * (step / 60.0s) : -harm * (step / 20.0s);
+    return is_short ? 120 - 70 * harm : 100 - 40 * harm;
+  };
+  start_sites({});
+  for (int period = 0; period < 3; ++period) EXPECT_GT(measure_commits(600s), 95) << period;
+}
+
+TEST_F(TunerTest, TableThatOnlyEqualsTheDefaultDoesNotStay) {
+  get_commits_per_step = [](int) { return 100; };
+  start_sites({.initial_timeout_ms = 20});
+  run_for(90s);
+  EXPECT_EQ(get_learned_timeout_ms(0), default_timeouts_ms[5]);
+  EXPECT_THAT(get_verdicts(0), Contains("restored"));
+}
+
+TEST_F(TunerTest, ExplorationCostsLittleIfEveryCandidateIsFarWorse) {
+  get_commits_per_step = [this](int site) {
+    const bool is_default = std::ranges::equal(tuners[site]->get_timeouts(), default_timeouts_ms,
+                                               {}, {}, from_milliseconds);
+    return is_default ? 100 : 50;
+  };
+  start_sites({});
+  EXPECT_GT(measure_commits(600s), 97);
+  EXPECT_EQ(get_learned_timeout_ms(0), default_timeouts_ms[5]);
+}
+
+TEST_F(TunerTest, LearnsNothingWhileClientsNeedAnUnreachableSite) {
+  start_sites({.initial_timeout_ms = 1});
+  isolate_site(0);
+  failures_per_step = 5;
+  run_for(300s);
+  for (int site = 0; site < site_count; ++site) {
+    EXPECT_THAT(tuners[site]->get_timeouts(), Each(1ms));
+    EXPECT_THAT(get_verdicts(site), IsEmpty());
+  }
+}
+
+TEST_F(TunerTest, TrialRowsGiveTheMeasuredEffects) {
+  get_commits_per_step = [this](int site) {
+    if (tuners[0]->get_timeouts()[5] != from_milliseconds(short_timeouts_ms[5])) return 100;
+    return site == 0 ? 80 : 100 + 20 * site;
+  };
+  start_sites({.mode = TunerMode::off});
+  start_site(0, {});
+  run_for(20s);
+  const proto::TextRow row = tuners[0]->get_trial_rows(now).rows(0);
+  EXPECT_EQ(row.values(4), "short table");
+  EXPECT_NEAR(std::exp(std::stod(row.values(5))), 0.8, 0.001);
+  EXPECT_NEAR(std::exp(std::stod(row.values(6))), 1.4, 0.001);
+  EXPECT_EQ(row.values(7), "accepted as helpful");
+}
+
+TEST_F(TunerTest, EveryChangeOfATableHasARow) {
+  const auto check_rows_for = [this](Duration duration) {
+    for (Duration time{}; time < duration; time += 1s) {
+      run_for(1s);
+      for (const auto& tuner : tuners) {
+        std::string expected = "1.0, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0";
+        const proto::TextTable trials = tuner->get_trial_rows(now);
+        for (const proto::TextRow& row : trials.rows()) {
+          const std::string& verdict = row.values(7);
+          if (verdict.starts_with("accepted") || verdict == "restored" || verdict == "applied") {
+            expected = row.values(15);
+          }
+        }
+        std::string actual;
+        const proto::TextTable timeouts = tuner->get_timeout_rows();
+        for (const proto::TextRow& row : timeouts.rows()) actual += ", " + row.values(2);
+        ASSERT_EQ(actual.substr(2), expected);
+      }
+    }
+  };
+  start_sites({.initial_timeout_ms = 1});
+  isolate_site(0);
+  check_rows_for(60s);
+  isolate_site(-1);
+  check_rows_for(20s);
+  start_site(1, {.initial_timeout_ms = 1});
+  EXPECT_FALSE(tuners[2]->pin_timeouts(std::array{900.0, 7.0}));
+  tuners[3]->reset_timeouts();
+  check_rows_for(120s);
+}
+
+TEST_F(TunerTest, KeepsItsStoredTableUntilEveryNodeIsUpgraded) {
+  cluster_version = ClusterVersion::v2;
+  for (proto::TunerState& state : states) state.add_timeouts_ms(7);
+  start_sites({});
+  run_for(60s);
+  EXPECT_THAT(tuners[0]->get_timeouts(), Each(7ms));
+  EXPECT_FALSE(tuners[0]->advance_time(now += 1s).broadcast);
+  for (const auto& tuner : tuners) tuner->set_cluster_version(ClusterVersion::v3);
+  run_for(60s);
+  EXPECT_NEAR(get_learned_timeout_ms(0), 100, 50);
+}
+
 TEST_F(TunerTest, NewLeaderContinuesFromTheLoggedTable) {
   start_sites({.initial_timeout_ms = 1});
   run_for(60s);
   const double learned_timeout_ms = get_learned_timeout_ms(2);
   start_site(2, {.initial_timeout_ms = 1});
   EXPECT_EQ(get_learned_timeout_ms(2), learned_timeout_ms);
-  run_for(20s);
+  EXPECT_EQ(tuners[2]->get_trial_rows({}).rows(0).values(2), "restart");
+  run_for(120s);
   EXPECT_GT(tuners[2]->get_trial_rows({}).rows_size(), 3);
   start_site(2, {.mode = TunerMode::off, .initial_timeout_ms = 7});
   EXPECT_THAT(tuners[2]->get_timeouts(), Each(7ms));
@@ -190,17 +322,18 @@ TEST_F(TunerTest, NewLeaderContinuesFromTheLoggedTable) {
 
 TEST_F(TunerTest, IsolatedSiteKeepsItsTableAndRejoins) {
   start_sites({.initial_timeout_ms = 1});
-  isolated_site = 0;
+  isolate_site(0);
   run_for(120s);
   EXPECT_EQ(get_learned_timeout_ms(0), 1);
-  EXPECT_THAT(get_verdicts(0), ElementsAre("discarded"));
+  EXPECT_THAT(get_verdicts(0), IsEmpty());
   EXPECT_NEAR(get_learned_timeout_ms(1), 100, 30);
-  isolated_site = -1;
+  isolate_site(-1);
   run_for(20s);
   for (int site = 0; site < site_count; ++site) EXPECT_NEAR(get_learned_timeout_ms(site), 100, 35);
 }
 
 TEST_F(TunerTest, FaultAtOneSiteDiscardsTheTrialEverywhere) {
+  get_commits_per_step = [](int) { return 100; };
   start_sites({});
   run_for(10s);
   EXPECT_THAT(get_verdicts(0), Not(Contains("discarded")));

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <string>
+#include <vector>
 
 #include "tuning/simulation.h"
 
@@ -36,65 +37,94 @@ TEST(TuningTest, EveryWorkloadCommitsWholeBookings) {
   }
 }
 
+TEST(TuningTest, MirroredWorkloadsCommitWholeBookings) {
+  for (const std::string name : {"statements", "upgrade", "trains", "sale", "corridor"}) {
+    const std::string settings = "scale=0.02 seconds=3 workload=" + name;
+    EXPECT_GT(simulate(settings + " mirrored=1").get_commit_rate(0, 3), 0) << name;
+  }
+}
+
+TEST(TuningTest, RetriesUseUpTheCpu) {
+  const std::string settings = "scale=0.05 cpu_scale=8 retry_backoff=0 timeouts=";
+  EXPECT_LT(measure_static_rate(settings + "1"), 0.8 * measure_static_rate(settings + "100"));
+}
+
 TEST(TuningTest, RecoversFromLongTimeouts) {
   const double best_rate = measure_static_rate(best_table);
-  const SimulationResult result = simulate("initial_timeout_ms=5000 seconds=60 warmup=40");
+  const SimulationResult result = simulate("initial_timeout_ms=5000 seconds=100 warmup=80");
   EXPECT_LT(result.get_commit_rate(2, 8), 0.2 * best_rate);
-  EXPECT_GT(result.get_commit_rate(40, 60), 0.9 * best_rate);
+  EXPECT_GT(result.get_commit_rate(20, 100), 0.9 * best_rate);
+  EXPECT_GT(result.get_commit_rate(80, 100), 0.9 * best_rate);
   EXPECT_LT(result.get_latency_ms(0.99), 2000);
 }
 
-TEST(TuningTest, RecoversFromShortTimeouts) {
-  const std::string settings = "workload=interactive initial_timeout_ms=1" + without_priority;
+void expect_recovery_from_storm(const std::string& options, double min_rate_ratio,
+                                double max_abort_ratio) {
+  const std::string settings = "workload=interactive initial_timeout_ms=1" + options;
   const SimulationResult storm =
-      simulate(settings + " mode=off retry_backoff=0 seconds=6 warmup=3");
-  const SimulationResult tuned = simulate(settings + " seconds=40 warmup=37");
-  EXPECT_GT(tuned.get_commit_rate(20, 40), 1.1 * storm.get_commit_rate(3, 6));
-  EXPECT_LT(tuned.abort_counts.at("40P01"), storm.abort_counts.at("40P01") / 10);
+      simulate(settings + " mode=off retry_backoff=0 seconds=14 warmup=4");
+  const SimulationResult tuned = simulate(settings + " seconds=120 warmup=90");
+  EXPECT_GT(tuned.get_commit_rate(90, 120), min_rate_ratio * storm.get_commit_rate(4, 14));
+  EXPECT_LT(tuned.abort_counts.at("40P01") / 30,
+            max_abort_ratio * storm.abort_counts.at("40P01") / 10);
 }
 
-TEST(TuningTest, ShortTimeoutsCollapseIfAllRowsShareOneTable) {
-  const std::string settings = "workload=one_table" + without_priority;
-  EXPECT_LT(simulate(settings + " timeouts=1 retry_backoff=0 seconds=20").get_commit_rate(12, 20),
-            0.5 * measure_static_rate(settings + " timeouts=150"));
+// With priority the storm keeps over 90% of the best table's commits, so there is little to regain.
+TEST(TuningTest, RecoversFromShortTimeouts) { expect_recovery_from_storm("", 0.95, 0.25); }
+
+TEST(TuningTest, RecoversFromShortTimeoutsWithoutPriority) {
+  expect_recovery_from_storm(without_priority, 1.1, 0.1);
 }
 
-// With priority, selfish sites need minutes to collapse, because a longer timeout gains them less.
+TEST(TuningTest, ShortTimeoutsCollapseIfAllRowsShareOneTableUnlessRetriesHavePriority) {
+  const auto measure_ratio = [](const std::string& settings) {
+    return simulate(settings + " timeouts=1 retry_backoff=0 seconds=20").get_commit_rate(12, 20) /
+           measure_static_rate(settings + " timeouts=150");
+  };
+  // A queue for the CPU would act as a backoff.
+  EXPECT_LT(measure_ratio("workload=one_table cpu_scale=0" + without_priority), 0.5);
+  EXPECT_GT(measure_ratio("workload=one_table"), 0.9);
+}
+
 TEST(TuningTest, BiasPreventsTheCollapseOfSelfishSites) {
-  const std::string settings =
-      "initial_timeout_ms=100 seconds=80 joint_trials=0" + without_priority;
-  EXPECT_LT(simulate(settings + " mode=selfish").get_commit_rate(50, 80),
-            0.7 * simulate(settings).get_commit_rate(50, 80));
+  const std::string settings = "initial_timeout_ms=100 seconds=80";
+  const double selfish_rate =
+      simulate(settings + " mode=selfish seconds=400").get_commit_rate(300, 400);
+  EXPECT_LT(selfish_rate, 0.5 * simulate(settings).get_commit_rate(40, 80));
+  EXPECT_LT(selfish_rate, 0.5 * simulate(settings + " joint_trials=0").get_commit_rate(40, 80));
 }
 
 TEST(TuningTest, SelfishSiteGainsAtItsNeighboursCost) {
-  const SimulationResult result = simulate("site.1.mode=selfish seconds=40" + without_priority);
-  EXPECT_GT(result.get_commit_rate(20, 40, 0), 1.3 * result.get_commit_rate(20, 40) / 8);
+  const SimulationResult result = simulate("site.1.mode=selfish seconds=80");
+  EXPECT_GT(result.get_commit_rate(40, 80, 0), 1.3 * result.get_commit_rate(40, 80) / 8);
 }
 
-TEST(TuningTest, LearnsAfterAPartitionAndARestart) {
+TEST(TuningTest, KeepsItsTableDuringAPartitionAndLearnsRightAfterIt) {
   const SimulationResult result =
-      simulate("initial_timeout_ms=5000 seconds=80 @5:site.3.isolation_s=20 @15:site.5.restart=1");
-  EXPECT_GT(result.get_commit_rate(68, 80), 0.85 * measure_static_rate(best_table));
+      simulate("initial_timeout_ms=5000 seconds=130 @5:site.3.isolation_s=95 @60:site.5.restart=1");
+  for (const SiteSample& sample : result.samples[102]) {
+    EXPECT_EQ(sample.timeouts_ms, std::vector(10, 5000.0));
+  }
+  EXPECT_GT(result.get_commit_rate(115, 130), 0.85 * measure_static_rate(best_table));
   EXPECT_LT(result.samples.back()[2].timeouts_ms[5], 500);
 }
 
 TEST(TuningTest, LightLoadDoesNotLengthenTheTable) {
-  const SimulationResult result = simulate("rate=50 seconds=300");
+  const SimulationResult result = simulate("rate=50 seconds=900");
   for (const SiteSample& sample : result.samples.back()) EXPECT_LT(sample.timeouts_ms[5], 1000);
 }
 
 TEST(TuningTest, HotRowsKeepTheirThroughputWithoutStarvation) {
-  const std::string settings = "workload=hot_rows scale=0.04 seconds=50 warmup=20";
+  const std::string settings = "workload=hot_rows scale=0.04 seconds=130 warmup=60";
   const SimulationResult tuned = simulate(settings);
-  EXPECT_GT(tuned.get_commit_rate(20, 50),
-            0.93 * simulate(settings + " mode=off").get_commit_rate(20, 50));
+  EXPECT_GT(tuned.get_commit_rate(60, 130),
+            0.93 * simulate(settings + " mode=off").get_commit_rate(60, 130));
   EXPECT_LT(tuned.get_latency_ms(1), 30'000);
 }
 
 TEST(TuningTest, HubSiteKeepsItsShare) {
-  const SimulationResult result = simulate("hub_share=0.4 seconds=60");
-  EXPECT_GT(result.get_commit_rate(20, 60, 0), 0.8 * result.get_commit_rate(20, 60) / 8);
+  const SimulationResult result = simulate("hub_share=0.4 seconds=100");
+  EXPECT_GT(result.get_commit_rate(40, 100, 0), 0.8 * result.get_commit_rate(40, 100) / 8);
 }
 
 TEST(TuningTest, LocalContentionLeavesTheOtherSitesTables) {
@@ -108,8 +138,9 @@ TEST(TuningTest, LocalContentionLeavesTheOtherSitesTables) {
 
 // A batch that locks its home rows at once holds them for a whole round trip instead of half.
 TEST(TuningTest, LateHomePartRaisesBookingThroughput) {
-  EXPECT_GT(simulate("workload=booking clients=300 mode=off seconds=6").get_commit_rate(2, 6),
-            18'200);
+  const std::string settings = "workload=booking clients=300 mode=off seconds=6";
+  EXPECT_GT(simulate(settings).get_commit_rate(2, 6),
+            1.03 * simulate(settings + " home_delay=0").get_commit_rate(2, 6));
 }
 
 }  // namespace
