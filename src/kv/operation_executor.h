@@ -80,6 +80,13 @@ class TransactionView : public WorkMeter {
   virtual void drop_range(const KeyRange& range) = 0;
 
  protected:
+  // Implements scan_partitions() by scan_rows().
+  void scan_one_partition(const KeyRange& range, Access access, PartitionVisitor visitor) {
+    scan_rows(range, access, ScanOrder::ascending, [&](std::string_view key, std::string_view row) {
+      visitor(0, key, row);
+      return true;
+    });
+  }
   // Implements read_rows() by read_row().
   void read_each_row(std::span<const std::string_view> keys, Access access, RowVisitor visitor) {
     std::string row;

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/ids.h"
 #include "base/time.h"
+#include "kv/round_trips.h"
 #include "proto/operation.pb.h"
 
 namespace interlock::kv {
@@ -55,7 +56,13 @@ class Transaction {
   // one's deadline.
   virtual bool has_tentative_timestamp() const { return false; }
 
-  // Valid once a round has succeeded. An empty round is enough.
+  // True if it ended because a result that it had given without locks was no longer true.
+  virtual bool has_failed_validation() const { return false; }
+  // Returns the round trips to other sites since the last call.
+  virtual RoundTripCounts take_round_trips() { return {}; }
+
+  // Valid once a round with record_outcome has succeeded; an empty one is enough. Before that it is
+  // the id under which it holds locks, or 0.
   virtual TransactionId get_id() const = 0;
 };
 

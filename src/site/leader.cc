@@ -48,15 +48,15 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
           .round_trip_times =
               txn::RoundTripTimes(resources.failure_detector.get_site_count(), term),
           .now = resources.environment.get_time(),
+          // A commit's votes precede its timestamp, which is within this site's bound.
+          .vote_times = std::vector(resources.failure_detector.get_site_count().get_value(),
+                                    resources.state.get_clock_bound()),
       },
       tuner_(resources.options.tuner, context_.site, resources.failure_detector.get_site_count(),
              resources.state.get_tuner_state(), context_.random.draw_bits(), context_.now),
       participant_(context_, resources.row_store, resources.executor),
       delivery_(context_),
-      speculator_(context_, resources.state.get_versions(), resources.executor,
-                  resources.state.get_clock_bound()),
-      coordinator_(context_, participant_, delivery_, tuner_, speculator_, resources.executor,
-                   resources.send_to_gateway),
+      coordinator_(context_, participant_, delivery_, tuner_, resources.send_to_gateway),
       snapshots_(context_, resources.state.get_versions(), resources.row_store, resources.executor,
                  resources.send_to_gateway),
       backup_(context_, log_, resources.state, resources.row_store),
@@ -209,6 +209,7 @@ void Leader::receive_gateway_request(proto::GatewayRequest request) {
     return snapshots_.receive_gateway_request(request.gateway(),
                                               std::move(*request.mutable_snapshot()));
   }
+  if (request.has_position_request_number()) return answer_position_request(request);
   if (!request.has_call()) return coordinator_.receive_gateway_request(std::move(request));
   const SiteId site = request.call().call().site();
   const bool is_reachable = context_.is_valid_site(site) && context_.is_reachable(site);
@@ -224,6 +225,32 @@ void Leader::receive_gateway_request(proto::GatewayRequest request) {
       context_.is_valid_site(site) ? txn::make_unreachable_error(site)
                                    : Error(error_code::invalid_parameter_value,
                                            fmt::format("site {} does not exist", site)));
+}
+
+// A follower may have applied an entry, and acknowledged its commits, before this node. A barrier
+// then both catches up and confirms the leadership.
+void Leader::answer_position_request(const proto::GatewayRequest& request) {
+  const auto make_reply = [this, number = request.position_request_number()] {
+    proto::GatewayReply reply;
+    proto::ReadPosition& position = *reply.mutable_position();
+    position.set_request_number(number);
+    position.set_log_index(log_.get_applied_index());
+    position.mutable_vote_times()->Add(context_.vote_times.begin(), context_.vote_times.end());
+    // A prepare that is not applied has not voted yet, and will do so with a later clock.
+    const LogicalTime closed_timestamp = close_timestamp();
+    if (!log_.has_unapplied_commit(closed_timestamp))
+      position.set_closed_timestamp(closed_timestamp);
+    return reply;
+  };
+  const raft::Status status = resources_.raft_log.get_status();
+  if (log_.get_applied_index() == 0 || status.applied_index < status.commit_index) {
+    return log_.append_barrier([this, make_reply, gateway = request.gateway()] {
+      resources_.send_to_gateway(gateway, make_reply());
+    });
+  }
+  log_.confirm_leadership([this, reply = make_reply(), gateway = request.gateway()] {
+    resources_.send_to_gateway(gateway, reply);
+  });
 }
 
 void Leader::receive_stream_message(NodeAddress source, proto::StreamMessage message) {
@@ -308,7 +335,6 @@ void Leader::sweep_timeouts() {
         site, context_.failure_detector.get_health(site) == txn::SiteHealth::healthy);
   }
   coordinator_.sweep_timeouts();
-  speculator_.sweep_timeouts();
   delivery_.sweep_timeouts();
   participant_.sweep_timeouts();
   snapshots_.sweep_timeouts();

@@ -79,6 +79,7 @@ class Leader {
   void receive_decision(const proto::Decision& decision);
   void receive_inquiry(SiteId source, const proto::Inquiry& inquiry);
   void receive_call(SiteId source, const proto::RemoteCall& call);
+  void answer_position_request(const proto::GatewayRequest& request);
   void sweep_timeouts();
   bool is_congested(SiteId home_site) const;
   void update_site_health();
@@ -97,7 +98,6 @@ class Leader {
   tuner::Tuner tuner_;
   txn::Participant participant_;
   txn::CommitDelivery delivery_;
-  txn::Speculator speculator_;
   txn::Coordinator coordinator_;
   txn::SnapshotService snapshots_;
   BackupSource backup_;

@@ -12,7 +12,6 @@
 #include "base/random.h"
 #include "kv/error_conversion.h"
 #include "site/commit_reply_cache.h"
-#include "site/follower_reads.h"
 #include "site/leader.h"
 #include "site/lineage_guard.h"
 #include "site/mirror_controller.h"
@@ -109,10 +108,6 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
 
   void receive_gateway_request(proto::GatewayRequest request) override {
     gateway_incarnations_[request.gateway().index()] = request.gateway().incarnation();
-    if (request.has_snapshot() &&
-        follower_reads_.take_reads(request, !leader_ && get_status().is_serving)) {
-      return;
-    }
     if (!mirror_reads_.take_reads(request)) send_to_leader(std::move(request));
   }
 
@@ -201,7 +196,6 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     if (!versions.has_started() && applied_index >= caught_up_index_) versions.start_history(now);
     if (now < next_collection_time_) return;
     next_collection_time_ = now + garbage_collection_interval;
-    follower_reads_.sweep_timeouts();
     environment_.run_in_background(
         txn::WorkKind::serialization,
         [garbage = versions.take_garbage()]() mutable { garbage.clear(); }, [] {});
@@ -287,6 +281,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     if (lineage_guard_.is_awaiting_acceptance(environment_.get_time())) {
       return early_requests_.push_back(std::move(request));
     }
+    if (lineage_guard_.is_site_refused() && request.has_position_request_number()) return;
     if (!lineage_guard_.is_site_refused() ||
         (request.round().round_number() != 1 && request.snapshot().reads().empty())) {
       return leader_->receive_gateway_request(std::move(request));
@@ -464,9 +459,6 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   absl::btree_set<NodeAddress> incompatible_nodes_;  // Each is reported once.
   CommitReplyCache commit_replies_;
   LineageGuard lineage_guard_;
-  FollowerReads follower_reads_{
-      {options_.address.site, state_.get_versions(), row_store_, executor_, failure_detector_},
-      environment_};
   MirrorController mirror_controller_{{options_.address.site, options_.mirrors, *options_.views,
                                        row_store_, executor_, failure_detector_}};
   MirrorReads mirror_reads_{{options_.views, executor_, environment_,

@@ -73,8 +73,7 @@ std::optional<proto::TextTable> read_view(const SiteCallHandler& handler,
   if (name == "interlock_in_doubt") return handler.participant.get_in_doubt_rows();
   if (name == "interlock_mirrors")
     return handler.mirror_controller.get_mirror_rows(handler.context.now);
-  if (name == "interlock_speculation")
-    return handler.coordinator.get_speculator().get_statistics_rows();
+  if (name == "interlock_speculation") return handler.coordinator.get_speculation_rows();
   if (name == "interlock_timeouts") return handler.tuner.get_timeout_rows();
   if (name == "interlock_trials") return handler.tuner.get_trial_rows(handler.context.now);
   return std::nullopt;

@@ -13,7 +13,6 @@ struct ContentionOptions {
   bool remembers_locks = true;
   bool learns_upgrades = true;
   bool caches_rows = true;
-  bool speculates = true;  // See docs/speculation.md.
   bool sends_timeout_notices = true;
   bool delays_home_part = true;  // See journal/lock_scheduling.md.
 };

@@ -16,6 +16,10 @@ inline constexpr std::string_view declined_read_code = "XX0RD";
 
 using kv::make_deadline_error;
 
+inline Error make_canceled_error() {
+  return {error_code::query_canceled, "canceling statement due to user request"};
+}
+
 inline Error make_result_size_error() {
   Error error(
       error_code::program_limit_exceeded,

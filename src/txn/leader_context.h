@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/random.h"
@@ -36,7 +38,11 @@ struct LeaderContext {
   RoundTripTimes round_trip_times;
   TimePoint now;  // The start of the current event.
   LogicalClock clock;
+  std::vector<LogicalTime> vote_times;  // As in proto::ReadPosition.
 
+  void record_vote(SiteId voting_site, LogicalTime vote_time) {
+    vote_times[voting_site - 1] = std::max(vote_times[voting_site - 1], vote_time);
+  }
   bool is_version_active(ClusterVersion version) const {
     return log.get_cluster_version() >= version;
   }

@@ -61,9 +61,16 @@ constexpr Duration get_transfer_allowance(std::size_t byte_count) {
 }
 
 // Return the size of the fields that can be large, without the cost of ByteSizeLong().
+inline std::size_t estimate_size(const proto::EncodedPart& part) {
+  std::size_t byte_count = part.part().size() + part.expected_results().size();
+  for (const proto::ValidatedPart& earlier : part.earlier_parts()) {
+    byte_count += earlier.part().size() + earlier.expected_results().size();
+  }
+  return byte_count;
+}
 inline std::size_t estimate_size(const proto::RoundRequest& request) {
   std::size_t byte_count = 0;
-  for (const proto::EncodedPart& part : request.parts()) byte_count += part.part().size();
+  for (const proto::EncodedPart& part : request.parts()) byte_count += estimate_size(part);
   return byte_count;
 }
 inline std::size_t estimate_size(const EncodedResults& results) {
@@ -72,8 +79,8 @@ inline std::size_t estimate_size(const EncodedResults& results) {
   return byte_count;
 }
 
-// After a commit with more writes at a site, the home site does not speculate on that site's rows
-// until the mirror has them.
-inline constexpr std::size_t max_voted_write_bytes = std::size_t{16} << 10;
+// A stale read's limit is shortened by the time in which a site's clock catches up with that of an
+// acknowledged commit.
+inline constexpr Duration staleness_margin = 250ms;
 
 }  // namespace interlock::txn

@@ -28,6 +28,9 @@ add_test(NAME simulation_of_upgrades
          COMMAND simulate --upgrade --seeds 1:200 --require "upgrades under load=30")
 add_test(NAME simulation_of_upgrades_with_mirrors
          COMMAND simulate --upgrade --mirrors --seeds 1:60 --require "upgrades under load=10")
+add_test(NAME simulation_of_generated_transactions
+         COMMAND simulate --generated --seeds 1:200 --require "statements answered at home=5000"
+                 --require "generated commits=1000" --require "generated aborts=500")
 add_test(NAME simulation_of_races COMMAND simulate --races --seeds 1:50)
 # Two processes have different address layouts, and therefore different hash table orders.
 add_test(NAME simulation_is_reproducible

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "simulation/generated_transactions.h"
 #include "simulation/scripted_races.h"
 #include "simulation/simulation.h"
 
@@ -26,6 +27,7 @@ struct RunnerOptions : SimulationOptions {
   std::uint64_t max_failure_count = 20;
   bool runs_races = false;
   std::vector<std::pair<std::string, std::uint64_t>> min_counts;
+  bool runs_generated_transactions = false;
 };
 
 // Each seed runs in its own process, so that a failed CHECK or an endless loop fails only that
@@ -73,8 +75,10 @@ class SeedRunner {
     const rlimit cpu_limit{max_cpu_seconds_per_seed, max_cpu_seconds_per_seed};
     setrlimit(RLIMIT_CPU, &cpu_limit);
     std::setvbuf(stdout, nullptr, _IOLBF, 0);
-    const SimulationResult result =
-        options_.runs_races ? run_scripted_race(seed) : run_simulation(seed, options_);
+    const SimulationResult result = options_.runs_races ? run_scripted_race(seed)
+                                    : options_.runs_generated_transactions
+                                        ? run_generated_transactions(seed, options_.trace_level)
+                                        : run_simulation(seed, options_);
     std::string text = result.violation.value_or("");
     for (const auto& [name, count] : result.statistics) text += fmt::format("\n{} {}", count, name);
     std::_Exit(write(descriptor, text.data(), text.size()) == std::ssize(text) ? 0 : 1);
@@ -131,6 +135,8 @@ int main(int argument_count, char** arguments) {
       ->delimiter('=');
   application.add_flag("--races", options.runs_races,
                        "Run scripted races instead of random faults");
+  application.add_flag("--generated", options.runs_generated_transactions,
+                       "Compare generated transactions with a serial run, without faults");
   application.add_flag("--skip-invariants", options.skips_invariants,
                        "Do not check the leaders' invariants after each event");
   application.add_flag_callback(

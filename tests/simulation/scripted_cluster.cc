@@ -22,10 +22,8 @@ Scenario make_healthy_scenario(SiteId site_count, NodeId nodes_per_site, Duratio
           .slow_worker_probability = 0};
 }
 
-ScriptedCluster::ScriptedCluster(std::uint64_t seed, Scenario scenario)
-    : context_(seed, TraceLevel::none),
-      scenario_(std::move(scenario)),
-      cluster_(context_, scenario_) {
+ScriptedCluster::ScriptedCluster(std::uint64_t seed, Scenario scenario, TraceLevel trace_level)
+    : context_(seed, trace_level), scenario_(std::move(scenario)), cluster_(context_, scenario_) {
   while (!cluster_.has_converged()) context_.loop.run_for(100ms);
   context_.loop.run_for(1s);  // The leaders exchange heartbeats.
   add_client(1);

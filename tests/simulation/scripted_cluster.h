@@ -16,7 +16,7 @@ Scenario make_healthy_scenario(SiteId site_count, NodeId nodes_per_site, Duratio
 class ScriptedCluster {
  public:
   // Both return once every node serves.
-  ScriptedCluster(std::uint64_t seed, Scenario scenario);
+  ScriptedCluster(std::uint64_t seed, Scenario scenario, TraceLevel trace_level = TraceLevel::none);
   ScriptedCluster(std::uint64_t seed, SiteId site_count, Duration min_round_trip = 80ms)
       : ScriptedCluster(seed, make_healthy_scenario(site_count, 3, min_round_trip)) {}
 

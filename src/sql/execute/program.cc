@@ -130,6 +130,7 @@ void Program::build_operation(const Arguments& arguments, Environment& environme
       return;
     operation.clear_reservation();
   }
+  operation.set_has_locking_clause(definition_.is_for_update);
   // A declared lock would wait.
   if (definition_.lock_wait != LockWait::wait) return;
   const bool is_backfill = definition_.kind == ProgramKind::backfill;
@@ -194,6 +195,8 @@ FragmentProgram::FragmentProgram(const Fragment& fragment) : parameters_(fragmen
       scan && scan->lock_wait == LockWait::wait) {
     declared_access_ = scan->is_for_update ? kv::Access::exclusive : kv::Access::shared;
   }
+  prototype_.set_has_locking_clause(
+      !fragment.write && std::ranges::any_of(summary.scans, &logical::Scan::is_for_update));
   absl::btree_map<std::uint64_t, std::uint64_t> versions;
   for (const logical::Scan* scan : summary.scans) versions[scan->table->id] = scan->table->version;
   for (const auto& [id, version] : versions) {

@@ -2,11 +2,11 @@
 
 #include <utility>
 
+#include "base/future.h"
 #include "kv/error_conversion.h"
 #include "sql/catalog/keys.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/session/engine.h"
-#include "sql/session/future.h"
 
 namespace interlock::sql {
 

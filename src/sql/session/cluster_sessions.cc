@@ -6,8 +6,8 @@
 
 #include <utility>
 
+#include "base/future.h"
 #include "kv/site_calls.h"
-#include "sql/session/future.h"
 #include "sql/session/session.h"
 #include "sql/session/site_views.h"
 

@@ -29,6 +29,16 @@ MergedRound::Range MergedRound::add_operations(SiteOperations operations) {
   return {begin, positions_.size()};
 }
 
+void MergedRound::mark_write_statement(Range range) {
+  ++write_statement_count_;
+  for (std::size_t index = range.begin; index < range.end; ++index) {
+    const auto [part_index, operation_index] = positions_[index];
+    auto& numbers = *round_.mutable_parts(part_index)->mutable_write_statement_numbers();
+    numbers.Resize(operation_index + 1, 0);
+    numbers[operation_index] = write_statement_count_;
+  }
+}
+
 void MergedRound::disable_paging() {
   if (!std::exchange(is_paged_, false)) return;
   for (proto::Part& part : *round_.mutable_parts()) {

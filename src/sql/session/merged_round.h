@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <vector>
 
 #include "base/error.h"
@@ -21,6 +22,8 @@ class MergedRound {
 
   bool is_empty() const { return positions_.empty(); }
   Range add_operations(SiteOperations operations);
+  // Sets proto::Part::write_statement_numbers for the operations of `range`.
+  void mark_write_statement(Range range);
   // True if a read may stop early, and so need another round.
   bool is_paged() const { return is_paged_; }
   void disable_paging();
@@ -39,6 +42,7 @@ class MergedRound {
   proto::Round round_;
   std::vector<Position> positions_;
   bool is_paged_ = false;
+  std::uint32_t write_statement_count_ = 0;
 };
 
 }  // namespace interlock::sql

@@ -35,6 +35,11 @@ PendingStatement::PendingStatement(Session& session, MergedRound& next_round,
   collect_result();
 }
 
+bool PendingStatement::counts_written_rows() const {
+  const std::string_view command = get_description().command;
+  return command == "UPDATE" || command == "DELETE" || command.starts_with("INSERT");
+}
+
 void PendingStatement::fail_with(Error error) {
   error_ = std::make_unique<Error>(std::move(error));
   state_ = State::failed;
@@ -197,10 +202,12 @@ bool PendingStatement::can_recover_from(const Error& error) const {
 }
 
 void PendingStatement::add_warning(std::string message) {
+  session_.get_scheduler().forbid_restart();
   session_.send_notice(NoticeLevel::warning, Error(error_code::warning, std::move(message)));
 }
 
 void PendingStatement::add_notice(std::string message) {
+  session_.get_scheduler().forbid_restart();
   session_.send_notice(NoticeLevel::notice,
                        Error(error_code::successful_completion, std::move(message)));
 }

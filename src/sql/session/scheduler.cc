@@ -14,14 +14,6 @@ using State = PendingStatement::State;
 constexpr std::size_t max_pending_statement_count = 1000;
 constexpr std::size_t max_pending_row_count = 1000;
 
-Error make_missing_undo_log_error() {
-  Error error(error_code::feature_not_supported,
-              "ROLLBACK TO SAVEPOINT cannot undo a write or a site's error until every node of the "
-              "cluster is upgraded");
-  error.hint = "Roll back the whole transaction.";
-  return error;
-}
-
 Error make_lost_attempt_error(const Error& cause) {
   Error error(cause.is_retryable() ? cause.code : error_code::in_failed_sql_transaction,
               "cannot roll back to the savepoint, because the whole transaction was aborted");
@@ -45,13 +37,12 @@ bool may_write(const PendingStatement& statement) {
   return statement.get_description().effect != StatementEffect::read;
 }
 
-// True for an error, an empty result or a row count of 0. A client may act on it without a COMMIT,
-// so it must not rest on speculative results, even if only the gateway's part of a plan derived it.
+// True for an error, or a write that changed no row. A client may act on it without a COMMIT, so it
+// must not rest on speculative results, even if only the gateway's part of a plan derived it.
 bool has_negative_result(PendingStatement& statement) {
-  if (!statement.has_run_round()) return false;
   return statement.get_state() == State::failed ||
-         (statement.get_state() == State::succeeded && statement.get_result().row_count == 0 &&
-          statement.get_result().rows.size() == 0);
+         (statement.get_state() == State::succeeded && statement.counts_written_rows() &&
+          statement.get_result().row_count == 0 && statement.get_result().rows.size() == 0);
 }
 
 }  // namespace
@@ -121,14 +112,16 @@ Task<> Scheduler::finish_statements() {
 }
 
 bool Scheduler::needs_validation() const {
-  return is_speculating_ && !statements_.empty() && has_negative_result(*statements_.front());
+  return speculative_sites_ != 0 && !statements_.empty() &&
+         has_negative_result(*statements_.front());
 }
 
-// A round without operations does not speculate.
+// A round without operations validates the speculative results of the pending statements.
 Task<> Scheduler::validate_speculation() {
   proto::Round empty_round;
   empty_round.set_record_outcome(is_id_revealed_);
   Result<proto::RoundResult> result = co_await run_attempt_round(std::move(empty_round));
+  speculative_sites_ = 0;
   if (!result.has_value()) report_failure(result.error());
 }
 
@@ -136,7 +129,7 @@ Task<> Scheduler::commit(bool withholds_last_result) {
   while (!can_commit_with_round()) co_await serve_request(withholds_last_result);
   if (next_round_.is_empty()) deliver_results(withholds_last_result);
   if (has_sent_round_ && next_round_.is_empty() && withholds_last_result &&
-      !is_commit_observable()) {
+      !is_commit_observable() && !has_speculated_) {
     // Every result has been validated, so this round only releases locks, and cannot change them.
     proto::Round round;
     round.set_commit(true);
@@ -177,13 +170,14 @@ Task<> Scheduler::run_merged_round(bool should_commit) {
   }
   MergedRound merged = std::exchange(next_round_, {});
   const bool has_operations = !merged.is_empty();
+  if (!should_commit) mark_write_statements(merged);
   proto::Round round = merged.take_round();
   round.set_commit(should_commit);
   round.set_record_outcome(is_id_revealed_);
-  round.set_may_speculate(may_speculate(round));
+  round.set_may_speculate(may_speculate());
   Result<proto::RoundResult> result = co_await run_attempt_round(std::move(round));
   // Speculative results that are still pending may be why the round failed.
-  if (!result.has_value() && (!has_operations || is_speculating_)) report_failure(result.error());
+  if (!result.has_value() && (!has_operations || has_speculated_)) report_failure(result.error());
 
   const Error* first_error = result.has_value() ? nullptr : &result.error();
   for (const std::unique_ptr<PendingStatement>& statement : statements_) {
@@ -202,14 +196,24 @@ Task<> Scheduler::run_merged_round(bool should_commit) {
   }
 }
 
-// A statement outside a block has no COMMIT of its own at which the client could expect 40001.
-bool Scheduler::may_speculate(const proto::Round& round) const {
+// Outside a block, a read has no COMMIT after it at which its client could expect 40001.
+bool Scheduler::may_speculate() const {
   const Settings& settings = session_.get_settings();
-  return !round.commit() && !round.parts().empty() &&
-         session_.get_transaction().get_status() == TransactionStatus::in_block &&
-         !settings.get_transaction_modes().is_read_only &&
-         settings.get_transaction_timeout() <= kv::transaction_timeout &&
-         session_.get_engine().transactions.get_cluster_version() >= ClusterVersion::v2;
+  return settings.is_speculation_enabled() &&
+         (has_written_ || (session_.get_transaction().get_status() == TransactionStatus::in_block &&
+                           !settings.get_transaction_modes().is_read_only &&
+                           settings.get_transaction_timeout() <= kv::transaction_timeout));
+}
+
+// Lets the gateway send a write that finds no row to its site at once. Validating that result
+// afterwards could only abort the transaction.
+void Scheduler::mark_write_statements(MergedRound& merged) const {
+  for (const std::unique_ptr<PendingStatement>& statement : statements_) {
+    if (statement->get_state() == State::awaiting_round && statement->counts_written_rows() &&
+        statement->get_continuation() != Continuation::more_rounds) {
+      merged.mark_write_statement(statement->get_operation_range());
+    }
+  }
 }
 
 void Scheduler::start_round(kv::Transaction& transaction, proto::Round round,
@@ -221,14 +225,18 @@ void Scheduler::start_round(kv::Transaction& transaction, proto::Round round,
 
 Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round) {
   if (cancel_reason_) co_return *cancel_reason_;
-  rollback_tracker_.annotate_round(
-      round, std::ranges::any_of(statements_,
-                                 [](const auto& statement) { return may_write(*statement); }));
+  round.set_may_write(std::ranges::any_of(
+      statements_, [](const auto& statement) { return may_write(*statement); }));
+  rollback_tracker_.annotate_round(round, round.may_write());
   add_read_options(round);
   round.set_is_schema_change(std::ranges::any_of(statements_, [](const auto& statement) {
     return statement->get_description().effect == StatementEffect::schema_change;
   }));
+  round.set_speculative_sites(speculative_sites_);
+  std::uint64_t sites = 0;
+  for (const proto::Part& part : round.parts()) sites |= std::uint64_t{1} << part.site();
   const bool survives_errors = round.has_savepoint();
+  const bool is_commit = round.commit();
   has_sent_round_ = true;
   kv::Transaction& transaction = get_attempt();
   Future<Result<proto::RoundResult>> finished;
@@ -237,10 +245,15 @@ Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round
   Result<proto::RoundResult> result = co_await finished;
   interrupt_wait_ = nullptr;
   if (result.has_value()) session_.get_activity().record_round(*result);
-  if (result.has_value()) is_speculating_ = result->is_speculative();
+  round_trips_ += transaction.take_round_trips();
+  if (result.has_value() && result->is_speculative()) {
+    has_speculated_ = true;
+    speculative_sites_ |= sites;
+  }
   has_attempt_ended_ =
       !result.has_value() ||
       (!survives_errors && std::ranges::any_of(result->parts(), &proto::PartResult::has_error));
+  if (has_attempt_ended_ || is_commit) speculative_sites_ = 0;
   co_return result;
 }
 
@@ -304,6 +317,7 @@ void Scheduler::deliver_results(bool withholds_last_result) {
     session_.get_client().deliver_result(first.get_description(), std::move(first.get_result()));
     statements_.pop_front();
   }
+  speculative_sites_ = 0;
   statement_timer_ = {};
   cancel_reason_.reset();
 }
@@ -320,6 +334,7 @@ bool Scheduler::is_failure_local() const {
 void Scheduler::discard_statements() {
   statements_.clear();
   unresumed_count_ = 0;
+  speculative_sites_ = 0;
   has_thrown_ = false;
   if (!next_round_.is_empty()) next_round_ = {};
   statement_timer_ = {};
@@ -331,7 +346,7 @@ void Scheduler::abort() {
   transaction_.reset();
   has_written_ = false;
   has_sent_round_ = false;
-  is_speculating_ = false;
+  has_speculated_ = false;
   can_restart_ = true;
   is_id_revealed_ = false;
   has_attempt_ended_ = false;
@@ -365,12 +380,7 @@ void Scheduler::suspend_attempt(const Error& error) {
     return discard_statements();
   }
   // A new attempt can replace one whose results the client has not received.
-  if (!can_restart_) {
-    const bool has_undo_logs =
-        session_.get_engine().transactions.get_cluster_version() >= ClusterVersion::v2;
-    lost_attempt_error_ = error.is_retryable() || has_undo_logs ? make_lost_attempt_error(error)
-                                                                : make_missing_undo_log_error();
-  }
+  if (!can_restart_) lost_attempt_error_ = make_lost_attempt_error(error);
   abort();
 }
 
@@ -386,8 +396,8 @@ void Scheduler::cancel(Error reason) {
 }
 
 Task<TransactionId> Scheduler::reveal_transaction_id() {
-  // An attempt that has only read may have no id yet, or may be about to replace it.
-  if (!is_id_revealed_ && (!has_sent_round_ || !has_written_)) {
+  // An attempt that holds no locks has no id yet, and one that has only read may replace it.
+  if (!is_id_revealed_) {
     proto::Round empty_round;
     empty_round.set_record_outcome(true);
     Result<proto::RoundResult> result = co_await run_attempt_round(std::move(empty_round));

@@ -7,9 +7,9 @@
 #include <memory>
 #include <optional>
 
+#include "base/future.h"
 #include "base/task.h"
 #include "kv/transaction_service.h"
-#include "sql/session/future.h"
 #include "sql/session/merged_round.h"
 #include "sql/session/pending_statement.h"
 #include "sql/session/rollback_tracker.h"
@@ -64,12 +64,20 @@ class Scheduler {
   bool has_tentative_snapshot() const {
     return can_restart_ && transaction_ && transaction_->has_tentative_timestamp();
   }
-  bool has_sent_round() const { return has_sent_round_; }  // In this attempt.
-  bool has_written() const { return has_written_; }
-  // Returns 0 if the attempt has none yet.
+  bool has_failed_validation() const {
+    return transaction_ && transaction_->has_failed_validation();
+  }
+  // The client has received something that may rest on speculative results, such as a function's
+  // notice.
+  void forbid_restart() { can_restart_ = can_restart_ && !has_speculated_; }
+  // Returns 0 unless the attempt holds locks or has been given an id.
   TransactionId get_transaction_id() const {
     return transaction_ ? transaction_->get_id() : TransactionId{};
   }
+  // Of all of the session's rounds so far.
+  const kv::RoundTripCounts& get_round_trips() const { return round_trips_; }
+  bool has_sent_round() const { return has_sent_round_; }  // In this attempt.
+  bool has_written() const { return has_written_; }
 
   void discard_statements();
   // Also ends the attempt and releases its locks. The next round begins a new attempt.
@@ -107,7 +115,8 @@ class Scheduler {
   bool is_commit_observable() const { return has_written_ || is_id_revealed_; }
   bool can_commit_with_round() const;
   bool has_unfinished_statement() const;
-  bool may_speculate(const proto::Round& round) const;
+  bool may_speculate() const;
+  void mark_write_statements(MergedRound& merged) const;
   bool needs_validation() const;
   Task<> validate_speculation();
   Task<> serve_request(bool withholds_last_result);
@@ -125,7 +134,9 @@ class Scheduler {
   TimePoint start_time_;      // Of transaction_.
   bool has_written_ = false;  // In this attempt.
   bool has_sent_round_ = false;
-  bool is_speculating_ = false;  // No site has validated the attempt's results yet.
+  bool has_speculated_ = false;  // So its commit may fail, even if it has not written.
+  // Bit N is set if the pending statements have results of site N that no lock protects.
+  std::uint64_t speculative_sites_ = 0;
   bool can_restart_ = true;
   bool is_id_revealed_ = false;
   bool has_thrown_ = false;
@@ -135,6 +146,7 @@ class Scheduler {
   std::optional<Error> lost_attempt_error_;
 
   RollbackTracker rollback_tracker_;
+  kv::RoundTripCounts round_trips_;
 
   MergedRound next_round_;
   std::size_t unresumed_count_ = 0;  // The statements in State::has_results.

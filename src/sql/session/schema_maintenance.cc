@@ -7,12 +7,12 @@
 #include <limits>
 #include <utility>
 
+#include "base/future.h"
 #include "base/serialization.h"
 #include "sql/catalog/keys.h"
 #include "sql/ddl/catalog_repair.h"
 #include "sql/ddl/index_build.h"
 #include "sql/execute/raw_operations.h"
-#include "sql/session/future.h"
 #include "sql/session/merged_round.h"
 
 namespace interlock::sql {

@@ -4,10 +4,10 @@
 #include <optional>
 #include <utility>
 
+#include "base/future.h"
 #include "sql/parse/nodes.h"
 #include "sql/parse/quoting.h"
 #include "sql/parse/relation_name.h"
-#include "sql/session/future.h"
 #include "sql/session/role_tables.h"
 #include "sql/session/session.h"
 

@@ -207,8 +207,13 @@ Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat
   co_return error;
 }
 
-// Returns true if the failed statement may succeed with the reloaded catalog.
+// Returns true if the failed statement may succeed with the reloaded catalog, or with newer rows.
 Task<bool> Session::reload_after_failure(Error& error) {
+  if (error.is_retryable() && scheduler_.has_failed_validation() && scheduler_.can_restart()) {
+    batch_catalog_.reset();
+    transaction_.restart_attempt();
+    co_return true;
+  }
   const bool is_stale = error.code == error_code::stale_catalog;
   const bool is_repeatable = is_stale ? scheduler_.can_restart()
                                       : batch_catalog_ && !transaction_.get_catalog() &&

@@ -134,6 +134,7 @@ constexpr auto definitions = std::to_array<SettingDefinition>({
     {"in_hot_standby", "off", nullptr, "", true},
     {"integer_datetimes", "on", nullptr, "", true},
     {"interlock.max_staleness", "0", normalize_duration, durations},
+    {"interlock.speculation", "on", normalize_boolean, booleans},
     {"IntervalStyle", "postgres", normalize_interval_style, "postgres", true},
     {"is_superuser", "off", nullptr, "", true},
     {"jit", "off", normalize_boolean, booleans},

@@ -247,6 +247,7 @@ void Settings::update_derived_values() {
     ++identity_version_;
   }
   max_staleness_ = *parse_duration(get_value("interlock.max_staleness"));
+  is_speculation_enabled_ = get_value("interlock.speculation") == "on";
   time_zone_ = *find_time_zone(get_value("TimeZone"));
   modes_ = {get_value("transaction_read_only") == "on",
             get_value("transaction_deferrable") == "on"};

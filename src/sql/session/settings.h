@@ -83,6 +83,7 @@ class Settings {
   }
   Duration get_slow_statement_duration() const { return slow_statement_duration_; }
   Duration get_max_staleness() const { return max_staleness_; }
+  bool is_speculation_enabled() const { return is_speculation_enabled_; }
   const TimeZone& get_time_zone() const { return time_zone_; }
   bool is_read_only() const { return modes_.is_read_only; }
   bool should_send_notice(NoticeLevel level) const;
@@ -114,6 +115,7 @@ class Settings {
   std::pair<std::string, std::string> identity_;
   std::uint64_t identity_version_ = 0;
   Duration max_staleness_ = 0s;
+  bool is_speculation_enabled_ = true;
   TimeZone time_zone_;
   TransactionModes modes_;
   bool is_read_write_forbidden_ = false;  // In this transaction.

@@ -4,8 +4,8 @@
 
 #include <utility>
 
+#include "base/future.h"
 #include "kv/site_calls.h"
-#include "sql/session/future.h"
 #include "sql/session/session.h"
 #include "sql/types/text_format.h"
 

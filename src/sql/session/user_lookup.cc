@@ -4,11 +4,11 @@
 #include <utility>
 #include <vector>
 
+#include "base/future.h"
 #include "kv/error_conversion.h"
 #include "sql/catalog/access.h"
 #include "sql/catalog/keys.h"
 #include "sql/execute/raw_operations.h"
-#include "sql/session/future.h"
 
 namespace interlock::sql {
 namespace {

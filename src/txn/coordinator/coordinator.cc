@@ -6,7 +6,9 @@
 
 #include "base/check.h"
 #include "base/prefetch.h"
+#include "base/serialization.h"
 #include "kv/error_conversion.h"
+#include "kv/text_table.h"
 #include "txn/errors.h"
 
 namespace interlock::txn {
@@ -31,6 +33,23 @@ proto::Error make_abandoned_error() {
   return kv::encode_error(Error(error_code::serialization_failure, "the transaction was aborted"));
 }
 
+// `predicted_locks` is empty, or a proto::Part with one operation, which then runs first.
+void move_parts(std::string predicted_locks, proto::EncodedPart& part, proto::Execute& execute) {
+  if (!predicted_locks.empty()) {
+    proto::PartResult empty_result;
+    empty_result.add_results();
+    proto::ValidatedPart& predicted = *execute.add_earlier_parts();
+    predicted.set_part(std::move(predicted_locks));
+    predicted.set_expected_results(serialize_message(empty_result));
+  }
+  for (proto::ValidatedPart& earlier : *part.mutable_earlier_parts()) {
+    *execute.add_earlier_parts() = std::move(earlier);
+  }
+  execute.set_part(std::move(*part.mutable_part()));
+  if (part.expected_results().empty()) return;
+  execute.set_expected_results(std::move(*part.mutable_expected_results()));
+}
+
 }  // namespace
 
 Coordinator::SiteState* Coordinator::Transaction::find_site(SiteId site) {
@@ -38,20 +57,13 @@ Coordinator::SiteState* Coordinator::Transaction::find_site(SiteId site) {
   return found == sites.end() ? nullptr : found;
 }
 
-RowCache& Coordinator::SiteState::get_row_cache() {
-  if (!row_cache) row_cache = std::make_unique<RowCache>();
-  return *row_cache;
-}
-
 Coordinator::Coordinator(LeaderContext& context, Participant& home_participant,
-                         CommitDelivery& delivery, tuner::Tuner& tuner, Speculator& speculator,
-                         kv::OperationExecutor& executor, GatewaySender send_to_gateway)
+                         CommitDelivery& delivery, tuner::Tuner& tuner,
+                         GatewaySender send_to_gateway)
     : context_(context),
       home_participant_(home_participant),
       delivery_(delivery),
       tuner_(tuner),
-      speculator_(speculator),
-      executor_(executor),
       send_to_gateway_(std::move(send_to_gateway)),
       ids_(context.site, context.term) {}
 
@@ -219,6 +231,13 @@ void Coordinator::forget_gateways(NodeId node) {
                  [node](const auto& entry) { return std::get<0>(entry.first) == node; });
 }
 
+proto::TextTable Coordinator::get_speculation_rows() const {
+  proto::TextTable table;
+  kv::add_text_row(table, context_.site, statistics_.validated_count,
+                   statistics_.failed_validation_count);
+  return table;
+}
+
 std::uint64_t Coordinator::get_watermark() const {
   return running_serials_.empty() ? next_serial_ : *running_serials_.begin();
 }
@@ -227,13 +246,7 @@ void Coordinator::start_round(Transaction& transaction) {
   transaction.phase = Phase::executing;
   update_rank(transaction);
   for (SiteState& site : transaction.sites) site.part_index = -1;
-  if (try_speculation(transaction)) return try_finish_round(transaction);
   transaction.is_preliminary_round = request_stalled_lock(transaction);
-  if (transaction.is_preliminary_round) return send_requests(transaction);
-  if (const std::optional<Error> error = end_speculation(transaction)) {
-    return abort_transaction(transaction, kv::encode_error(*error));
-  }
-  transaction.is_preliminary_round = plan_preliminary_round(transaction);
   if (transaction.is_preliminary_round) return send_requests(transaction);
   if (const std::optional<Error> error = enlist_sites(transaction)) {
     return abort_transaction(transaction, kv::encode_error(*error));
@@ -247,7 +260,6 @@ void Coordinator::start_round(Transaction& transaction) {
         })) {
       for (const proto::EncodedPart& part : locks->get_parts()) request_locks(transaction, part);
     }
-    run_cached_parts(transaction);
   }
   send_requests(transaction);
 }
@@ -278,44 +290,16 @@ bool Coordinator::request_stalled_lock(Transaction& transaction) {
   return !transaction.sites.empty();
 }
 
-// Returns true if some operations need a round of their own before transaction.request.
-bool Coordinator::plan_preliminary_round(Transaction& transaction) {
-  bool is_needed = false;
-  for (const proto::EncodedPart& part : transaction.request.parts()) {
-    SiteState* site = transaction.find_site(part.site());
-    if (site == nullptr || !site->row_cache) continue;
-    const DeferredOperations& deferred = site->row_cache->get_deferred_operations();
-    if ((deferred.has_writes || deferred.is_speculative) && !is_plain_part(part.part())) {
-      is_needed = site->has_urgent_operations = true;
-    }
-  }
-  return is_needed;
-}
-
 // The locks are only a prediction, so they must not make the transaction need a failed site.
 void Coordinator::request_locks(Transaction& transaction, const proto::EncodedPart& locks) {
   if (!context_.is_reachable(locks.site()) || context_.is_suspected(locks.site())) return;
   SiteState& site = enlist_site(transaction, locks.site());
-  site.get_row_cache().defer_locks(locks.part());
-  site.has_urgent_operations = true;
+  site.predicted_locks = locks.part();
   site.lock_count = std::max(site.lock_count, locks.lock_count());
 }
 
-// The results are those at the transaction's timestamp, like all that it has received, and
-// try_finish_round() checks the leases for them as for any others.
-void Coordinator::run_cached_parts(Transaction& transaction) {
-  for (SiteState& site : transaction.sites) {
-    if (site.part_index < 0 || !site.row_cache || site.site == context_.site) continue;
-    std::optional<std::string> result =
-        site.row_cache->run_part(transaction.request.parts(site.part_index).part(), executor_);
-    if (!result) continue;
-    transaction.results[std::exchange(site.part_index, -1)] = std::move(*result);
-    site.has_writes = site.has_writes || site.row_cache->get_deferred_operations().has_writes;
-  }
-}
-
 bool Coordinator::needs_request(const Transaction& transaction, const SiteState& site) {
-  return site.part_index >= 0 || site.has_urgent_operations ||
+  return site.part_index >= 0 || !site.predicted_locks.empty() ||
          (transaction.request.commit() && !transaction.is_preliminary_round && site.has_writes);
 }
 
@@ -398,19 +382,13 @@ std::optional<Error> Coordinator::enlist_sites(Transaction& transaction) {
 
 void Coordinator::send_execute(Transaction& transaction, SiteState& site, Duration max_delay) {
   proto::RoundRequest& round = transaction.request;
-  std::string part;
-  if (site.part_index >= 0) part = std::move(*round.mutable_parts(site.part_index)->mutable_part());
-  DeferredOperations deferred;
-  if (site.row_cache) deferred = site.row_cache->take_deferred_operations();
-  // Writes have had a preliminary round in that case. Reads and predicted locks are optional.
-  if (!deferred.part.empty() && !is_plain_part(part)) {
-    CHECK(!deferred.has_writes && !deferred.is_speculative);
-    deferred = {};
+  proto::EncodedPart no_part;
+  proto::EncodedPart& part = site.part_index >= 0 ? *round.mutable_parts(site.part_index) : no_part;
+  const std::size_t byte_count = estimate_size(part) + site.predicted_locks.size();
+  if ((!part.expected_results().empty() || !part.earlier_parts().empty()) &&
+      !std::exchange(transaction.is_validated, true)) {
+    ++statistics_.validated_count;
   }
-  part.insert(0, deferred.part);
-  const std::size_t byte_count = part.size() + deferred.results.size();
-  site.has_urgent_operations = false;
-  site.is_validating = deferred.is_speculative;
   site.is_reply_pending = true;
   site.request_arrival_time = context_.now + get_transfer_allowance(byte_count);
   site.next_probe_time = context_.now + probe_delay;
@@ -425,11 +403,8 @@ void Coordinator::send_execute(Transaction& transaction, SiteState& site, Durati
   execute.set_prepare(round.commit() && !transaction.is_preliminary_round);
   execute.set_rank(static_cast<std::uint64_t>(transaction.rank));
   execute.set_remaining_us(std::max(transaction.deadline - context_.now, Duration{}).count());
-  execute.set_needs_writes(execute.prepare() && speculator_.needs_writes());
-  if (part.empty()) return;
-  execute.set_is_speculative(deferred.is_speculative);
-  execute.set_part(std::move(part));
-  if (!deferred.results.empty()) execute.set_expected_results(std::move(deferred.results));
+  if (byte_count == 0) return;
+  move_parts(std::exchange(site.predicted_locks, {}), part, execute);
   if (has_priority(transaction.rank)) {
     // It grows with the age, so that a lock that is no longer needed at most doubles the latency. A
     // schema change blocks its whole table while it waits.
@@ -455,13 +430,14 @@ void Coordinator::receive_execute_reply(SiteId source, proto::ExecuteReply& repl
   if (site == nullptr || !site->is_reply_pending || reply.round_number() != site->round_number) {
     return;
   }
-  if ((site->row_cache && !reply.has_abort()) || !reply.lock_report().empty()) {
-    site->get_row_cache().replace_rows(std::move(*reply.mutable_lock_report()));
-  }
-  if (reply.differing_result_number() != 0 && site->is_validating) {
-    speculator_.record_validation(*transaction->speculation, source,
-                                  reply.differing_result_number() - 1);
-    return abort_transaction(*transaction, reply.abort(), AbortCause::failed_validation);
+  if (!reply.has_abort()) site->lock_report.clear();
+  if (!reply.lock_report().empty()) site->lock_report = std::move(*reply.mutable_lock_report());
+  if (reply.differing_result_number() != 0) {
+    ++statistics_.failed_validation_count;
+    proto::RoundReply details;
+    details.set_differing_site(source);
+    details.set_differing_result_number(reply.differing_result_number());
+    return abort_transaction(*transaction, reply.abort(), AbortCause::failed_validation, details);
   }
   if (reply.has_abort()) {
     AbortCause cause = AbortCause::failure;
@@ -470,10 +446,7 @@ void Coordinator::receive_execute_reply(SiteId source, proto::ExecuteReply& repl
     }
     return abort_transaction(*transaction, reply.abort(), cause);
   }
-  if (site->is_validating) speculator_.record_validation(*transaction->speculation, source, {});
-  if (reply.has_voted_writes())
-    site->voted_writes =
-        std::make_unique<proto::VotedWrites>(std::move(*reply.mutable_voted_writes()));
+  site->vote_time = reply.vote_time();
   site->is_reply_pending = false;
   site->next_probe_time = {};
   site->lease = std::max<LogicalTime>(site->lease, reply.lease());
@@ -546,10 +519,7 @@ void Coordinator::try_finish_round(Transaction& transaction) {
   }
   if (is_logged) return propose_commit(transaction);
   const SiteState* home = transaction.find_site(context_.site);
-  if (!std::exchange(transaction.needs_confirmation, false) &&
-      (home == nullptr || home->part_index < 0)) {
-    return send_result(transaction);
-  }
+  if (home == nullptr || home->part_index < 0) return send_result(transaction);
   transaction.phase = Phase::confirming;
   context_.log.confirm_leadership([this, id = transaction.id] {
     if (Transaction* confirmed = find_transaction(id)) send_result(*confirmed);
@@ -590,14 +560,24 @@ void Coordinator::propose_commit(Transaction& transaction) {
   commit.set_transaction_id(to_integer(transaction.id));
   commit.set_prepared_sites(prepared_sites);
   commit.set_timestamp(transaction.timestamp);
-  record_committed_writes(transaction, commit);
   *commit.mutable_gateway() = transaction.gateway;
   commit.set_round_number(transaction.request.round_number());
   commit.mutable_results()->Swap(&transaction.results);
   context_.log.append_record(std::move(record), [this, &transaction, prepared_sites] {
+    for (const SiteState& site : transaction.sites) context_.record_vote(site.site, site.vote_time);
     delivery_.deliver_commit(transaction.id, prepared_sites, transaction.timestamp);
     end_transaction(transaction, AttemptOutcome::committed);
   });
+}
+
+void Coordinator::describe_locks(Transaction& transaction, proto::RoundReply& reply) const {
+  reply.set_timestamp(transaction.timestamp);
+  for (const proto::EncodedPart& part : transaction.request.parts()) {
+    reply.add_lock_reports(transaction.find_site(part.site())->lock_report);
+  }
+  reply.set_has_remote_writes(std::ranges::any_of(transaction.sites, [this](const SiteState& site) {
+    return site.has_writes && site.site != context_.site;
+  }));
 }
 
 // Answers a round that logs no commit record.
@@ -605,8 +585,7 @@ void Coordinator::send_result(Transaction& transaction) {
   proto::GatewayReply reply;
   reply.mutable_round()->set_transaction_id(to_integer(transaction.id));
   reply.mutable_round()->set_round_number(transaction.request.round_number());
-  reply.mutable_round()->set_is_speculative(transaction.speculation &&
-                                            !transaction.has_ended_speculation);
+  if (!transaction.request.commit()) describe_locks(transaction, *reply.mutable_round());
   reply.mutable_round()->mutable_results()->Swap(&transaction.results);
   send_to_gateway_(transaction.gateway, std::move(reply));
   transaction.phase = Phase::idle;
@@ -617,8 +596,8 @@ void Coordinator::send_result(Transaction& transaction) {
 }
 
 void Coordinator::abort_transaction(Transaction& transaction, const proto::Error& error,
-                                    AbortCause cause) {
-  send_abort_reply(transaction.gateway, transaction.id, error);
+                                    AbortCause cause, const proto::RoundReply& details) {
+  send_abort_reply(transaction.gateway, transaction.id, error, details);
   if (cause != AbortCause::rollback && kv::decode_error(error).is_retryable()) {
     expect_retry(transaction, cause);
   }
@@ -646,18 +625,19 @@ void Coordinator::expect_retry(const Transaction& transaction, AbortCause cause)
   if (locks == nullptr) return;
   // After a futile wait for a predicted lock, the next attempt shows whether it is still needed.
   if (cause == AbortCause::failure || transaction.is_preliminary_round ||
-      !context_.contention.remembers_locks) {
+      !context_.contention.remembers_locks || !context_.is_version_active(ClusterVersion::v3)) {
     *locks = {};
     return;
   }
   for (const SiteState& site : transaction.sites) {
-    if (site.row_cache) locks->record_report(site.site, site.row_cache->get_encoded_report());
+    locks->record_report(site.site, site.lock_report);
   }
 }
 
 void Coordinator::send_abort_reply(const proto::GatewayAddress& gateway, TransactionId id,
-                                   const proto::Error& error) {
+                                   const proto::Error& error, const proto::RoundReply& details) {
   proto::GatewayReply reply;
+  *reply.mutable_round() = details;
   reply.mutable_round()->set_transaction_id(to_integer(id));
   *reply.mutable_round()->mutable_error() = error;
   send_to_gateway_(gateway, std::move(reply));

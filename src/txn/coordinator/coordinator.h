@@ -10,6 +10,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string>
 #include <tuple>
 #include <utility>
 #include <vector>
@@ -22,11 +23,9 @@
 #include "txn/coordinator/id_allocator.h"
 #include "txn/coordinator/latency_window.h"
 #include "txn/coordinator/retry_tracker.h"
-#include "txn/coordinator/row_cache.h"
 #include "txn/leader_context.h"
 #include "txn/participant/participant.h"
 #include "txn/rank.h"
-#include "txn/speculation/speculator.h"
 
 namespace interlock::txn {
 
@@ -38,6 +37,8 @@ struct CoordinatorStatistics {
   std::uint64_t lock_timeout_count = 0;
   std::uint64_t other_abort_count = 0;
   std::uint64_t read_only_commit_count = 0;  // Part of commit_count.
+  std::uint64_t validated_count = 0;  // Transactions that sent results for their sites to compare.
+  std::uint64_t failed_validation_count = 0;
   // From the first attempt to the commit.
   LatencyWindow write_latencies;
   LatencyWindow read_latencies;
@@ -50,8 +51,7 @@ struct CoordinatorStatistics {
 class Coordinator {
  public:
   Coordinator(LeaderContext& context, Participant& home_participant, CommitDelivery& delivery,
-              tuner::Tuner& tuner, Speculator& speculator, kv::OperationExecutor& executor,
-              GatewaySender send_to_gateway);
+              tuner::Tuner& tuner, GatewaySender send_to_gateway);
 
   // Handles every body but a call.
   void receive_gateway_request(proto::GatewayRequest request);
@@ -87,7 +87,7 @@ class Coordinator {
   std::size_t get_running_count() const { return running_serials_.size(); }
   bool needs_new_term() const { return ids_.is_nearly_exhausted(); }
   const CoordinatorStatistics& get_statistics() const { return statistics_; }
-  const Speculator& get_speculator() const { return speculator_; }
+  proto::TextTable get_speculation_rows() const;
   RetrySummary get_retry_summary() const { return retries_.get_summary(context_.now); }
 
  private:
@@ -104,12 +104,9 @@ class Coordinator {
     TimePoint request_arrival_time;  // Until then, a probe may overtake the request.
     TimePoint next_probe_time;
     TimePoint progress_deadline;
-    std::unique_ptr<RowCache> row_cache;  // Null in a transaction of one round.
-    bool has_urgent_operations = false;   // The deferred operations must be sent in this round.
-    bool is_validating = false;           // Its request of this round has speculative operations.
-    std::unique_ptr<proto::VotedWrites> voted_writes;
-
-    RowCache& get_row_cache();
+    LogicalTime vote_time = 0;
+    std::string lock_report;      // The last proto::LockReport, for a retry.
+    std::string predicted_locks;  // A proto::Part that this round must send, or empty.
   };
 
   enum class Phase {
@@ -138,10 +135,7 @@ class Coordinator {
     std::uint32_t lock_count = 0;  // Held at, or requested in the current round from, any site.
     std::uint32_t remote_round_count = 0;
     absl::InlinedVector<SiteState, 4> sites;
-    std::unique_ptr<Speculation> speculation;  // Null unless a round has speculated.
-    bool has_ended_speculation = false;        // No further round speculates.
-    // The result depends on this node's state, which a later leader may have outdated.
-    bool needs_confirmation = false;
+    bool is_validated = false;  // As in CoordinatorStatistics.
 
     SiteState* find_site(SiteId site);
   };
@@ -156,16 +150,11 @@ class Coordinator {
 
   bool needs_suspected_site(const Transaction& transaction) const;
   void start_round(Transaction& transaction);
-  bool try_speculation(Transaction& transaction);
-  std::optional<Error> end_speculation(Transaction& transaction);
-  void record_committed_writes(const Transaction& transaction, const proto::CommitRecord& commit);
   void update_rank(Transaction& transaction);
   bool request_stalled_lock(Transaction& transaction);
-  bool plan_preliminary_round(Transaction& transaction);
   SiteState& enlist_site(Transaction& transaction, SiteId site_id);
   std::optional<Error> enlist_sites(Transaction& transaction);
   void request_locks(Transaction& transaction, const proto::EncodedPart& locks);
-  void run_cached_parts(Transaction& transaction);
   static bool needs_request(const Transaction& transaction, const SiteState& site);
   void send_requests(Transaction& transaction);
   void schedule_home_part(Transaction& transaction, Duration longest_round_trip);
@@ -177,24 +166,24 @@ class Coordinator {
   void try_finish_round(Transaction& transaction);
   bool check_leases(Transaction& transaction);
   void propose_commit(Transaction& transaction);
+  void describe_locks(Transaction& transaction, proto::RoundReply& reply) const;
   void send_result(Transaction& transaction);
 
   std::optional<Error> find_abort_cause(const Transaction& transaction) const;
   enum class AbortCause { rollback, lock_timeout, local_deadlock, failed_validation, failure };
   void abort_transaction(Transaction& transaction, const proto::Error& error,
-                         AbortCause cause = AbortCause::failure);
+                         AbortCause cause = AbortCause::failure,
+                         const proto::RoundReply& details = {});
   Backoff draw_backoff(const Transaction& transaction, AbortCause cause);
   void expect_retry(const Transaction& transaction, AbortCause cause);
   void send_abort_reply(const proto::GatewayAddress& gateway, TransactionId id,
-                        const proto::Error& error);
+                        const proto::Error& error, const proto::RoundReply& details = {});
   void end_transaction(Transaction& transaction, tuner::AttemptOutcome outcome);
 
   LeaderContext& context_;
   Participant& home_participant_;
   CommitDelivery& delivery_;
   tuner::Tuner& tuner_;
-  Speculator& speculator_;
-  kv::OperationExecutor& executor_;
   GatewaySender send_to_gateway_;
 
   IdAllocator ids_;

@@ -56,25 +56,38 @@ Attempt RetryTracker::begin_attempt(const proto::GatewayAddress& gateway,
   signature.program_hash = round.program_hash();
   signature.operation_hash = round.operation_hash();
   signature.round_hashes = {round.key_hash()};
-  // A round without operations, or from a gateway of cluster version 1, has no hashes.
-  if (transactions_.empty() || round.key_hash() == 0) return attempt;
+  claim_by_first_round(attempt, now);
+  for (const std::uint64_t key_hash : round.later_key_hashes()) record_key_hash(attempt, key_hash);
+  return attempt;
+}
 
-  const std::uint64_t own_hash = combine_hashes(signature.session_hash, round.key_hash());
+void RetryTracker::claim_by_first_round(Attempt& attempt, TimePoint now) {
+  const AttemptSignature& signature = attempt.signature;
+  const std::uint64_t key_hash = signature.round_hashes.front();
+  if (transactions_.empty() || key_hash == 0) return;  // A round without operations has no hashes.
+
+  const std::uint64_t own_hash = combine_hashes(signature.session_hash, key_hash);
   if (claim_transaction(attempt, own_hash, Match::session_and_keys, {}) || claim_by_keys(attempt)) {
-    return attempt;
+    return;
   }
   const TimePoint min_abort_time = now - partial_match_timeout;
   attempt.has_diverged =
       claim_transaction(attempt, get_session_program_hash(signature), Match::partial,
                         min_abort_time) ||
       claim_transaction(attempt, signature.operation_hash, Match::partial, min_abort_time);
-  return attempt;
 }
 
 void RetryTracker::record_round(Attempt& attempt, const proto::RoundRequest& round) {
+  // The gateway's own rounds differ between attempts.
+  if (round.program_hash() == 0) return;
+  record_key_hash(attempt, round.key_hash());
+  for (const std::uint64_t key_hash : round.later_key_hashes()) record_key_hash(attempt, key_hash);
+}
+
+void RetryTracker::record_key_hash(Attempt& attempt, std::uint64_t key_hash) {
   auto& hashes = attempt.signature.round_hashes;
   if (hashes.size() == max_compared_round_count) return;
-  hashes.push_back(combine_hashes(hashes.back(), round.key_hash()));
+  hashes.push_back(combine_hashes(hashes.back(), key_hash));
   if (Transaction* transaction = find_claimed_transaction(attempt)) {
     const auto& expected_hashes = transaction->signature.round_hashes;
     const bool is_expected = hashes.size() > expected_hashes.size() ||

@@ -107,6 +107,8 @@ class RetryTracker {
 
   Transaction* find_claimed_transaction(const Attempt& attempt);
   bool has_common_first_round(const Attempt& attempt) const;
+  void claim_by_first_round(Attempt& attempt, TimePoint now);
+  void record_key_hash(Attempt& attempt, std::uint64_t key_hash);
   bool claim_by_keys(Attempt& attempt);
   // Claims the oldest transaction that is indexed under `hash`, has no claim as good as `match`,
   // and was aborted after `min_abort_time`.

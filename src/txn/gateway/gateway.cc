@@ -13,9 +13,8 @@
 #include "base/random.h"
 #include "kv/error_conversion.h"
 #include "txn/errors.h"
-#include "txn/gateway/round_encoding.h"
-#include "txn/gateway/snapshot_gateway.h"
 #include "txn/protocol.h"
+#include "txn/router/routed_transaction.h"
 
 namespace interlock::txn {
 namespace {
@@ -25,7 +24,7 @@ constexpr Duration outcome_timeout = 28500ms;
 constexpr Duration resend_interval = 100ms;
 constexpr Duration call_timeout = 4500ms;
 
-class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
+class GatewayImpl final : public Gateway, private RouterEnvironment {
  public:
   GatewayImpl(const GatewayOptions& options, GatewayEnvironment& environment)
       : options_(options), environment_(environment) {
@@ -35,8 +34,7 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
   }
 
   std::unique_ptr<kv::Transaction> begin_transaction(std::uint32_t session_id) override {
-    return snapshots_.begin_transaction(
-        [=, this] { return std::make_unique<Attempt>(*this, session_id); });
+    return std::make_unique<RoutedTransaction>(router_, session_id);
   }
 
   void call_site(proto::SiteCall call,
@@ -69,8 +67,9 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
       case proto::GatewayReply::kCall:
         return receive_call_reply(*reply.mutable_call());
       case proto::GatewayReply::kSnapshot:
-        return snapshots_.get_client().receive_reply(std::move(*reply.mutable_snapshot()));
+        return router_.snapshot_client.receive_reply(std::move(*reply.mutable_snapshot()));
       case proto::GatewayReply::kPosition:
+        return router_.receive_position(std::move(*reply.mutable_position()));
       case proto::GatewayReply::BODY_NOT_SET:
         return;
     }
@@ -83,7 +82,6 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
   void run_timers() override {
     const TimePoint now = environment_.get_time();
     if (now >= next_sweep_time_) sweep_timeouts(now);
-    snapshots_.run_timers();
     // Callbacks run only here and in receive_reply(), and may destroy any attempt.
     while (!wakeups_.empty() && wakeups_.begin()->first <= now) {
       const Handle handle = wakeups_.begin()->second;
@@ -91,12 +89,13 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
       const auto found = attempts_.find(handle);
       if (found != attempts_.end()) resume_attempt(*found->second);
     }
+    router_.run_timers();
   }
 
   TimePoint get_next_deadline() const override {
     const bool is_idle = attempts_.empty() && calls_.empty() && abandon_times_.empty();
     const TimePoint sweep_time =
-        std::min(is_idle ? TimePoint::max() : next_sweep_time_, snapshots_.get_next_deadline());
+        std::min(is_idle ? TimePoint::max() : next_sweep_time_, router_.get_next_deadline());
     return wakeups_.empty() ? sweep_time : std::min(sweep_time, wakeups_.begin()->first);
   }
 
@@ -112,11 +111,11 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
     ended,
   };
 
-  struct Attempt final : kv::Transaction {
-    Attempt(GatewayImpl& owner, std::uint32_t session)
+  struct Attempt final : LockingAttempt {
+    Attempt(GatewayImpl& owner, std::uint32_t session, TimePoint transaction_start_time)
         : gateway(owner),
           handle(owner.next_handle_++),
-          start_time(owner.environment_.get_time()),
+          start_time(transaction_start_time),
           session_id(session) {
       gateway.attempts_.emplace(handle, this);
     }
@@ -126,47 +125,36 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
       if (id) gateway.attempts_by_id_.erase(*id);
     }
 
-    void run_round(proto::Round next_round,
-                   std::function<void(Result<proto::RoundResult>)> callback) override {
+    void run_round(proto::RoundRequest request, bool has_new_operations,
+                   std::function<void(proto::RoundReply)> callback) override {
       CHECK(phase == Phase::idle);
-      if (std::optional<Error> size_error = encode_round(next_round, round)) {
-        gateway.abort_attempt(*this, std::move(*size_error));
-      }
-      on_result = std::move(callback);
+      round = std::move(request);
+      on_reply = std::move(callback);
+      needs_results = has_new_operations;
       is_interrupted = false;
       gateway.start_round(*this);
     }
-    void inherit_deadline(const kv::Transaction& earlier) override {
-      start_time = static_cast<const Attempt&>(earlier).start_time;
-    }
     void cancel() override {
-      if (phase == Phase::idle) return;
-      if (phase == Phase::unsent && round.has_savepoint()) {
-        is_interrupted = true;
-        return;
-      }
-      if (phase == Phase::sent && has_savepoint) {
-        is_interrupted = true;
-        return gateway.send_probe(*this);
-      }
-      gateway.abort_attempt(
-          *this, Error(error_code::query_canceled, "canceling statement due to user request"));
+      if (phase != Phase::idle) gateway.abort_attempt(*this, make_canceled_error());
+    }
+    void interrupt() override {
+      is_interrupted = true;
+      if (phase == Phase::sent) gateway.send_probe(*this);
     }
     TransactionId get_id() const override { return id.value_or(TransactionId{}); }
 
     GatewayImpl& gateway;
     const Handle handle;
-    TimePoint start_time;
+    const TimePoint start_time;
     const std::uint32_t session_id;
     std::optional<TransactionId> id;
     Phase phase = Phase::idle;
     std::uint32_t round_number = 0;
     bool is_commit_sent = false;
-    bool expects_results = false;  // As in the last round that was sent.
-    bool has_savepoint = false;    // As in the last round that was sent.
-    bool is_interrupted = false;   // The outstanding round was canceled.
-    proto::RoundRequest round;     // Until it is sent.
-    std::function<void(Result<proto::RoundResult>)> on_result;
+    bool needs_results = false;   // Of the outstanding round.
+    bool is_interrupted = false;  // The outstanding round was canceled.
+    proto::RoundRequest round;    // Until it is sent.
+    std::function<void(proto::RoundReply)> on_reply;
     std::optional<Error> error;
     TimePoint next_probe_time;
     TimePoint progress_deadline;
@@ -186,6 +174,22 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
     *request.mutable_snapshot() = std::move(body);
     environment_.send_request(std::move(request));
   }
+
+  std::unique_ptr<LockingAttempt> begin_attempt(std::uint32_t session_id,
+                                                TimePoint start_time) override {
+    return std::make_unique<Attempt>(*this, session_id, start_time);
+  }
+
+  void request_position(std::uint64_t request_number) override {
+    proto::GatewayRequest request = make_request();
+    request.set_position_request_number(request_number);
+    environment_.send_request(std::move(request));
+  }
+
+  void run_in_background(std::function<void()> work, std::function<void()> on_done) override {
+    environment_.run_in_background(std::move(work), std::move(on_done));
+  }
+  void post_task(std::function<void()> task) override { environment_.post_task(std::move(task)); }
 
   proto::GatewayRequest make_request() const {
     proto::GatewayRequest request;
@@ -224,8 +228,6 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
     const TimePoint now = environment_.get_time();
     attempt.phase = Phase::sent;
     attempt.is_commit_sent = attempt.round.commit();
-    attempt.expects_results = !attempt.round.parts().empty();
-    attempt.has_savepoint = attempt.round.has_savepoint();
     attempt.next_probe_time = now + (attempt.is_interrupted ? resend_interval : probe_delay);
     attempt.progress_deadline =
         now + progress_timeout + get_transfer_allowance(estimate_size(attempt.round));
@@ -310,12 +312,17 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
   }
 
   void resume_attempt(Attempt& attempt) {
-    if (attempt.phase == Phase::failing) complete_round(attempt, Phase::ended, *attempt.error);
+    if (attempt.phase == Phase::failing) report_error(attempt);
   }
 
-  static void complete_round(Attempt& attempt, Phase phase, Result<proto::RoundResult> result) {
+  static void report_error(Attempt& attempt, proto::RoundReply reply = {}) {
+    *reply.mutable_error() = kv::encode_error(*attempt.error);
+    complete_round(attempt, Phase::ended, std::move(reply));
+  }
+
+  static void complete_round(Attempt& attempt, Phase phase, proto::RoundReply reply) {
     attempt.phase = phase;
-    std::exchange(attempt.on_result, nullptr)(std::move(result));
+    std::exchange(attempt.on_reply, nullptr)(std::move(reply));
   }
 
   Attempt* find_attempt(std::uint64_t id) const {
@@ -330,14 +337,11 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
     const bool is_waiting = attempt->phase == Phase::sent || attempt->phase == Phase::resolving;
     if (reply.has_error()) {
       if (!attempt->error) attempt->error = kv::decode_error(reply.error());
-      if (is_waiting) complete_round(*attempt, Phase::ended, *attempt->error);
+      if (is_waiting) report_error(*attempt, std::move(reply));
     } else if (is_waiting && reply.round_number() == attempt->round_number) {
-      proto::RoundResult result = decode_results(reply.results());
-      result.set_is_speculative(reply.is_speculative());
-      const bool has_ended = attempt->is_commit_sent ||
-                             (!attempt->has_savepoint &&
-                              std::ranges::any_of(result.parts(), &proto::PartResult::has_error));
-      complete_round(*attempt, has_ended ? Phase::ended : Phase::idle, std::move(result));
+      // If a part's error has ended the attempt, abandoning it later does no harm.
+      complete_round(*attempt, attempt->is_commit_sent ? Phase::ended : Phase::idle,
+                     std::move(reply));
     }
   }
 
@@ -350,10 +354,10 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
     Attempt* attempt = find_attempt(reply.transaction_id());
     if (attempt == nullptr) return;
     if (attempt->phase == Phase::resolving && reply.status() == proto::TRANSACTION_ABORTED) {
-      complete_round(*attempt, Phase::ended, *attempt->error);
-    } else if (attempt->phase == Phase::resolving && !attempt->expects_results &&
+      report_error(*attempt);
+    } else if (attempt->phase == Phase::resolving && !attempt->needs_results &&
                reply.status() == proto::TRANSACTION_COMMITTED) {
-      complete_round(*attempt, Phase::ended, proto::RoundResult());
+      complete_round(*attempt, Phase::ended, {});
     } else if (reply.status() == proto::TRANSACTION_PENDING) {
       attempt->progress_deadline =
           std::max(attempt->progress_deadline, environment_.get_time() + progress_timeout);
@@ -378,7 +382,7 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
   void observe_term(Term term) {
     if (term <= term_) return;
     term_ = term;
-    snapshots_.get_client().schedule_probes();
+    router_.resend_requests();
     remaining_id_count_ = 0;
     next_id_request_time_ = {};
     next_sweep_time_ = {};
@@ -453,7 +457,8 @@ class GatewayImpl final : public Gateway, private SnapshotClient::Environment {
   const GatewayOptions options_;
   GatewayEnvironment& environment_;
   proto::GatewayAddress address_;
-  SnapshotGateway snapshots_{*this, options_.address.site, *this};
+  Router router_{options_.address.site, options_.site_count, *options_.mirrors, *options_.executor,
+                 *this};
   Term term_ = 0;
   ClusterVersion cluster_version_ = min_active_cluster_version;
   bool is_isolated_ = false;

@@ -18,7 +18,7 @@ struct GatewayOptions {
   SiteId site_count = 1;
   std::uint32_t gateway_index = 0;  // Among the gateways of this node.
   std::uint64_t seed = 0;           // Must differ after every restart.
-  // These are thread-safe, and outlive the gateway. Both are set, or it reads nothing on its node.
+  // These are thread-safe, and outlive the gateway.
   const mirror::MirrorSet* mirrors = nullptr;
   kv::OperationExecutor* executor = nullptr;
 };

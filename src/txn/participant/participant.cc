@@ -40,12 +40,6 @@ const proto::LoggedLocks& parse_locks(const kv::SealedWrites& sealed, proto::Log
   return locks;
 }
 
-void add_voted_writes(const kv::SealedWrites& sealed, proto::ExecuteReply& reply) {
-  if (sealed.writes.size() + sealed.locks.size() > max_voted_write_bytes) return;
-  reply.mutable_voted_writes()->set_writes(sealed.writes);
-  reply.mutable_voted_writes()->set_locks(sealed.locks);
-}
-
 }  // namespace
 
 Participant::Participant(LeaderContext& context, const kv::RowReader& store,
@@ -213,12 +207,10 @@ void Participant::send_round_reply(TransactionId id) {
   reply.set_clock(context_.read_clock());
   reply.set_lease(extend_lease(*branch));
   reply.set_vote_time(branch->round->vote_time);
+  context_.record_vote(context_.site, branch->round->vote_time);
   if (!branch->round->request.prepare()) {
     const bool has_rows = get_home_site(id) != context_.site && context_.contention.caches_rows;
     reply.set_lock_report(report_held_locks(*branch, lock_table_, has_rows ? &rows_ : nullptr));
-  }
-  if (branch->state == State::prepared && branch->round->request.needs_writes()) {
-    add_voted_writes(*context_.log.find_prepared_writes(id), reply);
   }
   reply.set_lock_count(rounds_.get_row_lock_count(*branch));
   reply.set_has_writes(!branch->workspace || !branch->workspace->writes.empty());

@@ -8,8 +8,6 @@
 namespace interlock::txn {
 namespace {
 
-// Covers the time in which this site's clock catches up with that of an acknowledged commit.
-constexpr Duration staleness_margin = 250ms;
 constexpr Duration clock_sample_retention = 1h;
 constexpr Duration hold_interval = 500ms;
 // Stale reads may need the timestamp before a prepare that has been undecided for this long.
@@ -133,15 +131,13 @@ LogicalTime SnapshotService::get_mirrored_timestamp(SiteId site) const {
              : LogicalTime();
 }
 
-// A failover anywhere moves the logical clock forward, so by itself it overstates an age.
+// The logical clock cannot measure an age: a failover anywhere moves it forward, and it omits any
+// time without a leader here. So a timestamp from before this term has no known age.
 LogicalTime SnapshotService::get_oldest_allowed_timestamp(Duration age) const {
-  const LogicalTime clock = context_.read_clock();
-  age -= staleness_margin;
-  const auto sample = std::ranges::lower_bound(clock_samples_, context_.now - age, {},
-                                               &std::pair<TimePoint, LogicalTime>::first);
-  if (sample == clock_samples_.end()) return clock;
-  if (sample != clock_samples_.begin()) return sample->second;
-  return clock - std::min<std::uint64_t>(clock - 1, age.count());
+  const auto sample =
+      std::ranges::lower_bound(clock_samples_, context_.now - age + staleness_margin, {},
+                               &std::pair<TimePoint, LogicalTime>::first);
+  return sample == clock_samples_.end() ? context_.read_clock() : sample->second;
 }
 
 void SnapshotService::sweep_timeouts() {

@@ -13,7 +13,8 @@
 namespace interlock::txn {
 namespace {
 
-constexpr kv::Work max_live_work = std::chrono::milliseconds(1);
+constexpr kv::Work scanned_row_work = std::chrono::nanoseconds(100);
+constexpr kv::Work max_inline_work = std::chrono::milliseconds(1);
 constexpr kv::Work row_read_work = std::chrono::microseconds(10);  // If the row is not cached.
 constexpr std::size_t min_settled_result_bytes = std::size_t{32} << 10;
 
@@ -40,9 +41,9 @@ class SnapshotView final : public kv::TransactionView {
   }
 
   void charge_work(kv::Work work) override {
-    if (!snapshot_.is_live()) return check_not_canceled();
+    if (!is_inline()) return check_not_canceled();
     run_.charged_work += work;
-    if (run_.charged_work > max_live_work) request_worker();
+    if (run_.charged_work > max_inline_work) request_worker();
   }
 
   bool read_row(std::string_view key, kv::Access access, std::string& row) override {
@@ -57,7 +58,7 @@ class SnapshotView final : public kv::TransactionView {
 
   void read_rows(std::span<const std::string_view> keys, kv::Access access,
                  kv::RowVisitor visitor) override {
-    if (snapshot_.is_live()) return read_each_row(keys, access, visitor);
+    if (is_inline()) return read_each_row(keys, access, visitor);
     require_shared(access);
     check_not_canceled();
     snapshot_.read_rows(keys, [&](std::string_view key, std::optional<std::string_view> row) {
@@ -73,7 +74,7 @@ class SnapshotView final : public kv::TransactionView {
     note_conflicts({range.begin, range.end});
     if (has_conflict()) return;
     snapshot_.scan_rows(range, order, [&](std::string_view key, std::string_view row) {
-      check_not_canceled();
+      charge_work(scanned_row_work + kv::Work(row.size()));
       return visitor(key, row);
     });
   }
@@ -86,7 +87,7 @@ class SnapshotView final : public kv::TransactionView {
     // An error depends on the visited rows too.
     const absl::Cleanup note_visited = [&] { note_conflicts({visited.begin, visited.end}); };
     snapshot_.scan_rows(range, order, [&](std::string_view key, std::string_view row) {
-      check_not_canceled();
+      charge_work(scanned_row_work + kv::Work(row.size()));
       if (visitor(key, row)) return true;
       if (order == kv::ScanOrder::ascending) {
         visited.end.assign(key).push_back('\0');
@@ -99,6 +100,7 @@ class SnapshotView final : public kv::TransactionView {
 
   void scan_partitions(const kv::KeyRange& range, kv::Access access, std::size_t partition_count,
                        kv::PartitionVisitor visitor) override {
+    if (is_inline()) return scan_one_partition(range, access, visitor);
     if (!begin_scan(range, access)) return;
     note_conflicts({range.begin, range.end});
     if (has_conflict()) return;
@@ -111,6 +113,7 @@ class SnapshotView final : public kv::TransactionView {
   }
 
   void scan_rows_unlocked(const kv::KeyRange& range, kv::RowVisitor visitor) override {
+    if (is_inline()) request_worker();
     if (begin_scan(range, kv::Access::shared)) {
       snapshot_.scan_rows(range, kv::ScanOrder::ascending, visitor);
     }
@@ -216,6 +219,7 @@ class SnapshotView final : public kv::TransactionView {
   void require_timestamp(LogicalTime timestamp) {
     run_.required_timestamp = std::max(run_.required_timestamp, timestamp);
   }
+  bool is_inline() const { return options_.is_inline || snapshot_.is_live(); }
   bool has_conflict() const { return !blockers_.empty() || run_.required_timestamp != 0; }
 
   // Returns false if `range` is empty.

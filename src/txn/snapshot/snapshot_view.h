@@ -26,7 +26,7 @@ struct SnapshotRun {
 
   std::vector<Blocker> blockers;
   LogicalTime required_timestamp = 0;  // If not 0, the read missed an uncertain write up to this.
-  bool needs_worker = false;           // A live snapshot was not enough.
+  bool needs_worker = false;           // An inline run was not enough.
   bool is_uncovered = false;           // It read outside SnapshotRunOptions::key_spaces.
   // No later read at the same timestamp can miss an uncertain write that is decided.
   bool is_settled = false;
@@ -42,6 +42,7 @@ struct SnapshotRunOptions {
   bool must_settle = false;
   const std::atomic<bool>* is_canceled = nullptr;
   const kv::KeySpaceSet* key_spaces = nullptr;  // If set, the snapshot has only these.
+  bool is_inline = false;  // It runs on an event loop, as a live snapshot does.
 };
 
 // Runs the operations of `part`, which only read. On a live snapshot they may only read single rows

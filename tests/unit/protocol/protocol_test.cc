@@ -11,7 +11,6 @@
 
 #include "base/check.h"
 #include "kv/transaction_service.h"
-#include "support/memory_row_store.h"
 #include "txn/coordinator/coordinator.h"
 #include "unit/protocol/fake_site_log.h"
 #include "unit/protocol/protocol_format.h"
@@ -85,13 +84,12 @@ struct Roles {
                 .random = Random(1),
                 .outbox = Outbox(site_count),
                 .round_trip_times = RoundTripTimes(site_count, term),
-                .now = now},
+                .now = now,
+                .vote_times = std::vector<LogicalTime>(site_count)},
         tuner({}, own_site, site_count, {}, 1, now),
         participant(context, log.store, executor),
         delivery(context),
-        speculator(context, versions, executor, log.clock_bound),
-        coordinator(context, participant, delivery, tuner, speculator, executor,
-                    std::move(send_to_gateway)) {
+        coordinator(context, participant, delivery, tuner, std::move(send_to_gateway)) {
     context.clock.start_at(log.clock_bound + 1, now);
     participant.restore_prepared(log.end_term());
   }
@@ -100,12 +98,6 @@ struct Roles {
   tuner::Tuner tuner;
   Participant participant;
   CommitDelivery delivery;
-  // There are no mirrors, so the speculator reads nothing.
-  support::RowContents disk;
-  support::DiskEnvironment disk_environment{{}, {}, context.random};
-  support::MemoryRowStore rows{disk, disk_environment};
-  mvcc::VersionStore versions{rows};
-  Speculator speculator;
   Coordinator coordinator;
 };
 

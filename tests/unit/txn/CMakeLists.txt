@@ -1,1 +1,1 @@
-interlock_add_test(txn interlock_txn)
+interlock_add_test(txn interlock_txn interlock_sql)

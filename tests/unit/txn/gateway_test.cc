@@ -6,6 +6,8 @@
 #include <optional>
 #include <vector>
 
+#include "sql/execute/operation_executor.h"
+
 namespace interlock::txn {
 namespace {
 
@@ -35,6 +37,7 @@ class GatewayTest : public testing::Test, public GatewayEnvironment {
   void start_round(bool is_commit) {
     proto::Round round;
     round.set_commit(is_commit);
+    round.set_record_outcome(true);  // Otherwise an empty round would need no leader.
     transaction->run_round(round, [this](Result<proto::RoundResult> result) {
       outcome = result.has_value() ? "ok" : result.error().code;
     });
@@ -66,7 +69,10 @@ class GatewayTest : public testing::Test, public GatewayEnvironment {
   const TransactionId id = make_transaction_id(1, 5, 0);
   TimePoint now{1s};
   std::vector<proto::GatewayRequest> requests;
-  std::unique_ptr<Gateway> gateway = create_gateway({.address = {1, 2}}, *this);
+  mirror::MirrorSet mirrors{1, 1};
+  std::unique_ptr<kv::OperationExecutor> executor = sql::create_operation_executor();
+  std::unique_ptr<Gateway> gateway =
+      create_gateway({.address = {1, 2}, .mirrors = &mirrors, .executor = executor.get()}, *this);
   std::unique_ptr<kv::Transaction> transaction = gateway->begin_transaction(0);
   std::optional<std::string> outcome;
 };
@@ -115,6 +121,8 @@ TEST_F(GatewayTest, CommitSurvivesFailoverAndCancellation) {
 TEST_F(GatewayTest, CancelUnderASavepointKeepsAnAttemptThatWaitsForItsId) {
   proto::Round round;
   round.set_has_savepoint(true);
+  round.add_parts()->set_site(1);
+  round.mutable_parts(0)->add_operations();
   transaction->run_round(round, [this](Result<proto::RoundResult> result) {
     outcome = result.has_value() ? "ok" : result.error().code;
   });

@@ -1,0 +1,359 @@
+#include "txn/router/current_rounds.h"
+
+#include <algorithm>
+#include <string_view>
+#include <utility>
+
+#include "base/check.h"
+#include "base/future.h"
+#include "kv/error_conversion.h"
+#include "txn/errors.h"
+#include "txn/router/round_encoding.h"
+
+namespace interlock::txn {
+namespace {
+
+using Cause = kv::RoundTripCause;
+using Kind = LocalAnswer::Kind;
+
+// Bounds the memory of one transaction's lists.
+constexpr std::size_t max_listed_bytes = std::size_t{16} << 20;
+
+bool has_error_code(const proto::RoundResult& result, std::string_view code) {
+  return std::ranges::any_of(result.parts(),
+                             [code](const auto& part) { return part.error().code() == code; });
+}
+
+}  // namespace
+
+bool has_part_error(const proto::RoundResult& result) {
+  return std::ranges::any_of(result.parts(), &proto::PartResult::has_error);
+}
+
+proto::RoundResult make_part_errors(const proto::Round& round, const Error& error) {
+  proto::RoundResult result;
+  for (int index = 0; index < round.parts_size(); ++index) {
+    *result.add_parts()->mutable_error() = kv::encode_error(error);
+  }
+  return result;
+}
+
+Speculation& CurrentRounds::get_speculation() {
+  if (!speculation_) speculation_ = std::make_shared<Speculation>();
+  return *speculation_;
+}
+
+bool CurrentRounds::start_only_round(const proto::Round& round,
+                                     std::function<void(Result<proto::RoundResult>)>& on_result) {
+  signature_.add_round(list_fingerprints(round), true);
+  lock_timeout_us_ = round.lock_timeout_us();
+  proto::RoundRequest request;
+  try {
+    request = make_request(round, 0, Cause::commit);
+  } catch (const Error&) {
+    return false;
+  }
+  attempt_->run_round(
+      std::move(request), !round.parts().empty(),
+      [part_count = round.parts_size(), on_result = std::move(on_result)](auto reply) {
+        if (reply.has_error()) return on_result(kv::decode_error(reply.error()));
+        on_result(decode_results(reply.results(), part_count));
+      });
+  return true;
+}
+
+Task<proto::RoundResult> CurrentRounds::run_round(proto::Round& round,
+                                                  std::span<const Fingerprint> fingerprints) {
+  lock_timeout_us_ = round.lock_timeout_us();
+  if (round.is_schema_change()) stop_speculation(Cause::not_mirrored);
+  if (round.commit()) {
+    co_return co_await run_under_locks(round, find_sites(&OperationList::needs_request),
+                                       Cause::commit);
+  }
+  LocalAnswer answer{.cause = Cause::error_or_no_write};
+  if (!round.parts().empty()) answer = co_await try_locally(round, fingerprints);
+  if (answer.kind == Kind::answered) co_return std::move(answer.result);
+
+  // Earlier results that must be validated anyway share the round. The others stay unlocked, so
+  // their rows are not held for a round trip longer.
+  SiteMask other_sites = answer.cause == Cause::error_or_no_write ? round.speculative_sites() : 0;
+  if (!round.parts().empty() && (std::exchange(has_snapshot_reads_, false) ||
+                                 get_speculation().get_byte_count() > max_listed_bytes)) {
+    other_sites = ~SiteMask{0};
+  }
+  proto::RoundResult result = co_await run_under_locks(round, other_sites, answer.cause);
+  record_locked_results(round, result, answer.cause);
+  if (!round.parts().empty()) co_await prove_earlier_results(round, result);
+  co_return result;
+}
+
+Task<std::optional<proto::RoundResult>> CurrentRounds::run_small_read(
+    proto::Round& round, std::span<const Fingerprint> fingerprints, bool may_lock) {
+  lock_timeout_us_ = round.lock_timeout_us();
+  LocalAnswer answer = co_await try_locally(round, fingerprints);
+  if (answer.kind == Kind::answered) co_return std::move(answer.result);
+  if (!may_lock) co_return std::nullopt;
+  proto::Round declinable = round;
+  declinable.set_commit(false);
+  declinable.set_has_savepoint(true);  // So that the earlier locks outlast a site's refusal.
+  for (proto::Part& part : *declinable.mutable_parts()) part.set_may_decline(true);
+  const Cause cause = round.may_speculate() ? answer.cause : Cause::read;
+  proto::RoundResult result = co_await run_under_locks(declinable, 0, cause);
+  if (has_error_code(result, declined_read_code)) co_return std::nullopt;
+  record_locked_results(round, result, cause);
+  co_await prove_earlier_results(round, result);
+  co_return result;
+}
+
+// Returns why `round` may not use this node's copies, if there is a reason.
+std::optional<Cause> CurrentRounds::find_obstacle(const proto::Round& round,
+                                                  std::span<const Fingerprint> fingerprints) {
+  if (!first_position_ && router_.mirrors.get_mirrored_key_spaces()->empty()) {
+    return Cause::not_mirrored;
+  }
+  if (stop_cause_) return stop_cause_;
+  if (!round.may_speculate()) return Cause::speculation_off;
+  if (router_.history.has_just_failed(fingerprints, router_.environment.get_time())) {
+    return Cause::failed_validation;
+  }
+  if (!first_position_ && router_.get_initial_timestamp() == 0) return Cause::mirror_behind;
+  return std::nullopt;
+}
+
+Task<LocalAnswer> CurrentRounds::try_locally(proto::Round& round,
+                                             std::span<const Fingerprint> fingerprints) {
+  // A coordinator of an earlier version would not pass on the expected results.
+  if (router_.environment.get_cluster_version() < ClusterVersion::v3) {
+    co_return LocalAnswer{.cause = Cause::speculation_off};
+  }
+  Speculation& speculation = get_speculation();
+  if (speculation.get_byte_count() > max_listed_bytes) {
+    co_return LocalAnswer{.cause = Cause::too_large};
+  }
+  std::optional<Cause> obstacle = find_obstacle(round, fingerprints);
+  if (!obstacle && !first_position_) {
+    first_position_ = co_await router_.confirm_position();
+    if (!first_position_) obstacle = Cause::mirror_behind;
+    if (speculation.get_timestamp() == 0)
+      speculation.set_timestamp(router_.get_initial_timestamp());
+  }
+  round.set_may_speculate(!obstacle);
+  const bool has_locked_rows = std::ranges::all_of(round.parts(), [&](const proto::Part& part) {
+    const OperationList* list = speculation.find_list(part.site());
+    return part.site() != router_.home_site && list != nullptr && list->has_locks();
+  });
+  LocalAnswer answer;
+  if (!obstacle || has_locked_rows) answer = co_await search_timestamp(round);
+  answer.cause = obstacle.value_or(answer.cause);
+  co_return answer;
+}
+
+// Returns an answer or a refusal.
+Task<LocalAnswer> CurrentRounds::search_timestamp(proto::Round& round) {
+  TimePoint now = router_.environment.get_time();
+  const TimePoint deadline = now + Router::max_local_wait;
+  for (; now < deadline; now = router_.environment.get_time()) {
+    LocalCopies copies(router_.mirrors, router_.home_site, now, first_position_,
+                       router_.get_position());
+    LocalAnswer answer = speculation_->answer_round(round, copies, router_.executor, false);
+    if (answer.kind == Kind::needs_worker) answer = co_await search_on_worker(round, copies);
+    if (answer.kind == Kind::outdated) {
+      record_failed_validation(answer.site, *answer.outdated_operation);
+      throw make_validation_error(answer.site);
+    }
+    if (answer.kind != Kind::must_wait) co_return answer;
+    // Only a new position tells this node that its idle site has closed a later timestamp.
+    const bool needs_position =
+        answer.site == router_.home_site && copies.get_copy(answer.site).is_fresh;
+    co_await router_.wait_for_view(answer.site, answer.seen_view, needs_position, deadline);
+  }
+  co_return LocalAnswer{.cause = Cause::mirror_behind};
+}
+
+// The worker owns what it uses, because the transaction may end meanwhile.
+Task<LocalAnswer> CurrentRounds::search_on_worker(proto::Round& round, LocalCopies copies) {
+  struct Job {
+    std::shared_ptr<Speculation> speculation;
+    proto::Round round;
+    LocalCopies copies;
+    LocalAnswer answer;
+  };
+  const auto job = std::make_shared<Job>(speculation_, round, std::move(copies));
+  const Future<bool> finished;
+  router_.environment.run_in_background(
+      [job, &executor = router_.executor] {
+        job->answer = job->speculation->answer_round(job->round, job->copies, executor, true);
+      },
+      [resolve = finished.get_resolver()] { resolve(true); });
+  co_await finished;
+  co_return std::move(job->answer);
+}
+
+proto::RoundRequest CurrentRounds::make_request(const proto::Round& round, SiteMask other_sites,
+                                                Cause cause) {
+  proto::RoundRequest request;
+  request.set_commit(round.commit());
+  encode_parts(round, speculation_.get(), other_sites, request);
+  request.set_min_timestamp(round.min_timestamp());
+  request.set_is_schema_change(round.is_schema_change());
+  request.set_record_outcome(round.record_outcome());
+  // The locks must outlast an error until the earlier results are proven.
+  request.set_has_savepoint(round.has_savepoint() || (!round.commit() && has_unlocked_results()));
+  request.set_lock_timeout_us(lock_timeout_us_);
+  signature_.fill_request(request);
+
+  const bool is_remote = std::ranges::any_of(
+      request.parts(), [this](const auto& part) { return part.site() != router_.home_site; });
+  if (is_remote || (round.commit() && has_remote_writes_)) ++round_trips_[cause];
+  if (!attempt_) attempt_ = router_.environment.begin_attempt(session_id_, start_time_);
+  return request;
+}
+
+Task<proto::RoundResult> CurrentRounds::run_under_locks(const proto::Round& round,
+                                                        SiteMask other_sites, Cause cause) {
+  other_sites &= find_sites(&OperationList::has_unsent_operations);
+  if (round.parts().empty() && other_sites == 0 && !round.record_outcome() &&
+      !(round.commit() && attempt_)) {
+    co_return proto::RoundResult();
+  }
+  proto::RoundRequest request = make_request(round, other_sites, cause);
+  absl::InlinedVector<SiteId, 8> sites;
+  for (const proto::EncodedPart& part : request.parts()) sites.push_back(part.site());
+  const Future<proto::RoundReply> received;
+  attempt_->run_round(std::move(request), !round.parts().empty(), received.get_resolver());
+  is_round_outstanding_ = true;
+  is_interruptible_ = !round.parts().empty();
+  if (is_interrupted_) interrupt_round();
+  const proto::RoundReply reply = co_await received;
+  is_round_outstanding_ = false;
+
+  if (const OperationList* list =
+          speculation_ ? speculation_->find_list(reply.differing_site()) : nullptr) {
+    record_failed_validation(list->get_site(),
+                             list->get_unsent_operation(reply.differing_result_number()));
+  }
+  if (reply.has_error()) throw kv::decode_error(reply.error());
+  if (!round.commit() && speculation_) {
+    has_remote_writes_ = reply.has_remote_writes();
+    // A coordinator of cluster version 2 gives no timestamp, and then nothing is compared with it.
+    const LogicalTime timestamp = std::max<std::uint64_t>(reply.timestamp(), 1);
+    speculation_->set_locked_timestamp(timestamp);
+    for (int index = 0; const SiteId site : sites) {
+      speculation_->get_list(site).mark_sent(
+          timestamp, index < reply.lock_reports_size() ? reply.lock_reports(index++) : "");
+    }
+  }
+  co_return decode_results(reply.results(), round.parts_size());
+}
+
+void CurrentRounds::record_locked_results(proto::Round& round, const proto::RoundResult& result,
+                                          Cause cause) {
+  // A reader may have to validate its results after a snapshot, and speculation may replay them.
+  const bool is_needed = round.has_read_options()
+                             ? !round.read_options().is_read_only()
+                             : !stop_cause_ && !router_.mirrors.get_mirrored_key_spaces()->empty();
+  for (int index = 0; index < round.parts_size(); ++index) {
+    speculation_->get_list(round.parts(index).site())
+        .append_sent_part(
+            *round.mutable_parts(index), result.parts(index),
+            {.may_write = round.may_write(), .is_replayable = cause != Cause::too_large},
+            is_needed);
+  }
+  if (speculation_ && speculation_->get_byte_count() > max_listed_bytes) {
+    has_discarded_reads_ = true;
+    for (const auto& list : speculation_->get_lists()) list->drop_sent_operations();
+  }
+}
+
+Task<> CurrentRounds::validate_sites(SiteMask sites, Cause cause) {
+  const proto::Round empty_round;
+  co_await run_under_locks(empty_round, sites & find_sites(&OperationList::has_unlocked_results),
+                           cause);
+}
+
+// A result under locks is of the present, so before the client sees it, the earlier ones must be
+// shown to be true together with it: on this node's copies if possible, and otherwise under locks.
+Task<> CurrentRounds::prove_earlier_results(const proto::Round& round,
+                                            const proto::RoundResult& result) {
+  if (has_part_error(result)) {
+    co_await validate_sites(round.speculative_sites(), Cause::error_or_no_write);
+  }
+  if (!has_unlocked_results()) co_return;
+  proto::Round empty_round;
+  const LocalAnswer answer = co_await search_timestamp(empty_round);
+  if (answer.kind != Kind::answered) co_await validate_sites(~SiteMask{0}, Cause::earlier_result);
+}
+
+void CurrentRounds::record_failed_validation(SiteId site, const proto::Operation& operation) {
+  has_failed_validation_ = true;
+  router_.history.record_failed_validation({site, operation}, router_.environment.get_time());
+}
+
+Task<> CurrentRounds::lock_all_results() { return validate_sites(~SiteMask{0}, Cause::read); }
+
+Task<> CurrentRounds::release_locks(LogicalTime timestamp) {
+  CHECK(!has_unlocked_results());
+  proto::Round release;
+  release.set_commit(true);
+  release.set_min_timestamp(timestamp);
+  try {
+    co_await run_under_locks(release, 0, Cause::read);
+  } catch (const Error& error) {
+    // The release writes nothing, so an unknown outcome is as retryable as an abort.
+    if (error.is_retryable()) throw;
+    throw Error(error_code::serialization_failure, "the transaction could not release its locks");
+  }
+  attempt_.reset();
+  has_snapshot_reads_ = true;
+  get_speculation().release_locks(timestamp);
+}
+
+void CurrentRounds::record_snapshot_reads(proto::Round& round, const proto::RoundResult& result,
+                                          LogicalTime timestamp) {
+  has_snapshot_reads_ = true;
+  read_byte_count_ += result.ByteSizeLong();
+  // No site would repeat more in one round.
+  if (has_discarded_reads_ || read_byte_count_ > kv::max_transaction_bytes ||
+      get_speculation().get_byte_count() > max_listed_bytes) {
+    return discard_reads();
+  }
+  for (int index = 0; index < round.parts_size(); ++index) {
+    OperationList& list = speculation_->get_list(round.parts(index).site());
+    list.append_part(*round.mutable_parts(index), result.parts(index), {});
+    list.mark_proven(timestamp);
+  }
+  speculation_->set_timestamp(timestamp);
+}
+
+void CurrentRounds::discard_reads() {
+  has_discarded_reads_ = true;
+  if (has_snapshot_reads_) speculation_.reset();
+}
+
+void CurrentRounds::check_reads_can_be_validated() const {
+  if (!has_discarded_reads_ && find_sites(&OperationList::has_unsent_error) == 0 &&
+      (!has_snapshot_reads_ || router_.environment.get_cluster_version() >= ClusterVersion::v3)) {
+    return;
+  }
+  Error error(error_code::serialization_failure,
+              "could not serialize access: rows that the transaction read may have changed");
+  error.hint = "Retry the transaction, or read the rows with FOR UPDATE.";
+  throw std::move(error);
+}
+
+void CurrentRounds::cancel_round() {
+  if (attempt_) attempt_->cancel();
+}
+
+void CurrentRounds::interrupt_round() {
+  is_interrupted_ = true;
+  if (is_round_outstanding_ && is_interruptible_) attempt_->interrupt();
+}
+
+void CurrentRounds::abort_attempt() {
+  attempt_.reset();
+  speculation_.reset();
+  is_round_outstanding_ = false;
+}
+
+}  // namespace interlock::txn

@@ -1,0 +1,156 @@
+#include "txn/router/round_encoding.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <span>
+
+#include "base/check.h"
+#include "base/serialization.h"
+
+namespace interlock::txn {
+namespace {
+
+// Consecutive operations that a site runs as one proto::Part, and so locks in key order.
+struct Segment {
+  std::size_t begin = 0;  // Among the unsent operations. It ends where the next one begins.
+  std::uint64_t rollback_savepoint = 0;
+  std::uint64_t savepoint = 0;
+};
+
+// Returns as few segments as the savepoints allow, the last one first. That one has `part`.
+absl::InlinedVector<Segment, 2> list_segments(std::span<const ListedOperation> unsent,
+                                              const proto::Part* part, bool is_commit) {
+  // Operations with a lower savepoint will never be undone, so they need none.
+  std::uint64_t min_undone_savepoint = is_commit ? UINT64_MAX : 1;
+  absl::InlinedVector<Segment, 2> segments;
+  const auto add_operation = [&](Segment added, bool may_merge) {
+    if (added.savepoint < min_undone_savepoint) added.savepoint = 0;
+    if (added.savepoint == 0) min_undone_savepoint = UINT64_MAX;
+    if (added.rollback_savepoint != 0) {
+      min_undone_savepoint = std::min(min_undone_savepoint, added.rollback_savepoint);
+    }
+    if (may_merge && !segments.empty() && segments.back().rollback_savepoint == 0 &&
+        segments.back().savepoint == added.savepoint) {
+      segments.pop_back();
+    }
+    segments.push_back(added);
+  };
+  bool may_merge = true;
+  if (part != nullptr) {
+    add_operation({unsent.size(), part->rollback_savepoint(), part->savepoint()}, false);
+    // The transaction outlives a part that is declined or interrupted, but not a failed validation.
+    may_merge = !part->may_decline() && part->savepoint() == 0;
+  }
+  for (std::size_t index = unsent.size(); index-- > 0; may_merge = true) {
+    add_operation({index, unsent[index].rollback_savepoint, unsent[index].savepoint}, may_merge);
+  }
+  return segments;
+}
+
+class PartEncoder {
+ public:
+  explicit PartEncoder(proto::RoundRequest& request) : request_(request) {}
+
+  void add_part(SiteId site, std::span<const ListedOperation> unsent, const proto::Part* part) {
+    proto::EncodedPart& encoded = *request_.add_parts();
+    encoded.set_site(site);
+    lock_count_ = 0;
+    if (unsent.empty()) {
+      encode_part(*part, *encoded.mutable_part());
+    } else {
+      const auto segments = list_segments(unsent, part, request_.commit());
+      for (std::size_t index = segments.size(); --index > 0;) {
+        const std::size_t begin = segments[index].begin;
+        encode_segment(segments[index], unsent.subspan(begin, segments[index - 1].begin - begin),
+                       nullptr, *encoded.add_earlier_parts());
+      }
+      encode_segment(segments.front(), unsent.subspan(segments.front().begin), part, encoded);
+    }
+    encoded.set_lock_count(lock_count_);
+  }
+
+ private:
+  // The messages borrow their elements, which saves copying them.
+  void encode_segment(const Segment& segment, std::span<const ListedOperation> unsent,
+                      const proto::Part* new_part, auto& destination) {
+    proto::Part part;
+    proto::PartResult expected;
+    const absl::Cleanup return_elements = [&] {
+      part.mutable_operations()->UnsafeArenaExtractSubrange(0, part.operations_size(), nullptr);
+      expected.mutable_results()->UnsafeArenaExtractSubrange(0, expected.results_size(), nullptr);
+    };
+    for (const ListedOperation& listed : unsent) {
+      CHECK(listed.outcome.error_code.empty());
+      part.mutable_operations()->UnsafeArenaAddAllocated(listed.operation.get());
+      expected.mutable_results()->UnsafeArenaAddAllocated(
+          const_cast<proto::OperationResult*>(&listed.outcome.result));
+    }
+    if (new_part != nullptr) {
+      part.set_may_decline(new_part->may_decline());
+      for (const proto::Operation& operation : new_part->operations()) {
+        part.mutable_operations()->UnsafeArenaAddAllocated(
+            const_cast<proto::Operation*>(&operation));
+      }
+    }
+    part.set_rollback_savepoint(segment.rollback_savepoint);
+    part.set_savepoint(segment.savepoint);
+    encode_part(part, *destination.mutable_part());
+    if (!unsent.empty()) append_message(expected, *destination.mutable_expected_results());
+  }
+
+  void encode_part(const proto::Part& part, std::string& output) {
+    const std::size_t byte_count = part.ByteSizeLong();
+    round_byte_count_ += byte_count;
+    if (round_byte_count_ > max_round_bytes) {
+      Error error(error_code::program_limit_exceeded,
+                  fmt::format("the batch sends more than {} bytes to its sites", max_round_bytes));
+      error.hint = "Split the work into several transactions.";
+      throw std::move(error);
+    }
+    for (const proto::Operation& operation : part.operations()) {
+      lock_count_ += operation.locks_size() + (operation.has_reservation() ? 1 : 0);
+    }
+    append_measured_message(part, byte_count, output);
+  }
+
+  proto::RoundRequest& request_;
+  std::size_t round_byte_count_ = 0;
+  std::uint32_t lock_count_ = 0;  // Of the current site.
+};
+
+}  // namespace
+
+void encode_parts(const proto::Round& round, const Speculation* speculation, SiteMask sites,
+                  proto::RoundRequest& request) {
+  PartEncoder encoder(request);
+  request.mutable_parts()->Reserve(round.parts_size());
+  for (const proto::Part& part : round.parts()) {
+    const OperationList* list =
+        speculation == nullptr ? nullptr : speculation->find_list(part.site());
+    encoder.add_part(
+        part.site(),
+        list == nullptr ? std::span<const ListedOperation>() : list->get_unsent_operations(),
+        &part);
+    sites &= ~get_site_bit(part.site());
+  }
+  if (sites == 0) return;
+  for (const auto& list : speculation->get_lists()) {
+    if ((sites & get_site_bit(list->get_site())) != 0) {
+      encoder.add_part(list->get_site(), list->get_unsent_operations(), nullptr);
+    }
+  }
+}
+
+proto::RoundResult decode_results(const EncodedResults& results, int part_count) {
+  proto::RoundResult decoded;
+  decoded.mutable_parts()->Reserve(part_count);
+  for (int index = 0; index < part_count; ++index) {
+    CHECK(parse_message(results.at(index), *decoded.add_parts()));
+  }
+  return decoded;
+}
+
+}  // namespace interlock::txn

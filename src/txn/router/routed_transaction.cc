@@ -1,0 +1,352 @@
+#include "txn/router/routed_transaction.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "txn/errors.h"
+
+namespace interlock::txn {
+namespace {
+
+// A transaction that has only read gives up its locks once its client is idle for this long. If its
+// reads usually precede a write, the second limit applies.
+constexpr Duration max_idle_lock_time = 100ms;
+constexpr Duration max_idle_lock_time_before_write = 1s;
+// It also does so at its next read, once it is this old.
+constexpr Duration max_read_lock_time = 1s;
+constexpr std::size_t max_recorded_read_count = 64;
+// "The first free seat" fails on another row each time, and priority does nothing without locks.
+constexpr int max_failed_validation_count = 2;
+
+bool has_operations(const proto::Round& round) {
+  return std::ranges::any_of(round.parts(),
+                             [](const proto::Part& part) { return !part.operations().empty(); });
+}
+
+bool scans_several_sites(const proto::Round& round) {
+  return std::ranges::count_if(round.parts(), [](const proto::Part& part) {
+           return std::ranges::any_of(part.operations(), &proto::Operation::is_bulk);
+         }) > 1;
+}
+
+}  // namespace
+
+RoutedTransaction::RoutedTransaction(Router& router, std::uint32_t session_id)
+    : router_(router),
+      session_id_(session_id),
+      start_time_(get_time()),
+      current_(router, session_id, start_time_, round_trips_) {}
+
+RoutedTransaction::~RoutedTransaction() {
+  if (mode_ == Mode::reading || mode_ == Mode::snapshot)
+    router_.history.record_read_only_end(reads_);
+}
+
+void RoutedTransaction::run_round(proto::Round round, Callback on_result) {
+  CHECK(!on_result_);
+  if (mode_ == Mode::starting && round.commit() && !round.has_read_options() &&
+      round.timeout_us() == 0) {
+    mode_ = Mode::writing;
+    if (current_.start_only_round(round, on_result)) return;
+  }
+  round_ = std::move(round);
+  on_result_ = std::move(on_result);
+  idle_deadline_ = TimePoint::max();
+  if (round_.timeout_us() != 0) {
+    timeout_ = Duration(round_.timeout_us());
+  } else if (round_.read_options().is_deferrable()) {
+    timeout_.reset();
+  }
+  if (activity_ == Activity::collecting_clocks &&
+      (!round_.has_read_options() || !has_operations(round_))) {
+    switch_task_ = {};
+    reader_.reset();
+    activity_ = Activity::idle;
+  }
+  if (activity_ == Activity::idle) start_round();
+  update_timer();
+}
+
+void RoutedTransaction::inherit_deadline(const kv::Transaction& earlier) {
+  const auto& repeated = static_cast<const RoutedTransaction&>(earlier);
+  start_time_ = repeated.start_time_;
+  needs_all_clocks_ = repeated.needs_all_clocks_ || repeated.has_read_;
+  allows_staleness_ = false;
+}
+
+void RoutedTransaction::cancel() {
+  if (!on_result_) {
+    if (mode_ == Mode::writing) current_.cancel_round();
+    return;
+  }
+  if (activity_ == Activity::delivering) return;
+  if (!round_.has_savepoint()) return abort_transaction(make_canceled_error());
+  // The transaction survives, so only a read of a snapshot can simply be dropped.
+  if (activity_ == Activity::running_round && mode_ == Mode::snapshot) {
+    round_task_ = {};
+    return deliver_later(make_part_errors(round_, make_canceled_error()));
+  }
+  current_.interrupt_round();
+}
+
+TimePoint RoutedTransaction::get_deadline() const {
+  return timeout_ && !error_ ? start_time_ + *timeout_ : TimePoint::max();
+}
+
+bool RoutedTransaction::may_write_later() const {
+  const proto::ReadOptions& options = round_.read_options();
+  return !round_.commit() && !options.is_read_only() && !options.is_whole_transaction();
+}
+
+bool RoutedTransaction::expects_write() const {
+  return may_write_later() && router_.history.precede_write(fingerprints_);
+}
+
+void RoutedTransaction::start_round() {
+  activity_ = Activity::running_round;
+  round_task_ = run_client_round();
+  round_task_.start();
+}
+
+Task<> RoutedTransaction::run_client_round() {
+  try {
+    if (get_time() >= get_deadline()) throw make_deadline_error(*timeout_);
+    if (error_) throw Error(*error_);
+    proto::RoundResult result = co_await route_round();
+    const bool has_failed = has_part_error(result);
+    // After abort_transaction(), only a commit stands.
+    if (error_ && (has_failed || !round_.commit())) throw Error(*error_);
+    if (has_failed && !round_.has_savepoint()) {
+      end_transaction(Error(error_code::in_failed_sql_transaction, "the transaction was aborted"));
+    }
+    deliver_later(std::move(result));
+  } catch (const Error& error) {
+    end_transaction(error_ && error.code == error_code::query_canceled ? *error_ : error);
+    deliver_later(*error_);
+  }
+}
+
+Task<proto::RoundResult> RoutedTransaction::route_round() {
+  record_fingerprints();
+  if (earlier_failure_count_ >= max_failed_validation_count) {
+    current_.stop_speculation(kv::RoundTripCause::failed_validation);
+  }
+  // Another attempt would have another id, so one whose id the client knows must not switch.
+  if (has_operations(round_) ? !round_.has_read_options() || (round_.record_outcome() && !reader_)
+                             : round_.record_outcome() && mode_ != Mode::snapshot) {
+    begin_writing();
+  }
+  // A snapshot needs no validation unless a write follows.
+  if (mode_ == Mode::snapshot && round_.commit()) current_.discard_reads();
+  if (mode_ == Mode::writing || !has_operations(round_) ||
+      (round_.commit() && current_.has_unlocked_results())) {
+    return current_.run_round(round_, fingerprints_);
+  }
+  return run_read();
+}
+
+void RoutedTransaction::record_fingerprints() {
+  fingerprints_ = list_fingerprints(round_);
+  current_.record_client_round(fingerprints_, round_.commit());
+  if (!first_operation_ && !fingerprints_.empty()) {
+    first_operation_ = fingerprints_.front();
+    const std::optional<int> failure_count =
+        may_write_later()
+            ? router_.history.take_expected_retry(session_id_, *first_operation_, get_time())
+            : std::nullopt;
+    // The retry of a writer must not lose its locks to a snapshot again.
+    if (failure_count && mode_ == Mode::starting) mode_ = Mode::writing;
+    earlier_failure_count_ = failure_count.value_or(0);
+  }
+  if (!round_.has_read_options() || round_.read_options().is_whole_transaction() ||
+      round_.read_options().is_read_only()) {
+    return;
+  }
+  for (const Fingerprint& read : fingerprints_) {
+    if (reads_.size() < max_recorded_read_count &&
+        std::ranges::count(reads_, read.program_hash, &Fingerprint::program_hash) == 0) {
+      reads_.push_back(read);
+    }
+  }
+}
+
+void RoutedTransaction::begin_writing() {
+  if (std::exchange(mode_, Mode::writing) == Mode::writing) return;
+  router_.history.record_write(reads_);
+  if (reader_) current_.check_reads_can_be_validated();
+  reader_.reset();
+}
+
+Task<proto::RoundResult> RoutedTransaction::run_read() {
+  if (mode_ == Mode::starting) co_await choose_read_mode();
+  proto::RoundResult result;
+  if (mode_ == Mode::reading) {
+    const bool has_result = co_await read_under_locks(result);
+    if (!has_result) co_await switch_to_snapshot();
+  }
+  if (mode_ == Mode::snapshot) {
+    if (current_.take_interruption()) co_return make_part_errors(round_, make_canceled_error());
+    std::optional<Error> outdated = co_await reader_->run_round(round_, result);
+    if (outdated && !has_read_ && std::exchange(allows_staleness_, false)) {
+      mode_ = Mode::starting;
+      reader_.reset();
+      co_return co_await run_read();
+    }
+    if (outdated && round_.read_options().is_whole_transaction()) {
+      outdated->code = error_code::stale_catalog;  // The session repeats the statement.
+      outdated->hint = "Run the statement in a transaction block.";
+    }
+    if (outdated) throw std::move(*outdated);
+    if (may_write_later()) {
+      current_.record_snapshot_reads(round_, result, reader_->get_timestamp());
+    }
+  }
+  has_read_ = true;
+  if (!may_write_later()) current_.discard_reads();
+  if (round_.commit() && !has_part_error(result)) {
+    round_.clear_parts();
+    co_await current_.run_round(round_, {});
+  }
+  co_return result;
+}
+
+Task<> RoutedTransaction::choose_read_mode() {
+  const proto::ReadOptions& options = round_.read_options();
+  const bool is_last_statement = round_.commit() || options.is_whole_transaction();
+  if (options.max_staleness_us() != 0 && allows_staleness_ && !expects_write()) {
+    reader_ = std::make_unique<SnapshotReader>(router_, round_trips_);
+    co_await reader_->choose_stale_timestamp(round_, Duration(options.max_staleness_us()));
+    if (reader_->get_timestamp() == 0) reader_.reset();
+  }
+  if (reader_) {
+    mode_ = Mode::snapshot;
+  } else if ((options.is_deferrable() && !round_.commit()) ||
+             (is_last_statement && needs_all_clocks_)) {
+    co_await switch_to_snapshot();
+  } else if (is_last_statement) {
+    reader_ = std::make_unique<SnapshotReader>(router_, round_trips_);
+    mode_ = Mode::snapshot;
+  } else {
+    mode_ = Mode::reading;
+  }
+}
+
+// Returns false if the read should use a snapshot: it is large, or would have to wait.
+Task<bool> RoutedTransaction::read_under_locks(proto::RoundResult& result) {
+  const bool may_switch = !expects_write();
+  // A transaction that only reads must not fail a validation, so it does not begin to speculate.
+  if (may_switch && !current_.has_unlocked_results()) round_.clear_may_speculate();
+  std::optional<proto::RoundResult> answer;
+  if (!may_switch) {
+    answer = co_await current_.run_round(round_, fingerprints_);
+  } else {
+    const bool is_old =
+        get_time() - start_time_ > (has_read_ ? max_read_lock_time : kv::transaction_timeout / 2);
+    const bool may_lock = !is_old && !scans_several_sites(round_);
+    answer = co_await current_.run_small_read(round_, fingerprints_, may_lock);
+  }
+  if (!answer) co_return false;
+  result = std::move(*answer);
+  if (current_.has_locks() && !round_.commit()) {
+    idle_deadline_ =
+        get_time() + (may_switch ? max_idle_lock_time : max_idle_lock_time_before_write);
+  }
+  co_return true;
+}
+
+// The locks keep the earlier reads true until the timestamp, which must be within their leases.
+Task<> RoutedTransaction::switch_to_snapshot() {
+  const bool is_idle = activity_ == Activity::switching;
+  if (has_read_) {
+    co_await current_.lock_all_results();
+  } else {
+    current_.abort_attempt();
+  }
+  reader_ = std::make_unique<SnapshotReader>(router_, round_trips_);
+  if (is_idle && on_result_ && !round_.has_read_options()) {
+    reader_.reset();
+    co_return;
+  }
+  if (is_idle) activity_ = Activity::collecting_clocks;
+  co_await reader_->collect_clocks();
+  if (is_idle) activity_ = Activity::switching;
+  if (has_read_) co_await current_.release_locks(reader_->get_timestamp());
+  mode_ = Mode::snapshot;
+}
+
+Task<> RoutedTransaction::switch_idle_reader() {
+  CHECK(mode_ == Mode::reading);
+  activity_ = Activity::switching;
+  try {
+    co_await switch_to_snapshot();
+  } catch (const Error& error) {
+    end_transaction(error_.value_or(error));
+  }
+  activity_ = Activity::idle;
+  if (on_result_) start_round();
+}
+
+void RoutedTransaction::handle_timer() {
+  if (activity_ == Activity::delivering) {
+    activity_ = Activity::idle;
+    current_.take_interruption();
+    update_timer();
+    // The callback may destroy this object.
+    return std::exchange(on_result_, nullptr)(*std::exchange(result_, std::nullopt));
+  }
+  if (get_time() >= get_deadline()) {
+    abort_transaction(make_deadline_error(*timeout_));
+  } else if (get_time() >= idle_deadline_) {
+    CHECK(activity_ == Activity::idle);
+    idle_deadline_ = TimePoint::max();
+    switch_task_ = switch_idle_reader();
+    switch_task_.start();
+  }
+  update_timer();
+}
+
+void RoutedTransaction::update_timer() {
+  // An attempt enforces the default timeout itself, and speculation holds nothing.
+  const bool has_own_deadline = reader_ || (timeout_ && *timeout_ < kv::transaction_timeout);
+  timer_.set_time(activity_ == Activity::delivering
+                      ? TimePoint{}
+                      : std::min(idle_deadline_, has_own_deadline || activity_ != Activity::idle
+                                                     ? get_deadline()
+                                                     : TimePoint::max()));
+}
+
+void RoutedTransaction::deliver_later(Result<proto::RoundResult> result) {
+  CHECK(on_result_ != nullptr);
+  activity_ = Activity::delivering;
+  result_ = std::move(result);
+  update_timer();
+}
+
+void RoutedTransaction::end_transaction(Error error) {
+  const int failure_count = earlier_failure_count_ + (current_.has_failed_validation() ? 1 : 0);
+  if (mode_ != Mode::ended && error.is_retryable() && first_operation_ &&
+      (failure_count > 0 || (mode_ == Mode::writing && !reads_.empty()))) {
+    router_.history.expect_retry(session_id_, *first_operation_, failure_count, get_time());
+  }
+  error_ = std::move(error);
+  mode_ = Mode::ended;
+  idle_deadline_ = TimePoint::max();
+  reader_.reset();
+  current_.abort_attempt();
+}
+
+// For a cancel or the deadline, which arrive while the coroutines are suspended.
+void RoutedTransaction::abort_transaction(Error error) {
+  if (current_.is_round_outstanding()) {
+    error_ = std::move(error);
+    return current_.cancel_round();  // Its commit may be on the way.
+  }
+  switch_task_ = {};
+  round_task_ = {};
+  activity_ = Activity::idle;
+  end_transaction(std::move(error));
+  if (on_result_) deliver_later(*error_);
+}
+
+}  // namespace interlock::txn

@@ -1,0 +1,132 @@
+#include "txn/router/router.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "base/future.h"
+#include "txn/protocol.h"
+
+namespace interlock::txn {
+namespace {
+
+constexpr Duration position_resend_interval = 100ms;
+constexpr Duration initial_timestamp_lifetime = 1ms;
+// Sites keep every recent timestamp readable, and must be told about older ones.
+constexpr Duration hold_interval = 500ms;
+// A function may answer any number of rounds here, each of which sets a timer that is due at once.
+constexpr std::size_t max_chained_timer_count = 256;
+
+}  // namespace
+
+void Router::Timer::set_time(TimePoint time) {
+  if (time == key_.first) return;
+  if (key_.first != TimePoint::max()) router_.timers_.erase(key_);
+  key_ = {time, ++router_.timer_count_};
+  if (time != TimePoint::max()) router_.timers_.emplace(key_, this);
+}
+
+Task<LocalCopies::Position> Router::confirm_position() {
+  const Future<bool> is_confirmed;
+  next_position_waiters_.emplace_back(std::bind_front(is_confirmed.get_resolver(), true));
+  Timer timer(*this, std::bind_front(is_confirmed.get_resolver(), false));
+  timer.set_time(environment.get_time() + max_local_wait);
+  const bool has_position = co_await is_confirmed;
+  co_return has_position ? position_ : nullptr;
+}
+
+Task<> Router::wait_for_view(SiteId site, const std::shared_ptr<const mirror::SiteView>& seen_view,
+                             bool needs_position, TimePoint deadline) {
+  const Future<bool> woken;
+  const std::function<void()> wake = std::bind_front(woken.get_resolver(), true);
+  if (needs_position) next_position_waiters_.push_back(wake);
+  mirrors.watch_view(site, seen_view, [this, wake] { environment.post_task(wake); });
+  Timer timer(*this, wake);
+  timer.set_time(deadline);
+  co_await woken;
+}
+
+void Router::receive_position(proto::ReadPosition position) {
+  if (position.request_number() != position_request_number_ || position_waiters_.empty()) return;
+  position_ = std::make_shared<const proto::ReadPosition>(std::move(position));
+  for (const auto& callback : std::exchange(position_waiters_, {})) callback();
+}
+
+void Router::resend_requests() {
+  position_resend_time_ = {};
+  snapshot_client.schedule_probes();
+}
+
+TimePoint Router::get_position_request_time() const {
+  if (!position_waiters_.empty()) return position_resend_time_;
+  return next_position_waiters_.empty() ? TimePoint::max() : TimePoint{};
+}
+
+LogicalTime Router::get_initial_timestamp() {
+  const TimePoint now = environment.get_time();
+  if (now < initial_timestamp_expiry_) return initial_timestamp_;
+  initial_timestamp_expiry_ = now + initial_timestamp_lifetime;
+  initial_timestamp_ = 0;
+  for (SiteId site = 1; site <= site_count; ++site) {
+    const auto view = site == home_site ? nullptr : mirrors.get_view(site);
+    if (!view || view->status.is_lagging(now)) continue;
+    const LogicalTime closed = view->status.closed_timestamp;
+    initial_timestamp_ = initial_timestamp_ == 0 ? closed : std::min(initial_timestamp_, closed);
+  }
+  return initial_timestamp_;
+}
+
+std::shared_ptr<const LogicalTime> Router::hold_timestamp(LogicalTime timestamp) {
+  auto hold = std::make_shared<const LogicalTime>(timestamp);
+  new_holds_.push_back(hold);
+  return hold;
+}
+
+// Names the timestamps that were already held at the last call.
+void Router::send_held_timestamps() {
+  proto::SnapshotRequest request;
+  for (const auto& hold : old_holds_) {
+    if (const auto timestamp = hold.lock()) request.add_held_timestamps(*timestamp);
+  }
+  std::ranges::move(std::exchange(new_holds_, {}), std::back_inserter(old_holds_));
+  std::erase_if(old_holds_, [](const auto& hold) { return hold.expired(); });
+  if (!request.held_timestamps().empty()) environment.send_snapshot_request(std::move(request));
+}
+
+bool Router::needs_sweep() const {
+  return !snapshot_client.is_idle() || !old_holds_.empty() || !new_holds_.empty();
+}
+
+void Router::run_timers() {
+  const TimePoint now = environment.get_time();
+  if (now >= next_sweep_time_ && needs_sweep()) {
+    next_sweep_time_ = now + sweep_interval;
+    if (now >= next_hold_time_) {
+      next_hold_time_ = now + hold_interval;
+      send_held_timestamps();
+    }
+    snapshot_client.sweep_timeouts();
+  }
+  const std::uint64_t last_timer_number = timer_count_ + max_chained_timer_count;
+  while (!timers_.empty() && timers_.begin()->first.first <= now &&
+         timers_.begin()->first.second <= last_timer_number) {
+    Timer& timer = *timers_.extract(timers_.begin()).mapped();
+    timer.key_.first = TimePoint::max();
+    const std::function<void()> on_due = timer.on_due_;
+    on_due();
+  }
+  if (now >= get_position_request_time()) {
+    if (position_waiters_.empty()) {
+      position_waiters_.swap(next_position_waiters_);
+      ++position_request_number_;
+    }
+    position_resend_time_ = now + position_resend_interval;
+    environment.request_position(position_request_number_);
+  }
+}
+
+TimePoint Router::get_next_deadline() const {
+  return std::min({needs_sweep() ? next_sweep_time_ : TimePoint::max(), get_position_request_time(),
+                   timers_.empty() ? TimePoint::max() : timers_.begin()->first.first});
+}
+
+}  // namespace interlock::txn

@@ -1,0 +1,126 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "base/cluster_version.h"
+#include "base/task.h"
+#include "kv/operation_executor.h"
+#include "mirror/mirror_set.h"
+#include "txn/router/locking_attempt.h"
+#include "txn/router/snapshot_client.h"
+#include "txn/router/statement_history.h"
+#include "txn/speculation/local_copies.h"
+
+namespace interlock::txn {
+
+// What a router needs from its gateway. No method calls back before it returns.
+class RouterEnvironment : public SnapshotClient::Environment {
+ public:
+  virtual ClusterVersion get_cluster_version() const = 0;
+  virtual std::unique_ptr<LockingAttempt> begin_attempt(std::uint32_t session_id,
+                                                        TimePoint start_time) = 0;
+  virtual void request_position(std::uint64_t request_number) = 0;
+  // Runs `work` on a worker thread, then `on_done` on the gateway's.
+  virtual void run_in_background(std::function<void()> work, std::function<void()> on_done) = 0;
+  // Thread-safe. Runs `task` on the gateway's thread.
+  virtual void post_task(std::function<void()> task) = 0;
+};
+
+// What the RoutedTransactions of one gateway share: timers, read positions and statistics. Not
+// thread-safe. Performs no I/O.
+class Router {
+ public:
+  // Runs a callback at a time, unless it is destroyed or set again first.
+  class Timer {
+   public:
+    Timer(Router& router, std::function<void()> on_due)
+        : router_(router), on_due_(std::move(on_due)) {}
+    Timer(const Timer&) = delete;
+    Timer& operator=(const Timer&) = delete;
+    ~Timer() { set_time(TimePoint::max()); }
+
+    void set_time(TimePoint time);  // TimePoint::max() stops it.
+
+   private:
+    friend class Router;
+
+    Router& router_;
+    std::function<void()> on_due_;  // It may destroy the timer.
+    std::pair<TimePoint, std::uint64_t> key_{TimePoint::max(), 0};
+  };
+
+  Router(SiteId home, SiteId count, const mirror::MirrorSet& mirror_set,
+         kv::OperationExecutor& operation_executor, RouterEnvironment& router_environment)
+      : home_site(home),
+        site_count(count),
+        mirrors(mirror_set),
+        executor(operation_executor),
+        environment(router_environment),
+        snapshot_client(home, router_environment) {}
+
+  // A transaction waits this long for this node's copies, and then asks the rows' sites.
+  static constexpr Duration max_local_wait = 250ms;
+
+  // Returns a position that was requested after this call, or null after max_local_wait. All
+  // callers of one turn share a request.
+  Task<LocalCopies::Position> confirm_position();
+  const LocalCopies::Position& get_position() const { return position_; }  // The newest one.
+  // Returns once `site` has another view than `seen_view`, at `deadline`, or, if `needs_position`,
+  // once there is a new position.
+  Task<> wait_for_view(SiteId site, const std::shared_ptr<const mirror::SiteView>& seen_view,
+                       bool needs_position, TimePoint deadline);
+  void receive_position(proto::ReadPosition position);
+  // The site has a new leader, so requests may have been lost.
+  void resend_requests();
+
+  // Returns the newest timestamp that every current mirror has closed, or 0 if none is current.
+  LogicalTime get_initial_timestamp();
+
+  // Sites keep `timestamp` readable for as long as the result exists.
+  std::shared_ptr<const LogicalTime> hold_timestamp(LogicalTime timestamp);
+
+  // Callbacks run only here, in receive_position() and in the snapshot client.
+  void run_timers();
+  TimePoint get_next_deadline() const;
+
+  const SiteId home_site;
+  const SiteId site_count;
+  const mirror::MirrorSet& mirrors;
+  kv::OperationExecutor& executor;
+  RouterEnvironment& environment;
+  SnapshotClient snapshot_client;
+  StatementHistory history;
+
+ private:
+  using Holds = std::vector<std::weak_ptr<const LogicalTime>>;
+
+  TimePoint get_position_request_time() const;
+  bool needs_sweep() const;
+  void send_held_timestamps();
+
+  absl::btree_map<std::pair<TimePoint, std::uint64_t>, Timer*> timers_;
+  std::uint64_t timer_count_ = 0;
+
+  // One request is in flight at a time, for `position_waiters_`.
+  LocalCopies::Position position_;
+  std::uint64_t position_request_number_ = 0;
+  TimePoint position_resend_time_;
+  std::vector<std::function<void()>> position_waiters_;
+  std::vector<std::function<void()>> next_position_waiters_;
+
+  LogicalTime initial_timestamp_ = 0;
+  TimePoint initial_timestamp_expiry_;
+
+  Holds old_holds_;
+  Holds new_holds_;  // Since send_held_timestamps().
+  TimePoint next_hold_time_;
+  TimePoint next_sweep_time_;
+};
+
+}  // namespace interlock::txn

@@ -1,0 +1,267 @@
+#include "txn/router/snapshot_reader.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <atomic>
+#include <list>
+#include <utility>
+
+#include "base/check.h"
+#include "base/future.h"
+#include "base/serialization.h"
+#include "kv/error_conversion.h"
+#include "txn/snapshot/snapshot_view.h"
+
+namespace interlock::txn {
+namespace {
+
+using Reply = proto::SnapshotReply;
+using Request = proto::SnapshotRead;
+
+// One part's run on a copy of this node. A worker thread may share it.
+struct LocalRead {
+  void run_part(const proto::Part& part, kv::OperationExecutor& executor, bool is_inline,
+                bool settles_large_result = false) {
+    if (is_inline && snapshot->has_slow_reads()) {
+      run.needs_worker = true;
+      return;
+    }
+    run = run_part_on_snapshot(part, *snapshot, executor,
+                               {.settles_large_result = settles_large_result,
+                                .is_canceled = &is_canceled,
+                                .key_spaces = key_spaces.get(),
+                                .is_inline = is_inline});
+  }
+  // A mirror may have erased rows that the source still has.
+  bool has_result() const {
+    return run.is_complete() && run.result.error().code() != error_code::serialization_failure;
+  }
+
+  std::unique_ptr<mvcc::Snapshot> snapshot;
+  std::shared_ptr<const kv::KeySpaceSet> key_spaces;  // Null if it has all.
+  std::atomic<bool> is_canceled = false;
+  SnapshotRun run;
+};
+
+}  // namespace
+
+void SnapshotReader::fix_timestamp(bool may_continue) {
+  is_fixed_ = true;
+  if (may_continue && !hold_) hold_ = router_.hold_timestamp(timestamp_);
+}
+
+Task<SnapshotReader::Replies> SnapshotReader::send_reads(std::vector<Request> requests) {
+  if (std::ranges::any_of(
+          requests, [this](const Request& read) { return read.site() != router_.home_site; })) {
+    ++round_trips_[kv::RoundTripCause::read];
+  }
+  const Future<Replies> received;
+  const auto call =
+      router_.snapshot_client.start_reads(std::move(requests), received.get_resolver());
+  co_return co_await received;
+}
+
+Task<> SnapshotReader::collect_clocks() {
+  std::vector<Request> requests;
+  for (SiteId site = 1; site <= router_.site_count; ++site) {
+    Request& request = requests.emplace_back();
+    request.set_site(site);
+    request.set_needs_clock(true);
+    request.set_is_optional(site != router_.home_site);
+  }
+  const Replies replies = co_await send_reads(std::move(requests));
+  if (replies.size() < router_.site_count || replies[router_.home_site - 1].has_error()) {
+    throw kv::decode_error(replies.front().error());
+  }
+  for (SiteId site = 1; site <= router_.site_count; ++site) {
+    if (replies[site - 1].has_error()) continue;
+    collected_sites_ |= get_site_bit(site);
+    observed_clocks_[site] = replies[site - 1].observed_clock();
+    timestamp_ = std::max(timestamp_, *observed_clocks_[site]);
+  }
+  fix_timestamp(true);
+}
+
+// Returns 0 unless the round is all of its transaction, and mirrors can answer it. Only the
+// leader can tell the age of the home site's rows.
+LogicalTime SnapshotReader::find_local_stale_timestamp(const proto::Round& round,
+                                                       Duration max_staleness) const {
+  const TimePoint now = router_.environment.get_time();
+  absl::InlinedVector<std::shared_ptr<const mirror::SiteView>, 8> mirrors;
+  if (!round.commit() && !round.read_options().is_whole_transaction()) return 0;
+  LogicalTime timestamp = UINT64_MAX;
+  for (const proto::Part& part : round.parts()) {
+    auto view = router_.mirrors.get_view(part.site());
+    if (!view || part.site() == router_.home_site) return 0;
+    timestamp = std::min(timestamp, view->versions->get_resolved_timestamp());
+    mirrors.push_back(std::move(view));
+  }
+  const bool is_new_enough = std::ranges::all_of(mirrors, [&](const auto& view) {
+    const std::optional<TimePoint> closed_time = view->versions->get_closed_time(timestamp);
+    return closed_time && now - *closed_time + staleness_margin <= max_staleness;
+  });
+  return is_new_enough ? timestamp : LogicalTime{};
+}
+
+Task<> SnapshotReader::choose_stale_timestamp(const proto::Round& round, Duration max_staleness) {
+  timestamp_ = find_local_stale_timestamp(round, max_staleness);
+  if (timestamp_ == 0) {
+    proto::StaleTimestampRequest request;
+    request.set_max_staleness_us(max_staleness.count());
+    request.set_may_read_other_sites(!round.commit());
+    for (const proto::Part& part : round.parts()) {
+      request.set_sites(request.sites() | get_site_bit(part.site()));
+    }
+    const Future<Replies> received;
+    const auto call =
+        router_.snapshot_client.request_stale_timestamp(request, received.get_resolver());
+    const Replies replies = co_await received;
+    if (replies.front().has_error()) throw kv::decode_error(replies.front().error());
+    timestamp_ = replies.front().timestamp();
+  }
+  if (timestamp_ == 0) co_return;
+  fix_timestamp(!round.commit());
+  // A stale read may miss any later write, so none is uncertain.
+  is_stale_ = true;
+  collected_sites_ = ~SiteMask{0};
+  std::ranges::fill(observed_clocks_, LogicalTime{});
+}
+
+Task<std::optional<Error>> SnapshotReader::run_round(const proto::Round& round,
+                                                     proto::RoundResult& result) {
+  result.Clear();
+  std::vector<PartRead> reads;
+  for (const proto::Part& part : round.parts()) {
+    result.add_parts();
+    if (!part.operations().empty()) reads.push_back({result.parts_size() - 1});
+  }
+  if (is_fixed_) {
+    co_await read_local_copies(round, result, reads);
+  } else if (round.parts_size() == 1 && round.parts(0).site() == router_.home_site) {
+    const bool has_result = co_await read_newest_home_rows(round, *result.mutable_parts(0));
+    if (has_result) reads.clear();
+  }
+  for (auto& [part_index, request, reply] : reads) {
+    request.set_site(round.parts(part_index).site());
+    request.set_part(serialize_message(round.parts(part_index)));
+    request.set_collected_sites(collected_sites_);
+    request.set_may_continue(!round.commit());
+  }
+  if (!reads.empty()) {
+    std::optional<Error> outdated = co_await read_at_sites(reads);
+    if (outdated) co_return outdated;
+  }
+  fix_timestamp(!round.commit());
+  for (const PartRead& read : reads) {
+    CHECK(parse_message(read.reply->result(), *result.mutable_parts(read.part_index)));
+  }
+  co_return std::nullopt;
+}
+
+// Every write that was acknowledged before the position was requested has its commit record, or its
+// prepare, in a view that has reached it. The timestamp includes all of those commits, and the read
+// gives up if it meets a prepare. No later record can commit at or below the view's last commit,
+// because the leader's clock had passed that before it logged it.
+Task<bool> SnapshotReader::read_newest_home_rows(const proto::Round& round,
+                                                 proto::PartResult& result) {
+  if (router_.environment.get_cluster_version() < ClusterVersion::v3) co_return false;
+  const TimePoint deadline = router_.environment.get_time() + Router::max_local_wait;
+  const LocalCopies::Position position = co_await router_.confirm_position();
+  if (!position) co_return false;
+  auto view = router_.mirrors.get_view(router_.home_site);
+  while (!view || view->versions->get_log_index() < position->log_index()) {
+    if (!view || router_.environment.get_time() >= deadline) co_return false;
+    co_await router_.wait_for_view(router_.home_site, view, false, deadline);
+    view = router_.mirrors.get_view(router_.home_site);
+  }
+  const mvcc::VersionView& versions = *view->versions;
+  const LogicalTime timestamp =
+      std::max<LogicalTime>({position->closed_timestamp(), versions.get_closed_timestamp(),
+                             versions.get_max_timestamp()});
+  const mvcc::ReadPoint point{timestamp,
+                              position->vote_times(static_cast<int>(router_.home_site) - 1)};
+  LocalRead read{versions.create_snapshot(point, router_.executor)};
+  if (!read.snapshot) co_return false;
+  read.run_part(round.parts(0), router_.executor, true, !round.commit());
+  if (!read.has_result()) co_return false;
+  result = std::move(read.run.result);
+  timestamp_ = timestamp;
+  observed_clocks_[router_.home_site] =
+      read.run.is_settled ? std::min(point.observed_clock, timestamp) : point.observed_clock;
+  co_return true;
+}
+
+// Removes the reads that it answers. Mirrors serve only stale reads, so that a report uses the
+// processors of all sites.
+Task<> SnapshotReader::read_local_copies(const proto::Round& round, proto::RoundResult& result,
+                                         std::vector<PartRead>& reads) {
+  std::vector<std::pair<int, std::shared_ptr<LocalRead>>> local_reads;
+  std::list<Future<bool>> worker_runs;
+  const absl::Cleanup cancel_runs = [&local_reads] {
+    for (const auto& [part_index, read] : local_reads) read->is_canceled = true;
+  };
+  for (const PartRead& part_read : reads) {
+    const proto::Part& part = round.parts(part_read.part_index);
+    const bool is_home = part.site() == router_.home_site;
+    const std::optional<LogicalTime> observed_clock = observed_clocks_.at(part.site());
+    if (!observed_clock || (!is_home && !is_stale_)) continue;
+    const auto view = router_.mirrors.get_view(part.site());
+    if (!view || view->versions->get_closed_timestamp() < std::max(timestamp_, *observed_clock)) {
+      continue;
+    }
+    const auto read = std::make_shared<LocalRead>(
+        view->versions->create_snapshot({timestamp_, *observed_clock, collected_sites_},
+                                        router_.executor),
+        is_home ? nullptr : view->status.ready_key_spaces);
+    if (!read->snapshot) continue;
+    local_reads.emplace_back(part_read.part_index, read);
+    read->run_part(part, router_.executor, true);
+    if (!read->run.needs_worker) continue;
+    router_.environment.run_in_background(
+        [read, part, &executor = router_.executor] { read->run_part(part, executor, false); },
+        [resolve = worker_runs.emplace_back().get_resolver()] { resolve(true); });
+  }
+  for (const Future<bool>& finished : worker_runs) co_await finished;
+  for (const auto& [part_index, read] : local_reads) {
+    if (!read->has_result()) continue;
+    *result.mutable_parts(part_index) = std::move(read->run.result);
+    reads.erase(std::ranges::find(reads, part_index, &PartRead::part_index));
+  }
+}
+
+Task<std::optional<Error>> SnapshotReader::read_at_sites(std::vector<PartRead>& reads) {
+  while (true) {
+    std::vector<Request> requests;
+    for (const PartRead& read : reads) {
+      if (read.reply) continue;
+      Request& request = requests.emplace_back(read.request);
+      const std::optional<LogicalTime> observed_clock = observed_clocks_.at(request.site());
+      request.set_timestamp(timestamp_);
+      request.set_needs_clock(!observed_clock);
+      request.set_observed_clock(observed_clock.value_or(0));
+      if (!is_fixed_) request.set_advance(reads.size() == 1 ? Request::REPEAT : Request::REPORT);
+    }
+    if (requests.empty()) co_return std::nullopt;
+
+    Replies replies = co_await send_reads(std::move(requests));
+    if (const Reply& first = replies.front(); first.has_error()) {
+      if (first.state() != Reply::UNAVAILABLE) throw kv::decode_error(first.error());
+      co_return kv::decode_error(first.error());
+    }
+    auto next_reply = replies.begin();
+    for (PartRead& read : reads) {
+      if (!read.reply) read.reply = std::move(*next_reply++);
+      timestamp_ = std::max<LogicalTime>(timestamp_, read.reply->timestamp());
+    }
+    // The sites that read below the largest timestamp must read again.
+    for (PartRead& read : reads) {
+      observed_clocks_[read.request.site()] = read.reply->observed_clock();
+      if (read.reply->state() != Reply::FINISHED || read.reply->timestamp() != timestamp_) {
+        read.reply.reset();
+      }
+    }
+  }
+}
+
+}  // namespace interlock::txn

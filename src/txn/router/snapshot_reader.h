@@ -1,0 +1,68 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/error.h"
+#include "base/ids.h"
+#include "base/task.h"
+#include "base/time.h"
+#include "kv/round_trips.h"
+#include "proto/operation.pb.h"
+#include "txn/protocol.h"
+#include "txn/router/router.h"
+
+namespace interlock::txn {
+
+// Chooses one transaction's timestamp, and runs its rounds at it: on this node's copies if they can
+// answer without waiting, and otherwise at the sites' leaders. See docs/snapshots.md. One task at a
+// time. Tasks throw Error, and destroying one cancels its reads.
+class SnapshotReader {
+ public:
+  SnapshotReader(Router& router, kv::RoundTripCounts& round_trips)
+      : router_(router), round_trips_(round_trips), observed_clocks_(router.site_count + 1) {}
+
+  // Returns 0 until the timestamp is fixed.
+  LogicalTime get_timestamp() const { return is_fixed_ ? timestamp_ : LogicalTime{}; }
+
+  // True if a site that has not been read may have writes that the fixed timestamp must not miss.
+  bool is_tentative() const { return is_fixed_ && collected_sites_ == 0 && router_.site_count > 1; }
+
+  // Fixes the timestamp at the largest clock of the sites that answer.
+  Task<> collect_clocks();
+  // Fixes the newest timestamp at which the sites of `round` need not wait, if one is new enough.
+  Task<> choose_stale_timestamp(const proto::Round& round, Duration max_staleness);
+  // Sets `result` to that of `round`, which has an operation. If the timestamp is not fixed, it
+  // becomes one at which this round misses no acknowledged write. Returns an error if the rounds so
+  // far could succeed only at a later one.
+  Task<std::optional<Error>> run_round(const proto::Round& round, proto::RoundResult& result);
+
+ private:
+  using Replies = std::vector<proto::SnapshotReply>;
+
+  struct PartRead {
+    int part_index;
+    proto::SnapshotRead request;
+    std::optional<proto::SnapshotReply> reply;
+  };
+
+  void fix_timestamp(bool may_continue);
+  LogicalTime find_local_stale_timestamp(const proto::Round& round, Duration max_staleness) const;
+  Task<bool> read_newest_home_rows(const proto::Round& round, proto::PartResult& result);
+  Task<> read_local_copies(const proto::Round& round, proto::RoundResult& result,
+                           std::vector<PartRead>& reads);
+  Task<std::optional<Error>> read_at_sites(std::vector<PartRead>& reads);
+  Task<Replies> send_reads(std::vector<proto::SnapshotRead> requests);
+
+  Router& router_;
+  kv::RoundTripCounts& round_trips_;
+  LogicalTime timestamp_ = 0;
+  bool is_fixed_ = false;
+  bool is_stale_ = false;
+  std::shared_ptr<const LogicalTime> hold_;
+  SiteMask collected_sites_ = 0;
+  std::vector<std::optional<LogicalTime>> observed_clocks_;  // By SiteId.
+};
+
+}  // namespace interlock::txn

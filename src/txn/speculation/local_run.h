@@ -1,0 +1,58 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "kv/key_space_set.h"
+#include "kv/operation_executor.h"
+#include "kv/round_trips.h"
+#include "mvcc/snapshot.h"
+#include "proto/lock_report.pb.h"
+#include "proto/operation.pb.h"
+#include "txn/speculation/own_writes.h"
+
+namespace interlock::txn {
+
+// What a gateway knows of one site's rows.
+struct RowSource {
+  // Its conflicts are the *pending changes*: every undecided prepare, and every commit above its
+  // timestamp. If it is null, only the rows of `locks` are known.
+  const mvcc::Snapshot* snapshot = nullptr;
+  const kv::KeySpaceSet* mirrored_key_spaces = nullptr;
+  bool is_home_site = false;  // The snapshot has the other key spaces too.
+  const proto::LockReport* locks = nullptr;
+};
+
+// What the runs for one round share.
+struct RunContext {
+  kv::OperationExecutor& executor;
+  kv::Work budget;  // Runs are refused once it is negative.
+};
+
+struct RunOptions {
+  // False ignores the pending changes that cannot take effect by the snapshot's timestamp.
+  bool includes_later_changes = true;
+  // The operation has run at its site, so SKIP LOCKED finds just the rows that are locked there.
+  bool has_run_at_site = false;
+};
+
+// What a client sees of an operation.
+struct Outcome {
+  bool matches(const Outcome& actual) const;
+
+  proto::OperationResult result;  // It may be an expected one (txn/result_digest.h).
+  std::string error_code;         // Empty unless the operation failed.
+};
+
+struct LocalRun {
+  std::optional<kv::RoundTripCause> refusal;  // If set, there is no outcome.
+  Outcome outcome;
+};
+
+// Runs `operation` on `source` under `writes`. It has an outcome only if that is the same with and
+// without each pending change to the columns that it reads. If it succeeds, its own writes are
+// added to `writes`.
+LocalRun run_locally(const proto::Operation& operation, const RowSource& source,
+                     const RunOptions& options, OwnWrites& writes, RunContext& context);
+
+}  // namespace interlock::txn
