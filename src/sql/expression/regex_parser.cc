@@ -1,6 +1,7 @@
 #include "sql/expression/regex_parser.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <unicode/uchar.h>
 
 #include <algorithm>
