@@ -24,6 +24,7 @@ class Service final : public MirrorService {
       if (!std::ranges::includes(configuration.key_spaces, key_spaces_)) {
         environment_.forget_required_space();
       }
+      environment_.set_standby(configuration.urgency == proto::Subscription::STANDBY);
       key_spaces_ = configuration.key_spaces;
       for (SiteId site = 1; site <= options_.site_count; ++site) {
         if (site == options_.own_site) continue;

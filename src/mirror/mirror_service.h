@@ -39,8 +39,9 @@ class MirrorEnvironment {
   // Returns the store for the rows of `source`. Returns null if there is none, unless `may_create`,
   // and while the disk has no room for it.
   virtual std::shared_ptr<kv::RowStore> open_store(SiteId source, bool may_create) = 0;
-  // Fewer tables are mirrored now, so a store that had no room may fit.
-  virtual void forget_required_space() = 0;
+  // These two are hints for sharing the disk. The first means that fewer tables are mirrored now.
+  virtual void forget_required_space() {}
+  virtual void set_standby(bool /*is_standby*/) {}
   // The store is deleted once no pointer to it is left. The environment also discards a store that
   // fails or fills the disk, and open_store() returns null until the deletion.
   virtual void discard_store(SiteId source) = 0;

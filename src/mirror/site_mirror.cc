@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/serialization.h"
+#include "mirror/compression.h"
 
 namespace interlock::mirror {
 namespace {
@@ -54,6 +55,9 @@ void SiteMirror::configure_mirror(const MirrorConfiguration& configuration) {
 void SiteMirror::restore_checkpoint() {
   versions_.emplace(*rows_, options_.versions, rows_);
   copier_.emplace(*rows_, options_.max_copy_bytes);
+  versions_->set_write_filter([this](std::string& writes) {
+    if (!is_complete()) copier_->remove_uncopied_writes(writes);
+  });
   const kv::Checkpoint checkpoint = rows_->get_checkpoint();
   proto::MirrorState state;
   if (parse_message(checkpoint.state, state) && state.format_version() == state_format_version) {
@@ -86,12 +90,16 @@ void SiteMirror::send_subscription() {
 void SiteMirror::receive_message(proto::StreamMessage& message) {
   if (!reader_) return;
   if (message.has_batch()) {
+    decompress_bytes(*message.mutable_batch()->mutable_entry(),
+                     message.batch().uncompressed_bytes());
     receive_batch(message.batch());
   } else {
+    decompress_bytes(*message.mutable_copy_reply()->mutable_rows(),
+                     message.copy_reply().uncompressed_bytes());
     unsaved_bytes_ += message.copy_reply().rows().size() / copied_bytes_divisor;
     copier_->receive_reply(*message.mutable_copy_reply(), environment_.get_time());
   }
-  if (!ready_key_spaces_ || ready_key_spaces_->size() != key_spaces_.size()) {
+  if (!is_complete()) {
     update_ready_key_spaces();
     continue_copy();
   }

@@ -30,6 +30,9 @@ class SiteMirror {
   void receive_message(proto::StreamMessage& message);
 
  private:
+  bool is_complete() const {
+    return ready_key_spaces_ && ready_key_spaces_->size() == key_spaces_.size();
+  }
   void restore_checkpoint();
   void start_subscription();
   void send_subscription();

@@ -15,6 +15,7 @@ constexpr Duration round_trip_window = 10s;
 StreamReader::StreamReader(std::uint64_t subscription_id, const proto::StreamPosition& position,
                            const kv::KeySpaceSet& key_spaces) {
   subscription_.set_subscription_id(subscription_id);
+  subscription_.set_accepts_compression(true);
   *subscription_.mutable_position() = position;
   subscription_.mutable_key_spaces()->Add(key_spaces.begin(), key_spaces.end());
 }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "kv/query_meter.h"
 #include "kv/reservation.h"
 
 namespace interlock::mvcc {
@@ -58,6 +59,7 @@ std::span<const Change> VersionContents::find_changes(KeySpan span) const {
 const VersionContents& Version::get_contents() const {
   if (decoding.is_finished) return *decoding.contents;
   std::call_once(decoding.flag, [this] {
+    const kv::QueryMeter::Scope unmetered(nullptr);  // The contents outlive the statement.
     decoding.contents = std::make_unique<VersionContents>();
     decode_version(*this, *decoding.contents);
     decoding.is_finished = true;
@@ -94,6 +96,17 @@ void VersionBatch::add_version(Version version) {
   max_timestamp_ = std::max(max_timestamp_, version.timestamp);
   byte_count_ += sizeof(Version) + version.get_byte_count();
   versions_.push_back(std::move(version));
+}
+
+std::shared_ptr<const VersionBatch> VersionBatch::take_sealed_batch(std::uint64_t entry) {
+  auto sealed = std::make_shared<VersionBatch>(*this);
+  sealed->seal(entry);
+  versions_.clear();
+  copies_.clear();
+  min_vote_ = UINT64_MAX;
+  max_timestamp_ = 0;
+  byte_count_ = 0;
+  return sealed;
 }
 
 void VersionBatch::seal(std::uint64_t entry) {

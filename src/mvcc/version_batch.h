@@ -92,6 +92,8 @@ class VersionBatch {
   void add_copy(const Version& version);
   // Call it after the last version is added.
   void seal(std::uint64_t entry = 0);
+  // Moves the versions to a batch without spare capacity. This one keeps its buffers for the next.
+  std::shared_ptr<const VersionBatch> take_sealed_batch(std::uint64_t entry);
 
   const std::vector<Version>& get_versions() const { return versions_; }
   LogicalTime get_min_vote() const { return min_vote_; }

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/hash.h"
 #include "kv/key_space_set.h"
+#include "kv/query_meter.h"
 
 namespace interlock::mvcc {
 namespace {
@@ -61,6 +62,7 @@ void VersionList::find_versions(KeySpan span, Matches& matches) const {
 }
 
 void VersionList::update_index() const {
+  const kv::QueryMeter::Scope unmetered(nullptr);  // The index outlives the statement.
   const std::lock_guard lock(index_mutex_);
   const Batches batches = list_batches(indexed_batch_count_);
   std::size_t byte_count = 0;

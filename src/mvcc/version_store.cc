@@ -61,31 +61,38 @@ void VersionStore::commit_writes(TransactionId id, LogicalTime timestamp, std::s
 }
 
 void VersionStore::apply_unversioned_writes(std::string writes) {
-  if (!entry_writes_.empty()) rows_.apply_writes(std::exchange(entry_writes_, {}));
-  rows_.apply_writes(std::move(writes));
+  apply_entry_writes();
+  entry_writes_ = std::move(writes);
+  apply_entry_writes();
+}
+
+void VersionStore::apply_entry_writes() {
+  if (write_filter_) write_filter_(entry_writes_);
+  if (entry_writes_.empty()) return;
+  const std::size_t expected_bytes = std::min(2 * entry_writes_.size(), max_merged_bytes);
+  rows_.apply_writes(std::exchange(entry_writes_, {}));
+  entry_writes_.reserve(expected_bytes);
 }
 
 void VersionStore::add_small_commit(const Version& version) {
   entry_writes_ += version.writes;
-  if (entry_writes_.size() >= max_merged_bytes)
-    rows_.apply_writes(std::exchange(entry_writes_, {}));
-  entry_commits_->add_copy(version);
+  if (entry_writes_.size() >= max_merged_bytes) apply_entry_writes();
+  entry_commits_.add_copy(version);
 }
 
 void VersionStore::add_large_commit(std::shared_ptr<const WriteSet> writes, LogicalTime timestamp) {
-  if (!entry_writes_.empty()) rows_.apply_writes(std::exchange(entry_writes_, {}));
+  apply_entry_writes();
   rows_.apply_shared_writes({writes, &writes->sealed.writes});
-  entry_commits_->add_shared(std::move(writes), timestamp);
+  entry_commits_.add_shared(std::move(writes), timestamp);
 }
 
 void VersionStore::finish_entry(LogicalTime closed_timestamp,
                                 std::span<const std::uint64_t> held_timestamps, TimePoint now) {
   seal_entry();
   closed_timestamp_ = std::max(closed_timestamp_, closed_timestamp);
-  if (!entry_writes_.empty()) rows_.apply_writes(std::exchange(entry_writes_, {}));
-  if (!entry_commits_->get_versions().empty()) {
-    entry_commits_->seal(entry_count_);
-    add_batch(std::exchange(entry_commits_, std::make_shared<VersionBatch>()));
+  apply_entry_writes();
+  if (!entry_commits_.get_versions().empty()) {
+    add_batch(entry_commits_.take_sealed_batch(entry_count_));
   }
   if (!has_started_) return;
   if (epochs_.empty() || epochs_.back().byte_count >= large_batch_bytes ||

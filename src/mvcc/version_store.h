@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -56,6 +57,10 @@ class VersionStore {
   void commit_writes(TransactionId id, LogicalTime timestamp, std::string writes);
   // For commits whose timestamps are unknown. Call discard_history() earlier in the entry.
   void apply_unversioned_writes(std::string writes);
+  // If set, it may remove writes from a batch before the store gets it. Their keys are never read.
+  void set_write_filter(std::function<void(std::string& writes)> filter) {
+    write_filter_ = std::move(filter);
+  }
   // These two describe the source as of the next finish_entry().
   void set_log_index(LogIndex index) { log_index_ = index; }
   void set_clock_sample(ClockSample sample) { clock_sample_ = sample; }
@@ -118,6 +123,7 @@ class VersionStore {
 
   // Counts a prepare as decided by the current entry.
   std::shared_ptr<const WriteSet> take_prepare(TransactionId id);
+  void apply_entry_writes();
   void add_small_commit(const Version& version);
   void add_large_commit(std::shared_ptr<const WriteSet> writes, LogicalTime timestamp);
   void add_batch(const std::shared_ptr<const VersionBatch>& batch);
@@ -132,6 +138,7 @@ class VersionStore {
   kv::RowStore& rows_;
   const VersionStoreOptions options_;
   const std::shared_ptr<const void> store_owner_;
+  std::function<void(std::string&)> write_filter_;
   PrepareMap prepares_;
   absl::btree_map<std::uint64_t, PrepareBatch> prepare_batches_;  // By entry.
   absl::btree_multiset<LogicalTime> undecided_votes_;
@@ -143,7 +150,7 @@ class VersionStore {
 
   // Of the current entry.
   std::string entry_writes_;
-  std::shared_ptr<VersionBatch> entry_commits_ = std::make_shared<VersionBatch>();
+  VersionBatch entry_commits_;
 
   bool has_started_ = false;
   std::deque<RecentEpoch> epochs_;             // Oldest first.

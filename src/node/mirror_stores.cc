@@ -21,13 +21,15 @@ struct DiskSpace {
   std::uintmax_t reserved_bytes;  // For the node's own log and rows.
 };
 
-// The reserve is 5% of the disk, from 1 to 8 GiB, and at most a quarter of it.
-DiskSpace read_disk_space(const fs::path& directory) {
+// The reserve is 1% of the disk, from 1 to 4 GiB, and at most a quarter of it. Standby mirrors
+// leave half as much again, so that they yield first on a disk that several nodes share.
+DiskSpace read_disk_space(const fs::path& directory, bool is_standby) {
   constexpr std::uintmax_t gibibyte = std::uintmax_t{1} << 30;
   std::error_code ignored;  // The space then counts as unlimited, and the store itself fails.
   const fs::space_info disk = fs::space(directory, ignored);
   return {disk.available,
-          std::min(std::clamp(disk.capacity / 20, gibibyte, 8 * gibibyte), disk.capacity / 4)};
+          std::min(std::clamp(disk.capacity / 100, gibibyte, 4 * gibibyte), disk.capacity / 4) / 2 *
+              (is_standby ? 3 : 2)};
 }
 
 std::uintmax_t measure_directory(const fs::path& directory) {
@@ -62,7 +64,7 @@ std::shared_ptr<kv::RowStore> MirrorStores::open_store(SiteId source, bool may_c
     if (!may_create) return nullptr;
     fs::create_directories(directory_);
     // The margin keeps a mirror that barely fits from being built and discarded by turns.
-    const DiskSpace disk = read_disk_space(directory_);
+    const DiskSpace disk = read_disk_space(directory_, is_standby_);
     const std::uintmax_t required_bytes = (disk.reserved_bytes + slot.required_bytes) / 4 * 5;
     if (disk.available_bytes < required_bytes) {
       if (!std::exchange(is_lack_of_space_logged_, true)) {
@@ -105,7 +107,7 @@ void MirrorStores::maintain_stores(TimePoint now) {
   }
   if (now < next_disk_check_time_) return;
   next_disk_check_time_ = now + disk_check_interval;
-  const DiskSpace disk = read_disk_space(directory_);
+  const DiskSpace disk = read_disk_space(directory_, is_standby_);
   // A discarded store is about to free its space, unless a long read still uses it.
   const bool is_freeing =
       std::ranges::any_of(slots_, [](const Slot& slot) { return slot.is_discarded.load(); });

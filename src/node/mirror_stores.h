@@ -24,6 +24,7 @@ class MirrorStores {
   void forget_required_space() {
     for (Slot& slot : slots_) slot.required_bytes = 0;
   }
+  void set_standby(bool is_standby) { is_standby_ = is_standby; }
   void discard_store(SiteId source);
   bool is_store_discarded(SiteId source) const { return slots_[source].is_discarded; }
 
@@ -52,6 +53,7 @@ class MirrorStores {
   const storage::PostFunction post_;
   std::vector<Slot> slots_;  // By SiteId.
   TimePoint next_disk_check_time_;
+  bool is_standby_ = false;
   bool is_lack_of_space_logged_ = false;
 };
 

@@ -42,6 +42,7 @@ class MirrorThread final : private mirror::MirrorEnvironment {
     return stores_.open_store(source, may_create, get_time());
   }
   void forget_required_space() override { stores_.forget_required_space(); }
+  void set_standby(bool is_standby) override { stores_.set_standby(is_standby); }
   void discard_store(SiteId source) override { stores_.discard_store(source); }
   bool is_store_discarded(SiteId source) const override {
     return stores_.is_store_discarded(source);

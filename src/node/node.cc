@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <thread>
 #include <utility>
 
 #include "node/logging.h"
@@ -29,6 +31,26 @@ namespace {
 constexpr Duration client_drain_timeout = pgwire::transaction_shutdown_timeout + 1s;
 constexpr Duration client_drain_poll_interval = 10ms;
 constexpr Duration isolation_poll_interval = 50ms;
+
+// Completes the defaults that depend on the cores. Sites that share a host divide them. The nodes
+// of one site do not, because one of them does most of its work.
+Settings adapt_to_machine(Settings settings, const NodeOptions& options) {
+  const std::string& host = options.config.get_node(options.address).host;
+  const std::size_t core_count =
+      std::thread::hardware_concurrency() /
+      std::ranges::count_if(options.config.sites, [&](const SiteConfig& site) {
+        return std::ranges::count(site.nodes, host, &NodeConfig::host) != 0;
+      });
+  if (settings.sql_thread_count == 0) {
+    settings.sql_thread_count = std::clamp<std::size_t>(core_count / 2, 1, 8);
+  }
+  if (settings.worker_thread_count == 0) {
+    settings.worker_thread_count = std::clamp<std::size_t>(core_count / 2, 8, 64);
+  }
+  // Prefetching costs CPU time, and saves that of the replica thread (journal/replica_thread.md).
+  if (core_count > 4) settings.row_store.prefetch_threshold_percent = 15;
+  return settings;
+}
 
 // The main thread. It owns the other threads, accepts clients, serves HTTP and orders the stop.
 class Node {
@@ -116,7 +138,9 @@ void run_node(const NodeOptions& options) {
   umask(S_IRWXG | S_IRWXO);
   configure_logging(options.address);
   const net::TlsContext tls(config.certificate_directory, config.cluster_id, options.address);
-  Node node(options, resolve_settings(config.settings, options.address.site), tls);
+  Node node(options,
+            adapt_to_machine(resolve_settings(config.settings, options.address.site), options),
+            tls);
   spdlog::info("listening on {}: sql_port={} peer_port={} http_port={}", self.get_listen_host(),
                self.sql_port, self.peer_port, self.http_port);
   node.run();

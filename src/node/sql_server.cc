@@ -13,19 +13,6 @@ namespace {
 constexpr std::size_t max_excess_socket_count = 1024;
 // A client sends its first bytes as soon as it has connected.
 constexpr Duration silence_timeout = 1s;
-constexpr std::size_t max_default_thread_count = 8;
-
-// By default half of this node's share of the host's cores. The rest replicate and store.
-std::size_t get_thread_count(const NodeOptions& options, const Settings& settings) {
-  if (settings.sql_thread_count > 0) return settings.sql_thread_count;
-  const ClusterConfig& config = options.config;
-  const auto colocated_node_count =
-      std::ranges::count_if(config.list_nodes(), [&](NodeAddress node) {
-        return config.get_node(node).host == config.get_node(options.address).host;
-      });
-  return std::clamp<std::size_t>(std::thread::hardware_concurrency() / colocated_node_count / 2, 1,
-                                 max_default_thread_count);
-}
 
 // Clients must never take the descriptors that the stores and the peers need: a node that cannot
 // open its next log segment stops.
@@ -78,7 +65,7 @@ SqlServer::SqlServer(net::EventLoop& loop, ReplicaThread& replica, const NodeOpt
       session_directory_.survey_sessions(request, on_survey);
     });
   };
-  threads_.resize(get_thread_count(options, settings));
+  threads_.resize(settings.sql_thread_count);
   const SqlThread::NodeServices services{static_cast<std::uint32_t>(threads_.size()),
                                          broadcast_cancel, survey_sessions};
   for (auto& thread : threads_) {

@@ -18,6 +18,11 @@ constexpr std::size_t max_copy_bytes = std::size_t{16} << 20;
 constexpr std::size_t max_merged_record_bytes = std::size_t{128} << 10;
 
 std::string filter_writes(std::string_view writes, const kv::KeySpaceSet& key_spaces) {
+  bool covers_all = true;
+  kv::visit_writes(writes, [&](const kv::Write& write) {
+    covers_all = covers_all && kv::covers_keys(key_spaces, write.key);
+  });
+  if (covers_all) return std::string(writes);
   std::string result;
   kv::visit_writes(writes, [&](const kv::Write& write) {
     if (!kv::covers_keys(key_spaces, write.key)) return;
@@ -95,7 +100,8 @@ void merge_transactions(proto::EntryPayload& entry) {
     if (merged == nullptr || merged->size() + writes.size() > max_merged_record_bytes) {
       merged = entry.add_records()->mutable_commit()->mutable_writes();
     }
-    *merged += writes;
+    kv::visit_stored_writes(writes,
+                            [&](const kv::Write& write) { kv::append_write(*merged, write); });
   };
   absl::flat_hash_map<std::uint64_t, const proto::PrepareRecord*> undecided_prepares;
   for (proto::Record& record : records) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/serialization.h"
+#include "mirror/compression.h"
 #include "site/change_filter.h"
 
 namespace interlock::site {
@@ -25,6 +26,10 @@ constexpr Duration max_required_age = 1s;
 constexpr std::size_t max_batch_bytes = std::size_t{2} << 20;  // A larger entry travels alone.
 constexpr std::size_t max_unconsumed_bytes = std::size_t{24} << 20;
 constexpr std::size_t max_running_copy_count = 2;
+// While the log grows faster than this, copies leave the processors and the network to
+// transactions.
+constexpr std::uint64_t min_busy_entries_per_second = 100;
+constexpr std::int64_t busy_copy_bytes_per_second = 48 << 20;
 
 // Streams with one interval are due together, and then share the encoding of their batches.
 TimePoint find_next_multiple(TimePoint now, Duration interval) {
@@ -66,7 +71,8 @@ void ChangePublisher::receive_subscription(NodeAddress reader,
     const auto stream = std::make_shared<Stream>(Stream{
         .output = std::make_shared<Output>(
             reader,
-            kv::KeySpaceSet(subscription.key_spaces().begin(), subscription.key_spaces().end())),
+            kv::KeySpaceSet(subscription.key_spaces().begin(), subscription.key_spaces().end()),
+            subscription.accepts_compression()),
         .subscription_id = subscription.subscription_id(),
         .stream_id = context_.random.draw_bits(),
         .position = {subscription.position().term(), subscription.position().index()},
@@ -112,6 +118,8 @@ void ChangePublisher::publish_changes() {
   if (context_.now < get_next_deadline()) return;
   next_publish_time_ = context_.now + retention_interval;
   retain_unread_entries();
+  measure_load();
+  start_copies();
   const LogIndex base_index = resources_.raft_log.get_log().get_base_index();
   absl::erase_if(streams_, [&](const auto& entry) {
     const Stream& stream = *entry.second;
@@ -128,7 +136,7 @@ void ChangePublisher::publish_changes() {
     if (stream->output->sent_bytes > stream->consumed_bytes + max_unconsumed_bytes) {
       // The sequence number tells the reader if the unconsumed batches were lost.
       if (context_.now - stream->sent_time >= standby_interval) {
-        send_batch({stream}, {}, [] { return proto::EntryPayload(); });
+        send_batch({stream}, {}, [] { return EncodedEntry(); });
       }
     } else if (stream->start_point && stream->position == stream->start_point->position) {
       publish_prepares(stream);
@@ -137,6 +145,7 @@ void ChangePublisher::publish_changes() {
         const Stream& first = *list.front();
         return !first.start_point && !stream->start_point && first.position == stream->position &&
                first.urgency == stream->urgency &&
+               first.output->accepts_compression == stream->output->accepts_compression &&
                first.output->key_spaces == stream->output->key_spaces;
       });
       (group == groups.end() ? groups.emplace_back() : *group).push_back(stream);
@@ -184,7 +193,7 @@ void ChangePublisher::publish_prepares(const std::shared_ptr<Stream>& stream) {
     stream->start_point.reset();
   }
   send_batch({stream}, batch, [prepares = std::move(prepares), output = stream->output] {
-    return filter_prepares(prepares, output->key_spaces);
+    return encode_entry(filter_prepares(prepares, output->key_spaces), output->accepts_compression);
   });
 }
 
@@ -224,19 +233,17 @@ void ChangePublisher::publish_entries(const StreamList& streams) {
   batch.set_max_timestamp(resources_.versions.get_max_timestamp());
   batch.set_log_bytes(byte_count);
   batch.set_lacks_versions(lacks_versions);
+  const BatchEncoder::Request request{first.position.index + 1, position.index, closed_timestamp,
+                                      lacks_versions, first.output->accepts_compression};
   for (const auto& stream : streams) {
     stream->position = position;
     if (position.index == applied_index) stream->current_time = context_.now;
   }
-  send_batch(
-      streams, batch,
-      [payloads = std::move(payloads), output = first.output, closed_timestamp, lacks_versions] {
-        proto::EntryPayload entry = filter_entries(payloads, output->key_spaces);
-        if (lacks_versions) merge_transactions(entry);
-        entry.set_closed_timestamp(
-            std::max<LogicalTime>(entry.closed_timestamp(), closed_timestamp));
-        return entry;
-      });
+  send_batch(streams, batch,
+             [encoder = encoder_, request, output = first.output, payloads = std::move(payloads),
+              now = context_.now] {
+               return encoder->encode_entries(request, output->key_spaces, payloads, now);
+             });
 }
 
 Duration ChangePublisher::get_batch_interval(const Stream& stream) const {
@@ -248,7 +255,7 @@ Duration ChangePublisher::get_batch_interval(const Stream& stream) const {
 }
 
 void ChangePublisher::send_batch(const StreamList& streams, const proto::ChangeBatch& batch,
-                                 std::function<proto::EntryPayload()> make_entry) {
+                                 std::function<EncodedEntry()> make_entry) {
   std::vector<std::pair<std::shared_ptr<Output>, proto::ChangeBatch>> headers;
   headers.reserve(streams.size());
   for (const auto& stream : streams) {
@@ -268,23 +275,23 @@ void ChangePublisher::send_batch(const StreamList& streams, const proto::ChangeB
                                            clock = context_.read_clock(),
                                            first_timestamp = resources_.first_timestamp,
                                            make_entry = std::move(make_entry)](MessageSender send) {
-    const proto::EntryPayload entry = make_entry();
+    EncodedEntry entry = make_entry();
     // Within a term the logical clock is at least as fast as real time. Between terms it stands
     // still.
     const Duration closed_age =
-        entry.closed_timestamp() >= first_timestamp
-            ? Duration(clock - std::min<LogicalTime>(entry.closed_timestamp(), confirmed_timestamp))
+        entry.closed_timestamp >= first_timestamp
+            ? Duration(clock - std::min<LogicalTime>(entry.closed_timestamp, confirmed_timestamp))
             : unknown_age;
-    std::string encoded = serialize_message(entry);
     proto::PeerMessage message;
     proto::ChangeBatch& sent = *message.mutable_stream()->mutable_batch();
     for (const auto& [output, header] : headers) {
       sent = header;
       sent.set_closed_age_us(closed_age.count());
-      sent.mutable_entry()->swap(encoded);
+      sent.set_uncompressed_bytes(entry.uncompressed_bytes);
+      sent.mutable_entry()->swap(entry.bytes);
       send(output->reader, StreamKind::changes, message);
-      sent.mutable_entry()->swap(encoded);
-      output->sent_bytes += encoded.size();
+      sent.mutable_entry()->swap(entry.bytes);
+      output->sent_bytes += std::max<std::size_t>(entry.bytes.size(), entry.uncompressed_bytes);
       --output->queued_batch_count;
     }
   });
@@ -303,9 +310,19 @@ bool ChangePublisher::is_standby(NodeAddress reader) const {
   return stream != streams_.end() && stream->second->urgency == proto::Subscription::STANDBY;
 }
 
+void ChangePublisher::measure_load() {
+  const Duration elapsed = context_.now - load_sample_time_;
+  if (elapsed < 1s) return;
+  const LogIndex index = resources_.raft_log.get_status().applied_index;
+  is_site_busy_ =
+      index - std::exchange(load_sample_index_, index) > min_busy_entries_per_second * elapsed / 1s;
+  load_sample_time_ = context_.now;
+}
+
 // A copy pins nothing. The reader corrects the rows that change meanwhile from the stream.
 void ChangePublisher::start_copies() {
-  for (; !copy_requests_.empty() && running_copy_count_ < max_running_copy_count;
+  for (; !copy_requests_.empty() && running_copy_count_ < max_running_copy_count &&
+         context_.now >= next_copy_time_;
        copy_requests_.pop_front()) {
     // Standby readers come last, and share one worker.
     const auto urgent = std::ranges::find_if_not(
@@ -322,8 +339,17 @@ void ChangePublisher::start_copies() {
         txn::WorkKind::snapshot,
         [&rows = resources_.rows, request = std::move(copy_requests_.front().second), reply] {
           copy_rows(rows, request, *reply);
+          if (request.accepts_compression()) {
+            reply->set_uncompressed_bytes(mirror::compress_bytes(*reply->mutable_rows()));
+          }
         },
-        [this, reader = copy_requests_.front().first, reply] {
+        [this, reader = copy_requests_.front().first, reply, start_time = context_.now] {
+          if (is_site_busy_) {
+            const auto byte_count =
+                std::max<std::int64_t>(std::ssize(reply->rows()), reply->uncompressed_bytes());
+            next_copy_time_ = std::max(next_copy_time_, start_time) +
+                              Duration(1s) * byte_count / busy_copy_bytes_per_second;
+          }
           reply->set_max_index(resources_.raft_log.get_status().applied_index);
           proto::PeerMessage message;
           *message.mutable_stream()->mutable_copy_reply() = std::move(*reply);

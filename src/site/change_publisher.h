@@ -16,6 +16,7 @@
 #include "proto/changes.pb.h"
 #include "raft/log.h"
 #include "raft/replicated_log.h"
+#include "site/batch_encoder.h"
 #include "site/replica.h"
 #include "txn/leader_context.h"
 
@@ -68,6 +69,7 @@ class ChangePublisher {
   struct Output {
     const NodeAddress reader;
     const kv::KeySpaceSet key_spaces;
+    const bool accepts_compression;
     std::atomic<std::uint64_t> sent_bytes = 0;
     std::atomic<int> queued_batch_count = 0;
   };
@@ -101,10 +103,11 @@ class ChangePublisher {
   Duration get_batch_interval(const Stream& stream) const;
   // Sends `batch` to `streams`, with the entry that `make_entry` returns on the publisher thread.
   void send_batch(const StreamList& streams, const proto::ChangeBatch& batch,
-                  std::function<proto::EntryPayload()> make_entry);
+                  std::function<EncodedEntry()> make_entry);
   void send_message(NodeAddress reader, StreamKind stream_kind, proto::PeerMessage message) const;
   bool is_standby(NodeAddress reader) const;
   void start_copies();
+  void measure_load();
 
   const Resources resources_;
   txn::LeaderContext& context_;
@@ -112,8 +115,14 @@ class ChangePublisher {
   // What each reader last reported, and when. It outlasts the stream, for a reader that is cut off.
   absl::btree_map<std::uint64_t, std::pair<LogIndex, TimePoint>> positions_;
   TimePoint next_publish_time_;
+  TimePoint load_sample_time_;
+  LogIndex load_sample_index_ = 0;
+  bool is_site_busy_ = false;
   std::deque<std::pair<NodeAddress, proto::CopyRequest>> copy_requests_;  // One for each reader.
   std::size_t running_copy_count_ = 0;
+  TimePoint next_copy_time_;
+  const std::shared_ptr<BatchEncoder> encoder_ =
+      std::make_shared<BatchEncoder>();  // For the publisher thread.
 };
 
 }  // namespace interlock::site

@@ -85,7 +85,6 @@ class Process final : site::ReplicaEnvironment,
   }
   void send_stream_message(NodeAddress destination, proto::StreamMessage message) override;
   std::shared_ptr<kv::RowStore> open_store(SiteId source, bool may_create) override;
-  void forget_required_space() override {}
   void discard_store(SiteId source) override;
   bool is_store_discarded(SiteId source) const override {
     return discarded_sources_.contains(source);

@@ -497,6 +497,14 @@ void Database::write_runs(const RunList& runs, bool is_bulk) {
   renew_snapshot();
 }
 
+void Database::load_rows(std::string_view batch) {
+  if (get_sequence_number() == 0) write_runs({}, /*is_bulk=*/false);  // See DatabaseSnapshot().
+  Ingestion ingestion(*rocksdb_, path_, /*is_bulk=*/true);
+  kv::visit_writes(batch, [&](const kv::Write& write) { ingestion.add_write(write); });
+  ingestion.ingest_files([this](const kv::KeyRange& range) { hide_from_snapshots(range); });
+  renew_snapshot();
+}
+
 // Removing files can expose older rows of `range`. The run hides them until the flush ends, and
 // after a crash the log erases the range again.
 void Database::erase_range(const kv::KeyRange& range) {

@@ -86,6 +86,8 @@ class Database {
   // Applies `runs` durably. With `is_bulk`, each key space gets its own files, which can then enter
   // the last level without a compaction.
   void write_runs(const RunList& runs, bool is_bulk);
+  // Adds the write `batch`, which has only puts in key order.
+  void load_rows(std::string_view batch);
 
   // Compacts the range with the most tombstones for its rows, if that is worth it, and returns
   // whether it did. For one thread, which need not be that of the other methods.

@@ -18,6 +18,7 @@ namespace {
 constexpr std::size_t cached_buffer_count = 3;
 constexpr std::size_t backlog_buffer_count = 2;
 constexpr std::size_t budget_buffer_count = 2 + cached_buffer_count + backlog_buffer_count;
+constexpr std::chrono::minutes unread_cache_duration{1};
 constexpr std::size_t max_buffer_bytes = std::size_t{1} << 30;
 
 // Hashing a batch of this size takes about a millisecond. A larger one becomes a layer of its own.
@@ -98,7 +99,7 @@ void LayerStack::read_rows(std::span<const std::string_view> keys, kv::LookupVis
   }
   if (miss_count == 0) return;
   read_load_.record_read(start_time);
-  cache_rows(*version, std::span(misses).first(cached_count));
+  cache_rows(*version, std::span(misses).first(cached_count), start_time);
 }
 
 void LayerStack::scan_rows(const kv::KeyRange& range, kv::ScanOrder order, kv::RowVisitor visitor) {
@@ -129,9 +130,11 @@ void LayerStack::scan_rows(const kv::KeyRange& range, kv::ScanOrder order, kv::R
   if (!has_row) finish_scan(range.end);
 }
 
-void LayerStack::cache_rows(const Version& version, std::span<const Lookup> lookups) {
+void LayerStack::cache_rows(const Version& version, std::span<const Lookup> lookups,
+                            ReadLoadMeter::Clock::time_point now) {
   const kv::QueryMeter::Scope unmetered(nullptr);
   const std::lock_guard lock(mutex_);
+  cache_expiry_ = now + unread_cache_duration;
   // While the active buffer is the same, it has every write made since the lookups began.
   if (version.layers.front() != active_buffer_) return;
   for (const Lookup& lookup : lookups) {
@@ -195,6 +198,21 @@ void LayerStack::flush_idle_tombstones() {
   previous_erase_count_ = erase_count_;
 }
 
+std::string LayerStack::select_known_keys(std::string_view batch) const {
+  const std::shared_ptr<const Version> version = get_version();
+  std::string selected;
+  kv::visit_writes(batch, [&](const kv::Write& write) {
+    Lookup lookup(write.key);
+    for (const auto& layer : version->layers) {
+      std::shared_lock lock(mutex_, std::defer_lock);
+      if (layer == version->layers.front()) lock.lock();
+      layer->find_rows({&lookup, 1});
+    }
+    if (lookup.is_resolved) kv::append_write(selected, write);
+  });
+  return selected;
+}
+
 bool LayerStack::is_overloaded() const {
   std::size_t backlog_bytes = 0;
   const std::shared_lock lock(mutex_);
@@ -202,6 +220,11 @@ bool LayerStack::is_overloaded() const {
     backlog_bytes += layer->get_unflushed_bytes();
   }
   return backlog_bytes > backlog_buffer_count * buffer_bytes_;
+}
+
+bool LayerStack::is_buffer_half_full() const {
+  const std::shared_lock lock(mutex_);
+  return active_buffer_->get_free_bytes() < buffer_bytes_ / 2;
 }
 
 WritePosition LayerStack::get_write_position() const {
@@ -318,9 +341,11 @@ void LayerStack::drop_flushed_layers() {
   while (first_dropped > layers.begin() + 1 && first_dropped[-1]->get_unflushed_bytes() == 0) {
     --first_dropped;
   }
+  const std::size_t kept_count =
+      ReadLoadMeter::Clock::now() < cache_expiry_ ? cached_buffer_count : 0;
   // A cached row is valid only while every newer layer remains above it.
   for (std::size_t count = 0;
-       count < cached_buffer_count && first_dropped != layers.end() && (*first_dropped)->is_cache();
+       count < kept_count && first_dropped != layers.end() && (*first_dropped)->is_cache();
        ++count) {
     ++first_dropped;
   }

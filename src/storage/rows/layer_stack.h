@@ -47,7 +47,7 @@ class LayerStack {
   bool read_row(std::string_view key, std::string& row);
   void read_rows(std::span<const std::string_view> keys, kv::LookupVisitor visitor);
   void scan_rows(const kv::KeyRange& range, kv::ScanOrder order, kv::RowVisitor visitor);
-  bool needs_prefetch() const { return read_load_.is_high(); }
+  int get_read_load_percent() const { return read_load_.get_percent(); }
   bool has_slow_reads() const { return read_load_.is_slow(); }
   void apply_writes(std::string batch);
   // Call it about once a second, on the thread of apply_writes(). Once deletions have ended, it
@@ -55,7 +55,11 @@ class LayerStack {
   void flush_idle_tombstones();
   // As apply_writes(), in constant time.
   void apply_as_layer(std::shared_ptr<const std::string> batch, bool is_flush_urgent = false);
+  // Returns the writes of `batch` whose keys some layer knows. Only on the thread of
+  // apply_writes().
+  std::string select_known_keys(std::string_view batch) const;
   bool is_overloaded() const;
+  bool is_buffer_half_full() const;
   const kv::WriteTracker& get_write_tracker() const { return write_tracker_; }
 
   // Returns the position after the last write.
@@ -81,7 +85,8 @@ class LayerStack {
 
  private:
   // Adds `lookups` to the active buffer. They missed that buffer of `version`.
-  void cache_rows(const Version& version, std::span<const Lookup> lookups);
+  void cache_rows(const Version& version, std::span<const Lookup> lookups,
+                  ReadLoadMeter::Clock::time_point now);
   // Seals the active buffer and starts another above `batch_layer`, if that is not null. Requires
   // mutex_.
   void push_layers(std::shared_ptr<Layer> batch_layer);
@@ -100,6 +105,7 @@ class LayerStack {
   std::shared_ptr<WriteBuffer> active_buffer_;
   std::shared_ptr<const Version> version_;
   EmptyRangeCache empty_ranges_;
+  ReadLoadMeter::Clock::time_point cache_expiry_;  // A store that nobody reads keeps no cache.
   std::size_t erase_count_ = 0;  // Since the last flush_idle_tombstones() that flushed.
   std::size_t previous_erase_count_ = 0;
   std::size_t unsorted_bytes_ = 0;

@@ -5,9 +5,7 @@
 
 namespace interlock::storage {
 
-// Measures the share of one thread's time that uncached point reads take. Below the threshold,
-// handing them to other threads costs more CPU than it saves; see journal/cpu_per_booking.md.
-// Thread-safe.
+// Measures the share of one thread's time that uncached point reads take. Thread-safe.
 class ReadLoadMeter {
  public:
   using Clock = std::chrono::steady_clock;
@@ -22,11 +20,11 @@ class ReadLoadMeter {
       return;
     }
     busy_ticks_ -= busy_ticks;
-    is_high_ = 100 * busy_ticks > threshold_percent * elapsed.count();
+    percent_ = static_cast<int>(100 * busy_ticks / elapsed.count());
     is_slow_ = disk_read_count_.exchange(0) * max_disk_read_interval > elapsed;
   }
 
-  bool is_high() const { return is_high_ && has_recent_window(); }
+  int get_percent() const { return percent_ != 0 && has_recent_window() ? percent_.load() : 0; }
   // True while many of the reads wait for the disk.
   bool is_slow() const { return is_slow_ && has_recent_window(); }
 
@@ -40,12 +38,11 @@ class ReadLoadMeter {
   static constexpr Clock::duration min_disk_read_duration = std::chrono::microseconds(200);
   static constexpr Clock::duration max_disk_read_interval = std::chrono::milliseconds(1);
   static constexpr Clock::duration window_duration = std::chrono::milliseconds(100);
-  static constexpr int threshold_percent = 35;
 
   std::atomic<Clock::time_point> window_start_;
   std::atomic<Clock::rep> busy_ticks_ = 0;
   std::atomic<int> disk_read_count_ = 0;
-  std::atomic<bool> is_high_ = false;
+  std::atomic<int> percent_ = 0;
   std::atomic<bool> is_slow_ = false;
 };
 

@@ -85,7 +85,9 @@ class RocksdbRowStore final : public kv::RowStore {
     layers_.read_rows(keys, visitor);
   }
 
-  bool needs_prefetch() const override { return layers_.needs_prefetch(); }
+  bool needs_prefetch() const override {
+    return layers_.get_read_load_percent() > options_.prefetch_threshold_percent;
+  }
   bool has_slow_reads() const override { return layers_.has_slow_reads(); }
 
   void scan_rows(const kv::KeyRange& range, kv::ScanOrder order,
@@ -132,11 +134,27 @@ class RocksdbRowStore final : public kv::RowStore {
   void apply_shared_writes(const std::shared_ptr<const std::string>& batch) override {
     layers_.apply_as_layer(batch);
   }
+  // Merged with other writes, the rows would overlap older files, and be compacted many times.
+  // So they enter the database directly, and only those that a layer would hide go through it too.
+  void load_rows(std::string batch, const std::function<void()>& on_loaded) override {
+    if (std::string hidden = layers_.select_known_keys(batch); !hidden.empty()) {
+      layers_.apply_writes(std::move(hidden));
+    }
+    flush_thread_.add_task([this, batch = std::move(batch), on_loaded] {
+      layers_.get_version()->database->load_rows(batch);
+      scope_.create_post_function()(on_loaded);
+    });
+  }
   bool is_overloaded() const override { return layers_.is_overloaded(); }
   kv::Checkpoint get_checkpoint() const override { return checkpoint_; }
 
   void save_checkpoint(kv::Checkpoint checkpoint, std::function<void()> on_durable) override {
-    flush_thread_.add_task([this, version = layers_.get_version(), number = database_number_,
+    // Otherwise the buffer's remainder would become a second small file, and compactions, which are
+    // most of a mirror's cost, would run twice as often.
+    const bool seals_buffer = options_.on_derived_failure && layers_.is_buffer_half_full();
+    flush_thread_.add_task([this,
+                            version = seals_buffer ? layers_.seal_version() : layers_.get_version(),
+                            number = database_number_,
                             saved = std::make_shared<kv::Checkpoint>(std::move(checkpoint)),
                             on_durable = std::move(on_durable)]() mutable {
       // A snapshot that was installed in the meantime supersedes the checkpoint.

@@ -15,6 +15,8 @@ struct RowStoreOptions {
   std::size_t memory_bytes = std::size_t{768} << 20;
   // The most threads that one scan_partitions() call uses.
   std::size_t scan_thread_count = 8;
+  // needs_prefetch() is true while uncached reads take more than this share of one thread.
+  int prefetch_threshold_percent = 35;
   // Set for *derived* rows, which can be rebuilt. A failure then calls it, on any thread, instead
   // of stopping the process. The failed read throws Error (40001), and the owner discards the
   // store.

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 #include <array>
+#include <compare>
 #include <functional>
-#include <tuple>
 
 namespace interlock::storage {
 namespace {
@@ -15,26 +15,37 @@ namespace {
 std::vector<kv::Write> sort_last_writes(const std::vector<kv::Write>& writes) {
   struct SortKey {
     std::array<std::uint64_t, 3> prefix;
-    const kv::Write* write;
+    std::uint32_t key_size;
+    std::uint32_t index;
   };
   std::vector<SortKey> keys;
   keys.reserve(writes.size());
   for (const kv::Write& write : writes) {
     std::array<std::uint64_t, 3> prefix{};
     write.key.copy(reinterpret_cast<char*>(prefix.data()), sizeof(prefix));
-    keys.push_back({{be64toh(prefix[0]), be64toh(prefix[1]), be64toh(prefix[2])}, &write});
+    keys.push_back({{be64toh(prefix[0]), be64toh(prefix[1]), be64toh(prefix[2])},
+                    static_cast<std::uint32_t>(write.key.size()),
+                    static_cast<std::uint32_t>(keys.size())});
   }
-  std::ranges::sort(keys, [](const SortKey& left, const SortKey& right) {
-    if (left.prefix != right.prefix) return left.prefix < right.prefix;
-    return std::tie(left.write->key, right.write) < std::tie(right.write->key, left.write);
+  const auto compare_keys = [&](const SortKey& left, const SortKey& right) {
+    for (std::size_t word = 0; word < left.prefix.size(); ++word) {
+      if (left.prefix[word] != right.prefix[word]) return left.prefix[word] <=> right.prefix[word];
+    }
+    if (std::min(left.key_size, right.key_size) <= sizeof(left.prefix))
+      return left.key_size <=> right.key_size;
+    return writes[left.index].key <=> writes[right.index].key;
+  };
+  std::ranges::sort(keys, [&](const SortKey& left, const SortKey& right) {
+    const std::strong_ordering order = compare_keys(left, right);
+    return std::is_eq(order) ? left.index > right.index : std::is_lt(order);
   });
-  const auto duplicates = std::ranges::unique(keys, [](const SortKey& left, const SortKey& right) {
-    return left.prefix == right.prefix && left.write->key == right.write->key;
+  const auto duplicates = std::ranges::unique(keys, [&](const SortKey& left, const SortKey& right) {
+    return std::is_eq(compare_keys(left, right));
   });
   keys.erase(duplicates.begin(), duplicates.end());
   std::vector<kv::Write> sorted;
   sorted.reserve(keys.size());
-  for (const SortKey& key : keys) sorted.push_back(*key.write);
+  for (const SortKey& key : keys) sorted.push_back(writes[key.index]);
   return sorted;
 }
 
@@ -48,6 +59,11 @@ bool SortedRun::is_in_erased_range(std::string_view key) const {
 std::shared_ptr<const SortedRun> sort_batch(std::string_view batch) {
   auto run = std::make_shared<SortedRun>();
   std::vector<kv::Write>& writes = run->writes;
+  std::size_t write_count = 0;  // Counting costs less than the page faults of a growing vector.
+  kv::visit_writes(batch, [&](const kv::Write& write) {
+    write_count += write.kind == kv::WriteKind::update ? 0 : 1;
+  });
+  writes.reserve(write_count);
   kv::visit_stored_writes(batch, [&](const kv::Write& write) {
     if (write.kind != kv::WriteKind::erase_range) {
       writes.push_back(write);

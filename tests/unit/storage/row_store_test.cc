@@ -210,6 +210,46 @@ TEST_F(RowStoreTest, PinnedRowsRefuseARangeThatWasErased) {
   EXPECT_EQ(scan_rows(*pinned, {make_key(1000), make_key(2000)}).size(), 1000);
 }
 
+TEST_F(RowStoreTest, LoadedRowsReplaceEarlierWritesButNotLaterOnes) {
+  auto store = open_store();
+  store->apply_writes(make_puts(0, 1, "flushed"));
+  save_checkpoint(*store, 1);
+  std::string batch = make_puts(1, 1, "unflushed");
+  kv::append_write(batch, {kv::WriteKind::erase, make_key(2)});
+  store->apply_writes(batch);
+  std::string row;
+  EXPECT_FALSE(store->read_row(make_key(3), row));  // Caches its absence.
+  wait_for_callback([&](const auto& on_done) {
+    store->load_rows(make_puts(0, 6, "loaded"), on_done);
+    store->apply_writes(make_puts(5, 1, "later"));
+  });
+  for (const LogIndex index : {2, 3}) {
+    const Rows rows = scan_rows(*store->pin_rows(), all_keys);
+    ASSERT_EQ(rows.size(), 6);
+    for (const auto& [key, scanned_row] : rows) {
+      EXPECT_EQ(scanned_row, key == make_key(5) ? "later" : "loaded");
+      EXPECT_TRUE(store->read_row(key, row));
+      EXPECT_EQ(row, scanned_row);
+    }
+    save_checkpoint(*store, index);
+  }
+}
+
+TEST_F(RowStoreTest, FailureOfDerivedRowsDoesNotStopTheProcess) {
+  std::atomic<int> failure_count = 0;
+  const auto store = open_row_store(
+      directory / "rows", {.on_derived_failure = [&](const std::exception&) { ++failure_count; }},
+      get_post_function());
+  wait_for_callback(
+      [&](const auto& on_done) { store->load_rows(make_puts(0, 900, "row"), on_done); });
+  for (const auto& entry : std::filesystem::directory_iterator(directory / "rows/database-1")) {
+    if (entry.path().extension() == ".sst") std::filesystem::resize_file(entry, 0);
+  }
+  std::string row;
+  EXPECT_THROW(store->read_row(make_key(450), row), Error);
+  EXPECT_GE(failure_count, 1);
+}
+
 TEST_F(RowStoreTest, MatchesModel) {
   constexpr std::uint64_t key_count = 3000;
   Random random(1);

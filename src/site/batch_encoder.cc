@@ -1,0 +1,46 @@
+#include "site/batch_encoder.h"
+
+#include <algorithm>
+
+#include "base/serialization.h"
+#include "mirror/compression.h"
+#include "site/change_filter.h"
+
+namespace interlock::site {
+namespace {
+
+constexpr std::size_t min_cached_batch_bytes = std::size_t{256} << 10;
+constexpr std::size_t max_cached_bytes = std::size_t{64} << 20;
+constexpr Duration cache_duration = 10s;
+
+}  // namespace
+
+EncodedEntry encode_entry(const proto::EntryPayload& entry, bool may_compress) {
+  EncodedEntry encoded{serialize_message(entry), 0, entry.closed_timestamp()};
+  if (may_compress) encoded.uncompressed_bytes = mirror::compress_bytes(encoded.bytes);
+  return encoded;
+}
+
+EncodedEntry BatchEncoder::encode_entries(
+    const Request& request, const kv::KeySpaceSet& key_spaces,
+    std::span<const std::shared_ptr<const std::string>> payloads, TimePoint now) {
+  while (!cache_.empty() && (cache_.front().expiry <= now || cached_bytes_ > max_cached_bytes)) {
+    cached_bytes_ -= cache_.front().entry.bytes.size();
+    cache_.pop_front();
+  }
+  for (const CachedBatch& cached : cache_) {
+    if (cached.request == request && cached.key_spaces == key_spaces) return cached.entry;
+  }
+  proto::EntryPayload entry = filter_entries(payloads, key_spaces);
+  if (request.lacks_versions) merge_transactions(entry);
+  entry.set_closed_timestamp(
+      std::max<LogicalTime>(entry.closed_timestamp(), request.closed_timestamp));
+  EncodedEntry encoded = encode_entry(entry, request.may_compress);
+  if (encoded.bytes.size() >= min_cached_batch_bytes && request.closed_timestamp == 0) {
+    cached_bytes_ += encoded.bytes.size();
+    cache_.push_back({request, key_spaces, now + cache_duration, encoded});
+  }
+  return encoded;
+}
+
+}  // namespace interlock::site
