@@ -117,9 +117,15 @@ std::vector<Item> split_template(std::string_view format) {
       is_quoted = !is_quoted;
       continue;
     }
-    const bool is_unpadded = !is_quoted && (skip_prefix(format, "FM") || skip_prefix(format, "TM"));
-    if (!is_quoted && skip_prefix(format, "FX")) continue;
+    const auto skip_modifier = [&](std::string_view name) {
+      return !is_quoted && (format.starts_with(name) || format.starts_with(to_lower_case(name))) &&
+             skip_prefix(format, name);
+    };
+    bool is_unpadded = skip_modifier("FM");
+    const bool is_translated = !is_unpadded && skip_modifier("TM");
+    if (skip_modifier("FX")) continue;
     if (const Field* field = is_quoted ? nullptr : find_field(format)) {
+      is_unpadded |= is_translated && (field->name == "MONTH" || field->name == "DAY");
       Item& item = items.emplace_back(field, format.substr(0, field->name.size()), is_unpadded);
       format.remove_prefix(item.text.size());
       if (format.starts_with("TH") || format.starts_with("th"))
@@ -141,23 +147,36 @@ class TemplateFormatter {
 
   std::string format_item(const Item& item) const {
     if (item.field == nullptr) return std::string(item.text);
+    if (type_ == TypeId::interval) check_interval_field(*item.field);
     if (item.field->width == 0) return format_word(item);
+    const std::string_view name = item.field->name;
     const std::int64_t number = get_number(*item.field);
+    if (name == "TZH")
+      return fmt::format("{}{:02}", get_source("timezone") < 0 ? '-' : '+', std::abs(number));
+    if (name == "TZM") return fmt::format("{:02}", std::abs(number));
     const bool is_padded = !item.is_unpadded || item.field->source == "microsecond";
-    std::string text = fmt::format("{:0{}}", std::abs(number), is_padded ? item.field->width : 1);
-    if (item.field->name == "Y,YYY") text = fmt::format("{},{:03}", number / 1000, number % 1000);
-    if (item.field->name == "TZH") return (get_source("timezone") < 0 ? "-" : "+") + text;
-    return (number < 0 ? "-" : "") + text + format_ordinal_suffix(text, item.ordinal_suffix);
+    const int width = item.field->width + (number < 0 && name != "DD" ? 1 : 0);
+    const std::string text = name == "Y,YYY" ? fmt::format("{},{:03}", number / 1000, number % 1000)
+                                             : fmt::format("{:0{}}", number, is_padded ? width : 1);
+    return text + format_ordinal_suffix(text, item.ordinal_suffix);
   }
 
  private:
-  std::int64_t get_source(std::string_view source) const {
-    if (source.starts_with("timezone") && type_ != TypeId::timestamptz) return 0;
-    if (type_ == TypeId::interval &&
-        (source == "dow" || source == "doy" || source.starts_with("iso"))) {
+  static void check_interval_field(const Field& field) {
+    if (field.source.ends_with("dow") || field.source.starts_with("timezone") ||
+        (field.width == 0 && field.source != "hour" && field.name != "RM")) {
       throw Error(error_code::invalid_datetime_format,
                   "invalid format specification for an interval value");
     }
+    if (field.source == "doy" ||
+        std::string_view("IJQRW").find(field.name.front()) != std::string_view::npos) {
+      throw_error(error_code::feature_not_supported,
+                  "the template field \"{}\" is not supported for an interval", field.name);
+    }
+  }
+
+  std::int64_t get_source(std::string_view source) const {
+    if (source.starts_with("timezone") && type_ != TypeId::timestamptz) return 0;
     return *extract_field(source, value_, type_, time_zone_)
                 .get_numeric()
                 .rescale(0, Rounding::toward_zero)
@@ -173,7 +192,6 @@ class TemplateFormatter {
     if (name == "D") return number + 1;
     if (name == "W" || name == "WW") return (number + 6) / 7;
     if (name == "IDDD") return (number - 1) * 7 + get_source("isodow");
-    if (name == "TZM") return std::abs(number);
     if (field.source == "microsecond")
       return number % microseconds_per_second / get_power_of_ten(6 - field.width);
     if (!field.source.ends_with("year")) return number;
@@ -189,9 +207,6 @@ class TemplateFormatter {
       return apply_case(
           fmt::format("{0}{1}M{1}", number % 24 >= 12 ? 'P' : 'A', has_periods ? "." : ""),
           item.text);
-    if (type_ == TypeId::interval)
-      throw Error(error_code::invalid_datetime_format,
-                  "invalid format specification for an interval value");
     if (item.field->source == "year")
       return apply_case(number < 0 ? (has_periods ? "B.C." : "BC") : (has_periods ? "A.D." : "AD"),
                         item.text);

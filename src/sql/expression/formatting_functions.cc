@@ -175,9 +175,11 @@ Value format_datetime(const Call& call) {
 }
 
 Value format_number(const Call& call) {
-  const Value number = cast_value(call.get_value(0), call.get_type(0), numeric,
-                                  CastContext::explicit_cast, call.environment);
-  return Value(format_with_template(number.get_numeric(), get_template(call)));
+  const Type type = call.get_type(0);
+  if (!type.is_integer())
+    return Value(format_with_template(call.get_value(0), type.id, get_template(call)));
+  return Value(
+      format_with_template(Value(Numeric(call.get_integer(0), 0)), numeric, get_template(call)));
 }
 
 Value parse_datetime_argument(const Call& call) {
@@ -205,6 +207,7 @@ std::vector<BuiltinFunction> get_formatting_functions() {
       {"to_char", {interval, text}, text, format_datetime},
       {"to_char", {bigint, text}, text, format_number},
       {"to_char", {numeric, text}, text, format_number},
+      {"to_char", {real, text}, text, format_number},
       {"to_char", {double_precision, text}, text, format_number},
       {"to_date", {text, text}, date, parse_datetime_argument},
       {"to_timestamp", {text, text}, timestamptz, parse_datetime_argument, stable},

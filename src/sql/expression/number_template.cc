@@ -1,15 +1,20 @@
 #include "sql/expression/number_template.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <functional>
+#include <limits>
+#include <optional>
 #include <utility>
 #include <vector>
 
 #include "base/ascii.h"
 #include "base/error.h"
+#include "sql/types/text_format.h"
 #include "sql/types/utf8.h"
 
 namespace interlock::sql {
@@ -30,17 +35,19 @@ enum class Symbol {
   roman,
   unpadded,
   currency,
-  unsupported
+  shift,
+  exponent,
+  ignored
 };
 
 constexpr auto symbols = std::to_array<std::pair<std::string_view, Symbol>>({
-    {"9", Symbol::digit},          {"0", Symbol::zero},           {".", Symbol::point},
-    {"D", Symbol::point},          {",", Symbol::group},          {"G", Symbol::group},
-    {"SG", Symbol::plus_or_minus}, {"S", Symbol::sign},           {"MI", Symbol::minus},
-    {"PL", Symbol::plus},          {"PR", Symbol::brackets},      {"TH", Symbol::ordinal},
-    {"RN", Symbol::roman},         {"FM", Symbol::unpadded},      {"L", Symbol::currency},
-    {"V", Symbol::unsupported},    {"EEEE", Symbol::unsupported}, {"B", Symbol::unsupported},
-    {"C", Symbol::unsupported},
+    {"9", Symbol::digit},          {"0", Symbol::zero},     {".", Symbol::point},
+    {"D", Symbol::point},          {",", Symbol::group},    {"G", Symbol::group},
+    {"SG", Symbol::plus_or_minus}, {"SP", Symbol::ignored}, {"S", Symbol::sign},
+    {"MI", Symbol::minus},         {"PL", Symbol::plus},    {"PR", Symbol::brackets},
+    {"TH", Symbol::ordinal},       {"RN", Symbol::roman},   {"FM", Symbol::unpadded},
+    {"L", Symbol::currency},       {"V", Symbol::shift},    {"EEEE", Symbol::exponent},
+    {"B", Symbol::ignored},        {"C", Symbol::ignored},
 });
 
 struct Item {
@@ -67,10 +74,6 @@ std::vector<Item> split_template(std::string_view format) {
       items.push_back({Symbol::literal, consume_character(format)});
       continue;
     }
-    if (found->second == Symbol::unsupported) {
-      throw_error(error_code::feature_not_supported, "the template field \"{}\" is not supported",
-                  found->first);
-    }
     items.push_back({found->second, format.substr(0, found->first.size())});
     format.remove_prefix(found->first.size());
   }
@@ -79,141 +82,231 @@ std::vector<Item> split_template(std::string_view format) {
 
 class NumberFormatter {
  public:
-  NumberFormatter(const Numeric& number, std::string_view format) : items_(split_template(format)) {
-    if (std::ranges::count(items_, Symbol::point, &Item::symbol) > 1)
-      throw Error(error_code::syntax_error, "multiple decimal points");
-    if (number.is_nan())
-      throw Error(error_code::feature_not_supported, "to_char() of NaN is not supported");
-    const auto point = std::ranges::find(items_, Symbol::point, &Item::symbol);
-    integer_width_ = std::count_if(items_.begin(), point, std::mem_fn(&Item::is_digit));
-    const auto scale =
-        static_cast<int>(std::count_if(point, items_.end(), std::mem_fn(&Item::is_digit)));
-    rounded_ = number.rescale(scale);
-    choose_digits(scale);
-    const auto first_digit = std::ranges::find_if(items_, &Item::is_digit);
-    is_sign_leading_ =
-        std::ranges::find(items_, Symbol::sign, &Item::symbol) < std::min(first_digit, point);
+  NumberFormatter(const Value& number, TypeId type, std::string_view format)
+      : number_(number), type_(type), items_(split_template(format)) {
+    for (const Item& item : items_) add_item(item);
   }
 
   std::string format_number() {
-    if (has_symbol(Symbol::roman)) return format_roman();
-    for (const Item& item : items_) append_item(item);
-    return output_;
+    if (has_symbol(Symbol::exponent)) return format_scientific();
+    if (!has_symbol(Symbol::roman)) choose_cells();
+    for (const Item& item : items_) {
+      if (!item.is_digit() && item.symbol != Symbol::point) {
+        output_ += format_symbol(item);
+      } else if (!has_symbol(Symbol::roman)) {
+        append_cell(item);
+      }
+    }
+    // As in PostgreSQL, the text ends where the number has no further digit.
+    return output_.substr(0, output_.find('\0'));
   }
 
  private:
-  bool has_symbol(Symbol symbol) const {
-    return std::ranges::count(items_, symbol, &Item::symbol) > 0;
-  }
-  bool is_negative() const { return rounded_.get_sign() < 0; }
+  bool has_symbol(Symbol symbol) const { return (symbols_ >> static_cast<int>(symbol) & 1) != 0; }
   std::string_view get_padding() const { return has_symbol(Symbol::unpadded) ? "" : " "; }
 
-  // Gives digits_ one character for each digit of the template. A space is an omitted zero.
-  void choose_digits(int scale) {
-    const std::size_t width = integer_width_ + scale;
-    digits_ = rounded_.is_finite() ? rounded_.get_digits() : "";
-    if (rounded_.is_zero() && scale > 0) digits_.clear();
-    // As in PostgreSQL, the zero before the point needs a digit of the template.
-    if (!rounded_.is_finite() || digits_.size() > width || integer_width_ == 0) {
-      digits_.assign(width, '#');
-      return;
+  void add_item(const Item& item) {
+    using enum Symbol;
+    const auto refuse_after = [&](std::initializer_list<Symbol> earlier) {
+      if (std::ranges::none_of(earlier, std::bind_front(&NumberFormatter::has_symbol, this)))
+        return;
+      throw_error(error_code::syntax_error,
+                  "\"{}\" conflicts with an earlier field of the template", item.text);
+    };
+    if (item.symbol != literal) refuse_after({exponent});
+    switch (item.symbol) {
+      case zero:
+      case digit:
+        refuse_after({brackets});
+        if (item.symbol == zero && !has_symbol(point) && !first_zero_) first_zero_ = integer_width_;
+        ++(item.symbol == digit && has_symbol(shift) ? shift_
+           : has_symbol(point)                       ? scale_
+                                                     : integer_width_);
+        if (item.symbol == zero) last_zero_ = integer_width_ + scale_;
+        is_sign_leading_ |= has_symbol(sign) && !has_symbol(point);
+        break;
+      case point:
+        refuse_after({point, shift});
+        break;
+      case shift:
+        refuse_after({point});
+        break;
+      case sign:
+        refuse_after({sign, minus, plus, plus_or_minus, brackets});
+        break;
+      case minus:
+      case plus:
+      case plus_or_minus:
+        refuse_after({sign});
+        break;
+      case brackets:
+        refuse_after({sign, minus, plus, plus_or_minus});
+        break;
+      case exponent:
+        refuse_after({unpadded, sign, minus, plus, plus_or_minus, brackets, roman, shift});
+        break;
+      default:
+        break;
     }
-    digits_.insert(0, std::max<std::int64_t>(scale - std::ssize(digits_), 0), '0');
-    digits_.insert(0, width - digits_.size(), ' ');
-    std::string forced_zeros;
-    for (const Item& item : items_) {
-      if (item.is_digit()) forced_zeros += item.text;
+    symbols_ |= 1U << static_cast<int>(item.symbol);
+  }
+
+  // Returns the number, times 10 to the power of `shift_`, with `scale` digits after the point.
+  std::string format_fixed(int scale) const {
+    if (type_ != TypeId::numeric) {
+      double number = number_.get_double() * std::pow(10.0, shift_);
+      if (type_ == TypeId::real) number = static_cast<float>(number);
+      if (std::isfinite(number)) return fmt::format("{:.{}f}", number, scale);
+      return std::isnan(number) ? "NaN" : number < 0 ? "-Infinity" : "Infinity";
     }
-    for (std::size_t index = forced_zeros.find('0'); index < integer_width_; ++index) {
-      if (digits_[index] == ' ') digits_[index] = '0';
+    Numeric number = number_.get_numeric();
+    for (int count = 0; count < shift_; ++count) number = number * Numeric(10, 0);
+    return format_text(Value(number.is_finite() ? number.rescale(scale) : number), type_, {});
+  }
+
+  // Gives cells_ one character for each digit and point of the template.
+  void choose_cells() {
+    integer_width_ += shift_;
+    is_sign_leading_ |= shift_ != 0;
+    if (type_ != TypeId::numeric) {
+      const int precision = type_ == TypeId::real ? std::numeric_limits<float>::digits10
+                                                  : std::numeric_limits<double>::digits10;
+      const std::string whole = format_fixed(0);
+      scale_ = std::clamp(
+          precision - static_cast<int>(whole.size()) + (whole.starts_with('-') ? 1 : 0), 0, scale_);
     }
-    if (!has_symbol(Symbol::unpadded)) return;
-    for (std::size_t index = width;
-         index > integer_width_ && digits_[index - 1] == '0' && forced_zeros[index - 1] == '9';
-         --index)
-      digits_[index - 1] = ' ';
-    if (integer_width_ > 0 && digits_.find_first_not_of(' ') == digits_.npos)
-      digits_[integer_width_ - 1] = '0';
+    cells_ = format_fixed(scale_);
+    is_negative_ = std::erase(cells_, '-') != 0;
+    first_digit_ = integer_width_ - static_cast<int>(std::min(cells_.find('.'), cells_.size()));
+    if (first_digit_ < 0) {
+      cells_ = std::string(integer_width_, '#') + '.' + std::string(scale_, '#');
+      first_digit_ = 0;
+    }
+    cells_.insert(0, first_digit_, ' ');
+    if (has_symbol(Symbol::unpadded) && has_symbol(Symbol::point) &&
+        cells_.find('.') != cells_.npos) {
+      last_cell_ = std::max(static_cast<int>(cells_.find_last_not_of('0')),
+                            std::min(last_zero_, static_cast<int>(cells_.size()) - 1));
+    }
+    const bool has_positive_sign =
+        !has_symbol(Symbol::unpadded) || has_symbol(Symbol::sign) || has_symbol(Symbol::plus);
+    needs_sign_ = !has_symbol(Symbol::minus) && !has_symbol(Symbol::plus_or_minus) &&
+                  (is_negative_ || has_positive_sign);
   }
 
   // The sign stands directly before the first digit or the point, unless a field positions it.
-  void start_number() {
-    if (std::exchange(has_started_, true)) return;
-    if (has_symbol(Symbol::sign)) {
-      if (is_sign_leading_) output_ += is_negative() ? '-' : '+';
-    } else if (!has_symbol(Symbol::minus) && !has_symbol(Symbol::plus_or_minus)) {
-      output_ += is_negative() ? (has_symbol(Symbol::brackets) ? "<" : "-") : get_padding();
+  void append_leading_sign() {
+    if (!std::exchange(needs_sign_, false)) return;
+    if (!has_symbol(Symbol::sign)) {
+      output_ += is_negative_ ? (has_symbol(Symbol::brackets) ? "<" : "-") : get_padding();
+    } else if (is_sign_leading_) {
+      output_ += is_negative_ ? '-' : '+';
     }
   }
 
-  void append_digit() {
-    const char digit = digits_[digit_index_++];
-    if (digit == ' ') {
+  void append_cell(const Item& item) {
+    const int index = cell_count_++;
+    char cell = index < std::ssize(cells_) ? cells_[index] : '\0';
+    if (cell == ' ' && first_zero_ && index >= *first_zero_) cell = '0';
+    // A lone zero before the point is omitted, unless no digit follows.
+    const bool ends_at_point = last_cell_ && cells_[*last_cell_] == '.';
+    const bool is_lone_zero = index == first_digit_ && cell == '0' && !first_zero_ && scale_ != 0;
+    if (is_lone_zero && !ends_at_point) cell = ' ';
+    follows_digit_ = false;
+    if (cell == ' ') {
       output_ += get_padding();
-    } else {
-      start_number();
-      output_ += digit;
+    } else if (index <= last_cell_.value_or(index) || item.symbol == Symbol::zero) {
+      append_leading_sign();
+      output_ += cell;
+      follows_digit_ = cell != '.' && !is_lone_zero;
     }
-    if (digit_index_ < digits_.size()) return;
-    if (has_symbol(Symbol::brackets)) output_ += is_negative() ? ">" : get_padding();
-    if (has_symbol(Symbol::sign) && !is_sign_leading_) output_ += is_negative() ? '-' : '+';
-  }
-
-  void append_item(const Item& item) {
-    if (item.is_digit()) return append_digit();
-    if (item.symbol == Symbol::point) start_number();
-    output_ += format_symbol(item);
+    if (cell_count_ != integer_width_ + scale_ + (has_symbol(Symbol::point) ? 1 : 0)) return;
+    if (has_symbol(Symbol::brackets)) output_ += is_negative_ ? ">" : get_padding();
+    if (has_symbol(Symbol::sign) && !is_sign_leading_) output_ += is_negative_ ? '-' : '+';
   }
 
   std::string format_symbol(const Item& item) const {
     switch (item.symbol) {
       case Symbol::literal:
         return std::string(item.text);
-      case Symbol::point:
-        return has_symbol(Symbol::unpadded) && digits_.size() == integer_width_ ? "" : ".";
       case Symbol::group:
-        return std::string(has_started_ ? "," : get_padding());
+        return std::string(follows_digit_ ? "," : get_padding());
       case Symbol::minus:
-        return std::string(is_negative() ? "-" : get_padding());
+        return std::string(is_negative_ ? "-" : get_padding());
       case Symbol::plus:
-        return std::string(is_negative() ? get_padding() : "+");
+        return std::string(is_negative_ ? get_padding() : "+");
       case Symbol::plus_or_minus:
-        return is_negative() ? "-" : "+";
+        return is_negative_ ? "-" : "+";
       case Symbol::currency:
         return " ";
+      case Symbol::roman:
+        return format_roman(item);
       case Symbol::ordinal:
-        return is_negative() || has_symbol(Symbol::point) || digits_.starts_with('#')
+        return is_negative_ || has_symbol(Symbol::point) || cells_.starts_with('#')
                    ? ""
-                   : format_ordinal_suffix(digits_, item.text);
+                   : format_ordinal_suffix(cells_, item.text);
       default:
         return "";
     }
   }
 
-  std::string format_roman() const {
+  std::string format_roman(const Item& item) const {
     constexpr std::size_t width = 15;
-    const std::int64_t number = rounded_.rescale(0).get_coefficient().value_or(0);
-    std::string text =
-        number < 1 || number > 3999 ? std::string(width, '#') : format_roman_numeral(number);
-    if (std::ranges::find(items_, Symbol::roman, &Item::symbol)->text == "rn")
-      text = to_lower_case(text);
+    int number = 0;
+    const bool is_valid =
+        absl::SimpleAtoi(format_fixed(0), &number) && number >= 1 && number <= 3999;
+    std::string text = is_valid ? format_roman_numeral(number) : std::string(width, '#');
+    if (item.text == "rn") text = to_lower_case(text);
     return has_symbol(Symbol::unpadded) ? text : fmt::format("{:>{}}", text, width);
   }
 
+  std::string format_scientific() const {
+    const bool is_numeric = type_ == TypeId::numeric;
+    if (is_numeric ? !number_.get_numeric().is_finite() : !std::isfinite(number_.get_double())) {
+      return ' ' + std::string(integer_width_, '#') + '.' + std::string(scale_ + 4, '#');
+    }
+    if (!is_numeric) return fmt::format("{: .{}e}", number_.get_double(), scale_);
+    const Numeric& number = number_.get_numeric();
+    const std::string digits = number.get_digits();
+    const int exponent =
+        number.is_zero() ? 0 : static_cast<int>(digits.size()) - 1 - number.get_scale();
+    const Value mantissa =
+        parse_text(fmt::format("{}e{}", digits, 1 - std::ssize(digits)), type_, {});
+    return fmt::format("{}{}e{:+03}", number.get_sign() < 0 ? '-' : ' ',
+                       format_text(Value(mantissa.get_numeric().rescale(scale_)), type_, {}),
+                       exponent);
+  }
+
+  const Value& number_;
+  TypeId type_;
+
+  // The template.
   std::vector<Item> items_;
-  Numeric rounded_;
-  std::size_t integer_width_ = 0;
+  std::uint32_t symbols_ = 0;  // A bit for each Symbol.
+  int integer_width_ = 0;
+  int scale_ = 0;
+  int shift_ = 0;
+  std::optional<int> first_zero_;  // Before the point. This and the next are indexes of cells.
+  int last_zero_ = 0;
   bool is_sign_leading_ = false;
-  std::string digits_;
-  std::size_t digit_index_ = 0;
-  bool has_started_ = false;
+
+  // The number.
+  std::string cells_;  // A space is a leading zero.
+  int first_digit_ = 0;
+  std::optional<int> last_cell_;  // Set if trailing zeros are omitted.
+  bool is_negative_ = false;
+
+  // The output.
   std::string output_;
+  int cell_count_ = 0;
+  bool needs_sign_ = false;
+  bool follows_digit_ = false;
 };
 
 }  // namespace
 
-std::string format_with_template(const Numeric& number, std::string_view format) {
-  return NumberFormatter(number, format).format_number();
+std::string format_with_template(const Value& number, TypeId type, std::string_view format) {
+  return NumberFormatter(number, type, format).format_number();
 }
 
 std::string format_roman_numeral(std::int64_t number) {
