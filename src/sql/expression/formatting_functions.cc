@@ -205,6 +205,7 @@ std::vector<BuiltinFunction> get_formatting_functions() {
       {"to_char", {timestamp, text}, text, format_datetime},
       {"to_char", {timestamptz, text}, text, format_datetime, stable},
       {"to_char", {interval, text}, text, format_datetime},
+      {"to_char", {integer, text}, text, format_number},
       {"to_char", {bigint, text}, text, format_number},
       {"to_char", {numeric, text}, text, format_number},
       {"to_char", {real, text}, text, format_number},

@@ -77,16 +77,21 @@ std::int64_t FrameBound::find_index(const WindowRow& row, PartitionCursor& curso
 
 std::int64_t FrameBound::find_by_value(const WindowRow& row, PartitionCursor& cursor) const {
   std::optional<Value> bound;  // Absent if it lies beyond every value.
+  bool precedes_all = is_preceding_;
   try {
     bound = evaluate_expression(*bound_, {.columns = row.fields, .environment = environment_});
-    if (is_nan(*bound) && !is_nan(row.fields[order_key_field])) bound.reset();
+    // Every number is within an infinite distance of the opposite infinity.
+    if (is_nan(*bound) && !is_nan(row.fields[order_key_field])) {
+      bound.reset();
+      precedes_all = !is_end_;
+    }
   } catch (const Error& error) {
     if (error.code != error_code::numeric_value_out_of_range) throw;
   }
   return cursor.find_first([&](const Row& fields) {
     const Value& key = fields[order_key_field];
     if (key.is_null()) return !order_.is_nulls_first;
-    if (!bound) return is_nan(key) ? !order_.is_descending : is_preceding_;
+    if (!bound) return is_nan(key) ? !order_.is_descending : precedes_all;
     const int order =
         order_.is_descending ? compare_values(*bound, key) : compare_values(key, *bound);
     return is_end_ ? order > 0 : order >= 0;
