@@ -288,3 +288,13 @@ def test_condition_that_distinguishes_equal_values_does_not_change_their_partiti
         FROM {numbers}) s WHERE scale(n) = 1""") == [(2,)]
     assert cluster.execute(f"""SELECT n FROM (SELECT DISTINCT ON (n) n FROM {numbers}
         ORDER BY n, position) s WHERE scale(n) = 2""") == []
+
+
+def test_handler_does_not_miss_a_column_that_another_node_added(cluster, table):
+    block = f"""DO $$ BEGIN UPDATE {table} SET added = 1 WHERE site = 1 AND id = 1;
+        EXCEPTION WHEN undefined_column THEN NULL; END $$"""
+    with cluster.connect(site=2) as connection:
+        connection.execute(block)
+        cluster.execute(f"ALTER TABLE {table} ADD COLUMN added integer")
+        connection.execute(block)
+    assert cluster.execute(f"SELECT count(added) FROM {table}") == [(1,)]

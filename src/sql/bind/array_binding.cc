@@ -94,6 +94,10 @@ Expression ExpressionBinder::bind_subscript(const Node& node) {
 
 Expression ExpressionBinder::bind_subscripts(const PgQuery__AIndirection& indirection) {
   const NodeList subscripts(indirection.indirection, indirection.n_indirection);
+  if (subscripts.size() == 1 && subscripts[0]->node_case == PG_QUERY__NODE__NODE_STRING &&
+      indirection.arg->node_case == PG_QUERY__NODE__NODE_FUNC_CALL) {
+    return bind_result_field(*indirection.arg->func_call, get_string(*subscripts[0]));
+  }
   const bool is_slice = std::ranges::any_of(
       subscripts, [](const Node* node) { return get_indices(*node).is_slice != 0; });
   Expression container = bind_expression(*indirection.arg);

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "sql/bind/expression_binder.h"
+#include "sql/bind/plpgsql_variables.h"
 #include "sql/bind/query_binder.h"
 #include "sql/bind/routine_binder.h"
 #include "sql/bind/window.h"
@@ -52,16 +53,33 @@ Expression ExpressionBinder::bind_call(const PgQuery__FuncCall& call) {
 
   refuse_if(source->outputs.size() > 1,
             "calling a function that returns several columns outside FROM");
-  const auto* routine_call = source->node.get_if<logical::Call>();
-  if (routine_call != nullptr && !routine_call->returns_set) return add_call(std::move(*source));
+  return use_row_source(std::move(*source));
+}
+
+Expression ExpressionBinder::bind_result_field(const PgQuery__FuncCall& call,
+                                               std::string_view name) {
+  std::optional<BoundQuery> source = call.over == nullptr ? bind_row_source(call) : std::nullopt;
+  if (!source || source->outputs.size() == 1) throw_unsupported("a field of a composite value");
+  check_plain_call(call);
+  const auto field = std::ranges::find(source->names, name);
+  if (field == source->names.end())
+    throw_error(error_code::undefined_column,
+                "could not identify column \"{}\" in record data type", name);
+  source->outputs = {source->outputs[field - source->names.begin()]};
+  return use_row_source(std::move(*source));
+}
+
+Expression ExpressionBinder::use_row_source(BoundQuery source) {
+  const auto* routine_call = source.node.get_if<logical::Call>();
+  if (routine_call != nullptr && !routine_call->returns_set) return add_call(std::move(source));
   if (clause_.set_returning_calls == nullptr) {
     throw_error(error_code::feature_not_supported, "set-returning functions are not allowed in {}",
                 clause_.name);
   }
   context_.budget.count_statement();
-  compute_outputs(context_, *source);
-  clause_.set_returning_calls->push_back(std::move(source->node));
-  return source->outputs.front();
+  compute_outputs(context_, source);
+  clause_.set_returning_calls->push_back(std::move(source.node));
+  return source.outputs.front();
 }
 
 std::vector<Expression> ExpressionBinder::bind_call_arguments(std::string_view name,
@@ -107,19 +125,8 @@ std::optional<Expression> ExpressionBinder::bind_row_as_json(const Node& node) {
     arguments.push_back(std::move(value));
   };
   const std::vector<ScopeColumn>* columns = find_record_columns(node);
-  const ScopeRange* range = nullptr;
-  if (columns == nullptr && node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF) {
-    const NodeList fields(node.column_ref->fields, node.column_ref->n_fields);
-    const bool has_star = fields.back()->node_case == PG_QUERY__NODE__NODE_A_STAR;
-    if (fields.size() != (has_star ? 2 : 1)) return std::nullopt;
-    for (const Scope* scope : list_scopes()) {
-      if (!has_star && scope->find_column("", get_string(*fields[0])) != nullptr)
-        return std::nullopt;
-      if (range == nullptr) range = scope->find_range(get_string(*fields[0]));
-    }
-    if (range == nullptr || range->is_scalar) return std::nullopt;
-    columns = &range->columns;
-  }
+  const ScopeRange* range = find_whole_row(node);
+  if (range != nullptr) columns = &range->columns;
   if (range != nullptr && range->table != nullptr) {
     // Even in a view or routine, a table's row has the columns that the table has now.
     use_whole_row(*range);
@@ -134,6 +141,9 @@ std::optional<Expression> ExpressionBinder::bind_row_as_json(const Node& node) {
   }
   if (arguments.empty()) return std::nullopt;
   Expression row = make_call(json_row_function_name, std::move(arguments));
+  if (range == nullptr && columns != nullptr) {
+    return context_.variables->find_reference(*node.column_ref)->guard_null(std::move(row));
+  }
   if (range == nullptr || !range->row_marker) return row;
   return make_case({make_is_null(*range->row_marker), make_constant({}, row.type), row});
 }

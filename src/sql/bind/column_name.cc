@@ -57,6 +57,10 @@ ColumnName find_name(const Node& node) {
     case PG_QUERY__NODE__NODE_A_ARRAY_EXPR:
       return {"array", true};
     case PG_QUERY__NODE__NODE_A_INDIRECTION:
+      if (const Node& first = *node.a_indirection->indirection[0];
+          first.node_case == PG_QUERY__NODE__NODE_STRING) {
+        return {first.string->sval, true};
+      }
       return find_name(*node.a_indirection->arg);
     case PG_QUERY__NODE__NODE_COLLATE_CLAUSE:
       return find_name(*node.collate_clause->arg);

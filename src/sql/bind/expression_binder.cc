@@ -137,6 +137,23 @@ const std::vector<ScopeColumn>* ExpressionBinder::find_star_columns(const Node& 
   throw_error(error_code::undefined_table, "missing FROM-clause entry for table \"{}\"", name);
 }
 
+const ScopeRange* ExpressionBinder::find_whole_row(const Node& node) const {
+  if (node.node_case != PG_QUERY__NODE__NODE_COLUMN_REF) return nullptr;
+  const NodeList fields(node.column_ref->fields, node.column_ref->n_fields);
+  const bool has_star = fields.back()->node_case == PG_QUERY__NODE__NODE_A_STAR;
+  if (fields.size() != (has_star ? 2 : 1)) return nullptr;
+  const ScopeRange* range = nullptr;
+  for (const Scope* scope : list_scopes()) {
+    if (!has_star && scope->find_column("", get_string(*fields[0])) != nullptr) return nullptr;
+    if (range == nullptr) range = scope->find_range(get_string(*fields[0]));
+  }
+  const bool is_variable =
+      context_.variables != nullptr
+          ? context_.variables->find_reference(*node.column_ref) != nullptr
+          : std::ranges::count(context_.parameter_names, get_string(*fields[0])) != 0;
+  return range == nullptr || range->is_scalar || (is_variable && !has_star) ? nullptr : range;
+}
+
 const std::vector<ScopeColumn>* ExpressionBinder::find_record_columns(const Node& node) const {
   if (context_.variables == nullptr || node.node_case != PG_QUERY__NODE__NODE_COLUMN_REF)
     return nullptr;

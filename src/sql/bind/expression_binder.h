@@ -71,6 +71,8 @@ class ExpressionBinder {
   std::optional<Expression> bind_variable(NodeList fields) const;
   // Returns nullptr unless `node` is the name of a PL/pgSQL record, with or without ".*".
   const std::vector<ScopeColumn>* find_record_columns(const Node& node) const;
+  // Returns nullptr unless `node` refers to the whole row of a FROM item, with or without ".*".
+  const ScopeRange* find_whole_row(const Node& node) const;
   Expression bind_parameter(std::int64_t index) const;
   Expression bind_cast(const PgQuery__TypeCast& cast);
   Expression bind_boolean(const PgQuery__BoolExpr& expression);
@@ -102,6 +104,10 @@ class ExpressionBinder {
 
   // In call_binding.cc.
   Expression bind_call(const PgQuery__FuncCall& call);
+  // Binds (call).name.
+  Expression bind_result_field(const PgQuery__FuncCall& call, std::string_view name);
+  // Returns the only output of a result of bind_row_source().
+  Expression use_row_source(BoundQuery source);
   // Binds the arguments of the built-in function or aggregate `name`.
   std::vector<Expression> bind_call_arguments(std::string_view name, const PgQuery__FuncCall& call);
   std::vector<Expression> bind_interval_fields(NodeList arguments);

@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "sql/bind/expression_binder.h"
+#include "sql/bind/plpgsql_variables.h"
 #include "sql/expression/expression_builder.h"
 
 namespace interlock::sql {
@@ -55,6 +56,14 @@ Expression ExpressionBinder::bind_operator(const PgQuery__AExpr& expression) {
 
 Expression ExpressionBinder::bind_comparison(std::string_view name, const Node& left,
                                              const Node& right) {
+  // Unlike row constructors, two records are equal if the same fields are NULL.
+  if ((name == "=" || name == "<>") && find_record_columns(left) != nullptr &&
+      find_record_columns(right) != nullptr) {
+    Expression result = negate_if(name == "=", bind_distinctness(left, right));
+    for (const Node* side : {&left, &right})
+      result = context_.variables->find_reference(*side->column_ref)->guard_null(std::move(result));
+    return result;
+  }
   if (is_row(left) && is_row(right)) {
     std::vector<Expression> left_fields = bind_fields(left);
     return compare_rows(name, std::move(left_fields), bind_fields(right));
@@ -102,7 +111,8 @@ Expression ExpressionBinder::bind_between(const PgQuery__AExpr& expression, bool
 
 std::vector<Expression> ExpressionBinder::bind_fields(const Node& node) {
   std::vector<Expression> fields;
-  if (const std::vector<ScopeColumn>* columns = find_record_columns(node)) {
+  const ScopeRange* range = find_whole_row(node);
+  if (const auto* columns = range != nullptr ? &range->columns : find_record_columns(node)) {
     std::ranges::transform(*columns, std::back_inserter(fields), use_column);
     return fields;
   }

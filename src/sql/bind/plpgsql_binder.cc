@@ -44,7 +44,12 @@ class ProcedureBinder {
     builder_.procedure.row_count = row_count_.index;
     steps.push_back(make_assignment(found_, make_boolean(false)));
     steps.push_back(make_assignment(row_count_, make_constant(Value(0), TypeId::bigint)));
-    bind_statement(program.block, steps);
+    try {
+      bind_statement(program.block, steps);
+    } catch (const Error& error) {
+      // This may be a consequence, such as a record that has no fields.
+      throw builder_.first_deferred_error.value_or(error);
+    }
     if (needs_value() && !signature_.returns_set) {
       steps.push_back(make_failure(error_code::function_executed_no_return_statement,
                                    "control reached end of function without RETURN"));
@@ -135,13 +140,13 @@ class ProcedureBinder {
       case StatementKind::integer_loop:
         return bind_integer_loop(statement, steps);
       case StatementKind::query_loop:
-        return bind_query_loop(statement, steps);
+        return builder_.defer_errors(steps, [&] { bind_query_loop(statement, steps); });
       case StatementKind::jump:
         return bind_jump(statement, steps);
       case StatementKind::query:
-        return builder_.defer_data_errors(steps, [&] { bind_sql(statement, steps); });
+        return builder_.defer_errors(steps, [&] { bind_sql(statement, steps); });
       case StatementKind::return_value:
-        return bind_return(statement, steps);
+        return builder_.defer_errors(steps, [&] { bind_return(statement, steps); });
       case StatementKind::raise:
         if (!statement.word.empty()) return builder_.bind_raise(statement, steps);
         return steps.push_back(
@@ -340,6 +345,23 @@ class ProcedureBinder {
     const std::vector<Variable> targets = builder_.resolve_targets(statement.targets, row);
     builder_.assign_row(targets, std::move(row), steps);
     for (const Variable& target : targets) builder_.check_not_null(target, steps);
+    builder_.mark_assigned(statement.targets, steps);
+  }
+
+  // A loop can read `previous` above its statement `previous := current`.
+  void predict_record_copies(std::span<const Statement> statements) {
+    for (const Statement& statement : statements) {
+      predict_record_copies(statement.body);
+      predict_record_copies(statement.alternatives);
+      if (statement.kind != StatementKind::assignment || statement.words.empty()) continue;
+      Variable* target = builder_.scope.find_variable(statement.targets[0]);
+      const Variable* source = builder_.scope.find_variable(statement.words);
+      if (target != nullptr && target->kind == Variable::Kind::record && target->fields.empty() &&
+          source != nullptr && !source->fields.empty()) {
+        BoundQuery row = builder_.bind_row(statement.sql[0]);
+        builder_.define_fields(*target, row);
+      }
+    }
   }
 
   void bind_query_loop(const Statement& statement, Steps& steps) {
@@ -360,6 +382,8 @@ class ProcedureBinder {
     loop.label = labeled.label;
     loop.keeps_targets = statement.word == "array";
     for (const Variable& target : targets) builder_.check_not_null(target, loop.body);
+    builder_.mark_assigned(statement.targets, steps);
+    predict_record_copies(statement.body);
     bind_statements(statement.body, loop.body);
     steps.push_back(std::move(loop));
   }
@@ -416,6 +440,7 @@ class ProcedureBinder {
     step.refuses_second_row =
         step.needs_row || (!targets.empty() && node.node_case != PG_QUERY__NODE__NODE_SELECT_STMT);
     for (const Variable& target : targets) builder_.check_not_null(target, steps);
+    builder_.mark_assigned(statement.targets, steps);
   }
 
   void check_result_types(const BoundQuery& query) const {

@@ -8,6 +8,7 @@
 #include "sql/bind/query_binder.h"
 #include "sql/bind/routine_binder.h"
 #include "sql/bind/statement_binder.h"
+#include "sql/catalog/keys.h"
 #include "sql/expression/builtin_function.h"
 #include "sql/expression/expression_builder.h"
 
@@ -103,6 +104,7 @@ void ProcedureBuilder::bind_declaration(const plpgsql::Statement& statement,
     BoundQuery row = statement.sql[1] ? bind_row(statement.sql[1]) : BoundQuery{make_single_row()};
     if (columns.empty()) define_fields(variable, row);
     assign_row(variable.fields, std::move(row), steps);
+    steps.push_back(make_assignment(variable.value, make_constant({}, TypeId::boolean)));
   } else {
     const Type type = resolve_declared_type(statement);
     variable.name = statement.targets[0][0];
@@ -135,7 +137,7 @@ Expression ProcedureBuilder::convert_value(Expression value, Type type) {
 Expression ProcedureBuilder::bind_value(const plpgsql::Sql& sql, std::optional<Type> type,
                                         Steps& steps) {
   Expression value = make_constant({}, type.value_or(TypeId::unknown));
-  defer_data_errors(steps, [&] {
+  defer_errors(steps, [&] {
     BoundQuery query = bind_query(context_, *sql.value().node->select_stmt);
     if (query.outputs.size() != 1) {
       throw_error(error_code::syntax_error, "query returned {} columns", query.outputs.size());
@@ -148,14 +150,25 @@ Expression ProcedureBuilder::bind_value(const plpgsql::Sql& sql, std::optional<T
   return value;
 }
 
-void ProcedureBuilder::defer_data_errors(Steps& steps, absl::FunctionRef<void()> bind) {
+void ProcedureBuilder::defer_errors(Steps& steps, absl::FunctionRef<void()> bind) {
+  const bool had_routine_write = context_.shared->has_routine_write;
   try {
     bind();
   } catch (const Error& error) {
-    if (!error.code.starts_with("22")) throw;
+    if (error.code == error_code::undefined_table || error.code == error_code::undefined_column ||
+        error.code == error_code::undefined_function) {
+      // Another node may have created the object, so the plan is valid only for this catalog.
+      const std::uint64_t version = context_.catalog.get_version();
+      if (version == 0) throw;
+      context_.require_definition(make_catalog_version_key(), encode_version(version));
+    } else if (!error.code.starts_with("22")) {
+      throw;
+    }
+    if (!first_deferred_error) first_deferred_error = error;
     context_.common_tables.clear();
     context_.subquery_depth = 0;
     context_.shared->is_write = false;
+    context_.shared->has_routine_write |= had_routine_write;
     steps.push_back(make_failure(error.code, error.message));
   }
 }
@@ -181,9 +194,9 @@ void ProcedureBuilder::assign_value(const Variable& target, Expression value, St
     throw_error(error_code::error_in_assignment, "variable \"{}\" is declared CONSTANT",
                 target.name);
   }
-  steps.push_back(
-      make_assignment(target.value, convert_value(std::move(value), target.value.type)));
-  check_not_null(target, steps);
+  value = convert_value(std::move(value), target.value.type);
+  check_not_null({.name = target.name, .value = value, .is_not_null = target.is_not_null}, steps);
+  steps.push_back(make_assignment(target.value, std::move(value)));
 }
 
 void ProcedureBuilder::bind_assignment(const plpgsql::Statement& statement, Steps& steps) {
@@ -192,7 +205,11 @@ void ProcedureBuilder::bind_assignment(const plpgsql::Statement& statement, Step
     BoundQuery row = bind_row(statement.sql[0]);
     const std::vector<Variable> fields =
         row.outputs.empty() ? target.fields : resolve_targets(statement.targets, row);
-    return assign_row(fields, std::move(row), steps);
+    assign_row(fields, std::move(row), steps);
+    const bool is_constructor =
+        get_only_target(statement.sql[0]).node_case == PG_QUERY__NODE__NODE_ROW_EXPR;
+    return steps.push_back(make_assignment(
+        target.value, make_constant(is_constructor ? Value(true) : Value(), TypeId::boolean)));
   }
   const Type type = target.value.type;
   if (!statement.sql[1])
@@ -301,6 +318,12 @@ std::vector<Variable> ProcedureBuilder::resolve_targets(std::span<const plpgsql:
   return targets;
 }
 
+void ProcedureBuilder::mark_assigned(std::span<const plpgsql::Name> names, Steps& steps) {
+  if (names.empty() || get_target(names[0]).kind == Variable::Kind::scalar) return;
+  steps.push_back(
+      make_assignment(get_target(names[0]).value, make_constant(Value(true), TypeId::boolean)));
+}
+
 Step ProcedureBuilder::add_query(BoundQuery query, std::span<const Variable> targets) {
   Step step{.kind = StepKind::query, .index = node_.inputs.size()};
   for (const Variable& target : targets) {
@@ -321,7 +344,7 @@ Expression ProcedureBuilder::bind_raise_argument(const plpgsql::Sql& sql, Steps&
                                : nullptr;
   if (record == nullptr || record->kind == Variable::Kind::scalar)
     return bind_value(sql, {}, steps);
-  return make_call(record_text_function_name, bind_row(sql).outputs);
+  return record->guard_null(make_call(record_text_function_name, bind_row(sql).outputs));
 }
 
 // Each % of the format takes one argument, and %% stands for itself.
@@ -360,7 +383,8 @@ void ProcedureBuilder::bind_raise(const plpgsql::Statement& statement, Steps& st
   if (!code)
     throw_error(error_code::undefined_object, "unrecognized exception condition \"{}\"", condition);
   Step step = make_failure(*code, condition);
-  bool has_message = false;
+  absl::btree_set<std::string_view> given_fields;
+  if (!statement.label.empty()) given_fields.insert("errcode");
   for (std::size_t index = 0; index < statement.words.size(); ++index) {
     const std::string& option = statement.words[index];
     if (option.empty() || option == "schema" || option == "datatype") continue;
@@ -369,14 +393,17 @@ void ProcedureBuilder::bind_raise(const plpgsql::Statement& statement, Steps& st
     if (field == procedure::error_fields.end()) {
       throw_error(error_code::syntax_error, "unrecognized RAISE statement option \"{}\"", option);
     }
+    if (!given_fields.insert(*field).second) {
+      throw_error(error_code::syntax_error, "RAISE option already specified: {}", *field);
+    }
     step.values[field - procedure::error_fields.begin()] =
         option == "format" ? format_message(statement, steps)
                            : bind_value(statement.sql[index], TypeId::text, steps);
-    has_message |= *field == "message";
-    if (!has_message && option == "errcode") step.values[1] = step.values[0];
+    if (!given_fields.contains("message") && option == "errcode") step.values[1] = step.values[0];
   }
-  if (statement.word == "debug" || statement.word == "log") return;
-  if (statement.word != "exception") {
+  if (statement.word == "debug" || statement.word == "log") {
+    step = make_assignment(allocate_variable(TypeId::text), step.values[1]);  // It may fail.
+  } else if (statement.word != "exception") {
     step.kind = statement.word == "warning" ? StepKind::send_warning : StepKind::send_notice;
   }
   steps.push_back(std::move(step));

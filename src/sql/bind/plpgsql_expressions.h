@@ -6,6 +6,7 @@
 #include <tuple>
 #include <vector>
 
+#include "base/error.h"
 #include "sql/bind/bind_context.h"
 #include "sql/bind/plpgsql_variables.h"
 #include "sql/logical/procedure.h"
@@ -41,16 +42,20 @@ class ProcedureBuilder {
 
   // Returns the scalars that the columns of `query` are assigned to.
   std::vector<Variable> resolve_targets(std::span<const plpgsql::Name> names, BoundQuery& query);
+  // A record that is the target of a query is not NULL, even if all its fields are.
+  void mark_assigned(std::span<const plpgsql::Name> names, Steps& steps);
   // Makes the outputs of `query` the fields of `record`.
   void define_fields(Variable& record, BoundQuery& query);
-  // Calls `bind`. If that fails on an invalid literal, the error is raised only when `steps` run,
-  // where a handler can catch it.
-  void defer_data_errors(Steps& steps, absl::FunctionRef<void()> bind);
+  // Calls `bind`. If that fails on an invalid literal or an unknown name, the error is raised only
+  // when
+  // `steps` run, where a handler can catch it.
+  void defer_errors(Steps& steps, absl::FunctionRef<void()> bind);
   // Returns a step that runs `query`. A target without a column becomes NULL.
   procedure::Step add_query(BoundQuery query, std::span<const Variable> targets);
 
   void bind_raise(const plpgsql::Statement& statement, Steps& steps);
 
+  std::optional<Error> first_deferred_error;
   VariableScope scope;
   procedure::Procedure& procedure;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "sql/expression/expression_builder.h"
 
 namespace interlock::sql {
 
@@ -17,6 +18,13 @@ const std::vector<ScopeColumn>& Variable::list_columns() {
   columns.clear();
   for (const Variable& field : fields) columns.push_back({field.name, field.value});
   return columns;
+}
+
+Expression Variable::guard_null(Expression result) const {
+  std::vector<Expression> tests = {make_is_null(value)};
+  for (const Variable& field : fields) tests.push_back(make_is_null(field.value));
+  Expression null = make_constant({}, result.type);
+  return make_case(make_list(make_and(std::move(tests)), std::move(null), std::move(result)));
 }
 
 void Variable::merge_fields(const std::vector<Variable>& other_fields) {

@@ -25,12 +25,15 @@ struct Variable {
   // These are for a row or record, and throw Error unless its fields are known.
   void check_assigned() const;
   const std::vector<ScopeColumn>& list_columns();
+  // Returns `result`, a function of the whole record, or NULL if the record is NULL.
+  Expression guard_null(Expression result) const;
 
   // For a record after a branch or loop, before which it had `other_fields`.
   void merge_fields(const std::vector<Variable>& other_fields);
 
   std::string name;
-  Expression value;  // A parameter. For a cursor, it only serves as an id.
+  // A parameter. A row or record is NULL if this and all its fields are. A cursor uses only its id.
+  Expression value;
   Kind kind = Kind::scalar;
   std::vector<Variable> fields;
   std::string label;  // Of its block.

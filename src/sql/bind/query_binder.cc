@@ -15,7 +15,14 @@ BoundQuery bind_values(BindContext& context, NodeList lists) {
   ExpressionBinder binder(context, scope, {"VALUES", true});
   logical::Values values;
   for (const Node* list : lists) {
-    values.rows.push_back(binder.bind_list(get_items(*list)));
+    std::vector<Expression>& row = values.rows.emplace_back();
+    for (const Node* item : get_items(*list)) {
+      if (const std::vector<ScopeColumn>* columns = binder.find_star_columns(*item)) {
+        std::ranges::transform(*columns, std::back_inserter(row), use_column);
+      } else {
+        row.push_back(binder.bind_expression(*item));
+      }
+    }
     if (values.rows.back().size() != values.rows.front().size()) {
       throw_error(error_code::syntax_error, "VALUES lists must all be the same length");
     }
@@ -139,7 +146,13 @@ bool has_result_clauses(const PgQuery__SelectStmt& node) {
 }
 
 bool is_plain_values(const PgQuery__SelectStmt& node) {
-  return node.n_values_lists != 0 && !has_result_clauses(node) && node.with_clause == nullptr;
+  const auto is_star = [](const Node* item) {
+    return item->node_case == PG_QUERY__NODE__NODE_COLUMN_REF &&
+           item->column_ref->fields[item->column_ref->n_fields - 1]->node_case ==
+               PG_QUERY__NODE__NODE_A_STAR;
+  };
+  return node.n_values_lists != 0 && !has_result_clauses(node) && node.with_clause == nullptr &&
+         std::ranges::none_of(get_items(*node.values_lists[0]), is_star);
 }
 
 ColumnIds compute_outputs(BindContext& context, BoundQuery& query) {

@@ -200,9 +200,8 @@ Expression ExpressionBinder::add_subquery(Subquery subquery, Type type,
   rewrite_nodes(subquery.result, replace_outer_column);
 
   // As in PostgreSQL, a subquery that is not correlated runs once even if it is volatile.
-  if ((subquery.is_call || !inputs.empty()) &&
-      (has_volatile_expression(subquery.query) || is_volatile(subquery.result))) {
-    expression.value = Value(true);
+  if (has_volatile_expression(subquery.query) || is_volatile(subquery.result)) {
+    expression.value = Value(subquery.is_call || !inputs.empty());
   }
   subquery.inputs.insert(subquery.inputs.begin(), inputs.begin(), inputs.end());
   std::ranges::move(operands, std::back_inserter(expression.arguments));

@@ -97,7 +97,8 @@ class Frame : public SubqueryEvaluator {
   bool must_not_fail = false;
   // A read that lacks its result ends the evaluation instead of waiting (plan/read_ahead.h).
   bool is_probing = false;
-  bool is_dry_run = false;  // For EXPLAIN: every loop ends early.
+  bool has_leading_subquery_failed = false;  // It raised the error that is being thrown.
+  bool is_dry_run = false;                   // For EXPLAIN: every loop ends early.
 
   // At a site. An operator that holds more than a page sets is_page_full, which ends the scan.
   std::size_t page_bytes = 0;  // 0 means no limit.

@@ -201,8 +201,8 @@ bool GroupTable::produce_groups(RowConsumer consumer) {
     return produce_group(key_rows_[number], states_.begin() + offset, consumer);
   };
   if (keys_.size() > 1 && keys_.size() <= max_ordered_group_count) {
-    std::vector<std::pair<std::string_view, std::uint32_t>> entries(keys_.get_entries().begin(),
-                                                                    keys_.get_entries().end());
+    std::vector<std::pair<std::string_view, std::uint32_t>> entries;
+    for (const std::string_view key : keys_.list_keys()) entries.emplace_back(key, entries.size());
     std::ranges::sort(entries);
     return std::ranges::all_of(entries, [&](const auto& entry) { return produce(entry.second); });
   }

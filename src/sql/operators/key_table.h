@@ -3,7 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
+#include <cstring>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -50,32 +52,67 @@ class KeyTable {
 
   Insertion insert_key(std::string_view key) {
     const std::size_t count = numbers_.size();
-    const auto entry = numbers_.lazy_emplace(key, [&](const auto& construct) {
-      construct(arena_.copy_bytes(key), static_cast<std::uint32_t>(count));
+    const auto entry = numbers_.lazy_emplace(Key(key), [&](const auto& construct) {
+      construct(Key(key.size() <= Key::max_inline_size ? key : arena_.copy_bytes(key)),
+                static_cast<std::uint32_t>(count));
     });
     return {entry->second, entry->second == count};
   }
   std::optional<std::uint32_t> find_key(std::string_view key) const {
-    const auto entry = numbers_.find(key);
+    const auto entry = numbers_.find(Key(key));
     return entry == numbers_.end() ? std::nullopt : std::optional(entry->second);
   }
 
-  // Returns the keys by number.
+  // Returns the keys by number. They are valid until the next insertion.
   std::vector<std::string_view> list_keys() const {
     std::vector<std::string_view> keys(size());
-    for (const auto& [key, number] : numbers_) keys[number] = key;
+    for (const auto& [key, number] : numbers_) keys[number] = key.get_bytes();
     return keys;
   }
-  // Pairs of a key and its number, in no particular order.
-  const auto& get_entries() const { return numbers_; }
   std::size_t size() const { return numbers_.size(); }
   std::size_t get_byte_count() const {
     return arena_.get_byte_count() + numbers_.capacity() * (sizeof(Map::value_type) + 1);
   }
 
  private:
-  using Map = absl::flat_hash_map<std::string_view, std::uint32_t, absl::Hash<std::string_view>,
-                                  std::equal_to<>>;
+  // A short key is stored in the hash table itself, which saves a cache miss for each search.
+  class Key {
+   public:
+    static constexpr std::size_t max_inline_size = 16;
+
+    explicit Key(std::string_view bytes) : size_(bytes.size()) {
+      const char* address = bytes.data();
+      if (is_inline()) {
+        bytes.copy(storage_.data(), size_);
+      } else {
+        std::memcpy(storage_.data(), static_cast<const void*>(&address), sizeof(address));
+      }
+    }
+
+    std::string_view get_bytes() const {
+      const char* address = storage_.data();
+      if (!is_inline()) std::memcpy(static_cast<void*>(&address), storage_.data(), sizeof(address));
+      return {address, size_};
+    }
+
+    bool operator==(const Key& other) const {
+      return is_inline() ? size_ == other.size_ && storage_ == other.storage_
+                         : get_bytes() == other.get_bytes();
+    }
+
+    template <typename State>
+    friend State AbslHashValue(State state,
+                               const Key& key) {  // NOLINT(readability-identifier-naming)
+      return State::combine_contiguous(std::move(state), key.get_bytes().data(), key.size_);
+    }
+
+   private:
+    bool is_inline() const { return size_ <= max_inline_size; }
+
+    std::array<char, max_inline_size> storage_{};  // The bytes, or their address.
+    std::uint32_t size_;
+  };
+  using Map = absl::flat_hash_map<Key, std::uint32_t>;
 
   Arena arena_;
   Map numbers_;

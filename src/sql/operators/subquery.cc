@@ -33,6 +33,19 @@ class LeadingSubqueries final : public UnaryOperator {
     auto& progress = frame.get_state<Progress>(this);
     progress.finished_count = 0;
     progress.work.clear();
+    try {
+      start_subqueries(frame, progress);
+      if (defers_input_) return get_remaining_work(progress);
+      finish_subqueries(frame, progress);
+    } catch (const Error&) {
+      frame.has_leading_subquery_failed = true;
+      throw;
+    }
+    frame.has_leading_subquery_failed = false;  // A routine may have caught such an error.
+    return input_->start(frame);
+  }
+
+  void start_subqueries(Frame& frame, Progress& progress) const {
     bool has_volatile = false;
     for (const auto& [id, expression] : subqueries_) {
       // Side effects must follow all operations of the earlier subqueries, and precede later ones.
@@ -43,9 +56,6 @@ class LeadingSubqueries final : public UnaryOperator {
       progress.work.push_back(
           frame.get_subquery(expression.index).start(frame, expression, frame.get_context()));
     }
-    if (defers_input_) return get_remaining_work(progress);
-    finish_subqueries(frame, progress);
-    return input_->start(frame);
   }
 
   bool produce_rows(Frame& frame, RowConsumer consumer) const override {

@@ -16,7 +16,7 @@ namespace {
 
 using namespace std::string_view_literals;
 
-constexpr std::size_t max_literal_count = 16384;
+constexpr std::size_t max_literal_count = 65535;
 
 constexpr std::array data_commands = {"select"sv, "update"sv, "insert"sv, "delete"sv, "call"sv};
 constexpr std::array control_commands = {"begin"sv, "commit"sv, "end"sv, "start"sv, "rollback"sv};

@@ -1,5 +1,6 @@
 #include "sql/parse/plpgsql_parser.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
@@ -172,8 +173,12 @@ class Parser {
   Statement read_block(std::string label) {
     Statement block{.kind = Kind::block, .label = std::move(label)};
     if (is_at({"declare"})) {
+      absl::flat_hash_set<std::string> names;
       while (!is_at({"begin"})) {
-        if (!accept("declare")) block.body.push_back(read_declaration());
+        if (accept("declare")) continue;
+        const std::string& name = block.body.emplace_back(read_declaration()).targets[0][0];
+        if (!names.insert(name).second)
+          throw_error(error_code::syntax_error, "duplicate declaration of \"{}\"", name);
       }
     }
     expect("begin");
@@ -343,6 +348,10 @@ class Parser {
       }
     }
     ++position_;
+    if (const std::size_t size = measure_name(); size != 0 && is_at({";"}, size)) {
+      assignment.words = read_name();
+      position_ -= size;
+    }
     assignment.sql[0] = read_expression({";"});
     return assignment;
   }

@@ -16,10 +16,12 @@ using Name = std::vector<std::string>;  // Possibly qualified.
 using Sql = std::optional<ParsedStatement>;
 
 enum class StatementKind {
-  block,         // `body`, which starts with the declarations; `alternatives` are its handlers.
-  handler,       // `words` are its conditions, by name or SQLSTATE.
-  declaration,   // targets[0]; sql[0] is the type and sql[1] the default. See `word`.
-  assignment,    // targets[0] := sql[0]. sql[1] is the target if that has subscripts.
+  block,        // `body`, which starts with the declarations; `alternatives` are its handlers.
+  handler,      // `words` are its conditions, by name or SQLSTATE.
+  declaration,  // targets[0]; sql[0] is the type and sql[1] the default. See `word`.
+  // targets[0] := sql[0], which is also `words` if it is a name. sql[1] is a target with
+  // subscripts.
+  assignment,
   conditional,   // The first of `alternatives` whose sql[0] is true or absent. See `word`.
   loop,          // sql[0] is the condition of WHILE.
   integer_loop,  // FOR targets[0] IN sql[0] .. sql[1] BY sql[2]; `word` may be "reverse".

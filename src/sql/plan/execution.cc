@@ -89,6 +89,7 @@ Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& co
     } catch (const Error& error) {
       if (self.savepoint_count_ == 0 || !context.can_recover_from(error)) throw;
       self.task_error_ = error;
+      self.needs_rollback_ = true;
     }
     const Environment& current = context.get_environment();
     environment.time_zone = current.time_zone;
@@ -133,6 +134,7 @@ std::uint64_t Execution::add_savepoint() {
 void Execution::end_savepoint(std::uint64_t savepoint, bool rolls_back) {
   --savepoint_count_;
   if (rolls_back) {
+    needs_rollback_ = false;
     clear_queue();
     forget_reads();
   }

@@ -72,6 +72,8 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   // survives it. Savepoints nest.
   std::uint64_t add_savepoint();
   void end_savepoint(std::uint64_t savepoint, bool rolls_back);
+  // True from such an error until the rollback.
+  bool needs_rollback() const { return needs_rollback_; }
 
   // Returns null unless a probe has made the read with `key`.
   RequestPointer find_read(const std::string& key) const;
@@ -131,6 +133,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   std::size_t submitted_count_ = 0;
   int savepoint_count_ = 0;
   std::optional<Error> task_error_;
+  bool needs_rollback_ = false;
   bool has_paused_read_ = false;
   MemoryReservation admission_ = make_reservation();
   kv::QueryMeter meter_{get_resources().get_measured_memory(), *this};

@@ -39,9 +39,11 @@ class ExternalScan final : public Operator {
 
 class Choice final : public Operator {
  public:
-  Choice(std::function<bool(Frame&)> can_run, OperatorPointer preferred,
-         OperatorPointer alternative)
-      : can_run_(std::move(can_run)),
+  // Starts the preferred operator, or returns nullopt.
+  using Starter = std::function<std::optional<Continuation>(Frame&, const Operator&)>;
+
+  Choice(Starter try_start, OperatorPointer preferred, OperatorPointer alternative)
+      : try_start_(std::move(try_start)),
         preferred_(std::move(preferred)),
         alternative_(std::move(alternative)) {}
 
@@ -51,16 +53,16 @@ class Choice final : public Operator {
   const Operator*& get_chosen(Frame& frame) const { return frame.get_state<const Operator*>(this); }
 
   Continuation start_inputs(Frame& frame) const override {
-    const Operator* chosen = (can_run_(frame) ? preferred_ : alternative_).get();
-    get_chosen(frame) = chosen;
-    return chosen->start(frame);
+    const std::optional<Continuation> work = try_start_(frame, *preferred_);
+    get_chosen(frame) = (work ? preferred_ : alternative_).get();
+    return work ? *work : alternative_->start(frame);
   }
 
   bool produce_rows(Frame& frame, RowConsumer consumer) const override {
     return get_chosen(frame)->run(frame, consumer);
   }
 
-  std::function<bool(Frame&)> can_run_;
+  Starter try_start_;
   OperatorPointer preferred_;
   OperatorPointer alternative_;
 };
@@ -127,7 +129,25 @@ Value call_session_function(const SessionFunction& function, Frame& frame, Row a
 
 OperatorPointer make_choice(std::function<bool(Frame&)> can_run, OperatorPointer preferred,
                             OperatorPointer alternative) {
-  return std::make_unique<Choice>(std::move(can_run), std::move(preferred), std::move(alternative));
+  const auto try_start = [can_run = std::move(can_run)](Frame& frame, const Operator& first) {
+    return can_run(frame) ? std::optional(first.start(frame)) : std::nullopt;
+  };
+  return std::make_unique<Choice>(try_start, std::move(preferred), std::move(alternative));
+}
+
+OperatorPointer make_subquery_fallback(OperatorPointer eager, OperatorPointer lazy) {
+  const auto try_start = [](Frame& frame, const Operator& first) -> std::optional<Continuation> {
+    frame.has_leading_subquery_failed = false;
+    try {
+      return first.start(frame);
+    } catch (const Error&) {
+      if (!std::exchange(frame.has_leading_subquery_failed, false) ||
+          Execution::from(frame).needs_rollback())
+        throw;
+      return std::nullopt;
+    }
+  };
+  return std::make_unique<Choice>(try_start, std::move(eager), std::move(lazy));
 }
 
 OperatorPointer make_routine_call(CallPlan plan) {

@@ -17,6 +17,11 @@ Value call_session_function(const SessionFunction& function, Frame& frame, Row a
 OperatorPointer make_choice(std::function<bool(Frame&)> can_run, OperatorPointer preferred,
                             OperatorPointer alternative);
 
+// `eager` computes subqueries before any row needs them. If one of those fails, `lazy` runs
+// instead, so that only a row which reaches the subquery raises its error. They must have no side
+// effects.
+OperatorPointer make_subquery_fallback(OperatorPointer eager, OperatorPointer lazy);
+
 struct CallPlan {
   logical::Call call;
   std::vector<OperatorPointer> statements;  // Those whose rows nothing needs.

@@ -34,6 +34,28 @@ Expression refer_to_column(ColumnId column, const TableColumns& table) {
                                  : Type());
 }
 
+// True if `node` is the top of a program whose subqueries can run twice, and one of them uses no
+// row.
+bool has_fallible_invariant_subquery(const LogicalPlan& plan, const LogicalNode& node) {
+  if (plan.subqueries.empty() || node.inputs.size() != 1) return false;
+  const LogicalNode& source = find_pipeline_source(node.inputs[0], false);
+  if (source.get_if<logical::Scan>() == nullptr && source.get_if<logical::Series>() == nullptr)
+    return false;
+  bool is_found = false;
+  bool has_side_effects = false;
+  visit_tree(node, [&](const LogicalNode& member) {
+    visit_expressions(member, [&](const Expression& root) {
+      has_side_effects |= has_subquery_with_side_effects(plan, root);
+      visit_nodes(root, [&](const Expression& part) {
+        is_found |= part.kind == ExpressionKind::subquery &&
+                    plan.subqueries[part.index].function == nullptr &&
+                    !contains_kind(part, ExpressionKind::column);
+      });
+    });
+  });
+  return is_found && !has_side_effects;
+}
+
 // True if `condition` compares a column of an index of `table`, and so may select keys.
 bool compares_indexed_column(const Expression& condition, const TableColumns& table) {
   return condition.kind != ExpressionKind::call &&
@@ -80,11 +102,24 @@ OperatorPointer GatewayCompiler::compile(const LogicalNode& node, const Demand& 
   return fragment ? std::move(fragment) : compile_in_parts(node, demand);
 }
 
-OperatorPointer GatewayCompiler::compile_in_parts(const LogicalNode& node, const Demand& demand) {
+OperatorPointer GatewayCompiler::place_program(const LogicalNode& node, const Demand& demand) {
   if (OperatorPointer placed = place_select(node, demand)) return placed;
   if (OperatorPointer placed = place_partial_filter(node, demand)) return placed;
   if (OperatorPointer placed = place_group(node)) return placed;
-  if (OperatorPointer placed = place_write(node, demand)) return placed;
+  return place_write(node, demand);
+}
+
+OperatorPointer GatewayCompiler::compile_in_parts(const LogicalNode& node, const Demand& demand) {
+  if (subquery_timing_ != SubqueryTiming::undecided ||
+      !has_fallible_invariant_subquery(get_plan(), node)) {
+    if (OperatorPointer placed = place_program(node, demand)) return placed;
+  } else {
+    const ScopedValue timing(subquery_timing_, SubqueryTiming::eager);
+    if (OperatorPointer eager = place_program(node, demand)) {
+      subquery_timing_ = SubqueryTiming::lazy;
+      return make_subquery_fallback(std::move(eager), compile_in_parts(node, demand));
+    }
+  }
   if (OperatorPointer placed = place_single_row(node, demand)) return placed;
   if (node.get_if<logical::Call>() != nullptr) return compile_call(node, demand);
   if (const auto* scan = node.get_if<logical::ExternalScan>()) return make_external_scan(*scan);
@@ -173,10 +208,10 @@ bool GatewayCompiler::arrange_as_result(const LogicalNode& node, ColumnIds& colu
 bool GatewayCompiler::convert_expression(Expression& expression, const TableColumns& table,
                                          SubqueryExtractor& subqueries) const {
   // As in PostgreSQL, only an index condition runs its subquery before a row reaches it.
-  if (has_subquery_with_side_effects(get_plan(), expression) &&
-      !compares_indexed_column(expression, table)) {
-    return false;
-  }
+  const bool is_lazy = subquery_timing_ == SubqueryTiming::lazy
+                           ? has_subquery(expression)
+                           : has_subquery_with_side_effects(get_plan(), expression);
+  if (is_lazy && !compares_indexed_column(expression, table)) return false;
   if (!subqueries.extract(expression, [&](ColumnId column) { return table.contains(column); })) {
     return false;
   }

@@ -31,6 +31,7 @@ class GatewayCompiler final : public PlanCompiler {
   // Each place_ method returns null if `node` does not have its form.
   OperatorPointer place_fragment(const LogicalNode& node, const Demand& demand);
   OperatorPointer compile_in_parts(const LogicalNode& node, const Demand& demand);
+  OperatorPointer place_program(const LogicalNode& node, const Demand& demand);
   OperatorPointer place_select(const LogicalNode& node, const Demand& demand);
   OperatorPointer place_partial_filter(const LogicalNode& node, const Demand& demand);
   OperatorPointer place_group(const LogicalNode& node);
@@ -70,6 +71,9 @@ class GatewayCompiler final : public PlanCompiler {
   ClusterVersion version_;
   SiteId site_count_;
   bool allows_paging_;
+  // Set while the two plans of make_subquery_fallback() are compiled.
+  enum class SubqueryTiming { undecided, eager, lazy };
+  SubqueryTiming subquery_timing_ = SubqueryTiming::undecided;
 };
 
 // Such a subquery must not run before its statement, which may have no row that evaluates it.

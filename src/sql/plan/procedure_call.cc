@@ -35,7 +35,8 @@ bool is_variable(const Expression& expression, Variable variable) {
 
 bool handles_error(const Step& handler, const Error& error) {
   return std::ranges::any_of(handler.conditions, [&](std::string_view condition) {
-    if (condition.empty()) return error.code != error_code::assert_failure;
+    if (condition.empty())
+      return error.code != error_code::assert_failure && error.code != error_code::query_canceled;
     return error.code.starts_with(condition.ends_with("000") ? condition.substr(0, 2) : condition);
   });
 }
@@ -71,15 +72,14 @@ class ProcedureRun {
       execution_.wait_for_queue();
       throw std::move(*error);
     }
-    return last_assignment_ != nullptr ? classify_work(last_assignment_->values)
-                                       : Continuation::cannot_fail;
+    last_work_ = last_assignment_ != nullptr ? classify_work(last_assignment_->values)
+                                             : Continuation::cannot_fail;
+    return last_work_;
   }
 
   bool finish_call(RowConsumer consumer) {
     {
-      const auto scope = add_later_work(execution_, last_assignment_ != nullptr
-                                                        ? classify_work(last_assignment_->values)
-                                                        : Continuation::cannot_fail);
+      const auto scope = add_later_work(execution_, last_work_);
       if (last_assignment_ != nullptr) assign_values(*last_assignment_);
       if (!call_.returns_set)
         std::ranges::for_each(call_.result_columns,
@@ -248,8 +248,9 @@ class ProcedureRun {
   // which builds a value takes linear time. Returns false for any other assignment.
   bool update_in_place(Variable variable, const Expression& value) {
     if (value.kind != ExpressionKind::call || value.arguments.size() < 2 ||
-        (value.type.id != TypeId::text && !value.type.is_array()))
+        execution_.values[variable].get_kind() < ValueKind::string) {
       return false;
+    }
     wait_for_variables(value);
     prepare_assignment(variable);
     Value& target = execution_.values[variable];
@@ -300,6 +301,7 @@ class ProcedureRun {
 
   // Precedes a change of `variable`. No pending statement may set it later, or see its new value.
   void prepare_assignment(Variable variable) {
+    if (pending_.empty()) return;
     std::erase_if(pending_, [&](PendingQuery& query) {
       query.targets.erase(std::remove(query.targets.begin(), query.targets.end(), variable),
                           query.targets.end());
@@ -418,23 +420,30 @@ class ProcedureRun {
         std::swap(execution_.values[statement.parameters[index]], query.parameters[index]);
       }
     };
-    Row values(step.columns.size());
+    absl::InlinedVector<Value, 4> values(step.columns.size());
     std::int64_t row_count = 0;
     swap_parameters();
     statement.root->run(execution_, [&] {
       for (std::size_t index = 0; row_count == 0 && index < values.size(); ++index) {
         values[index] = execution_.values[step.columns[index]];
       }
-      if (++row_count > 1 && step.refuses_second_row) throw make_second_row_error(step);
+      ++row_count;
       return true;
     });
     swap_parameters();
     finish_protected_statement();
-    if (row_count == 0 && step.needs_row && !execution_.is_dry_run) throw make_no_row_error();
+    if (row_count == 0 ? step.needs_row && !execution_.is_dry_run
+                       : row_count > 1 && step.refuses_second_row) {
+      if (step.sets_status) {  // A handler may read these.
+        set_variable(procedure_.found, Value(row_count > 0));
+        set_variable(procedure_.row_count, Value(row_count));
+      }
+      throw row_count == 0 ? make_no_row_error() : make_second_row_error(step);
+    }
     for (const Variable target : query.targets) {
       const std::size_t index = std::ranges::find(step.targets, target) - step.targets.begin();
       save_parameters(target);
-      execution_.values[target] = index < values.size()        ? values[index]
+      execution_.values[target] = index < values.size()        ? std::move(values[index])
                                   : target == procedure_.found ? Value(row_count > 0)
                                                                : Value(row_count);
     }
@@ -498,6 +507,7 @@ class ProcedureRun {
   std::vector<PendingQuery> pending_;
   absl::node_hash_map<Variable, OpenCursor> cursors_;
   const Step* last_assignment_ = nullptr;  // Of RETURN. finish_call() runs it.
+  Continuation last_work_{};               // Of last_assignment_.
   Spool rows_;                             // Of a routine that returns a set.
   int protected_depth_ = 0;                // The number of enclosing blocks with handlers.
 };

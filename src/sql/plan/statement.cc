@@ -72,10 +72,13 @@ StatementDescription describe_statement(BindContext& context, const Node& node, 
       .returns_rows = node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT || !query.outputs.empty(),
       .columns = describe_outputs(query),
       .writes_only_in_routines = context.shared->has_routine_write && !context.shared->is_write};
-  if (node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT &&
-      description.effect == StatementEffect::write) {
-    description.changes_rows = summarize_tree(context.get_plan(), query.node).has_write;
-    description.writes_for_each_row = writes_for_each_row(context.get_plan(), query.node);
+  if (node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT) {
+    const TreeSummary summary = summarize_tree(context.get_plan(), query.node);
+    for (const logical::Scan* scan : summary.scans)
+      description.read_table_ids.push_back(scan->table->id);
+    description.changes_rows = summary.has_write;
+    description.writes_for_each_row =
+        summary.has_write && writes_for_each_row(context.get_plan(), query.node);
   }
   std::ranges::replace(description.parameter_types, Type(TypeId::unknown), Type(TypeId::text));
   return description;

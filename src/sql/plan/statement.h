@@ -35,6 +35,7 @@ struct StatementDescription {
   bool returns_rows = false;  // Describe gives RowDescription rather than NoData.
   std::vector<ResultColumn> columns;
   std::shared_ptr<PlanPrivileges> privileges;  // Null if it needs none.
+  std::vector<std::uint64_t> read_table_ids;   // Of a SELECT.
 
   // These refine StatementEffect::write.
   bool changes_rows = false;  // A query that does more than lock rows.

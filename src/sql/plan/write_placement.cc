@@ -68,6 +68,7 @@ OperatorPointer GatewayCompiler::place_write(const LogicalNode& node, const Dema
     return table->contains(column) || returning.input_columns.contains(column);
   };
   const auto convert_output = [&](Expression& output) {
+    if (subquery_timing_ == SubqueryTiming::lazy && has_subquery(output)) return false;
     return !has_subquery_with_side_effects(get_plan(), output) &&
            subqueries.extract(output, is_row_column) &&
            convert_expression(output, *table, subqueries);

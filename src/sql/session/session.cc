@@ -123,11 +123,11 @@ Task<std::shared_ptr<Cursor>> Session::open_cursor(std::shared_ptr<const Stateme
   const bool is_write = plan->get_description().effect != StatementEffect::read;
   const auto cursor = std::make_shared<Cursor>(*this, options);
   opening_cursor_ = cursor;
-  Task<> execution = execute_plan(std::move(plan), std::move(parameters), cursor.get());
+  Task<> execution = execute_plan(plan, std::move(parameters), cursor.get());
   co_await execution;
   co_await flush_results();
   if (is_write) co_await cursor->run_to_end();
-  transaction_.add_cursor(cursor);
+  transaction_.add_cursor(cursor, plan->get_description().read_table_ids);
   co_return std::exchange(opening_cursor_, nullptr);
 }
 
@@ -156,8 +156,12 @@ Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_b
   check_writable(plan->get_description());
   settings_.forbid_read_write_mode();
   transaction_.begin_schema_change(get_catalog());
+  const std::shared_ptr<const Catalog> earlier_catalog = get_catalog();
   scheduler_.start_statement(std::move(plan), {}, is_whole_transaction_);
-  if (ends_batch) {
+  if (transaction_.has_cursors() && parsed.node->node_case != PG_QUERY__NODE__NODE_RENAME_STMT) {
+    co_await scheduler_.finish_statements();
+    transaction_.check_cursor_tables(*earlier_catalog);
+  } else if (ends_batch) {
     co_await scheduler_.run_dependencies();
   } else {
     co_await scheduler_.finish_statements();

@@ -15,6 +15,8 @@ namespace {
 // A parse tree and a plan take about 100 times the bytes of their text.
 constexpr std::size_t max_generation_text_bytes = std::size_t{256} << 10;
 constexpr std::size_t max_cached_text_bytes = std::size_t{64} << 10;
+// Only the last statement of this size is kept, for a client that repeats a bulk statement.
+constexpr std::size_t max_large_text_bytes = std::size_t{512} << 10;
 constexpr double max_row_count_ratio = 4;
 
 // Describes a statement that the session executes, or plans only when it runs.
@@ -129,6 +131,8 @@ std::shared_ptr<CachedStatement> StatementCache::get_statement(
     if (const auto entry = previous_.find(key_); entry != previous_.end()) {
       statement = entry->second;
     }
+  } else if (text.size() <= max_large_text_bytes && key_.append(text) == large_key_) {
+    return large_statement_;
   }
   if (!statement) {
     validate_utf8(text);
@@ -147,6 +151,9 @@ std::shared_ptr<CachedStatement> StatementCache::get_statement(
     }
     current_text_bytes_ += key_.size();
     current_.emplace(key_, statement);
+  } else if (text.size() <= max_large_text_bytes) {
+    large_key_ = key_;
+    large_statement_ = statement;
   }
   return statement;
 }

@@ -76,6 +76,8 @@ class StatementCache {
   Generation current_;
   Generation previous_;
   std::size_t current_text_bytes_ = 0;
+  std::string large_key_;
+  std::shared_ptr<CachedStatement> large_statement_;
   std::string key_;  // Reused, so that a hit does not allocate.
 };
 

@@ -127,9 +127,25 @@ void TransactionState::roll_back_to_savepoint(std::string_view name) {
   open_block();
 }
 
-void TransactionState::add_cursor(const std::shared_ptr<Cursor>& cursor) {
+void TransactionState::check_cursor_tables(const Catalog& earlier_catalog) const {
+  for (const OpenCursor& open : cursors_) {
+    const std::shared_ptr<Cursor> cursor = open.cursor.lock();
+    if (!cursor || cursor->is_closed() || !get_catalog()) continue;
+    for (const auto& [name, earlier] : earlier_catalog.get_tables()) {
+      if (std::ranges::count(open.table_ids, earlier->id) == 0) continue;
+      const auto current = get_catalog()->find_table(name);
+      if (current && current->version == earlier->version) continue;
+      throw_error(error_code::object_in_use,
+                  "cannot change \"{}\" because it is being used by active queries in this session",
+                  earlier->name);
+    }
+  }
+}
+
+void TransactionState::add_cursor(const std::shared_ptr<Cursor>& cursor,
+                                  std::vector<std::uint64_t> table_ids) {
   std::erase_if(cursors_, [](const OpenCursor& open) { return open.cursor.expired(); });
-  cursors_.push_back({cursor, statement_count_});
+  cursors_.push_back({cursor, statement_count_, std::move(table_ids)});
 }
 
 std::shared_ptr<Cursor> TransactionState::find_suspended_cursor(bool must_be_holdable) {

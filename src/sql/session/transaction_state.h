@@ -66,7 +66,9 @@ class TransactionState {
 
   // `cursor` is closed by a rollback of the running statement, and by a commit unless it is
   // holdable.
-  void add_cursor(const std::shared_ptr<Cursor>& cursor);
+  void add_cursor(const std::shared_ptr<Cursor>& cursor, std::vector<std::uint64_t> table_ids);
+  // Throws Error (55006) if a table of an open cursor has changed since `earlier_catalog`.
+  void check_cursor_tables(const Catalog& earlier_catalog) const;
   bool has_cursors() const { return !cursors_.empty(); }
   // Returns null if there is none.
   std::shared_ptr<Cursor> find_suspended_cursor(bool must_be_holdable);
@@ -96,6 +98,7 @@ class TransactionState {
   struct OpenCursor {
     std::weak_ptr<Cursor> cursor;
     std::uint64_t statement_number = 0;
+    std::vector<std::uint64_t> table_ids;
   };
 
   void close_cursors(std::uint64_t kept_statement_count, bool is_committed);

@@ -25,8 +25,8 @@ class TextArrayReader {
 
   Array read_array() {
     const std::vector<ArrayDimension> declared_dimensions = read_bounds();
-    if (!skip_symbol("{")) throw_malformed();
-    if (!skip_symbol("}")) read_level(0);
+    if (!skip_symbol('{')) throw_malformed();
+    if (!skip_symbol('}')) read_level(0);
     if (!trim_whitespace(input_).empty()) throw_malformed();
     if (declared_dimensions.empty()) return std::move(array_);
     if (!std::ranges::equal(declared_dimensions, array_.dimensions, {}, &ArrayDimension::size,
@@ -39,12 +39,12 @@ class TextArrayReader {
   // Reads an optional prefix such as "[0:2][3]=".
   std::vector<ArrayDimension> read_bounds() {
     std::vector<ArrayDimension> dimensions;
-    while (skip_symbol("[")) {
+    while (skip_symbol('[')) {
       const std::int64_t first = read_integer();
-      const bool has_lower_bound = skip_symbol(":");
+      const bool has_lower_bound = skip_symbol(':');
       const std::int64_t lower_bound = has_lower_bound ? first : 1;
       const std::int64_t size = (has_lower_bound ? read_integer() : first) - lower_bound + 1;
-      if (!skip_symbol("]")) throw_malformed();
+      if (!skip_symbol(']')) throw_malformed();
       if (size < 1)
         throw Error(error_code::array_subscript_error,
                     "upper bound cannot be less than lower bound");
@@ -52,7 +52,7 @@ class TextArrayReader {
       dimensions.push_back(
           {static_cast<std::int32_t>(size), static_cast<std::int32_t>(lower_bound)});
     }
-    if (!dimensions.empty() && !skip_symbol("=")) throw_malformed();
+    if (!dimensions.empty() && !skip_symbol('=')) throw_malformed();
     return dimensions;
   }
 
@@ -71,19 +71,19 @@ class TextArrayReader {
     std::int32_t size = 0;
     do {
       ++size;
-      const bool is_list = skip_symbol("{");
+      const bool is_list = skip_symbol('{');
       if (!array_.elements.empty() && is_list != (depth + 1 < array_.dimensions.size()))
         throw_malformed();
       if (is_list) {
         read_level(depth + 1);
         continue;
       }
-      const std::optional<std::string> item = skip_symbol("\"") ? read_quoted() : read_unquoted();
+      const std::optional<std::string> item = skip_symbol('\"') ? read_quoted() : read_unquoted();
       array_.elements.push_back(item ? parse_text(*item, element_type_, environment_) : Value());
       check_array_size(array_.elements.size());
-    } while (skip_symbol(","));
+    } while (skip_symbol(','));
     const std::int32_t expected_size = std::exchange(array_.dimensions[depth].size, size);
-    if (!skip_symbol("}") || (expected_size != 0 && expected_size != size)) throw_malformed();
+    if (!skip_symbol('}') || (expected_size != 0 && expected_size != size)) throw_malformed();
   }
 
   [[noreturn]] void throw_malformed() const {
@@ -91,9 +91,11 @@ class TextArrayReader {
   }
 
   // Also skips the white space before `symbol`, whether or not it follows.
-  bool skip_symbol(std::string_view symbol) {
+  bool skip_symbol(char symbol) {
     while (!input_.empty() && absl::ascii_isspace(input_.front())) input_.remove_prefix(1);
-    return skip_prefix(input_, symbol);
+    const bool is_present = input_.starts_with(symbol);
+    if (is_present) input_.remove_prefix(1);
+    return is_present;
   }
 
   char read_character() {

@@ -1,6 +1,5 @@
 #include "sql/types/datetime_text.h"
 
-#include <fmt/compile.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -163,12 +162,17 @@ std::optional<std::int64_t> find_special_value(std::string_view text, TypeId typ
   return type == TypeId::date ? convert_timestamp_to_date(timestamp) : timestamp;
 }
 
+// Several times faster than fmt's padding.
+void append_padded(std::string& output, std::uint64_t number, int width) {
+  if (number >= 10 || width > 1) append_padded(output, number / 10, width - 1);
+  output += static_cast<char>('0' + number % 10);
+}
+
 void append_utc_offset(std::string& output, int offset) {
   const int seconds = std::abs(offset);
-  const auto inserter = std::back_inserter(output);
-  fmt::format_to(inserter, FMT_COMPILE("{}{:02}"), offset < 0 ? '-' : '+', seconds / 3600);
-  if (seconds % 3600 != 0) fmt::format_to(inserter, ":{:02}", seconds / 60 % 60);
-  if (seconds % 60 != 0) fmt::format_to(inserter, ":{:02}", seconds % 60);
+  append_padded(output += offset < 0 ? '-' : '+', seconds / 3600, 2);
+  if (seconds % 3600 != 0) append_padded(output += ':', seconds / 60 % 60, 2);
+  if (seconds % 60 != 0) append_padded(output += ':', seconds % 60, 2);
 }
 
 }  // namespace
@@ -217,8 +221,9 @@ void append_datetime(std::string& output, std::int64_t value, TypeId type,
                              ? CivilTime{epoch_day + value}
                              : split_timestamp(value + offset * microseconds_per_second);
   const std::int64_t year = time.day.year();
-  fmt::format_to(std::back_inserter(output), FMT_COMPILE("{:04}-{:02}-{:02}"),
-                 year > 0 ? year : 1 - year, time.day.month(), time.day.day());
+  append_padded(output, year > 0 ? year : 1 - year, 4);
+  append_padded(output += '-', time.day.month(), 2);
+  append_padded(output += '-', time.day.day(), 2);
   if (type != TypeId::date) {
     output += ' ';
     append_clock_time(output, time.time_of_day);
@@ -252,11 +257,11 @@ std::optional<std::int64_t> consume_clock_time(std::string_view& text) {
 
 void append_clock_time(std::string& output, std::uint64_t microseconds) {
   const std::uint64_t seconds = microseconds / microseconds_per_second;
-  const auto inserter = std::back_inserter(output);
-  fmt::format_to(inserter, FMT_COMPILE("{:02}:{:02}:{:02}"), seconds / 3600, seconds / 60 % 60,
-                 seconds % 60);
+  append_padded(output, seconds / 3600, 2);
+  append_padded(output += ':', seconds / 60 % 60, 2);
+  append_padded(output += ':', seconds % 60, 2);
   if (const std::uint64_t fraction = microseconds % microseconds_per_second; fraction != 0) {
-    fmt::format_to(inserter, FMT_COMPILE(".{:06}"), fraction);
+    append_padded(output += '.', fraction, 6);
     output.resize(output.find_last_not_of('0') + 1);
   }
 }

@@ -58,8 +58,8 @@ void append_numeric(std::string& key, const Numeric& value) {
   if (!value.is_finite()) return key.push_back(static_cast<char>(numeric_zero_tag + 2 * sign));
   key.push_back(static_cast<char>(numeric_zero_tag + sign));
   if (sign == 0) return;
-  append_integer(key, sign * value.get_exponent());
   std::string digits = value.get_digits();
+  append_integer(key, sign * (std::ssize(digits) - value.get_scale()));
   digits.resize(digits.find_last_not_of('0') + 1);
   digits.push_back('\0');
   for (const char digit : digits) key.push_back(static_cast<char>(sign < 0 ? ~digit : digit));

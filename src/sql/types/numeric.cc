@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/multiprecision/cpp_int.hpp>
 #include <cmath>
 #include <functional>
@@ -19,6 +20,13 @@ using BigInteger = boost::multiprecision::number<boost::multiprecision::cpp_int_
 
 constexpr int min_quotient_digits = 16;
 constexpr int max_quotient_scale = 1000;
+
+constexpr auto powers_of_ten = [] {
+  std::array<std::int64_t, 19> powers{1};
+  for (std::size_t index = 1; index < powers.size(); ++index)
+    powers[index] = 10 * powers[index - 1];
+  return powers;
+}();
 
 void check_divisor(const Numeric& divisor) {
   if (divisor.is_zero()) throw Error(error_code::division_by_zero, "division by zero");
@@ -75,6 +83,11 @@ Numeric::Numeric(Wide coefficient, int scale) : scale_(scale) {
   wide_coefficient_ = std::make_shared<const Wide>(std::move(coefficient));
 }
 
+bool Numeric::scale_coefficient(int scale, std::int64_t& coefficient) const {
+  return !wide_coefficient_ && scale - scale_ < std::ssize(powers_of_ten) &&
+         !__builtin_mul_overflow(coefficient_, powers_of_ten[scale - scale_], &coefficient);
+}
+
 Numeric::Wide Numeric::widen(int scale) const {
   BigInteger value = wide_coefficient_ ? wide_coefficient_->value : BigInteger(coefficient_);
   if (scale > scale_) value *= get_power_of_ten(scale - scale_);
@@ -127,13 +140,9 @@ int Numeric::get_sign() const {
   return (coefficient_ > 0) - (coefficient_ < 0);
 }
 
-std::optional<std::int64_t> Numeric::get_coefficient() const {
-  return wide_coefficient_ || !is_finite() ? std::nullopt : std::optional(coefficient_);
-}
-
 std::string Numeric::get_digits() const {
   std::string digits =
-      wide_coefficient_ ? wide_coefficient_->value.str() : fmt::to_string(coefficient_);
+      wide_coefficient_ ? wide_coefficient_->value.str() : std::to_string(coefficient_);
   if (digits.front() == '-') digits.erase(0, 1);
   return digits;
 }
@@ -153,6 +162,10 @@ std::string Numeric::to_string() const {
 Numeric Numeric::rescale(int scale, Rounding rounding) const {
   if (scale == scale_ || !is_finite()) return *this;
   scale = std::clamp(scale, -max_digit_count - 1, max_digit_count + 1);
+  if (std::int64_t scaled = 0;
+      scale > scale_ && scale <= max_digit_count && scale_coefficient(scale, scaled)) {
+    return Numeric(scaled, scale);
+  }
   if (scale > scale_) return {widen(scale), scale};
   BigInteger value =
       divide_rounded(widen(scale_).value, get_power_of_ten(scale_ - scale), rounding);
@@ -164,23 +177,33 @@ Numeric Numeric::operator-() const { return Numeric(0, scale_) - *this; }
 
 Numeric Numeric::operator+(const Numeric& other) const {
   if (!is_finite() || !other.is_finite()) return combine_non_finite(other, std::plus());
-  std::int64_t sum = 0;
-  if (!wide_coefficient_ && !other.wide_coefficient_ && scale_ == other.scale_ &&
-      !__builtin_add_overflow(coefficient_, other.coefficient_, &sum)) {
-    return Numeric(sum, scale_);
-  }
   const int scale = std::max(scale_, other.scale_);
+  if (std::int64_t left = 0, right = 0; scale_coefficient(scale, left) &&
+                                        other.scale_coefficient(scale, right) &&
+                                        !__builtin_add_overflow(left, right, &left)) {
+    return Numeric(left, scale);
+  }
   return {Wide{widen(scale).value + other.widen(scale).value}, scale};
 }
 
 Numeric Numeric::operator-(const Numeric& other) const {
   if (!is_finite() || !other.is_finite()) return combine_non_finite(other, std::minus());
   const int scale = std::max(scale_, other.scale_);
+  if (std::int64_t left = 0, right = 0; scale_coefficient(scale, left) &&
+                                        other.scale_coefficient(scale, right) &&
+                                        !__builtin_sub_overflow(left, right, &left)) {
+    return Numeric(left, scale);
+  }
   return {Wide{widen(scale).value - other.widen(scale).value}, scale};
 }
 
 Numeric Numeric::operator*(const Numeric& other) const {
   if (!is_finite() || !other.is_finite()) return combine_non_finite(other, std::multiplies());
+  if (std::int64_t product = 0;
+      !wide_coefficient_ && !other.wide_coefficient_ && scale_ + other.scale_ <= max_digit_count &&
+      !__builtin_mul_overflow(coefficient_, other.coefficient_, &product)) {
+    return Numeric(product, scale_ + other.scale_);
+  }
   return {Wide{widen(scale_).value * other.widen(other.scale_).value}, scale_ + other.scale_};
 }
 
@@ -212,10 +235,11 @@ int Numeric::compare(const Numeric& other) const {
     };
     return get_rank(*this) - get_rank(other);
   }
-  if (!wide_coefficient_ && !other.wide_coefficient_ && scale_ == other.scale_) {
-    return (coefficient_ > other.coefficient_) - (coefficient_ < other.coefficient_);
-  }
   const int scale = std::max(scale_, other.scale_);
+  if (std::int64_t left = 0, right = 0;
+      scale_coefficient(scale, left) && other.scale_coefficient(scale, right)) {
+    return (left > right) - (left < right);
+  }
   return widen(scale).value.compare(other.widen(scale).value);
 }
 

@@ -34,7 +34,9 @@ class Numeric {
   bool is_zero() const { return is_finite() && get_sign() == 0; }
   int get_sign() const;  // 0 for NaN.
   // Returns nullopt if the coefficient exceeds 64 bits, or the value is not finite.
-  std::optional<std::int64_t> get_coefficient() const;
+  std::optional<std::int64_t> get_coefficient() const {
+    return wide_coefficient_ || !is_finite() ? std::nullopt : std::optional(coefficient_);
+  }
   // Returns the coefficient's magnitude in decimal. Requires is_finite().
   std::string get_digits() const;
   // Returns e such that 10^(e-1) <= |value| < 10^e. Requires a finite value other than zero.
@@ -61,6 +63,8 @@ class Numeric {
   Numeric(Kind kind, int sign) : coefficient_(sign), kind_(kind) {}
   Numeric(Wide coefficient, int scale);
   Wide widen(int scale) const;
+  // As widen(), for a finite value. Returns false if the result exceeds 64 bits.
+  bool scale_coefficient(int scale, std::int64_t& coefficient) const;
 
   // Applies `operation` where an operand is not finite, so that only kinds and signs matter.
   template <typename Operation>

@@ -97,3 +97,20 @@ EXECUTE add (3, 22, 'c');
 SELECT * FROM numbers WHERE abs(id) >= 20;
 DEALLOCATE add;
 EXECUTE add (3, 23, 'c');
+
+-- A table cannot change under an open cursor.
+BEGIN;
+DECLARE reader CURSOR FOR SELECT * FROM routes;
+ALTER TABLE slots ADD COLUMN note text;
+SAVEPOINT before_change;
+TRUNCATE routes;
+ROLLBACK TO before_change;
+DROP TABLE routes;
+ROLLBACK TO before_change;
+CREATE INDEX ON routes (distance);
+ROLLBACK TO before_change;
+ALTER TABLE routes ADD COLUMN note text;
+ROLLBACK TO before_change;
+CLOSE reader;
+TRUNCATE routes;
+ROLLBACK;

@@ -52,6 +52,18 @@ DO $$ DECLARE x integer := 0; BEGIN
  BEGIN x := 'two'::integer; EXCEPTION WHEN invalid_text_representation THEN ASSERT x = 0; END;
  BEGIN x := add_leg(1); EXCEPTION WHEN unique_violation THEN ASSERT x = 0; END; END $$;
 DROP FUNCTION add_leg;
+DO $$ BEGIN
+ IF false THEN UPDATE legs SET old_column = missing_function(); END IF;
+ BEGIN DELETE FROM missing_table; EXCEPTION WHEN undefined_table THEN NULL; END; END $$;
+DO $$ DECLARE r record; BEGIN SELECT * INTO r FROM missing_table; PERFORM r.id; END $$;
+DO $$ DECLARE x integer NOT NULL := 1; BEGIN
+ BEGIN x := NULL; EXCEPTION WHEN null_value_not_allowed THEN ASSERT x = 1; END;
+ BEGIN SELECT id INTO STRICT x FROM legs; EXCEPTION WHEN too_many_rows THEN ASSERT FOUND AND x = 1; END;
+ BEGIN SELECT 1 INTO STRICT x WHERE false; EXCEPTION WHEN no_data_found THEN ASSERT NOT FOUND; END; END $$;
+DO $$ BEGIN RAISE query_canceled; EXCEPTION WHEN OTHERS THEN NULL; END $$;
+DO $$ DECLARE zero integer := 0; BEGIN RAISE DEBUG '%', 1 / zero; END $$;
+DO $$ BEGIN RAISE 'a' USING MESSAGE = 'b'; END $$;
+DO $$ DECLARE x integer; x integer; BEGIN END $$;
 
 -- Records.
 CREATE FUNCTION get_leg(leg integer) RETURNS legs LANGUAGE plpgsql AS $$
@@ -80,6 +92,19 @@ DO $$ DECLARE r record; BEGIN
  RAISE '%', r;
  EXCEPTION WHEN raise_exception THEN ASSERT SQLERRM = '(2,1,"R 1",1.50,,"a""b")'; END $$;
 DO $$ DECLARE r record; BEGIN SELECT 1 AS a INTO r; SELECT 2 AS b INTO r; PERFORM r.a; END $$;
+SELECT (get_leg(id)).fare, (list_site(id)).route FROM legs WHERE id < 3;
+DO $$ DECLARE r record; previous record; a legs; b legs; total integer := 0; BEGIN
+ ASSERT to_jsonb(a) IS NULL AND (a = b) IS NULL;
+ SELECT * INTO a FROM legs WHERE id = 99; ASSERT to_jsonb(a) ? 'id';
+ FOR r IN SELECT id FROM legs WHERE id < 4 ORDER BY id LOOP
+   IF previous IS NOT NULL THEN total := total + previous.id; END IF; previous := r;
+ END LOOP;
+ ASSERT total = 3;
+ a := ROW(1, 50, NULL, 1); b := a; ASSERT a = b AND NOT a <> b;
+ INSERT INTO legs VALUES (a.*); END $$;
+INSERT INTO legs VALUES (1, 50, NULL, 1), (2, 1, 'new', 1) ON CONFLICT (site, id)
+ DO UPDATE SET route = excluded.route WHERE legs IS DISTINCT FROM excluded RETURNING id;
+SELECT a.id FROM legs a LEFT JOIN legs b ON b.id = a.id + 10 WHERE b IS NULL AND a.* IS NOT NULL;
 DROP FUNCTION list_legs, get_leg, list_site;
 
 -- Cursors.

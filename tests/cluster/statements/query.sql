@@ -144,3 +144,6 @@ UPDATE codes SET n = n * 2;
 SELECT code, octet_length(code), n FROM codes;
 UPDATE codes SET code = 'b ' WHERE code = 'b';
 SELECT code FROM codes;
+SELECT x, count(*) OVER (ORDER BY x RANGE BETWEEN 'inf' FOLLOWING AND 'inf' FOLLOWING),
+ count(*) OVER (ORDER BY x RANGE BETWEEN 'inf' PRECEDING AND 'inf' PRECEDING)
+ FROM unnest('{-inf,0,1,inf,nan}'::float8[]) x;

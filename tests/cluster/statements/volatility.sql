@@ -23,6 +23,17 @@ CREATE FUNCTION divide(a integer, b integer, OUT dividend integer, OUT quotient 
 SELECT dividend FROM divide(1, 0);
 SELECT sum(price) FROM tickets;
 
+-- A subquery or call that no row reaches raises no error.
+SELECT id FROM wagons WHERE seats = 99 AND check_seats(11) > 0;
+SELECT id FROM wagons WHERE id > 0 OR check_seats(11) > 0;
+SELECT id FROM wagons WHERE id > 11 AND check_seats(11) > 0;
+SELECT count(check_seats(11)) FROM wagons WHERE id = 99;
+UPDATE wagons SET seats = seats - check_seats(11) WHERE site = 1 AND id = 99 RETURNING check_seats(12);
+UPDATE wagons SET seats = seats - check_seats(11) WHERE site = 1 AND id = 3;
+UPDATE wagons SET seats = (SELECT id FROM tickets) WHERE id = 99;
+UPDATE wagons SET seats = (SELECT id FROM tickets) WHERE id = 1;
+INSERT INTO wagons SELECT 1, n, check_seats(11) FROM generate_series(1, 0) n;
+
 -- A volatile value that several rows share is drawn once.
 SELECT count(DISTINCT batch) FROM (SELECT (SELECT gen_random_uuid()) AS batch FROM wagons JOIN tickets USING (site, id)) s;
 SELECT count(DISTINCT batch) FROM wagons JOIN tickets USING (site, id), (SELECT gen_random_uuid() AS batch) s;
