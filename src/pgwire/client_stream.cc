@@ -157,9 +157,23 @@ void ClientStream::append_producer(std::function<bool(std::string&)> producer) {
 }
 
 void ClientStream::send_output() {
+  if (has_failed_producer_) {
+    producers_.clear();
+    return output_.clear();
+  }
   for (std::string slice; !producers_.empty(); slice.clear()) {
     if (transport_.get_unsent_byte_count() > max_buffered_output_bytes) return;
-    if (!producers_.front()(slice)) producers_.pop_front();
+    try {
+      if (!producers_.front()(slice)) producers_.pop_front();
+    } catch (const Error& error) {
+      // The statement may have committed, which an ordinary error would deny.
+      std::string report;
+      write_report(report, Severity::fatal, error);
+      transport_.send_bytes(report);
+      interruption_ = error;
+      has_failed_producer_ = true;
+      return send_output();
+    }
     if (!slice.empty()) transport_.send_bytes(slice);
   }
   if (output_.empty()) return;

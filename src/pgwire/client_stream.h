@@ -90,6 +90,7 @@ class ClientStream {
   std::coroutine_handle<> waiter_;
   std::optional<Error> interruption_;
   bool is_awaiting_input_ = false;
+  bool has_failed_producer_ = false;  // Nothing more is sent.
   bool is_reading_paused_ = false;
 };
 

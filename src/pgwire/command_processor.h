@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/memory_budget.h"
 #include "base/task.h"
 #include "pgwire/client_stream.h"
 #include "pgwire/result_writer.h"
@@ -42,12 +43,16 @@ class CommandProcessor final : private sql::SessionClient {
   }
 
  private:
+  // A larger message is processed in slices.
+  static constexpr std::size_t max_unsliced_bytes = std::size_t{16} << 10;
+
   struct PreparedStatement {
     const sql::StatementDescription& get_description() const { return plan->get_description(); }
 
     std::shared_ptr<sql::CachedStatement> statement;
     // Its parameter and column types are those of the plan at Parse.
     std::shared_ptr<const sql::Statement> plan;
+    std::optional<MemoryReservation> memory;
   };
 
   struct Portal {
@@ -58,6 +63,7 @@ class CommandProcessor final : private sql::SessionClient {
     std::size_t row_limit = 0;             // Of the latest Execute. 0 means none.
     bool was_executed = false;
     bool has_result = false;
+    std::optional<MemoryReservation> memory;
     std::shared_ptr<sql::Cursor> cursor;  // Null unless it was declared, or had a row limit.
   };
 
@@ -122,6 +128,7 @@ class CommandProcessor final : private sql::SessionClient {
   void parse_statement(MessageReader reader);
   void check_new_statement(std::string_view name) const;
   void add_statement(std::string_view name, std::shared_ptr<sql::CachedStatement> statement);
+  MemoryReservation reserve_named_object(std::size_t byte_count);
   void check_new_portal(std::string_view name) const;
   void bind_portal(MessageReader reader);
   void describe_object(MessageReader reader);
@@ -155,6 +162,7 @@ class CommandProcessor final : private sql::SessionClient {
   Task<> run_query();
   void split_query();
   void parse_original_query();
+  std::size_t get_statement_bytes(std::size_t index) const;
   sql::CachedStatement& bind_query_statement(std::size_t index, sql::Row& parameters);
 
   // Defined in copy_protocol.cc. `unread` are the messages after COPY in the current batch.
@@ -163,6 +171,7 @@ class CommandProcessor final : private sql::SessionClient {
   Task<> copy_to_client(const sql::ParsedStatement& parsed);
 
   ClientStream& stream_;
+  MemoryBudget named_object_memory_{std::size_t{1} << 30};
   UndoableMap<PreparedStatement> statements_;
   UndoableMap<Portal> portals_;
   SimpleQuery query_;

@@ -95,11 +95,18 @@ Task<> CommandProcessor::run_messages() {
     const MessageReader reader(message.body);
     switch (message.type) {
       case frontend::parse:
-        parse_statement(reader);
+      case frontend::bind: {
+        const auto step = [&] {
+          message.type == frontend::parse ? parse_statement(reader) : bind_portal(reader);
+        };
+        if (message.body.size() <= max_unsliced_bytes) {
+          step();
+        } else {
+          Task<> sliced = session_.run_large_step(step);
+          co_await sliced;
+        }
         break;
-      case frontend::bind:
-        bind_portal(reader);
-        break;
+      }
       case frontend::describe:
         describe_object(reader);
         break;
@@ -159,8 +166,21 @@ void CommandProcessor::check_new_statement(std::string_view name) const {
 void CommandProcessor::add_statement(std::string_view name,
                                      std::shared_ptr<sql::CachedStatement> statement) {
   std::shared_ptr<const sql::Statement> plan = describe_statement(*statement);
-  statements_.assign(name,
-                     std::make_shared<PreparedStatement>(std::move(statement), std::move(plan)));
+  auto prepared = std::make_shared<PreparedStatement>(std::move(statement), std::move(plan));
+  if (!name.empty()) {
+    // Estimates the parse tree and the plan, which the limit on tokens bounds.
+    const std::size_t text_bytes = prepared->statement->get_parsed().text.size();
+    prepared->memory = reserve_named_object(std::min(100 * text_bytes, std::size_t{256} << 20));
+  }
+  statements_.assign(name, std::move(prepared));
+}
+
+MemoryReservation CommandProcessor::reserve_named_object(std::size_t byte_count) {
+  MemoryReservation memory(named_object_memory_);
+  if (memory.try_resize(byte_count)) return memory;
+  throw_error(error_code::program_limit_exceeded,
+              "the prepared statements and portals of a connection can use at most {} MiB",
+              named_object_memory_.get_limit() >> 20);
 }
 
 void CommandProcessor::check_new_portal(std::string_view name) const {
@@ -206,6 +226,8 @@ void CommandProcessor::bind_portal(MessageReader reader) {
   portal->transaction_number = session_.get_transaction().get_number();
   portal->parameters = read_parameters(reader, description.parameter_types, statement_name,
                                        session_.get_environment());
+  if (!name.empty())
+    portal->memory = reserve_named_object(sql::estimate_row_bytes(portal->parameters));
   portal->result_formats = Formats(reader);
   reader.expect_end();
   if (description.returns_rows &&

@@ -74,10 +74,15 @@ void write_data_rows(ClientStream& stream, sql::RowPage rows,
                      const std::vector<sql::ResultColumn>& columns, const Formats& formats,
                      const sql::TimeZone& time_zone) {
   if (std::string_view unread = rows.get_bytes(); unread.size() < min_streamed_page_bytes) {
-    while (!unread.empty()) {
-      format_data_rows(stream.get_output(), {unread, false}, columns, formats, time_zone);
+    const std::size_t initial_size = stream.get_output().size();
+    try {
+      while (!unread.empty()) {
+        format_data_rows(stream.get_output(), {unread, false}, columns, formats, time_zone);
+      }
+      return;
+    } catch (const Error&) {
+      stream.get_output().resize(initial_size);  // Their text is too large for one piece.
     }
-    return;
   }
   stream_rows(stream, std::move(rows), [=](std::string& output, RowSlice slice) {
     format_data_rows(output, slice, columns, formats, time_zone);

@@ -35,7 +35,16 @@ Task<> CommandProcessor::run_query() {
   if (statement_count == 0) write_empty_message(deferred_output_, Backend::empty_query_response);
   while (next_step_ < statement_count) {
     sql::Row parameters;
-    sql::CachedStatement& statement = bind_query_statement(next_step_++, parameters);
+    sql::CachedStatement* bound = nullptr;
+    const std::size_t index = next_step_++;
+    const auto step = [&] { bound = &bind_query_statement(index, parameters); };
+    if (get_statement_bytes(index) <= max_unsliced_bytes) {
+      step();
+    } else {
+      Task<> sliced = session_.run_large_step(step);
+      co_await sliced;
+    }
+    sql::CachedStatement& statement = *bound;
     begin_call(statement);
     if (statement.get_kind() == sql::StatementKind::copy) {
       const std::span<const Message> no_messages;
@@ -93,13 +102,24 @@ void CommandProcessor::parse_original_query() {
   }
 }
 
+std::size_t CommandProcessor::get_statement_bytes(std::size_t index) const {
+  if (query_.cached.empty()) return query_.original.at(index).get_parsed().text.size();
+  std::size_t byte_count = query_.normalized[index].text.size();
+  for (const sql::Literal& literal : query_.normalized[index].literals)
+    byte_count += literal.text.size();
+  return byte_count;
+}
+
 sql::CachedStatement& CommandProcessor::bind_query_statement(std::size_t index,
                                                              sql::Row& parameters) {
   session_.begin_transaction();
   if (!query_.cached.empty()) {
     try {
       sql::CachedStatement& statement = *query_.cached[index];
-      const auto& types = session_.get_plan(statement)->get_description().parameter_types;
+      // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): another session may replace
+      // it.
+      const std::shared_ptr<const sql::Statement> plan = session_.get_plan(statement);
+      const auto& types = plan->get_description().parameter_types;
       if (std::ranges::count(types, sql::TypeId::interval, &sql::Type::id) == 0) {
         const std::vector<sql::Literal>& literals = query_.normalized[index].literals;
         parameters.reserve(types.size());

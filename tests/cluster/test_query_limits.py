@@ -109,3 +109,52 @@ def test_function_without_its_own_checks_ends_after_a_timeout(node):
             node.execute("SET statement_timeout = '1s'; SELECT to_jsonb(array_fill('a'::text, "
                          "ARRAY[800000])) - array_fill('b'::text, ARRAY[800000])")
     assert node.execute("SELECT count(*) FROM generate_series(1, 200000)") == [(200_000,)]
+
+
+@pytest.mark.parametrize("sql, error", [
+    ("UPDATE items SET body = '' WHERE id = {}", psycopg.errors.QueryCanceled),
+    ("INSERT INTO items VALUES ({})", psycopg.errors.QueryCanceled),
+    ("ALTER TABLE items ADD amount integer DEFAULT {}", psycopg.errors.StatementTooComplex)])
+def test_costly_argument_does_not_block_the_gateway(node, sql, error):
+    with node.connect() as connection, pytest.raises(error):
+        connection.execute("SET statement_timeout = '1s'")
+        connection.execute(sql.format("jsonb_array_length(to_jsonb(array_fill('a'::text, "
+                                      "ARRAY[800000])) - array_fill('b'::text, ARRAY[800000]))"))
+
+
+def test_write_with_a_costly_argument_applies_once(node):
+    assert node.execute(
+        "CREATE TABLE lengths (id integer PRIMARY KEY); INSERT INTO lengths VALUES "
+        "(length(repeat('x', 5000000)))") is None
+    assert node.execute("SELECT * FROM lengths") == [(5_000_000,)]
+
+
+def test_other_sessions_run_while_a_large_literal_is_converted(node):
+    with contextlib.closing(node.connect()) as connection, node.connect() as observer:
+        connection.pgconn.nonblocking = 0
+        connection.pgconn.send_query(
+            b"SELECT cardinality('{" + b"1e1999," * 200_000 + b"1}'::numeric[])")
+        answer_count = 0
+        while connection.pgconn.is_busy():
+            answer_count += observer.execute("SELECT 1").rowcount
+            connection.pgconn.consume_input()
+        assert answer_count > 10
+
+
+def test_padding_cannot_exhaust_memory(node):
+    array = "array_fill('a'::char(10000000), ARRAY[1000])"
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+        node.execute(f"SELECT length({array}::text)")
+    with pytest.raises(psycopg.OperationalError, match="formatted value"):
+        node.execute(f"SELECT {array}")
+    assert_node_is_healthy(node)
+
+
+def test_prepared_statements_have_a_memory_limit(node):
+    with node.connect() as connection:
+        statement = f"SELECT '{'x' * 3_000_000}'"
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="prepared statements"):
+            for index in range(100):
+                connection.execute(f"PREPARE text{index} AS {statement}")
+        connection.execute("DEALLOCATE ALL")
+        connection.execute(f"PREPARE text0 AS {statement}")

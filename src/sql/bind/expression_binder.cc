@@ -195,6 +195,7 @@ Expression ExpressionBinder::cast_for_column(Expression value, const Column& col
 }
 
 Expression ExpressionBinder::bind_node(const Node& node) {
+  kv::QueryMeter::count_value();
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_A_CONST:
       return bind_constant(*node.a_const);

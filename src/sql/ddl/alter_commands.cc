@@ -7,6 +7,7 @@
 #include "sql/ddl/table_change.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/expression/evaluator.h"
+#include "sql/plan/work_limit.h"
 
 namespace interlock::sql {
 namespace {
@@ -31,8 +32,9 @@ void add_column(SchemaContext& context, TableEditor& editor, const PgQuery__Colu
                 (column.default_value && is_volatile(*column.default_value)),
             "ADD COLUMN with an identity or a volatile default");
   if (column.default_value) {
-    column.missing_value = evaluate_expression(
-        *column.default_value, {.environment = context.get_session().get_environment()});
+    Environment& environment = context.get_session().get_environment();
+    const ScopedWorkLimit limit(500ms, environment, context.get_session().get_query_resources());
+    column.missing_value = evaluate_expression(*column.default_value, {.environment = environment});
   }
   if (!column.missing_value.is_null()) editor.skip_not_null_validation(position);
   for (const Node* item : NodeList(definition.constraints, definition.n_constraints)) {

@@ -5,6 +5,7 @@
 #include "sql/plan/execution.h"
 #include "sql/plan/placement.h"
 #include "sql/plan/result_sender.h"
+#include "sql/plan/work_limit.h"
 
 namespace interlock::sql {
 namespace {
@@ -85,8 +86,15 @@ class PlannedStatement final : public Statement {
                                           std::span<Value> parameters) const override {
     const CountedWrite* write = get_plan(context)->counted_write;
     if (write == nullptr) return {};
-    return write->build_operations({parameters, parameters, context.get_environment()},
-                                   context.get_home_site(), context.get_site_count());
+    Environment& environment = context.get_environment();
+    const ScopedWorkLimit limit(1ms, environment, context.get_query_resources());
+    try {
+      return write->build_operations({parameters, parameters, environment}, context.get_home_site(),
+                                     context.get_site_count());
+    } catch (const Error&) {
+      if (!limit.is_exceeded()) throw;
+      return {};  // execute() starts again, and can move to a worker.
+    }
   }
 
  private:

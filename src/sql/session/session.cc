@@ -1,5 +1,6 @@
 #include "sql/session/session.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <utility>
@@ -8,14 +9,17 @@
 #include "sql/ddl/schema_statement.h"
 #include "sql/parse/nodes.h"
 #include "sql/plan/planned_statement.h"
+#include "sql/plan/work_limit.h"
 #include "sql/session/access_statement.h"
 #include "sql/session/session_commands.h"
+#include "sql/session/sliced_step.h"
 #include "sql/session/system_catalog.h"
 
 namespace interlock::sql {
 namespace {
 
 constexpr int max_repeat_count = 5;
+constexpr kv::Work max_planning_work = 5s;
 
 // True if an error that the gateway raised may be due to an old catalog.
 bool may_depend_on_catalog(const Error& error) {
@@ -65,9 +69,19 @@ const std::shared_ptr<const Statement>& Session::get_plan(CachedStatement& state
   check_not_failed(statement);
   const std::shared_ptr<const Catalog>& catalog = transaction_.pin_catalog(get_catalog());
   if (!batch_catalog_) batch_catalog_ = catalog;
+  std::optional<ScopedWorkLimit> limit;
+  if (!is_in_large_step_)
+    limit.emplace(max_planning_work, environment_, engine_.environment.get_query_resources());
   return statement.get_plan(catalog, [this](const Table& table) {
     return engine_.row_count_cache.get_row_count(table, engine_.environment.get_time());
   });
+}
+
+Task<> Session::run_large_step(std::function<void()> step) {
+  is_in_large_step_ = true;
+  const absl::Cleanup end_step = [this] { is_in_large_step_ = false; };
+  Task<> task = run_sliced_step(engine_, std::move(step));
+  co_await task;
 }
 
 void Session::begin_statement() {

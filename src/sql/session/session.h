@@ -73,6 +73,10 @@ class Session {
   // Throws Error, including 25P02 in a failed transaction.
   const std::shared_ptr<const Statement>& get_plan(CachedStatement& statement);
 
+  // Runs `step`, which prepares a large statement or converts large parameters, without blocking
+  // other sessions. See run_sliced_step().
+  Task<> run_large_step(std::function<void()> step);
+
   // Executes any statement but an empty one, COPY or a client command. `ends_batch` is true if
   // finish_batch() is the next call. `statement` outlives the task.
   Task<> execute_statement(CachedStatement& statement, Row parameters, bool ends_batch);
@@ -161,6 +165,7 @@ class Session {
   std::optional<std::uint64_t> access_transaction_number_;
   bool is_whole_transaction_ = false;
   bool is_single_query_ = false;
+  bool is_in_large_step_ = false;
   std::size_t row_limit_ = 0;
   // The oldest catalog with which this batch has planned a statement.
   std::shared_ptr<const Catalog> batch_catalog_;

@@ -91,11 +91,13 @@ const std::shared_ptr<const Statement>& CachedStatement::get_plan(
     if (plan_catalog_.owner_before(catalog) || catalog.owner_before(plan_catalog_) ||
         std::ranges::any_of(row_counts_, is_outdated)) {
       std::vector<std::pair<const Table*, double>> row_counts;
+      // Another session may replace `catalog` while a large statement is prepared.
+      std::weak_ptr<const Catalog> used_catalog = catalog;
       plan_ = prepare_query(parsed_, catalog, declared_types_, [&](const Table& table) {
         return row_counts.emplace_back(&table, estimate(table)).second;
       });
       row_counts_ = std::move(row_counts);
-      plan_catalog_ = catalog;
+      plan_catalog_ = std::move(used_catalog);
     }
   } else if (!plan_) {
     StatementDescription description;

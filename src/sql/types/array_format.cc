@@ -12,6 +12,7 @@
 #include "base/big_endian.h"
 #include "base/error.h"
 #include "sql/types/binary_format.h"
+#include "sql/types/formatted_size.h"
 #include "sql/types/row_encoding.h"
 #include "sql/types/text_format.h"
 
@@ -204,6 +205,7 @@ void append_text_array(std::string& output, const Array& array, Type type,
       output += "NULL";
     } else {
       append_quoted_element(output, format_text(element, type.get_element(), time_zone));
+      check_formatted_size(output.size());
     }
   });
 }
@@ -221,6 +223,7 @@ void append_binary_array(std::string& output, const Array& array, Type type) {
     if (!element.is_null()) append_binary(bytes, element, type.get_element());
     append_big_endian(output, element.is_null() ? -1 : std::ssize(bytes), 4);
     output += bytes;
+    check_formatted_size(output.size());
   }
 }
 

@@ -15,6 +15,7 @@
 #include "sql/types/bytea_text.h"
 #include "sql/types/cast.h"
 #include "sql/types/datetime_text.h"
+#include "sql/types/formatted_size.h"
 #include "sql/types/interval_text.h"
 #include "sql/types/json.h"
 #include "sql/types/utf8.h"
@@ -135,6 +136,13 @@ void append_uuid(std::string& output, std::string_view bytes) {
   output += digits;
 }
 
+void append_padding(std::string& output, std::size_t space_count) {
+  if (space_count == 0) return;
+  check_formatted_size(output.size() + space_count);
+  output.append(space_count, ' ');
+  kv::QueryMeter::count_value(space_count);
+}
+
 }  // namespace
 
 std::optional<bool> parse_boolean(std::string_view text) {
@@ -204,10 +212,10 @@ void append_text(std::string& output, const Value& value, Type type, const TimeZ
       if (value.get_kind() == ValueKind::array)
         return append_text_array(output, value.get_array(), type, time_zone);
       output += value.get_string();
-      output.append(value.get_padding(), ' ');
+      append_padding(output, value.get_padding());
       if (type.id == TypeId::character && type.has_modifier()) {
         const std::size_t length = count_characters(value.get_string()) + value.get_padding();
-        output.append(std::max<std::size_t>(type.get_max_length(), length) - length, ' ');
+        append_padding(output, std::max<std::size_t>(type.get_max_length(), length) - length);
       }
   }
 }
