@@ -32,6 +32,16 @@ constexpr Rank make_rank(RankClass rank_class, LogicalTime first_start_time, Sit
 // A coordinator of cluster version 1 sends no rank.
 constexpr Rank decode_rank(std::uint64_t field) { return field == 0 ? lowest_rank : Rank{field}; }
 
+constexpr RankClass get_rank_class(Rank rank) {
+  return RankClass{static_cast<std::uint64_t>(rank) >> rank_class_shift};
+}
+
+// Returns the rank that `rank` would have as an old retry, unless it is higher already.
+constexpr Rank add_priority(Rank rank) {
+  if (get_rank_class(rank) != RankClass::ordinary) return rank;
+  return Rank{static_cast<std::uint64_t>(rank) - (std::uint64_t{1} << rank_class_shift)};
+}
+
 constexpr bool has_priority(Rank rank) {
   return rank < make_rank(RankClass::ordinary, LogicalTime{}, SiteId{});
 }

@@ -3,8 +3,8 @@
 #include <utility>
 
 #include "base/fiber.h"
+#include "base/future.h"
 #include "kv/query_meter.h"
-#include "sql/session/future.h"
 
 namespace interlock::sql {
 namespace {

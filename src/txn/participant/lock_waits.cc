@@ -16,6 +16,8 @@ constexpr double timeout_jitter = 0.25;
 constexpr Duration rank_check_interval = 20ms;
 // Covers the variation of a message's delay.
 constexpr Duration notice_margin = 15ms;
+// The longest timeout of a wait that may hold up a table locker.
+constexpr Duration timeout_beside_table_locker = 400ms;
 
 const lock::LockRequest& get_request(const Branch& branch) {
   return branch.round->steps[branch.round->next_step].request;
@@ -147,11 +149,14 @@ TimePoint LockWaits::extend_wait(Branch& branch) {
   RoundProgress& round = *branch.round;
   LockWait& wait = *round.wait;
   if (has_fixed_timeout(branch)) return {};
-  if (has_priority(branch.rank) && outranks_blockers(branch)) {
+  // A table locker also outlasts the retries of the older transactions that it has made abort.
+  if (table_lockers_.contains(branch.id) ||
+      (has_priority(branch.rank) && outranks_blockers(branch))) {
     // One idle client must not block, through this waiter, rows that it never touched.
     const bool holds_locks = wait.held_lock_count > 0;
-    const Duration timeout = holds_locks ? max_priority_timeout_with_locks
-                                         : Duration(round.request.priority_timeout_us());
+    const Duration timeout =
+        std::max(max_priority_timeout_with_locks,
+                 Duration(holds_locks ? 0 : round.request.priority_timeout_us()));
     // The blockers' own timeouts must pass first, even if the tables are longer than usual.
     if (!std::exchange(wait.has_priority_timeout, true)) {
       wait.timeout = std::max(wait.timeout * (holds_locks ? 2 : 1), timeout);
@@ -250,7 +255,48 @@ void LockWaits::handle_stalled_holders(Branch& branch) {
   }
 }
 
+bool LockWaits::prioritize_table_lock(Branch& branch, const lock::LockRequest& request) {
+  // The key space names the table, and one more byte the site.
+  const bool writes_table = request.key.size() <= kv::key_space_size + 1 &&
+                            request.end_key.starts_with(request.key) &&
+                            request.mode == lock::LockMode::exclusive;
+  if (!writes_table && get_rank_class(branch.rank) != RankClass::schema_change) return false;
+  if (!context_.contention.is_priority_enabled) return false;
+  branch.rank = add_priority(branch.rank);
+  return table_lockers_.insert(branch.id).second;
+}
+
+// A table locker deadlocks with every transaction that has a lock on its table at one site and
+// requests one at another. It also waits for all other deadlocks among the holders, while the whole
+// table is blocked. Learned timeouts suit rare deadlocks, and would outlast its own.
+void LockWaits::expire_waits_for_table_lockers() {
+  absl::erase_if(table_lockers_,
+                 [&](TransactionId id) { return find_branch(branches_, id) == nullptr; });
+  if (table_lockers_.empty()) return;
+  for (const auto& [time, id] : std::vector(timers_.begin(), timers_.end())) {
+    Branch* branch = find_branch(branches_, id);
+    if (branch == nullptr || !branch->round->wait || has_fixed_timeout(*branch) ||
+        table_lockers_.contains(id)) {
+      continue;
+    }
+    const LockWait& wait = *branch->round->wait;
+    const bool may_hold_locks =
+        wait.held_lock_count > 0 ||
+        (branch->round->request.participant_sites() & ~get_site_bit(context_.site)) != 0;
+    if (!may_hold_locks || context_.now < wait.start_time + timeout_beside_table_locker) continue;
+    const std::vector<TransactionId> blockers = list_blockers(id);
+    const auto may_be_held_up = [&](TransactionId locker_id) {
+      const Branch* locker = find_branch(branches_, locker_id);
+      return locker != nullptr && outranks(*locker, *branch) &&
+             ((locker->round && locker->round->wait) ||
+              std::ranges::count(blockers, locker_id) != 0);
+    };
+    if (std::ranges::any_of(table_lockers_, may_be_held_up)) expire_wait(*branch);
+  }
+}
+
 void LockWaits::sweep_timeouts() {
+  expire_waits_for_table_lockers();
   if (!has_unhealthy_site()) return;
   for (const auto& [time, id] : std::vector(timers_.begin(), timers_.end())) {
     Branch* branch = find_branch(branches_, id);

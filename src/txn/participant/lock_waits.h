@@ -28,6 +28,10 @@ class LockWaits {
   LockWaits(LeaderContext& context, const BranchMap& branches, const lock::LockTable& lock_table,
             KeyDescriber describe_key, AbortHandler abort_round);
 
+  // Call it before each request. Returns true if `branch` has just become a *table locker*, with
+  // priority: a schema change, or a write of all of a table's rows at this site.
+  bool prioritize_table_lock(Branch& branch, const lock::LockRequest& request);
+
   // The lock table has queued the next step of `branch.round`. May abort this branch, or others.
   void begin_wait(Branch& branch, std::size_t held_lock_count);
   // Does nothing if `branch.round` does not wait.
@@ -40,7 +44,7 @@ class LockWaits {
   }
   // Handles the timer of get_next_deadline(), which must be due.
   void run_next_timer();
-  // Handles the waits for transactions of silent sites.
+  // Handles the waits for transactions of silent sites, and those that hold up a table locker.
   void sweep_timeouts();
 
   const ContentionStatistics& get_statistics() const { return statistics_; }
@@ -64,6 +68,7 @@ class LockWaits {
   bool break_local_deadlocks(TransactionId waiter);
   void record_timeout(const Branch& branch, TransactionId blocker);
 
+  void expire_waits_for_table_lockers();
   bool has_unhealthy_site() const;
   void handle_stalled_holders(Branch& branch);
 
@@ -73,6 +78,7 @@ class LockWaits {
   KeyDescriber describe_key_;
   AbortHandler abort_round_;
   absl::btree_set<std::pair<TimePoint, TransactionId>> timers_;  // One for each wait.
+  absl::btree_set<TransactionId> table_lockers_;                 // Some may have ended.
   ContentionStatistics statistics_;
 };
 

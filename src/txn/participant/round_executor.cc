@@ -95,7 +95,7 @@ RoundExecutor::RoundExecutor(LeaderContext& context, const BranchMap& branches,
 void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
   branch.workspace->is_aborted = false;
   branch.workspace->skipped_keys.clear();
-  branch.rank = decode_rank(request.rank());
+  branch.rank = std::min(branch.rank, decode_rank(request.rank()));
   if (has_priority(branch.rank))
     lock_table_.set_priority(branch.id, get_lock_priority(branch.rank));
   branch.round = std::make_unique<RoundProgress>();
@@ -340,6 +340,9 @@ bool RoundExecutor::acquire_locks(Branch& branch) {
       --turn_lock_budget_;
     }
     const LockStep& step = round.steps[round.next_step];
+    if (waits_.prioritize_table_lock(branch, step.request)) {
+      lock_table_.set_priority(branch.id, get_lock_priority(branch.rank));
+    }
     if (round.part->may_decline() && !check_small_read(branch)) return false;
     const LockStatus status =
         step.request.mode == LockMode::reservation

@@ -1,0 +1,79 @@
+// Statements that lock a whole table at every site, beside bookings, in virtual time.
+#include <gtest/gtest.h>
+
+#include "simulation/scripted_cluster.h"
+
+namespace interlock::simulation {
+namespace {
+
+constexpr int site_count = 4;
+constexpr int clients_per_site = 25;
+constexpr int rows_per_site = 1000;
+
+// The statement, and the bookings' lock timeout in milliseconds.
+class TableLockTest : public testing::TestWithParam<std::tuple<const char*, double>> {
+ protected:
+  static Scenario make_scenario() {
+    Scenario scenario = make_healthy_scenario(site_count, 1, 80ms);
+    scenario.tuner.mode = tuner::TunerMode::off;
+    scenario.tuner.initial_timeout_ms = std::get<1>(GetParam());
+    scenario.checks_invariants = false;
+    return scenario;
+  }
+
+  Task<> run_bookings(SqlClient& client, bool is_one_batch) {
+    Random& random = cluster.get_context().random;
+    co_await client.connect();
+    while (true) {
+      std::vector<Statement> statements = {{"BEGIN"}};
+      for (int index = 0; index < 4; ++index) {
+        statements.push_back({"UPDATE wagons SET note = md5(note) WHERE site = $1 AND id = $2",
+                              {std::to_string(1 + random.draw_below(site_count)),
+                               std::to_string(1 + random.draw_below(rows_per_site))}});
+      }
+      statements.push_back({"COMMIT"});
+      const std::ptrdiff_t batch_size = is_one_batch ? std::ssize(statements) : 1;
+      for (auto next = statements.begin(); next != statements.end();) {
+        std::vector<Statement> batch(next, next + batch_size);
+        next += batch_size;
+        const Response response = co_await client.execute_batch(std::move(batch));
+        if (response.is_success()) continue;
+        co_await client.execute_query("ROLLBACK");
+        next = statements.begin();
+      }
+    }
+  }
+
+  ScriptedCluster cluster{1, make_scenario()};
+};
+
+TEST_P(TableLockTest, FirstAttemptSucceeds) {
+  Context& context = cluster.get_context();
+  cluster.run_setup(
+      "CREATE TABLE wagons (site integer, id integer, note text, PRIMARY KEY (site, id)) "
+      "WITH (site_column = 'site')");
+  cluster.run_setup(
+      fmt::format("INSERT INTO wagons SELECT site, id, '' FROM generate_series(1, {}) site, "
+                  "generate_series(1, {}) id",
+                  site_count, rows_per_site));
+  for (int index = 0; index < site_count * clients_per_site; ++index) {
+    cluster.start_task(run_bookings(cluster.add_client(1 + index % site_count), index % 3 != 0));
+  }
+  for (int trial = 0; trial < 4; ++trial) {
+    context.loop.run_for(3s);
+    SqlClient& client = cluster.add_client(1 + trial);
+    if (trial % 2 == 1) cluster.run_query(client, "SET lock_timeout = '2s'");
+    const TimePoint start_time = context.get_time();
+    EXPECT_EQ(cluster.run_query(client, std::get<0>(GetParam())).error_message, "");
+    EXPECT_LT(to_milliseconds(context.get_time() - start_time), 2000);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Statements, TableLockTest,
+    testing::Combine(testing::Values("ALTER TABLE wagons ALTER note SET DEFAULT ''",
+                                     "DELETE FROM wagons WHERE note = 'scrapped'"),
+                     testing::Values(50, 400, 5000)));
+
+}  // namespace
+}  // namespace interlock::simulation
