@@ -12,7 +12,8 @@ CONNECTION_OPTIONS = ("connect_timeout=3 keepalives_idle=2 keepalives_interval=1
                       "keepalives_count=3 tcp_user_timeout=5000")
 RECONNECT_DELAY_SECONDS = 0.2
 RETRY_TIMEOUT_SECONDS = 60
-REFUSALS = {"slot_available": "the slot is sold out", "credit_available": "not enough credit"}
+REFUSALS = {"slot_available": "the slot is sold out", "credit_available": "not enough credit",
+            "missing_row": "no such customer or slot"}
 
 
 def search_slots(connection, options):
@@ -22,37 +23,28 @@ def search_slots(connection, options):
     return "\n".join("{}:{}  {:%Y-%m-%d %H:%M %Z}  {}".format(*slot) for slot in slots)
 
 
-def read_price(connection, options):
-    """Also checks that the rows exist, because an UPDATE of no row would not stop a booking."""
-    row = connection.execute(
-        "SELECT price FROM slots, customers WHERE slots.site = %s AND slots.id = %s "
-        "AND customers.site = %s AND customers.id = %s",
-        [*options.slot, *options.customer]).fetchone()
-    return row[0] if row else sys.exit("no such customer or slot")
-
-
 def book_slot(connection, options):
+    """Mirrors answer each statement, and COMMIT checks the answers in one WAN round trip. A
+    refusal that follows from a read therefore commits too: `return` leaves the block that way."""
     site, customer_id = options.customer
-    price = read_price(connection, options)
     try:
-        with connection.pipeline():  # One WAN round trip.
-            connection.execute("BEGIN")
-            # The first error wins, so a repeated request is recognized even if it took the last
-            # unit.
-            connection.execute("INSERT INTO bookings VALUES (%s, %s, %s, %s, %s, %s)",
-                               [site, options.request_id, customer_id, *options.slot, price])
-            connection.execute(
-                "UPDATE customers SET credit = credit - %s WHERE site = %s AND id = %s",
-                [price, *options.customer])
+        with connection.transaction():
+            if connection.execute("SELECT 1 FROM bookings WHERE site = %s AND request_id = %s",
+                                  [site, options.request_id]).fetchone():
+                return f"already booked {options.request_id}"
+            slot = connection.execute("SELECT price FROM slots WHERE site = %s AND id = %s",
+                                      options.slot).fetchone()
+            if not slot or not connection.execute(
+                    "UPDATE customers SET credit = credit - %s WHERE site = %s AND id = %s",
+                    [slot[0], *options.customer]).rowcount:
+                return REFUSALS["missing_row"]
             connection.execute(
                 "UPDATE slot_capacity SET available = available - 1 WHERE site = %s AND id = %s",
                 options.slot)
-            connection.execute("COMMIT")
-    except psycopg.errors.UniqueViolation:
-        connection.rollback()
-        return f"already booked {options.request_id}"
+            connection.execute("INSERT INTO bookings VALUES (%s, %s, %s, %s, %s, %s)",
+                               [site, options.request_id, customer_id, *options.slot, slot[0]])
     except psycopg.errors.CheckViolation as error:
-        sys.exit(REFUSALS[error.diag.constraint_name])
+        return REFUSALS[error.diag.constraint_name]
     return f"booked {options.request_id}"
 
 
@@ -108,7 +100,10 @@ def main():
     book.set_defaults(command=book_slot)
     cancel.set_defaults(command=cancel_booking)
     options = parser.parse_args()
-    print(run_with_retries(options.command, options))
+    answer = run_with_retries(options.command, options)
+    if answer in REFUSALS.values():
+        sys.exit(answer)
+    print(answer)
 
 
 if __name__ == "__main__":

@@ -1,10 +1,12 @@
+-- Each row lives at its site, and every other site has a mirror of it. A transaction of any number
+-- of statements therefore takes one WAN round trip, at COMMIT.
 CREATE TABLE customers (
   site integer,
   id bigint,
   name text NOT NULL,
   credit numeric(12,2) NOT NULL CONSTRAINT credit_available CHECK (credit >= 0),
   PRIMARY KEY (site, id)
-) WITH (site_column = 'site');
+) WITH (site_column = 'site', mirrored = true);
 
 CREATE TABLE slots (
   site integer,
@@ -13,7 +15,7 @@ CREATE TABLE slots (
   departs_at timestamptz NOT NULL,
   price numeric(12,2) NOT NULL,
   PRIMARY KEY (site, id)
-) WITH (site_column = 'site');
+) WITH (site_column = 'site', mirrored = true);
 CREATE INDEX slots_by_route ON slots (route, departs_at);
 
 -- A read waits for the bookings that are changing its row. The counter is therefore apart from the
@@ -23,7 +25,7 @@ CREATE TABLE slot_capacity (
   id bigint,
   available integer NOT NULL CONSTRAINT slot_available CHECK (available >= 0),
   PRIMARY KEY (site, id)
-) WITH (site_column = 'site');
+) WITH (site_column = 'site', mirrored = true);
 
 -- A booking is stored at its customer's site.
 CREATE TABLE bookings (
@@ -35,7 +37,7 @@ CREATE TABLE bookings (
   price numeric(12,2) NOT NULL,
   is_canceled boolean NOT NULL DEFAULT false,
   PRIMARY KEY (site, request_id)
-) WITH (site_column = 'site');
+) WITH (site_column = 'site', mirrored = true);
 
 -- For drivers that have no pipeline.
 CREATE PROCEDURE book(request uuid, customer_site integer, customer bigint, slot_site integer,

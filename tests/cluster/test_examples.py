@@ -47,6 +47,7 @@ def test_booking_application(cluster):
 
 def test_driver_examples(cluster, node_command):
     for *interpreter, name in [
+        (sys.executable, "book_psycopg.py"),
         (sys.executable, "book_psycopg2.py"),
         (sys.executable, "book_asyncpg.py"),
         ("java", "-cp", "/usr/share/java/postgresql.jar", "Book.java"),
@@ -54,4 +55,4 @@ def test_driver_examples(cluster, node_command):
     ]:
         output = cluster.run_client(*interpreter, EXAMPLES / "drivers" / name).stdout
         assert output.startswith("booked")
-    assert read_balances(cluster) == [5000 - 4 * 450, 20 - 4, 1]
+    assert read_balances(cluster) == [5000 - 5 * 450, 20 - 5, 1]

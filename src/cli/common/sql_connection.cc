@@ -81,24 +81,8 @@ void SqlConnection::prepare(const char* statement_name, const std::string& sql) 
   check_result(PQprepare(connection_.get(), statement_name, sql.c_str(), 0, nullptr));
 }
 
-void SqlConnection::execute_pipeline(std::span<const PreparedCall> calls) {
-  PGconn* connection = connection_.get();
-  check_sent(PQenterPipelineMode(connection));
-  for (const PreparedCall& call : calls) {
-    check_sent(PQsendQueryPrepared(connection, call.statement_name, call.parameters.size(),
-                                   get_pointers(call.parameters).data(), nullptr, nullptr, 0));
-  }
-  check_sent(PQpipelineSync(connection));
-  std::optional<Error> error;
-  while (PQstatus(connection) == CONNECTION_OK) {
-    const ResultPointer result(PQgetResult(connection), PQclear);
-    if (!result) continue;  // Separates the results of two statements.
-    if (PQresultStatus(result.get()) == PGRES_PIPELINE_SYNC) break;
-    if (!error) error = find_error(connection, result.get());
-  }
-  const int exit_status = PQexitPipelineMode(connection);
-  if (error) throw std::move(*error);
-  check_sent(exit_status);
+void SqlConnection::execute_prepared(const PreparedCall& call) {
+  check_result(PQexecPrepared(connection_.get(), call.statement_name, call.parameters.size(), get_pointers(call.parameters).data(), nullptr, nullptr, 0));
 }
 
 void SqlConnection::copy_in(const std::string& sql, std::string_view data) {

@@ -35,8 +35,7 @@ class SqlConnection {
   Rows execute(const std::string& sql, std::span<const std::string> parameters = {});
   std::vector<ColumnDescription> describe_result(const std::string& sql);
   void prepare(const char* statement_name, const std::string& sql);
-  // Sends all `calls` before it reads any result, so that they take one round trip.
-  void execute_pipeline(std::span<const PreparedCall> calls);
+  void execute_prepared(const PreparedCall& call);
   void copy_in(const std::string& sql, std::string_view data);
   // Ends the open transaction, if there is one.
   void roll_back();

@@ -36,7 +36,7 @@ constexpr double remote_probability = 0.4 * 8 / 7;
 
 void create_booking_tables(SqlConnection& connection) {
   connection.execute(
-      absl::StrReplaceAll(booking_schema, {{"/*PLACEMENT*/", "WITH (site_column = 'site')"}}));
+      absl::StrReplaceAll(booking_schema, {{"/*PLACEMENT*/", "WITH (site_column = 'site', mirrored = true)"}}));
 }
 
 std::vector<std::string> make_load_statements(const BookingScale& scale, SiteId site) {
@@ -104,7 +104,7 @@ std::vector<PreparedCall> BookingClient::draw_booking() {
 
 bool BookingClient::try_booking(const std::vector<PreparedCall>& booking) {
   try {
-    connection_.execute_pipeline(booking);
+    for (const PreparedCall& call : booking) connection_.execute_prepared(call);
     return true;
   } catch (const Error& error) {
     if (!error.is_retryable()) throw;

@@ -8,7 +8,7 @@
 #include "base/random.h"
 #include "cli/common/sql_connection.h"
 
-// The `booking` workload of tools/workload.py, for the demo.
+// The demo's workload: the bookings of tools/workload.py on mirrored tables, from a client that waits for each statement's result.
 namespace interlock::cli {
 
 struct BookingScale {
