@@ -82,7 +82,8 @@ void SqlConnection::prepare(const char* statement_name, const std::string& sql) 
 }
 
 void SqlConnection::execute_prepared(const PreparedCall& call) {
-  check_result(PQexecPrepared(connection_.get(), call.statement_name, call.parameters.size(), get_pointers(call.parameters).data(), nullptr, nullptr, 0));
+  check_result(PQexecPrepared(connection_.get(), call.statement_name, call.parameters.size(),
+                              get_pointers(call.parameters).data(), nullptr, nullptr, 0));
 }
 
 void SqlConnection::copy_in(const std::string& sql, std::string_view data) {

@@ -35,8 +35,8 @@ constexpr double remote_probability = 0.4 * 8 / 7;
 }  // namespace
 
 void create_booking_tables(SqlConnection& connection) {
-  connection.execute(
-      absl::StrReplaceAll(booking_schema, {{"/*PLACEMENT*/", "WITH (site_column = 'site', mirrored = true)"}}));
+  connection.execute(absl::StrReplaceAll(
+      booking_schema, {{"/*PLACEMENT*/", "WITH (site_column = 'site', mirrored = true)"}}));
 }
 
 std::vector<std::string> make_load_statements(const BookingScale& scale, SiteId site) {

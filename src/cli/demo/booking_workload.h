@@ -8,7 +8,8 @@
 #include "base/random.h"
 #include "cli/common/sql_connection.h"
 
-// The demo's workload: the bookings of tools/workload.py on mirrored tables, from a client that waits for each statement's result.
+// The demo's workload: the bookings of tools/workload.py on mirrored tables, from a client that
+// waits for each statement's result.
 namespace interlock::cli {
 
 struct BookingScale {

@@ -193,7 +193,7 @@ void run_demo(const DemoOptions& options) {
   fmt::print(
       "Booking from {} clients at each site for {} s. Ctrl-C ends the demo.\n"
       "A booking changes 6 to 10 rows of mirrored tables, one statement at a time.\n"
-"40% of them are at other sites. Latency includes retries.\n\n",
+      "40% of them are at other sites. Latency includes retries.\n\n",
       clients_per_site, duration_seconds);
   const std::int64_t acknowledged_count =
       run_clients(connect_clients(connection_strings, scale, clients_per_site), duration_seconds);

@@ -50,6 +50,7 @@ class ProcedureBinder {
       // This may be a consequence, such as a record that has no fields.
       throw builder_.first_deferred_error.value_or(error);
     }
+    builder_.replace_refused_queries();
     if (needs_value() && !signature_.returns_set) {
       steps.push_back(make_failure(error_code::function_executed_no_return_statement,
                                    "control reached end of function without RETURN"));

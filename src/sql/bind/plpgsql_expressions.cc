@@ -165,6 +165,7 @@ void ProcedureBuilder::defer_errors(Steps& steps, absl::FunctionRef<void()> bind
       throw;
     }
     if (!first_deferred_error) first_deferred_error = error;
+    refuse_query();  // The query never runs, so its privileges must not count for the next one.
     context_.common_tables.clear();
     context_.subquery_depth = 0;
     context_.shared->is_write = false;
@@ -334,7 +335,24 @@ Step ProcedureBuilder::add_query(BoundQuery query, std::span<const Variable> tar
   }
   step.columns = add_routine_statement(context_, std::move(query), node_);
   step.columns.resize(targets.size());
+  if (const std::optional<Error> error = refuse_query()) refusals_.emplace(step.index, *error);
   return step;
+}
+
+std::optional<Error> ProcedureBuilder::refuse_query() {
+  PrivilegeCollector& privileges = context_.shared->privileges;
+  return privileges.refuse_statement(context_.catalog,
+                                     std::exchange(first_privilege_, privileges.get_count()));
+}
+
+void ProcedureBuilder::replace_refused_queries() {
+  procedure::visit_steps(procedure.block, [&](Step& step) {
+    if (step.kind != StepKind::query && step.kind != StepKind::query_loop &&
+        step.kind != StepKind::open_cursor)
+      return;
+    if (const auto refusal = refusals_.find(step.index); refusal != refusals_.end())
+      step = make_failure(refusal->second.code, refusal->second.message);
+  });
 }
 
 Expression ProcedureBuilder::bind_raise_argument(const plpgsql::Sql& sql, Steps& steps) {

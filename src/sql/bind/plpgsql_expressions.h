@@ -47,11 +47,13 @@ class ProcedureBuilder {
   // Makes the outputs of `query` the fields of `record`.
   void define_fields(Variable& record, BoundQuery& query);
   // Calls `bind`. If that fails on an invalid literal or an unknown name, the error is raised only
-  // when
-  // `steps` run, where a handler can catch it.
+  // when `steps` run, where a handler can catch it.
   void defer_errors(Steps& steps, absl::FunctionRef<void()> bind);
-  // Returns a step that runs `query`. A target without a column becomes NULL.
+  // Returns a step that runs `query`, which is the only one bound since the last call. A target
+  // without a column becomes NULL.
   procedure::Step add_query(BoundQuery query, std::span<const Variable> targets);
+  // Replaces each step whose query the plan's role may not run by its error. Call it last.
+  void replace_refused_queries();
 
   void bind_raise(const plpgsql::Statement& statement, Steps& steps);
 
@@ -63,12 +65,16 @@ class ProcedureBuilder {
   Type resolve_declared_type(const plpgsql::Statement& statement);
   // Returns no columns unless `statement` declares a variable of a table's or view's type.
   std::vector<ResultColumn> resolve_row_type(const plpgsql::Statement& statement) const;
+  // See PrivilegeCollector::refuse_statement(). It covers all that was bound since the last call.
+  std::optional<Error> refuse_query();
   Expression materialize_value(BoundQuery query, Steps& steps);
   Expression bind_raise_argument(const plpgsql::Sql& sql, Steps& steps);
   Expression format_message(const plpgsql::Statement& statement, Steps& steps);
 
   BindContext& context_;
   LogicalNode& node_;
+  std::size_t first_privilege_ = context_.shared->privileges.get_count();  // Of the next query.
+  absl::flat_hash_map<std::size_t, Error> refusals_;                       // By Step::index.
   // A record's field is the same variable in every query that gives it the same type.
   absl::flat_hash_map<std::tuple<ColumnId, std::string, TypeId>, Expression> field_values_;
 };

@@ -1,13 +1,14 @@
 #include "sql/bind/privilege_collector.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace interlock::sql {
 
 void PrivilegeCollector::add_privilege(RequiredPrivilege required) {
   // Each row of a long INSERT needs the same sequence.
-  if (required_.empty() || required.object.kind != ObjectKind::sequence ||
+  if (required_.size() == statement_end_ || required.object.kind != ObjectKind::sequence ||
       required != required_.back()) {
     required_.push_back(std::move(required));
   }
@@ -28,9 +29,28 @@ void PrivilegeCollector::add_row_lock(ColumnId first_column) {
   }
 }
 
+std::optional<Error> PrivilegeCollector::refuse_statement(const Catalog& catalog,
+                                                          std::size_t first_index) {
+  has_procedure_ = true;
+  statement_end_ = required_.size();
+  if (!role_) return std::nullopt;
+  auto statement_privileges = required_ | std::views::drop(first_index);
+  try {
+    for (const RequiredPrivilege& required : statement_privileges) {
+      if (required.privileges != 0)
+        RolePrivileges(catalog, required.role.value_or(*role_)).check_privilege(required);
+    }
+    return std::nullopt;
+  } catch (const Error& error) {
+    for (RequiredPrivilege& required : statement_privileges) required.privileges = 0;
+    return error;
+  }
+}
+
 std::shared_ptr<PlanPrivileges> PrivilegeCollector::take_privileges() {
   if (required_.empty()) return nullptr;
   auto privileges = std::make_shared<PlanPrivileges>();
+  privileges->has_procedure = has_procedure_;
   privileges->required.push_back({identify_public_schema(), privilege::usage});
   for (RequiredPrivilege& required : required_) {
     // The target of a write needs no SELECT unless one of its columns was used.

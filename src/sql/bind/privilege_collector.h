@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/error.h"
 #include "sql/bind/scope.h"
 #include "sql/catalog/role_privileges.h"
 
@@ -16,9 +17,13 @@ namespace interlock::sql {
 // them.
 struct PlanPrivileges {
   std::vector<RequiredPrivilege> required;
-  // The last role that passed the check, and the version of the catalog with which it did.
-  std::optional<std::string> authorized_role;
-  std::uint64_t authorized_version = 0;
+  // A role that lacks one may still never reach the PL/pgSQL statement that needs it. It then gets
+  // a plan of its own; see PrivilegeCollector::refuse_statement().
+  bool has_procedure = false;
+  // The last check: its role, the version of its catalog, and the first privilege that it missed.
+  std::optional<std::string> checked_role;
+  std::uint64_t checked_version = 0;
+  const RequiredPrivilege* missing = nullptr;
 };
 
 // Collects the privileges of one statement while it is bound, with its routines and views.
@@ -33,6 +38,14 @@ class PrivilegeCollector {
   // each view through which they reach it.
   void add_row_lock(ColumnId first_column);
 
+  // Makes the plan one for `role` alone.
+  void set_role(std::optional<std::string> role) { role_ = std::move(role); }
+  std::size_t get_count() const { return required_.size(); }
+  // The privileges from `first_index` on are those of one PL/pgSQL statement. If the plan's role
+  // lacks one, this drops them all, and returns the error by which the caller must replace that
+  // statement.
+  std::optional<Error> refuse_statement(const Catalog& catalog, std::size_t first_index);
+
   // Returns null if the statement needs no privilege.
   std::shared_ptr<PlanPrivileges> take_privileges();
 
@@ -45,6 +58,9 @@ class PrivilegeCollector {
 
   std::deque<RequiredPrivilege> required_;  // Columns in scope point to its elements.
   std::vector<Relation> relations_;
+  std::optional<std::string> role_;
+  bool has_procedure_ = false;
+  std::size_t statement_end_ = 0;  // The count after the last PL/pgSQL statement.
 };
 
 }  // namespace interlock::sql

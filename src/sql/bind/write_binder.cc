@@ -118,6 +118,8 @@ class WriteBinder {
       targets_.push_back(scope_.columns[index].value.index - target_.first_column);
     }
 
+    // This comes before the sequences of its defaults, so that the error names the table.
+    context_.require_columns(*table_, privilege::insert, {});
     logical::Insert insert{target_};
     std::vector<LogicalNode> inputs;
     if (node.select_stmt == nullptr) {

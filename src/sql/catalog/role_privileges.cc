@@ -53,6 +53,11 @@ Roles list_roles(const Catalog& catalog) {
   return roles;
 }
 
+Error make_permission_error(const OwnedObject& object) {
+  return {error_code::insufficient_privilege,
+          fmt::format("permission denied for {} {}", get_kind_name(object.kind), object.name)};
+}
+
 RolePrivileges::RolePrivileges(const Catalog& catalog, std::string_view role)
     : catalog_(catalog), role_(find_role(catalog, role)) {
   if (!role_)
@@ -153,9 +158,7 @@ Grant RolePrivileges::choose_grantor(const OwnedObject& object, Privileges privi
 }
 
 void RolePrivileges::check_privilege(const RequiredPrivilege& required) const {
-  if (has_privilege(required)) return;
-  throw_error(error_code::insufficient_privilege, "permission denied for {} {}",
-              get_kind_name(required.object.kind), required.object.name);
+  if (!has_privilege(required)) throw make_permission_error(required.object);
 }
 
 void RolePrivileges::check_owner(const OwnedObject& object) const {

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/error.h"
 #include "sql/catalog/access.h"
 
 namespace interlock::sql {
@@ -44,6 +45,8 @@ struct RequiredPrivilege {
   // Who needs it, if not the current role: the owner of a view or a SECURITY DEFINER routine.
   std::optional<std::string> role;
 };
+
+Error make_permission_error(const OwnedObject& object);
 
 // What one role may do according to one catalog, which must outlive this object. An unknown role
 // has the privileges of PUBLIC. The methods named check throw Error (42501).

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/access.h"
 #include "sql/catalog/keys.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/ownership.h"
@@ -14,7 +15,7 @@ SchemaContext::SchemaContext(StatementContext& session, const ParsedStatement& p
                              const PrepareEnvironment& environment)
     : session_(session),
       parsed_(parsed),
-      role_(environment.role),
+      role_(environment.role.value_or(std::string(public_role))),
       catalog_(environment.catalog),
       bind_context_{*environment.catalog, *environment.system_objects, budget_, parsed.query} {}
 

@@ -54,7 +54,7 @@ class SchemaContext {
  private:
   StatementContext& session_;
   const ParsedStatement& parsed_;
-  const std::string& role_;
+  const std::string role_;
   std::shared_ptr<const Catalog> catalog_;
   std::vector<Sequence> pending_sequences_;
   BindBudget budget_;

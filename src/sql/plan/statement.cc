@@ -102,6 +102,7 @@ std::shared_ptr<const Statement> prepare_statement(const ParsedStatement& parsed
                                                    std::span<const Type> declared_types) {
   BindBudget budget;
   BindContext context{*environment.catalog, *environment.system_objects, budget, parsed.query};
+  context.shared->privileges.set_role(environment.role);
   context.parameter_types.assign(declared_types.begin(), declared_types.end());
   context.parameter_types.resize(std::max(declared_types.size(), count_parameters(parsed.text)));
   context.get_plan().allocate_columns(context.parameter_types.size());

@@ -76,7 +76,8 @@ struct PrepareEnvironment {
   std::shared_ptr<const Catalog> catalog;
   const SystemObjects* system_objects = nullptr;
   RowCountEstimator estimate_row_count;  // Called only while the statement is prepared.
-  std::string role;  // Who runs a schema change. Other plans are the same for every role.
+  // Who runs the statement. A schema change needs it; other plans without it are for every role.
+  std::optional<std::string> role;
 };
 
 // Binds and plans SELECT, INSERT, UPDATE, DELETE, CALL or EXPLAIN. A declared parameter type

@@ -75,24 +75,27 @@ RolePrivileges Authorization::get_privileges() {
   return {*session_.get_catalog(), get_current_role()};
 }
 
-void Authorization::check_plan(const StatementDescription& description) {
-  if (!description.privileges) return;
-  PlanPrivileges& plan = *description.privileges;
+const RequiredPrivilege* Authorization::find_missing_privilege(PlanPrivileges& plan) {
   const Identity& identity = get_identity();
-  if (plan.authorized_version == identity.catalog_version &&
-      plan.authorized_role == identity.current_role)
-    return;
+  if (plan.checked_version == identity.catalog_version &&
+      plan.checked_role == identity.current_role)
+    return plan.missing;
   const Catalog& catalog = *session_.get_catalog();
   const RolePrivileges current(catalog, identity.current_role);
-  for (const RequiredPrivilege& required : plan.required) {
-    if (required.role) {
-      RolePrivileges(catalog, *required.role).check_privilege(required);
-    } else {
-      current.check_privilege(required);
-    }
-  }
-  plan.authorized_version = identity.catalog_version;
-  plan.authorized_role = identity.current_role;
+  const auto missing =
+      std::ranges::find_if_not(plan.required, [&](const RequiredPrivilege& required) {
+        return required.role ? RolePrivileges(catalog, *required.role).has_privilege(required)
+                             : current.has_privilege(required);
+      });
+  plan.checked_version = identity.catalog_version;
+  plan.checked_role = identity.current_role;
+  return plan.missing = missing != plan.required.end() ? &*missing : nullptr;
+}
+
+void Authorization::check_plan(const StatementDescription& description) {
+  if (!description.privileges) return;
+  if (const RequiredPrivilege* missing = find_missing_privilege(*description.privileges))
+    throw make_permission_error(missing->object);
 }
 
 void Authorization::check_superuser(std::string_view action) {

@@ -39,6 +39,8 @@ class Authorization {
   // The result is valid until the session's catalog changes, so not across a suspension.
   RolePrivileges get_privileges();
 
+  // Returns nullptr if there is none.
+  const RequiredPrivilege* find_missing_privilege(PlanPrivileges& plan);
   // These throw Error (42501).
   void check_plan(const StatementDescription& description);
   void check_superuser(std::string_view action);

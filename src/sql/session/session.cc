@@ -5,6 +5,7 @@
 
 #include <utility>
 
+#include "sql/bind/privilege_collector.h"
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/schema_statement.h"
 #include "sql/parse/nodes.h"
@@ -72,9 +73,15 @@ const std::shared_ptr<const Statement>& Session::get_plan(CachedStatement& state
   std::optional<ScopedWorkLimit> limit;
   if (!is_in_large_step_)
     limit.emplace(max_planning_work, environment_, engine_.environment.get_query_resources());
-  return statement.get_plan(catalog, [this](const Table& table) {
-    return engine_.row_count_cache.get_row_count(table, engine_.environment.get_time());
-  });
+  const std::shared_ptr<const Statement>& plan =
+      statement.get_plan(catalog, [this](const Table& table) {
+        return engine_.row_count_cache.get_row_count(table, engine_.environment.get_time());
+      });
+  PlanPrivileges* privileges = plan->get_description().privileges.get();
+  if (privileges == nullptr || !privileges->has_procedure ||
+      authorization_.find_missing_privilege(*privileges) == nullptr)
+    return plan;
+  return statement.get_role_plan(catalog, authorization_.get_current_role());
 }
 
 Task<> Session::run_large_step(std::function<void()> step) {

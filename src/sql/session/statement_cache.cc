@@ -98,6 +98,7 @@ const std::shared_ptr<const Statement>& CachedStatement::get_plan(
       });
       row_counts_ = std::move(row_counts);
       plan_catalog_ = std::move(used_catalog);
+      role_plans_.clear();
     }
   } else if (!plan_) {
     StatementDescription description;
@@ -106,6 +107,20 @@ const std::shared_ptr<const Statement>& CachedStatement::get_plan(
     plan_ = make_description_only(std::move(description));
   }
   return plan_;
+}
+
+const std::shared_ptr<const Statement>& CachedStatement::get_role_plan(
+    const std::shared_ptr<const Catalog>& catalog, const std::string& role) {
+  const auto get_row_count = [&](const Table& table) {
+    const auto assumed =
+        std::ranges::find(row_counts_, &table, &std::pair<const Table*, double>::first);
+    return assumed != row_counts_.end() ? assumed->second : logical::default_row_count;
+  };
+  const std::pair key(role, catalog->get_version());
+  if (const auto entry = role_plans_.find(key); entry != role_plans_.end()) return entry->second;
+  // Other sessions may change role_plans_ while a large statement is prepared.
+  auto plan = prepare_query(parsed_, catalog, declared_types_, get_row_count, role);
+  return role_plans_[key] = std::move(plan);
 }
 
 const std::shared_ptr<CachedStatement>& CachedStatement::get_cursor_query() {

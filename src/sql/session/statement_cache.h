@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstddef>
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -45,6 +46,10 @@ class CachedStatement {
   const std::shared_ptr<const Statement>& get_plan(
       const std::shared_ptr<const Catalog>& catalog,
       absl::FunctionRef<double(const Table&)> get_row_count);
+  // Returns the variant of the plan that get_plan() has just returned for `catalog` in which each
+  // PL/pgSQL statement that `role` may not run raises that error. Throws Error.
+  const std::shared_ptr<const Statement>& get_role_plan(
+      const std::shared_ptr<const Catalog>& catalog, const std::string& role);
   // Requires DECLARE.
   const std::shared_ptr<CachedStatement>& get_cursor_query();
   StatementTotalsCache& get_totals_cache() { return totals_cache_; }
@@ -54,6 +59,8 @@ class CachedStatement {
   std::vector<Type> declared_types_;
   StatementKind kind_ = StatementKind::empty;
   std::shared_ptr<const Statement> plan_;
+  // By role and catalog version.
+  std::map<std::pair<std::string, std::uint64_t>, std::shared_ptr<const Statement>> role_plans_;
   std::weak_ptr<const Catalog> plan_catalog_;  // Weak, or every old catalog would stay in memory.
   // What `plan_` assumes. The tables belong to `plan_catalog_`.
   std::vector<std::pair<const Table*, double>> row_counts_;

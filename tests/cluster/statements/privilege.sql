@@ -78,6 +78,29 @@ SET ROLE owner1;
 SELECT set_config('role', 'owner1', false);
 SET ROLE nobody;
 
+-- A PL/pgSQL statement needs its privileges only when it is reached.
+SET SESSION AUTHORIZATION owner1;
+CREATE FUNCTION try_access(choice integer) RETURNS text LANGUAGE plpgsql AS $$
+  DECLARE
+    item record;
+    secrets CURSOR FOR SELECT secret FROM t;
+  BEGIN
+    IF choice = 1 THEN DELETE FROM t WHERE false; END IF;
+    IF choice = 2 THEN RETURN (SELECT max(secret) FROM t); END IF;
+    IF choice = 3 THEN FOR item IN SELECT * FROM v ORDER BY id LOOP RETURN item.amount; END LOOP; END IF;
+    IF choice = 4 THEN OPEN secrets; FETCH secrets INTO item; CLOSE secrets; END IF;
+    IF choice = 5 THEN RETURN read_secret(); END IF;
+    IF choice = 6 THEN RETURN lend_secret(); END IF;
+    IF choice = 7 THEN INSERT INTO numbered DEFAULT VALUES; END IF;
+    RETURN 'permitted';
+  EXCEPTION WHEN insufficient_privilege THEN RETURN SQLERRM;
+  END $$;
+SELECT choice, try_access(choice) FROM generate_series(0, 7) AS choice;
+SET SESSION AUTHORIZATION alice;
+SELECT choice, try_access(choice) FROM generate_series(0, 7) AS choice;
+SELECT try_access(0) FROM t;
+SELECT try_access((SELECT min(id) FROM t));
+
 -- A write needs SELECT only on the columns that it reads.
 SET SESSION AUTHORIZATION owner1;
 GRANT INSERT, UPDATE, DELETE ON t TO alice;
