@@ -156,6 +156,21 @@ def test_statistics_add_up_over_sites_and_protocols(cluster, table):
     ) == [(7, 6, 1, 1, 0, True)]
 
 
+def test_statistics_give_round_trips_and_their_causes(cluster, table, connect_as):
+    connection = connect_as("clerk", 1)
+    for _ in range(2):
+        with connection.transaction():
+            connection.execute(f"UPDATE {table} SET amount = 1 WHERE site = 1")
+            connection.execute(f"UPDATE {table} AS remote SET amount = 1 WHERE site = 2")
+    assert cluster.execute(
+        "SELECT query, calls, round_trips, round_trip_causes FROM pg_stat_statements "
+        "WHERE usename = %s ORDER BY query", [f"clerk_{table}"]) == [
+            ("BEGIN", 2, 0, {}), ("COMMIT", 2, 2, {"commit": 2}),
+            (f"UPDATE {table} AS remote SET amount = $1 WHERE site = $2", 2, 2,
+             {"not_mirrored": 2}),
+            (f"UPDATE {table} SET amount = $1 WHERE site = $2", 2, 0, {})]
+
+
 def test_slow_statement_is_logged_without_its_values(cluster, table_name, connect_as):
     with pytest.raises(errors.InsufficientPrivilege):
         connect_as("clerk", 2).execute("SET log_min_duration_statement = 0")

@@ -1,5 +1,7 @@
 #include "sql/session/activity_views.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <utility>
@@ -9,6 +11,7 @@
 #include "sql/session/row_builder.h"
 #include "sql/session/session.h"
 #include "sql/session/site_views.h"
+#include "sql/types/text_format.h"
 
 namespace interlock::sql {
 namespace {
@@ -114,6 +117,14 @@ Task<Rows> read_statements(Session& session, const VirtualTable&) {
     const auto call_count = static_cast<double>(row.counters(counter::calls));
     const double mean_us = static_cast<double>(row.counters(counter::time_us)) / call_count;
     const double variance = std::max(row.squared_time_sum() / call_count - mean_us * mean_us, 0.0);
+    std::uint64_t round_trip_count = 0;
+    std::vector<std::string> causes;
+    for (int index = counter::first_round_trip_cause;
+         const std::string_view cause : kv::round_trip_cause_names) {
+      const std::uint64_t count = row.counters(index++);
+      round_trip_count += count;
+      if (count != 0) causes.push_back(fmt::format("\"{}\":{}", cause, count));
+    }
     rows.push_back(make_row(
         visibility.get_user_oid(row.user_name()), database_oid, true,
         make_field_if(is_visible, row.query_id()),
@@ -122,7 +133,9 @@ Task<Rows> read_statements(Session& session, const VirtualTable&) {
         to_ms(mean_us), to_ms(std::sqrt(variance)), row.counters(counter::rows), row.user_name(),
         row.counters(counter::aborts), row.counters(counter::lock_timeouts),
         row.counters(counter::other_errors), row.counters(counter::lock_waits),
-        to_ms(row.counters(counter::lock_wait_us)), row.counters(counter::round_trips)));
+        to_ms(row.counters(counter::lock_wait_us)), round_trip_count,
+        parse_text(fmt::format("{{{}}}", fmt::join(causes, ",")), TypeId::jsonb,
+                   session.get_environment())));
   }
   co_return rows;
 }
@@ -157,7 +170,7 @@ std::vector<VirtualTableDefinition> define_activity_views() {
          {"mean_exec_time", double_precision}, {"stddev_exec_time", double_precision},
          {"rows", bigint}, {"usename", name}, {"aborts", bigint}, {"lock_timeouts", bigint},
          {"other_errors", bigint}, {"lock_waits", bigint}, {"lock_wait_time", double_precision},
-         {"round_trips", bigint}}},
+         {"round_trips", bigint}, {"round_trip_causes", jsonb}}},
        "pg_catalog", read_statements},
   };
   // clang-format on

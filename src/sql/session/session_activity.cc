@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "proto/activity.pb.h"
 #include "sql/session/session.h"
@@ -15,6 +16,9 @@ namespace {
 constexpr std::size_t max_query_size = 1024;  // PostgreSQL's track_activity_query_size.
 // A client that is idle for this long after an abort has stopped retrying.
 constexpr Duration max_retry_delay = 3s;
+
+static_assert(statement_counter::first_round_trip_cause + kv::round_trip_cause_names.size() <=
+              statement_counter::count);
 
 proto::SessionRow::State get_idle_state(const TransactionState& transaction) {
   if (transaction.get_status() == TransactionStatus::failed)
@@ -99,13 +103,29 @@ void SessionActivity::record_call(const Call& call, std::string_view outcome) {
   const Duration wait_duration = std::exchange(lock_wait_duration_, {});
   call.totals->counters[statement_counter::lock_waits] += std::exchange(lock_wait_count_, 0);
   call.totals->counters[statement_counter::lock_wait_us] += wait_duration.count();
+  const auto& round_trips = session_.get_scheduler().get_round_trips().counts;
+  const auto earlier_round_trips = std::exchange(counted_round_trips_.counts, round_trips);
+  if (round_trips != earlier_round_trips) {
+    for (std::size_t cause = 0; cause < round_trips.size(); ++cause) {
+      call.totals->counters.at(statement_counter::first_round_trip_cause + cause) +=
+          round_trips.at(cause) - earlier_round_trips.at(cause);
+    }
+  }
+
   const Settings& settings = session_.get_settings();
   if (duration < settings.get_slow_statement_duration()) return;
-  environment.log_event(fmt::format(
-      "slow statement: duration_ms={} lock_wait_ms={} sqlstate={} pid={} user={:?} "
-      "application_name={:?} query={}",
-      to_milliseconds(duration), to_milliseconds(wait_duration), outcome, session_.get_process_id(),
-      call.totals->user_name, settings.get_value("application_name"), call.totals->query));
+  std::vector<std::string> causes;
+  for (std::size_t cause = 0; cause < round_trips.size(); ++cause) {
+    const std::uint32_t count = round_trips.at(cause) - earlier_round_trips.at(cause);
+    if (count != 0)
+      causes.push_back(fmt::format("{}:{}", kv::round_trip_cause_names.at(cause), count));
+  }
+  environment.log_event(
+      fmt::format("slow statement: duration_ms={} lock_wait_ms={} round_trips=[{}] sqlstate={} "
+                  "pid={} user={:?} application_name={:?} query={}",
+                  to_milliseconds(duration), to_milliseconds(wait_duration), fmt::join(causes, ","),
+                  outcome, session_.get_process_id(), call.totals->user_name,
+                  settings.get_value("application_name"), call.totals->query));
 }
 
 void SessionActivity::describe_session(proto::SessionRow& row) const {

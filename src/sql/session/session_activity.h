@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/time.h"
+#include "kv/round_trips.h"
 #include "sql/session/statement_statistics.h"
 
 namespace interlock::proto {
@@ -65,6 +66,7 @@ class SessionActivity {
   std::string query_;
   std::uint64_t lock_wait_count_ = 0;
   Duration lock_wait_duration_{};
+  kv::RoundTripCounts counted_round_trips_;  // The scheduler's, when the last call ended.
 
   // As in proto::SessionRow.
   std::uint32_t retry_count_ = 0;

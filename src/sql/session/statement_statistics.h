@@ -30,8 +30,7 @@ enum : std::uint8_t {
   time_us,
   lock_waits,
   lock_wait_us,
-  round_trips,
-  first_round_trip_cause = 12,
+  first_round_trip_cause = 12,  // One for each kv::RoundTripCause.
   count = 28,
 };
 
