@@ -171,11 +171,11 @@ def test_page_shows_the_root_blocker_and_whole_keys_at_every_width(create_cluste
             connection.pgconn.send_query(update.encode())
 
         command = f"SELECT pg_terminate_backend({connections[0].info.backend_pid});"
-        session = (rf"clerk \({re.escape(MARKUP)}\)\tSite 3 node 1\t127[\d.]+:\d+\t"
+        session = (rf"clerk \({re.escape(MARKUP)}\)\s+Site 3 node 1, from 127[\d.]+:\d+\s+"
                    + re.escape(f"idle in transaction\t{updates[0]}\t{command}"))
-        wait_until(lambda: re.search(rf"{ids[0]}\t3\t0\t[\d.]+ s\t{session}",
+        wait_until(lambda: re.search(rf"{ids[0]}\t3\t0\t[\d.]+ s\s+{session}",
                                      get_text(driver, "#blockers")))
-        assert re.search(f"write\t{session}", get_text(driver, "#long-transactions"))
+        assert re.search(rf"write\s+{session}", get_text(driver, "#long-transactions"))
         assert count_elements(driver, "#blockers tbody tr") == 1
         assert count_elements(driver, "img") == 0
         for width in (1280, 360):
@@ -223,7 +223,7 @@ def test_page_shows_8_sites_with_mirrors_and_a_long_read_over_https(create_clust
         wait_until(lambda: get_text(driver, "#mirrors").count("\t1\tready\t") == 8)
         reader.execute("BEGIN READ ONLY DEFERRABLE")
         reader.execute("SELECT count(*) FROM items")
-        wait_until(lambda: re.search(r"s\tread\t.*Site 8 node 1.*SELECT count",
+        wait_until(lambda: re.search(r"(?s)s\tread\t.*Site 8 node 1.*SELECT count",
                                      get_text(driver, "#long-transactions")))
         wait_until(lambda: count_elements(driver, "#commit-chart path[d*=L]") == 8)
         assert list_overflowing_elements(driver, "html, .table") == []

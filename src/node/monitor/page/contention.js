@@ -6,11 +6,10 @@ const keyColumns = [
   makeWrappedColumn("Key", row => row.key),
 ];
 
-const sessionColumns = [
-  makeWrappedColumn("User", ({user, application_name: application}) => application ? `${user} (${application})` : user),
-  {title: "Connected to", render: ({site, node}) => site ? createElement("span", "", createSiteLabel(site), ` node ${node}`) : null},
-  makeTextColumn("Client", "client"),
-];
+const sessionColumn = makeWrappedColumn("Session", ({pid, user, application_name: application, client, site, node}) =>
+  pid && createElement("div", "session",
+    createElement("div", "", application ? `${user} (${application})` : user),
+    createElement("div", "", createSiteLabel(site), ` node ${node}, from ${client}`)));
 
 // A transaction that has committed or lost its client has no session, and ends by itself.
 const terminationColumn = makeWrappedColumn("To end it",
@@ -66,7 +65,7 @@ function renderLockWaits(status) {
     makeNumberColumn("Waiters", "waiters"),
     makeNumberColumn("Timed out", "victims"),
     makeDurationColumn("Age", "age_ms"),
-    ...sessionColumns,
+    sessionColumn,
     makeWrappedColumn("State", row => row.state ?? "ending"),
     makeStatementColumn("Statement", "query"),
     terminationColumn,
@@ -77,7 +76,7 @@ function renderLongTransactions(status) {
   renderTable(getElement("long-transactions"), [
     makeDurationColumn("Age", "age_ms"),
     {title: "Kind", render: row => row.is_read_only ? "read" : "write"},
-    ...sessionColumns,
+    sessionColumn,
     makeWrappedColumn("State", row => row.state),
     makeStatementColumn("Statement", "query"),
     terminationColumn,
@@ -87,7 +86,7 @@ function renderLongTransactions(status) {
   renderTable(getElement("retries"), [
     makeDurationColumn("Since first attempt", "retry_age_ms"),
     makeNumberColumn("Aborts", "retries"),
-    ...sessionColumns,
+    sessionColumn,
     makeStatementColumn("Aborted statement", "aborted_query"),
   ], retries, describeEmpty(status, "None"));
 }

@@ -2,7 +2,8 @@
 //
 // A problem is {text, isSevere, remedy, endText}. Only `text` is required.
 
-const maxAbortPercent = 50;
+// Under heavy contention the best timeouts can abort more than half of the attempts.
+const maxAbortPercent = 75;
 const maxMirrorLagMs = 5000;
 const maxRetryAgeMs = 10000;
 const endAnnouncementMs = 60000;
