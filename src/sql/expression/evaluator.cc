@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <compare>
 #include <deque>
+#include <utility>
 
 #include "base/check.h"
 #include "base/error.h"
@@ -12,28 +14,6 @@
 
 namespace interlock::sql {
 namespace {
-
-// Returns the value of a constant, column or parameter, and null for any other expression.
-const Value* find_leaf_value(const Expression& expression, const EvaluationContext& context) {
-  if (expression.kind == ExpressionKind::constant) return &expression.value;
-  if (expression.kind == ExpressionKind::column) return &context.columns[expression.index];
-  if (expression.kind == ExpressionKind::parameter) return &context.parameters[expression.index];
-  return nullptr;
-}
-
-constexpr kv::Work scalar_work{50};
-
-// Estimates the cost of one use of `value`. A function that is not linear in the sizes of its
-// arguments charges the rest itself.
-kv::Work estimate_work(const Value& value) {
-  constexpr kv::Work wide_numeric_work{50'000};
-  if (value.get_kind() >= ValueKind::string) {
-    return scalar_work + string_work_per_byte * value.get_heap_bytes();
-  }
-  const bool is_wide =
-      value.get_kind() == ValueKind::numeric && !value.get_numeric().get_coefficient();
-  return is_wide ? wide_numeric_work : scalar_work;
-}
 
 template <std::size_t... indexes>
 Value call_function(const Expression& call, const EvaluationContext& context) {
@@ -77,7 +57,9 @@ Value evaluate_comparison(const Expression& comparison, const EvaluationContext&
   if (comparison.kind != ExpressionKind::is_distinct && (left->is_null() || right->is_null())) {
     return {};
   }
-  const int order = compare_values(*left, *right);
+  const bool are_integers = left->get_kind() == ValueKind::integer && !right->is_null();
+  const std::strong_ordering order = are_integers ? left->get_integer() <=> right->get_integer()
+                                                  : compare_values(*left, *right) <=> 0;
   switch (comparison.kind) {
     case ExpressionKind::equal:
       return Value(order == 0);
@@ -182,17 +164,27 @@ Value evaluate_unary(const Expression& expression, const EvaluationContext& cont
   if (expression.kind == ExpressionKind::is_null) return Value(operand->is_null());
   if (operand->is_null()) return {};
   if (expression.kind == ExpressionKind::logical_not) return Value(!operand->is_true());
+  const bool is_exact =
+      argument.type.is_integer() && (expression.type.id == TypeId::bigint ||
+                                     (expression.type.id == TypeId::integer &&
+                                      std::in_range<std::int32_t>(operand->get_integer())));
+  if (is_exact) return Value(operand->get_integer());
   return cast_value(*operand, argument.type, expression.type,
                     static_cast<CastContext>(expression.index), context.environment);
 }
 
 }  // namespace
 
-Operand::Operand(const Expression& expression, const EvaluationContext& context,
-                 bool has_size_charge)
-    : leaf_(find_leaf_value(expression, context)),
-      result_(leaf_ != nullptr ? Value() : evaluate_expression(expression, context)) {
-  context.environment.charge_work(has_size_charge ? estimate_work(**this) : scalar_work);
+// Estimates the cost of one use of `value`. A function that is not linear in the sizes of its
+// arguments charges the rest itself.
+kv::Work Operand::estimate_work(const Value& value) {
+  constexpr kv::Work wide_numeric_work{50'000};
+  if (value.get_kind() >= ValueKind::string) {
+    return scalar_work + string_work_per_byte * value.get_heap_bytes();
+  }
+  const bool is_wide =
+      value.get_kind() == ValueKind::numeric && !value.get_numeric().get_coefficient();
+  return is_wide ? wide_numeric_work : scalar_work;
 }
 
 Value evaluate_expression(const Expression& expression, const EvaluationContext& context) {

@@ -33,13 +33,30 @@ bool evaluate_condition(const Expression& condition, const EvaluationContext& co
 // copying or assigning a Value costs more than most operators do. Throws Error.
 class Operand {
  public:
-  Operand(const Expression& expression, const EvaluationContext& context,
-          bool has_size_charge = true);
+  [[gnu::always_inline]] Operand(const Expression& expression, const EvaluationContext& context,
+                                 bool has_size_charge = true)
+      : leaf_(find_leaf_value(expression, context)),
+        result_(leaf_ != nullptr ? Value() : evaluate_expression(expression, context)) {
+    const bool is_large = has_size_charge && (*this)->get_kind() > ValueKind::floating;
+    context.environment.charge_work(is_large ? estimate_work(**this) : scalar_work);
+  }
 
   const Value& operator*() const { return leaf_ != nullptr ? *leaf_ : result_; }
   const Value* operator->() const { return &**this; }
 
  private:
+  static constexpr kv::Work scalar_work{50};
+
+  // Returns the value of a constant, column or parameter, and null for any other expression.
+  static const Value* find_leaf_value(const Expression& expression,
+                                      const EvaluationContext& context) {
+    if (expression.kind == ExpressionKind::constant) return &expression.value;
+    if (expression.kind == ExpressionKind::column) return &context.columns[expression.index];
+    if (expression.kind == ExpressionKind::parameter) return &context.parameters[expression.index];
+    return nullptr;
+  }
+  static kv::Work estimate_work(const Value& value);
+
   const Value* leaf_;
   Value result_;
 };

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 #include <limits>
+#include <stdexcept>
 #include <tuple>
 
 #include "base/error.h"
@@ -49,20 +50,122 @@ std::size_t estimate_row_bytes(std::span<const Value> row) {
   return byte_count;
 }
 
-Value::Value(Jsonb value) : data_(std::make_shared<const JsonbDocument>(std::move(value.text))) {
+// These delegate, so that the destructor runs if the meter throws.
+Value::Value(Numeric value) : Value() {
+  std::construct_at(&numeric_, std::move(value));
+  kind_ = ValueKind::numeric;
+  kv::QueryMeter::count_value();
+}
+
+Value::Value(std::string value, std::uint32_t padding) : Value() {
+  std::construct_at(&string_, std::move(value));
+  kind_ = ValueKind::string;
+  padding_ = padding;
+  kv::QueryMeter::count_value(string_.size());
+}
+
+Value::Value(Jsonb value) : Value() {
+  std::construct_at(&document_, std::make_shared<const JsonbDocument>(std::move(value.text)));
+  kind_ = ValueKind::jsonb;
   kv::QueryMeter::count_value(get_jsonb().size());
 }
 
-Value::Value(Array value) {
+Value::Value(Array value) : Value() {
   value.heap_bytes = sizeof(Array) + estimate_row_bytes(value.elements);
-  data_ = std::make_shared<Array>(std::move(value));
-  kv::QueryMeter::count_value(get_array().elements.size() * sizeof(Value));
+  std::construct_at(&array_, std::make_shared<Array>(std::move(value)));
+  kind_ = ValueKind::array;
+  kv::QueryMeter::count_value(array_->elements.size() * sizeof(Value));
 }
+
+void Value::clear() noexcept {
+  padding_ = 0;
+  switch (std::exchange(kind_, ValueKind::null)) {
+    case ValueKind::numeric:
+      return std::destroy_at(&numeric_);
+    case ValueKind::string:
+      return std::destroy_at(&string_);
+    case ValueKind::jsonb:
+      return std::destroy_at(&document_);
+    case ValueKind::array:
+      return std::destroy_at(&array_);
+    default:
+      return;
+  }
+}
+
+void Value::copy_content(const Value& other) {
+  const std::uint32_t padding = other.padding_;
+  if (other.kind_ == ValueKind::string) {
+    set_string(other.string_);
+    padding_ = padding;
+    return;
+  }
+  Value copy;
+  switch (other.kind_) {
+    case ValueKind::numeric:
+      std::construct_at(&copy.numeric_, other.numeric_);
+      break;
+    case ValueKind::interval:
+      std::construct_at(&copy.interval_, other.interval_);
+      break;
+    case ValueKind::jsonb:
+      std::construct_at(&copy.document_, other.document_);
+      break;
+    case ValueKind::array:
+      std::construct_at(&copy.array_, other.array_);
+      break;
+    default:
+      copy.copy_word(other);
+  }
+  copy.kind_ = other.kind_;
+  take_content(copy);
+}
+
+void Value::take_content(Value& other) noexcept {
+  if (this == &other) return;
+  // `other` may be an element of this array.
+  const std::shared_ptr<Array> old_array = kind_ == ValueKind::array ? std::move(array_) : nullptr;
+  clear();
+  switch (other.kind_) {
+    case ValueKind::numeric:
+      std::construct_at(&numeric_, std::move(other.numeric_));
+      break;
+    case ValueKind::string:
+      std::construct_at(&string_, std::move(other.string_));
+      break;
+    case ValueKind::interval:
+      std::construct_at(&interval_, other.interval_);
+      break;
+    case ValueKind::jsonb:
+      std::construct_at(&document_, std::move(other.document_));
+      break;
+    case ValueKind::array:
+      std::construct_at(&array_, std::move(other.array_));
+      break;
+    default:
+      copy_word(other);
+  }
+  kind_ = other.kind_;
+  padding_ = other.padding_;
+}
+
+void Value::set_string(std::string_view value) {
+  if (kind_ != ValueKind::string) {
+    *this = Value(std::string(value));
+    return;
+  }
+  string_.assign(value);
+  padding_ = 0;
+  kv::QueryMeter::count_value(value.size());
+}
+
+void Value::throw_wrong_kind() { throw std::logic_error("a value has an unexpected kind"); }
 
 const std::string& Value::get_jsonb() const { return get_document().get_text(); }
 
 void Value::set_element(std::size_t offset, Value element) {
-  auto& array = std::get<std::shared_ptr<Array>>(data_);
+  expect_kind(ValueKind::array);
+  std::shared_ptr<Array>& array = array_;
   if (array.use_count() > 1) array = std::make_shared<Array>(*array);
   if (offset == array->elements.size()) {
     check_array_size(offset + 1);
@@ -74,7 +177,7 @@ void Value::set_element(std::size_t offset, Value element) {
   array->elements[offset] = std::move(element);
 }
 
-std::size_t Value::get_heap_bytes() const {
+std::size_t Value::measure_content() const {
   switch (get_kind()) {
     case ValueKind::string:
       return get_string().size();

@@ -2,12 +2,12 @@
 
 #include <concepts>
 #include <cstdint>
+#include <cstring>
 #include <memory>
 #include <span>
 #include <string>
 #include <string_view>
 #include <utility>
-#include <variant>
 #include <vector>
 
 #include "base/tagged_integer.h"
@@ -45,75 +45,94 @@ enum class ValueKind { null, integer, floating, numeric, string, interval, jsonb
 // Building or copying a value that may use the heap is a checkpoint of kv::QueryMeter.
 class Value {
  public:
-  Value() = default;  // NULL.
+  Value() : integer_(0) {}  // NULL.
   template <std::integral T>
-  explicit Value(T value) : data_(static_cast<std::int64_t>(value)) {}
+  explicit Value(T value) : integer_(static_cast<std::int64_t>(value)), kind_(ValueKind::integer) {}
   template <typename Tag, typename Integer>
   explicit Value(TaggedInteger<Tag, Integer> value) : Value(value.get_value()) {}
-  explicit Value(double value) : data_(value) {}
-  explicit Value(Numeric value) : data_(std::move(value)) { kv::QueryMeter::count_value(); }
-  explicit Value(std::string value, std::uint32_t padding = 0)
-      : data_(std::move(value)), padding_(padding) {
-    kv::QueryMeter::count_value(get_string().size());
-  }
-  explicit Value(Interval value) : data_(value) {}
+  explicit Value(double value) : double_(value), kind_(ValueKind::floating) {}
+  explicit Value(Interval value) : interval_(value), kind_(ValueKind::interval) {}
+  explicit Value(Numeric value);
+  explicit Value(std::string value, std::uint32_t padding = 0);
   explicit Value(Jsonb value);
   explicit Value(Array value);
-  Value(const Value& other) : data_(other.data_), padding_(other.padding_) { count_copy(); }
-  Value(Value&&) noexcept = default;
-  Value& operator=(const Value& other) {
-    data_ = other.data_;
-    padding_ = other.padding_;
-    count_copy();
+
+  Value(const Value& other) : Value() { *this = other; }
+  Value(Value&& other) noexcept : Value() { *this = std::move(other); }
+  Value& operator=(const Value& other) {  // NOLINT(bugprone-unhandled-self-assignment)
+    is_word() && other.is_word() ? copy_word(other) : copy_content(other);
     return *this;
   }
-  Value& operator=(Value&&) noexcept = default;
+  Value& operator=(Value&& other) noexcept {
+    is_word() && other.is_word() ? copy_word(other) : take_content(other);
+    return *this;
+  }
+  ~Value() {
+    if (!is_word()) clear();
+  }
 
-  ValueKind get_kind() const { return static_cast<ValueKind>(data_.index()); }
-  bool is_null() const { return data_.index() == 0; }
+  ValueKind get_kind() const { return kind_; }
+  bool is_null() const { return kind_ == ValueKind::null; }
   // False for NULL.
   bool is_true() const { return !is_null() && get_integer() != 0; }
 
-  std::int64_t get_integer() const { return std::get<std::int64_t>(data_); }
-  double get_double() const { return std::get<double>(data_); }
-  const Numeric& get_numeric() const { return std::get<Numeric>(data_); }
-  const std::string& get_string() const { return std::get<std::string>(data_); }
-  std::uint32_t get_padding() const { return padding_; }  // Of a string.
-  const Interval& get_interval() const { return std::get<Interval>(data_); }
+  // These throw std::logic_error for a value of another kind.
+  std::int64_t get_integer() const { return expect_kind(ValueKind::integer).integer_; }
+  double get_double() const { return expect_kind(ValueKind::floating).double_; }
+  const Numeric& get_numeric() const { return expect_kind(ValueKind::numeric).numeric_; }
+  const std::string& get_string() const { return expect_kind(ValueKind::string).string_; }
+  const Interval& get_interval() const { return expect_kind(ValueKind::interval).interval_; }
   const std::string& get_jsonb() const;
-  const JsonbDocument& get_document() const {
-    return *std::get<std::shared_ptr<const JsonbDocument>>(data_);
-  }
-  const Array& get_array() const { return *std::get<std::shared_ptr<Array>>(data_); }
-  // Estimates the memory that the value uses besides sizeof(Value).
-  std::size_t get_heap_bytes() const;
+  const JsonbDocument& get_document() const { return *expect_kind(ValueKind::jsonb).document_; }
+  const Array& get_array() const { return *expect_kind(ValueKind::array).array_; }
 
-  void append_string(std::string_view suffix) { std::get<std::string>(data_) += suffix; }
+  std::uint32_t get_padding() const { return padding_; }  // Of a string.
+  // Estimates the memory that the value uses besides sizeof(Value).
+  std::size_t get_heap_bytes() const { return is_word() ? 0 : measure_content(); }
+
+  void append_string(std::string_view suffix) {
+    expect_kind(ValueKind::string);
+    string_ += suffix;
+  }
   // Replaces the element at `offset` of an array of one dimension, or appends one if `offset` is
-  // its
-  // size. The array is copied only if another value shares it. Throws Error if it becomes too
+  // its size. The array is copied only if another value shares it. Throws Error if it becomes too
   // large.
   void set_element(std::size_t offset, Value element);
-  void set_integer(std::int64_t value) { data_ = value; }
+  void set_integer(std::int64_t value) { *this = Value(value); }
   // Reuses the memory of a string that it holds.
-  void set_string(std::string_view value) {
-    auto* string = std::get_if<std::string>(&data_);
-    (string != nullptr ? *string : data_.emplace<std::string>()).assign(value);
-    padding_ = 0;
-    kv::QueryMeter::count_value(value.size());
-  }
+  void set_string(std::string_view value);
 
  private:
-  // Copies of other kinds share their memory.
-  void count_copy() const {
-    if (get_kind() == ValueKind::string) kv::QueryMeter::count_value(get_string().size());
+  // Most values fit in one word and own nothing. Copying or destroying those takes no call, which
+  // std::variant does not achieve.
+  bool is_word() const { return kind_ <= ValueKind::floating; }
+  void copy_word(const Value& other) {
+    std::memmove(&integer_, &other.integer_, sizeof(integer_));
+    kind_ = other.kind_;
   }
+  void copy_content(const Value& other);
+  void take_content(Value& other) noexcept;
+  void clear() noexcept;
+  std::size_t measure_content() const;
 
-  // The attribute lets padding_ use the unused bytes at the end of the variant.
-  [[no_unique_address]] std::variant<std::monostate, std::int64_t, double, Numeric, std::string,
-                                     Interval, std::shared_ptr<const JsonbDocument>,
-                                     std::shared_ptr<Array>> data_;
-  std::uint32_t padding_ = 0;
+  const Value& expect_kind(ValueKind kind) const {
+    if (kind_ != kind) [[unlikely]]
+      throw_wrong_kind();
+    return *this;
+  }
+  [[noreturn]] static void throw_wrong_kind();
+
+  union {
+    std::int64_t integer_;
+    double double_;
+    Numeric numeric_;
+    std::string string_;
+    Interval interval_;
+    std::shared_ptr<const JsonbDocument> document_;
+    std::shared_ptr<Array> array_;
+  };
+  ValueKind kind_ = ValueKind::null;
+  std::uint32_t padding_ = 0;  // 0 unless it is a string.
 };
 
 using Row = std::vector<Value>;
