@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from local_cluster import wait_until
 from servers import PLACEMENT, RETRYABLE_ERRORS
 from wire_client import SYNC, WireClient, encode_bind, encode_execute, encode_parse
 
@@ -298,3 +299,31 @@ def test_handler_does_not_miss_a_column_that_another_node_added(cluster, table):
         cluster.execute(f"ALTER TABLE {table} ADD COLUMN added integer")
         connection.execute(block)
     assert cluster.execute(f"SELECT count(added) FROM {table}") == [(1,)]
+
+
+def test_explain_follows_the_branches_loops_and_mirrors_of_a_procedure(cluster, table):
+    cluster.execute(f"""
+        CREATE PROCEDURE {table}_take(n integer) LANGUAGE plpgsql AS $$
+        DECLARE total integer := 0; value integer;
+        BEGIN
+            PERFORM FROM {table} WHERE site = 1 AND id = 1;
+            IF NOT FOUND THEN RETURN; END IF;
+            FOR i IN 1..n LOOP
+                UPDATE {table} SET note = 'a' WHERE site = 2 AND id = i RETURNING code INTO value;
+                total := total + value;
+            END LOOP;
+        END $$""")
+
+    def list_rounds(statement):
+        return [line.split(" ", 2)[2] for line in explain(cluster, table, statement)
+                if line.startswith(("Round", "WAN"))]
+
+    total = "from site 1, commit included: "
+    assert list_rounds("CALL {t}_take(2)") == ["(local)", *["(WAN)"] * 3, total + "at most 3"]
+    assert list_rounds("ANALYZE CALL {t}_take(2)") == [
+        "(local)", *["(WAN: not_mirrored)"] * 2, "(WAN)", total + "3"]
+    cluster.execute(f"ALTER TABLE {table} SET (mirrored = true)")
+    mirrored_rounds = ["(local)", *["(answered here)"] * 2, "(WAN)"]
+    assert list_rounds("CALL {t}_take(2)") == [*mirrored_rounds, total + "at most 1"]
+    wait_until(lambda: list_rounds("(ANALYZE) CALL {t}_take(2)") == [*mirrored_rounds, total + "1"])
+    cluster.execute(f"DROP PROCEDURE {table}_take")

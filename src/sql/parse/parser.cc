@@ -4,10 +4,12 @@
 
 #include <memory_resource>
 #include <string>
+#include <utility>
 
 #include "base/check.h"
 #include "base/error.h"
 #include "sql/parse/complexity.h"
+#include "sql/parse/lexer.h"
 #include "sql/parse/nodes.h"
 
 namespace interlock::sql {
@@ -28,6 +30,17 @@ struct SerializedTree {
   PgQueryProtobufParseResult result;
 };
 
+// PostgreSQL's grammar cannot explain CALL or DO. Returns the offset of such a command if `query`
+// starts with EXPLAIN and its options, otherwise 0.
+std::size_t find_explained_call(std::string_view query) {
+  Lexer lexer(query);
+  if (!lexer.read_token().is_keyword("explain")) return 0;
+  Token token = lexer.read_token();
+  while (token.is_keyword("analyze") || token.is_symbol('(') || token.is_symbol(')'))
+    token = lexer.read_token();
+  return token.is_keyword("call") || token.is_keyword("do") ? token.text.data() - query.data() : 0;
+}
+
 const PgQuery__ParseResult& unpack_tree(const PgQueryProtobuf& bytes,
                                         std::pmr::memory_resource& arena) {
   ProtobufCAllocator allocator{
@@ -43,20 +56,35 @@ const PgQuery__ParseResult& unpack_tree(const PgQueryProtobuf& bytes,
   return *root;
 }
 
+const PgQuery__ParseResult& parse_text(const std::string& text, std::pmr::memory_resource& arena) {
+  const SerializedTree serialized(text);
+  if (const PgQueryError* failure = serialized.result.error) {
+    Error error(error_code::syntax_error, failure->message);
+    error.position = failure->cursorpos;
+    throw std::move(error);
+  }
+  return unpack_tree(serialized.result.parse_tree, arena);
+}
+
+// Parses EXPLAIN and the rest of the query, which starts at `offset`, separately.
+const PgQuery__ParseResult& parse_explained_call(ParseTree& tree, std::size_t offset) {
+  PgQuery__Node* explain =
+      parse_text(tree.query.substr(0, offset) + "SELECT", tree.arena).stmts[0]->stmt;
+  const PgQuery__ParseResult& root =
+      parse_text(std::string(offset, ' ') + tree.query.substr(offset), tree.arena);
+  explain->explain_stmt->query = std::exchange(root.stmts[0]->stmt, explain);
+  return root;
+}
+
 }  // namespace
 
 std::vector<ParsedStatement> parse_query(std::string_view query) {
   check_complexity(query);
   const auto tree = std::make_shared<ParseTree>();
   tree->query = query;
-  const SerializedTree serialized(tree->query);
-  if (const PgQueryError* failure = serialized.result.error) {
-    Error error(error_code::syntax_error, failure->message);
-    error.position = failure->cursorpos;
-    throw std::move(error);
-  }
-
-  const PgQuery__ParseResult& root = unpack_tree(serialized.result.parse_tree, tree->arena);
+  const std::size_t call_offset = find_explained_call(query);
+  const PgQuery__ParseResult& root = call_offset == 0 ? parse_text(tree->query, tree->arena)
+                                                      : parse_explained_call(*tree, call_offset);
   const std::string_view owned_query = tree->query;
   std::vector<ParsedStatement> statements;
   for (const PgQuery__RawStmt* raw : std::span(root.stmts, root.n_stmts)) {

@@ -252,6 +252,7 @@ void Execution::run_round(Continuation later_work) {
   if (!is_dry_run) {
     results = get_from_context<OperationResults>([&](StatementContext& context) {
       has_waited_ = true;
+      if (trace) return trace->run_operations(context, std::move(queued_operations_), later_work);
       return context.run_operations(std::move(queued_operations_), later_work);
     });
   }

@@ -22,6 +22,13 @@ std::string describe_access(std::string_view verb, const Table& table, std::uint
                      has_filter ? " with a filter" : "");
 }
 
+bool can_use_mirrors(const Fragment& fragment) {
+  return std::ranges::all_of(summarize_tree(fragment.plan, fragment.plan.root).scans,
+                             [](const logical::Scan* scan) {
+                               return scan->table->is_mirrored && scan->lock_wait == LockWait::wait;
+                             });
+}
+
 std::string format_count(std::size_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
@@ -36,12 +43,13 @@ PlanTrace::Step describe_program(const Program& program) {
   if (definition.kind == ProgramKind::erase) verb = "Delete from";
   const bool is_insert =
       definition.kind == ProgramKind::insert || definition.kind == ProgramKind::insert_series;
-  return {.action = is_insert
-                        ? "Insert into " + program.get_table().name
-                        : describe_access(verb, program.get_table(), definition.index_position,
-                                          definition.filter.has_value()),
-          .lock_mode = is_write || definition.is_for_update ? "exclusive" : "shared",
-          .is_write = is_write};
+  return {
+      .action = is_insert ? "Insert into " + program.get_table().name
+                          : describe_access(verb, program.get_table(), definition.index_position,
+                                            definition.filter.has_value()),
+      .lock_mode = is_write || definition.is_for_update ? "exclusive" : "shared",
+      .is_write = is_write,
+      .can_use_mirrors = program.get_table().is_mirrored && definition.lock_wait == LockWait::wait};
 }
 
 PlanTrace::Step describe_write_fragment(const Fragment& fragment) {
@@ -54,7 +62,8 @@ PlanTrace::Step describe_write_fragment(const Fragment& fragment) {
                                 definition.kind == ProgramKind::update ? "Update" : "Delete from",
                                 target.table->name, fmt::join(names, ", ")),
           .lock_mode = "exclusive",
-          .is_write = true};
+          .is_write = true,
+          .can_use_mirrors = can_use_mirrors(fragment)};
 }
 
 PlanTrace::Step describe_fragment(const Fragment& fragment, const AccessPath& path) {
@@ -69,7 +78,8 @@ PlanTrace::Step describe_fragment(const Fragment& fragment, const AccessPath& pa
                                 describe_access(is_group ? "Aggregate" : "Read", *path.table,
                                                 path.index_position, path.filter.has_value()),
                                 fmt::join(names, ", ")),
-          .lock_mode = first_scan->is_for_update ? "exclusive" : "shared"};
+          .lock_mode = first_scan->is_for_update ? "exclusive" : "shared",
+          .can_use_mirrors = can_use_mirrors(fragment)};
 }
 
 void PlanTrace::Step::add_spans(SiteId site, std::span<const KeySpan> spans) {
@@ -91,8 +101,23 @@ void PlanTrace::add_step(Step step, std::size_t first_operation, std::size_t ope
   while (operation_count-- > 0) merged->operations.push_back(first_operation++);
 }
 
+Task<OperationResults> PlanTrace::run_operations(StatementContext& context,
+                                                 SiteOperations operations,
+                                                 Continuation continuation) {
+  const kv::RoundTripCounts before = context.get_round_trips();
+  Task<OperationResults> round = context.run_operations(std::move(operations), continuation);
+  OperationResults results = co_await round;
+  const kv::RoundTripCounts after = context.get_round_trips();
+  for (std::size_t cause = 0; cause < after.counts.size(); ++cause) {
+    causes_.insert(causes_.end(), after.counts[cause] - before.counts[cause],
+                   kv::round_trip_cause_names[cause]);
+  }
+  co_return results;
+}
+
 void PlanTrace::end_round(Continuation continuation, const OperationResults& results) {
-  bool is_wan_round = false;
+  bool has_remote_step = false;
+  bool uses_mirrors = may_speculate_ && continuation != Continuation::cannot_fail;
   std::vector<std::string> step_lines;
   for (Step& step : std::exchange(steps_, {})) {
     // In the dry run, a key that comes from an earlier round's rows is missing.
@@ -100,8 +125,9 @@ void PlanTrace::end_round(Continuation continuation, const OperationResults& res
     if (lacks_keys && step.fixed_site != 0) step.sites.insert(step.fixed_site);
     const bool is_remote =
         (lacks_keys && step.sites.empty()) || step.sites.size() > step.sites.count(home_site_);
-    is_wan_round |= is_remote;
-    has_remote_write_ |= is_remote && step.is_write;
+    has_remote_step |= is_remote;
+    uses_mirrors &= step.can_use_mirrors;
+    has_remote_commit_ |= is_remote && step.is_write;
     depends_on_data_ |= lacks_keys && is_remote;
 
     std::vector<std::string> parts;
@@ -120,16 +146,21 @@ void PlanTrace::end_round(Continuation continuation, const OperationResults& res
     if (!is_dry_run_) parts.push_back(format_count(row_count, "row"));
     step_lines.push_back(fmt::format("  {}: {}", step.action, fmt::join(parts, "; ")));
   }
-  wan_round_count_ += is_wan_round ? 1 : 0;
+  const bool is_wan_round = is_dry_run_ ? has_remote_step && !uses_mirrors : !causes_.empty();
+  has_remote_commit_ |= may_speculate_ && has_remote_step && !is_wan_round;
+  wan_round_count_ += is_dry_run_ && is_wan_round ? 1 : causes_.size();
+  std::string label = is_wan_round ? "WAN" : has_remote_step ? "answered here" : "local";
+  if (!causes_.empty()) label += fmt::format(": {}", fmt::join(causes_, ", "));
+  causes_.clear();
   last_continuation_ = continuation;
   can_last_round_prepare_ = is_wan_round && continuation == Continuation::cannot_fail;
   if (++round_count_ > max_listed_round_count) return;
-  lines_.push_back(fmt::format("Round {} ({})", round_count_, is_wan_round ? "WAN" : "local"));
+  lines_.push_back(fmt::format("Round {} ({})", round_count_, label));
   lines_.insert(lines_.end(), step_lines.begin(), step_lines.end());
 }
 
 std::vector<std::string> PlanTrace::get_lines(std::uint64_t row_count) const {
-  const bool needs_commit_round = has_remote_write_ && !can_last_round_prepare_;
+  const bool needs_commit_round = has_remote_commit_ && !can_last_round_prepare_;
   std::vector<std::string> lines = lines_;
   if (round_count_ > max_listed_round_count) {
     lines.push_back(format_count(round_count_ - max_listed_round_count, "more round"));
@@ -142,6 +173,7 @@ std::vector<std::string> PlanTrace::get_lines(std::uint64_t row_count) const {
     lines.push_back(fmt::format("Round {} (WAN)", round_count_ + 1));
     lines.emplace_back("  Prepare the commit");
   }
+  if (has_unknown_loop_) lines.emplace_back("Further iterations of a loop are not counted");
   if (!is_dry_run_) lines.push_back(fmt::format("Rows: {}", row_count));
   lines.push_back(fmt::format("WAN rounds from site {}, commit included: {}{}", home_site_,
                               depends_on_data_ ? "at most " : "",

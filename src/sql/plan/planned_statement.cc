@@ -19,6 +19,7 @@ struct ExecutablePlan : CompiledPlan {
   bool returns_rows = false;
   bool is_copy_from = false;
   bool is_write = false;
+  bool has_write = false;  // Unlike is_write, also under EXPLAIN.
   bool has_side_effects = false;
   bool reads_clock = false;
   LateReads late_reads{};
@@ -127,6 +128,7 @@ class PlannedStatement final : public Statement {
       plan->is_copy_from |= scan != nullptr && scan->table == nullptr;
     });
     const TreeSummary summary = summarize_tree(logical, logical.root);
+    plan->has_write = summary.has_write;
     plan->has_side_effects = summary.has_side_effects;
     plan->reads_clock = summary.reads_clock;
     if (!plan->returns_rows && logical.definitions.empty() && !plan->reads_clock) {
@@ -139,7 +141,9 @@ class PlannedStatement final : public Statement {
                                 StatementContext& context) const {
     const bool is_dry_run = explain_mode_ == ExplainMode::plan;
     execution->is_dry_run = is_dry_run;
-    execution->trace = std::make_unique<PlanTrace>(context.get_home_site(), is_dry_run);
+    execution->trace = std::make_unique<PlanTrace>(
+        context.get_home_site(), is_dry_run,
+        get_plan(context)->has_write && context.is_speculation_enabled());
     PlanTrace& trace = *execution->trace;
     try {
       co_await Execution::run(execution, context);

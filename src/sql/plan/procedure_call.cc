@@ -1,5 +1,6 @@
 #include "sql/plan/procedure_call.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/container/node_hash_map.h>
 
@@ -16,6 +17,8 @@ namespace {
 using procedure::Step;
 using procedure::StepKind;
 using procedure::Variable;
+
+constexpr std::size_t max_dry_iteration_count = 1000;
 
 // In the order of procedure::error_fields.
 constexpr auto error_members = std::to_array<std::string Error::*>(
@@ -119,6 +122,7 @@ class ProcedureRun {
   const Step* run_steps(std::span<const Step> steps) {
     for (std::size_t index = 0; index < steps.size(); ++index) {
       execution_.charge_row();
+      if (execution_.is_dry_run) note_unknown_values(steps[index]);
       if (steps[index].kind == StepKind::query) {
         start_query(steps[index], index + 1 < steps.size() ? &steps[index + 1] : nullptr);
       } else if (const Step* jump = run_step(steps[index])) {
@@ -134,6 +138,7 @@ class ProcedureRun {
         assign_values(step);
         return nullptr;
       case StepKind::branch:
+        if (execution_.is_dry_run && uses_unknown_value(step)) return run_both_branches(step);
         return run_steps(evaluate(step.values.front()).is_true() ? step.body : step.alternatives);
       case StepKind::loop: {
         const Step* jump = nullptr;
@@ -173,11 +178,47 @@ class ProcedureRun {
 
   // Returns false if the loop ends. Then `jump` is what leaves the steps around it, if anything.
   bool run_iteration(const Step& loop, const Step*& jump) {
+    const std::size_t previous_count = uncertain_jump_count_;
     const Step* inner = run_steps(loop.body);
     if (inner != nullptr && (inner->label != loop.label || inner->kind == StepKind::finish))
       jump = inner;
-    return jump == nullptr && (inner == nullptr || inner->kind == StepKind::next) &&
-           !execution_.is_dry_run;
+    const bool continues = jump == nullptr && (inner == nullptr || inner->kind == StepKind::next);
+    if (!continues || !execution_.is_dry_run) return continues;
+    if (uncertain_jump_count_ == previous_count && ++dry_iteration_count_ < max_dry_iteration_count)
+      return true;
+    execution_.trace->mark_unknown_loop();
+    return false;
+  }
+
+  // In the dry run of EXPLAIN, no statement has rows. Values that derive from them are unknown.
+  void note_unknown_values(const Step& step) {
+    if (step.kind == StepKind::assign && !uses_unknown_value(step)) return;
+    unknown_variables_.insert(step.targets.begin(), step.targets.end());
+    unknown_variables_.insert({procedure_.found, procedure_.row_count});
+  }
+
+  bool uses_unknown_value(const Step& step) const {
+    bool is_found = false;
+    for (const Expression& value : step.values) {
+      visit_nodes(value, [&](const Expression& node) {
+        is_found |=
+            node.kind == ExpressionKind::parameter && unknown_variables_.contains(node.index);
+      });
+    }
+    return is_found;
+  }
+
+  // The steps after `branch` run unless both of its sides jump.
+  const Step* run_both_branches(const Step& branch) {
+    wait_for_variables(branch.values.front());
+    const std::size_t previous_count = execution_.get_submitted_count();
+    const Step* first_jump = run_steps(branch.body);
+    const Step* second_jump = run_steps(branch.alternatives);
+    const bool may_jump = first_jump != nullptr || second_jump != nullptr;
+    if (may_jump) ++uncertain_jump_count_;
+    if (may_jump || execution_.get_submitted_count() != previous_count)
+      execution_.trace->mark_unknown_branch();
+    return first_jump != nullptr ? second_jump : nullptr;
   }
 
   const Step* run_protected(const Step& block) {
@@ -484,11 +525,16 @@ class ProcedureRun {
   // The rows are read first, because the body may change the tables and variables that they use.
   const Step* run_query_loop(const Step& loop) {
     Spool rows(execution_);
+    const std::size_t previous_count = execution_.get_submitted_count();
     read_all_rows(loop, rows);
     if (rows.get_record_count() == 0 && !loop.keeps_targets) {
       for (const Variable target : loop.targets) set_variable(target, Value());
     }
     const Step* jump = nullptr;
+    if (execution_.is_dry_run && execution_.get_submitted_count() != previous_count) {
+      run_steps(loop.body);
+      if (!loop.sets_status) execution_.trace->mark_unknown_loop();
+    }
     Spool::Reader reader(rows);
     for (std::string_view record; reader.read_record(record);) {
       for (const Variable target : loop.targets) set_variable(target, consume_value(record));
@@ -510,6 +556,11 @@ class ProcedureRun {
   Continuation last_work_{};               // Of last_assignment_.
   Spool rows_;                             // Of a routine that returns a set.
   int protected_depth_ = 0;                // The number of enclosing blocks with handlers.
+
+  // Only for the dry run.
+  absl::flat_hash_set<Variable> unknown_variables_;
+  std::size_t uncertain_jump_count_ = 0;
+  std::size_t dry_iteration_count_ = 0;
 };
 
 class ProcedureCall final : public Operator {

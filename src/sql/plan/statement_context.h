@@ -11,6 +11,7 @@
 #include "base/task.h"
 #include "base/time.h"
 #include "kv/query_resources.h"
+#include "kv/round_trips.h"
 #include "proto/operation.pb.h"
 #include "sql/bind/system_objects.h"
 #include "sql/catalog/catalog.h"
@@ -73,7 +74,9 @@ class StatementContext : public RoundRunner {
   // True if a read of a further site could still require the statement to run again, which
   // send_rows() would make impossible. After an Error with stale_catalog, it is false.
   virtual bool has_tentative_snapshot() const { return false; }
-  virtual std::size_t get_round_count() const { return 0; }  // Of this statement.
+  virtual std::size_t get_round_count() const { return 0; }           // Of this statement.
+  virtual kv::RoundTripCounts get_round_trips() const { return {}; }  // Of the session so far.
+  virtual bool is_speculation_enabled() const { return false; }
   virtual bool has_cursor() const { return false; }
   // Returns how many rows the client fetches, or 0 for all. Only for a statement that has
   // StatementDescription::writes_for_each_row.

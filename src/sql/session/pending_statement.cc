@@ -170,6 +170,14 @@ kv::QueryResources& PendingStatement::get_query_resources() {
   return session_.get_engine().environment.get_query_resources();
 }
 
+kv::RoundTripCounts PendingStatement::get_round_trips() const {
+  return session_.get_scheduler().get_round_trips();
+}
+
+bool PendingStatement::is_speculation_enabled() const {
+  return session_.get_settings().is_speculation_enabled();
+}
+
 std::size_t PendingStatement::take_row_limit() { return session_.take_row_limit(); }
 
 Environment& PendingStatement::get_environment() { return session_.get_environment(); }

@@ -76,6 +76,8 @@ class PendingStatement final : public StatementContext {
   Task<> send_rows(RowPage page) override;
   bool has_cursor() const override { return cursor_ != nullptr; }
   std::size_t take_row_limit() override;
+  kv::RoundTripCounts get_round_trips() const override;
+  bool is_speculation_enabled() const override;
   void set_suspended_bytes(std::size_t byte_count) override;
   bool has_tentative_snapshot() const override;
   std::size_t get_round_count() const override { return round_count_; }
