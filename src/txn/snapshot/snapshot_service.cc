@@ -142,6 +142,10 @@ LogicalTime SnapshotService::get_oldest_allowed_timestamp(Duration age) const {
 
 void SnapshotService::sweep_timeouts() {
   reads_.sweep_timeouts();
+  // A sample must be above all that this node has received, also while it did not lead.
+  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+    context_.clock.move_past(get_mirrored_timestamp(site), context_.now);
+  }
   clock_samples_.emplace_back(context_.now, context_.read_clock());
   while (context_.now - clock_samples_.front().first > clock_sample_retention) {
     clock_samples_.pop_front();
