@@ -233,11 +233,11 @@ Task<proto::RoundResult> CurrentRounds::run_under_locks(const proto::Round& roun
                              list->get_unsent_operation(reply.differing_result_number()));
   }
   if (reply.has_error()) throw kv::decode_error(reply.error());
-  if (!round.commit() && speculation_) {
+  if (!round.commit()) {
     has_remote_writes_ = reply.has_remote_writes();
     // A coordinator of cluster version 2 gives no timestamp, and then nothing is compared with it.
     const LogicalTime timestamp = std::max<std::uint64_t>(reply.timestamp(), 1);
-    speculation_->set_locked_timestamp(timestamp);
+    get_speculation().set_locked_timestamp(timestamp);
     for (int index = 0; const SiteId site : sites) {
       speculation_->get_list(site).mark_sent(
           timestamp, index < reply.lock_reports_size() ? reply.lock_reports(index++) : "");
