@@ -50,6 +50,33 @@ groups:
         annotations:
           summary: "Site {{ $labels.site }} has not finished {{ $value }} mirrors."
 
+      - alert: InterlockArchiveLags
+        expr: max by (reader_id) (interlock_archive_lag_seconds) > 30
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Archive {{ $labels.reader_id }} is {{ $value | humanizeDuration }} behind. A restore would lose that much."
+
+      - alert: InterlockChangeFeedLags
+        expr: max by (reader_id) (interlock_change_feed_lag_seconds) > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Change feed {{ $labels.reader_id }} is {{ $value | humanizeDuration }} behind. Resume it, or drop it."
+
+      - alert: InterlockBackupIsOld
+        expr: min(interlock_backup_age_seconds) > 26 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The last complete backup is {{ $value | humanizeDuration }} old."
+
+      - alert: InterlockHasNoBackup
+        expr: absent(interlock_backup_age_seconds)
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "No backup has completed since the cluster was created, restored or upgraded."
+
       - alert: InterlockCertificateExpires
         expr: interlock_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -3,57 +3,41 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
-#include <atomic>
-#include <thread>
 
 #include "base/error.h"
 #include "base/serialization.h"
 #include "base/time.h"
 #include "cli/backup/backup_directory.h"
 #include "cli/commands.h"
-#include "cli/common/log_follower.h"
 #include "cli/common/parallel.h"
-#include "cli/common/sql_connection.h"
+#include "cli/common/site_client.h"
 #include "cli/connection_options.h"
 #include "kv/site_calls.h"
+#include "net/event_loop.h"
 #include "storage/io/failure.h"
 
 namespace interlock::cli {
 namespace {
 
-constexpr int max_call_attempt_count = 3;
 // A leader's change discards its snapshot, so the backup starts again from a new cut.
-constexpr int max_cut_count = 5;
-constexpr Duration reconnect_timeout = 15s;
-constexpr Duration reconnect_interval = 250ms;
+constexpr int max_cut_count = 20;
+constexpr Duration first_cut_timeout = 10s;
+// Under load, a site may need long to flush its rows for the first page.
+constexpr Duration progress_timeout = 2min;
 
 struct BackupArguments {
   ConnectionOptions connection;
   std::string output_directory;
 };
 
-std::string call_site(SqlConnection& connection, SiteId site, std::string_view name,
-                      std::string first_argument = {}, std::string second_argument = {}) {
-  const std::array parameters = {std::to_string(site), std::string(name), std::move(first_argument),
-                                 std::move(second_argument)};
-  for (int attempt_count = 1;; ++attempt_count) {
-    try {
-      return connection.execute("SELECT interlock_call_site($1, $2, $3, $4)", parameters)[0][0];
-    } catch (const Error& error) {
-      if (!error.is_retryable() || attempt_count == max_call_attempt_count) throw;
-    }
-  }
-}
-
-SiteFileSummary copy_site(const std::string& connection_string, SiteId site,
-                          const std::string& backup_id, const std::filesystem::path& directory,
-                          const std::atomic<bool>& has_failed) {
-  SqlConnection connection(connection_string);
+SiteFileSummary copy_site(SiteClient client, const std::string& backup_id,
+                          const std::filesystem::path& directory,
+                          const std::stop_token& stop_token) {
+  const SiteId site = client.get_site();
   SiteFile file(directory, site, O_WRONLY | O_CREAT | O_TRUNC);
-  for (std::uint64_t page_index = 0; !has_failed; ++page_index) {
-    const std::string text = call_site(connection, site, kv::site_call::read_backup_page, backup_id,
-                                       std::to_string(page_index));
+  for (std::uint64_t page_index = 0; !stop_token.stop_requested(); ++page_index) {
+    const std::string text =
+        client.call_site(kv::site_call::read_backup_page, backup_id, std::to_string(page_index));
     if (text.empty()) break;
     std::string bytes;
     proto::BackupPage page;
@@ -67,70 +51,69 @@ SiteFileSummary copy_site(const std::string& connection_string, SiteId site,
   return file.get_summary();
 }
 
-bool is_caused_by_failover(const Error& error) {
-  return is_transient_error(error) || error.code == error_code::object_not_in_prerequisite_state;
-}
-
-struct Cut {
-  SiteId site_count = 0;
-  std::string backup_id;
-};
-
-// A failed backup may have marked only some sites. Its id would give their old state, so the new id
-// is above that of every site.
-Cut choose_cut(const std::string& connection_string) {
-  const auto site_count = fetch_site_count(connection_string);
-  std::vector<std::uint64_t> ids(site_count);
-  run_in_parallel(site_count, [&](std::size_t index) {
-    SqlConnection connection(connection_string);
-    ids[index] = std::stoull(call_site(connection, index + 1, kv::site_call::get_next_backup_id));
+// Returns each site's value.
+std::vector<std::string> call_sites(const std::vector<std::string>& connection_strings,
+                                    SiteId site_count, Duration timeout, std::string_view name,
+                                    const std::string& argument = {}) {
+  std::vector<std::string> values(site_count);
+  run_until_failure(site_count, [&](std::size_t index, const std::stop_token& stop_token) {
+    values[index] =
+        SiteClient(connection_strings, index + 1, stop_token, timeout).call_site(name, argument);
   });
-  return {site_count, std::to_string(std::ranges::max(ids))};
-}
-
-Cut choose_cut_after_failover(const std::string& connection_string) {
-  const auto deadline = std::chrono::steady_clock::now() + reconnect_timeout;
-  for (;; std::this_thread::sleep_for(reconnect_interval)) {
-    try {
-      return choose_cut(connection_string);
-    } catch (const Error& error) {
-      if (!is_caused_by_failover(error) || std::chrono::steady_clock::now() > deadline) throw;
-    }
-  }
+  return values;
 }
 
 std::vector<SiteFileSummary> copy_cut(const std::vector<std::string>& connection_strings,
-                                      const Cut& cut, const std::filesystem::path& directory) {
-  std::vector<SiteFileSummary> sites(cut.site_count);
-  std::atomic<bool> has_failed = false;
-  run_in_parallel(sites.size(), [&](std::size_t index) {
-    try {
-      sites[index] = copy_site(connection_strings[index % connection_strings.size()], index + 1,
-                               cut.backup_id, directory, has_failed);
-    } catch (const Error&) {
-      has_failed = true;
-      throw;
-    }
+                                      SiteId site_count, Duration cut_timeout,
+                                      const std::filesystem::path& directory) {
+  // A failed backup may have marked only some sites. Its id would give their old state, so the new
+  // id is above that of every site.
+  std::uint64_t backup_id = 0;
+  for (const std::string& id :
+       call_sites(connection_strings, site_count, cut_timeout, kv::site_call::get_next_backup_id)) {
+    backup_id = std::max<std::uint64_t>(backup_id, std::stoull(id));
+  }
+  storage::create_durable_directory(directory);
+  std::vector<SiteFileSummary> sites(site_count);
+  run_until_failure(site_count, [&](std::size_t index, const std::stop_token& stop_token) {
+    sites[index] = copy_site({connection_strings, index + 1, stop_token, progress_timeout},
+                             std::to_string(backup_id), directory, stop_token);
   });
   return sites;
 }
 
+// Any one site that hears of the backup is enough for the alert on its age.
+void record_backup(const std::vector<std::string>& connection_strings, SiteId site_count,
+                   Duration age) {
+  try {
+    call_sites(connection_strings, site_count, first_cut_timeout, kv::site_call::record_backup,
+               std::to_string(age / 1ms));
+  } catch (const Error& error) {
+    fmt::print(stderr, "warning: not every site has recorded the backup: {}\n", error.message);
+  }
+}
+
 std::vector<SiteFileSummary> copy_cluster(const std::vector<std::string>& connection_strings,
                                           const std::filesystem::path& directory) {
-  Cut cut = choose_cut(connection_strings.front());
-  storage::create_durable_directory(directory);
+  const SiteId site_count = fetch_site_count(connection_strings);
   for (int cut_count = 1;; ++cut_count) {
     try {
-      return copy_cut(connection_strings, cut, directory);
+      const TimePoint cut_time = net::read_clock();
+      std::vector<SiteFileSummary> sites =
+          copy_cut(connection_strings, site_count,
+                   cut_count == 1 ? first_cut_timeout : progress_timeout, directory);
+      write_manifest(directory, sites);
+      record_backup(connection_strings, site_count, net::read_clock() - cut_time);
+      return sites;
     } catch (const Error& error) {
       // The directory stays usable for another command.
-      for (SiteId site = 1; site <= cut.site_count; ++site) {
+      for (SiteId site = 1; site <= site_count; ++site) {
         std::filesystem::remove(get_site_file_path(directory, site));
       }
-      if (!is_caused_by_failover(error) || cut_count == max_cut_count) throw;
+      if (error.code != error_code::object_not_in_prerequisite_state || cut_count == max_cut_count)
+        throw;
       fmt::print(stderr, "The backup was interrupted, and starts again: {}\n", error.message);
     }
-    cut = choose_cut_after_failover(connection_strings.front());
   }
 }
 
@@ -142,7 +125,6 @@ void create_backup(const BackupArguments& arguments) {
   std::vector<SiteFileSummary> sites;
   try {
     sites = copy_cluster(arguments.connection.list_connection_strings(), directory);
-    write_manifest(directory, sites);
   } catch (const storage::StorageError& error) {
     throw_error(error.code, "cannot write the backup: {}", error.cause);
   }

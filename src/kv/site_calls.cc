@@ -33,6 +33,9 @@ std::span<const SystemView> get_system_views() {
       {"interlock_in_doubt",
        {{"site", integer}, {"transaction_id", bigint}, {"coordinator_site", integer},
         {"age_ms", real}, {"row_count", bigint}, {"rows", text}}},
+      {"interlock_log_readers",
+       {{"site", integer}, {"reader_id", bigint}, {"kind", text}, {"lag_ms", real},
+        {"idle_ms", real}, {"retained_entries", bigint}}},
       {"interlock_mirrors",
        {{"site", integer}, {"table_name", text}, {"source_site", integer}, {"is_ready", "boolean"},
         {"lag_ms", real}, {"one_way_ms", real}, {"copied_bytes", bigint}}},
@@ -53,7 +56,8 @@ std::span<const SystemView> get_system_views() {
 
 bool is_replication_call(std::string_view name) {
   using namespace site_call;
-  return name == get_next_backup_id || name == read_backup_page || name == read_log_page;
+  return name == record_backup || name == get_next_backup_id || name == read_backup_page ||
+         name == read_log_page;
 }
 
 }  // namespace interlock::kv

@@ -47,6 +47,11 @@ inline constexpr std::string_view get_next_backup_id = "get_next_backup_id";
 inline constexpr std::string_view read_backup_page = "read_backup_page";
 // Argument: a proto::LogPageRequest in Base64. Returns one value: a proto::LogPage in Base64.
 inline constexpr std::string_view read_log_page = "read_log_page";
+// Argument: the age, in milliseconds, of the state in a backup that is now complete.
+inline constexpr std::string_view record_backup = "record_backup";
+// Argument: a reader_id of the view interlock_log_readers. Returns one value: 1 if it existed, or
+// 0.
+inline constexpr std::string_view drop_log_reader = "drop_log_reader";
 
 }  // namespace site_call
 

@@ -65,6 +65,7 @@ class ReplicaThread final : private site::ReplicaEnvironment {
 
  private:
   TimePoint get_time() const override { return net::read_clock(); }
+  WallTime get_wall_time() const override { return net::read_wall_clock(); }
   void send_message(NodeAddress destination, site::StreamKind stream_kind,
                     proto::PeerMessage message) override;
   void run_on_publisher(std::function<void(site::MessageSender)> work) override;

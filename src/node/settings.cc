@@ -110,6 +110,10 @@ constexpr auto definitions = std::to_array<Definition>({
      [](Settings& settings, Value value) {
        settings.raft.checkpoint_entry_count = value.parse_integer(100, 100'000'000);
      }},
+    {"raft.reader_log_mib",
+     [](Settings& settings, Value value) {
+       settings.raft.max_reader_log_bytes = value.parse_integer(0, 1 << 24) << 20;
+     }},
     {"raft.retained_log_mib",
      [](Settings& settings, Value value) {
        raft::Options& raft = settings.raft;

@@ -70,7 +70,12 @@ void Applier::compact_log(LogIndex retained_index) {
     const std::uint64_t retained_bytes = mark.index <= retained_index
                                              ? node_.options.retained_log_bytes
                                              : node_.options.max_retained_log_bytes;
-    if (applied_bytes_ - mark.applied_bytes < retained_bytes) return;
+    const std::uint64_t later_bytes = applied_bytes_ - mark.applied_bytes;
+    if (later_bytes < retained_bytes) return;
+    if (later_bytes < node_.options.max_reader_log_bytes &&
+        mark.index > state_machine_.get_needed_index()) {
+      return;
+    }
     node_.log.truncate_prefix(mark.index);
     truncation_candidates_.pop_front();
   }

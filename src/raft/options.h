@@ -39,6 +39,8 @@ struct Options {
   // `max_retained_log_bytes` for a follower that is catching up.
   std::uint64_t retained_log_bytes = std::uint64_t{64} << 20;
   std::uint64_t max_retained_log_bytes = std::uint64_t{2} << 30;
+  // The same for an archive or a change feed; see StateMachine::get_needed_index().
+  std::uint64_t max_reader_log_bytes = std::uint64_t{8} << 30;
 
   // Lets a majority of the members recover the site from the best log among them, if no regular
   // recovery has happened `forced_recovery_delay` after the start. Writes that only the other

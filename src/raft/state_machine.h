@@ -24,6 +24,9 @@ class StateMachine {
   // Replaces the memory state, at the start if there is a checkpoint and after a snapshot. The
   // row store already holds the matching rows. Never called while this node leads.
   virtual void restore_state(std::string_view state) = 0;
+  // Returns the index after which readers of the log need every entry. The log keeps them up to
+  // Options::max_reader_log_bytes.
+  virtual LogIndex get_needed_index() const { return UINT64_MAX; }
 
   // This node leads in `term`, and has applied every entry of earlier terms.
   virtual void on_leadership_acquired(Term term) = 0;

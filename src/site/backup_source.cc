@@ -11,7 +11,7 @@
 namespace interlock::site {
 namespace {
 
-constexpr Duration session_timeout = 60s;
+constexpr Duration session_timeout = 3min;
 constexpr std::size_t target_page_bytes = std::size_t{2} << 20;
 
 }  // namespace
@@ -34,7 +34,7 @@ void BackupSource::mark_log(std::uint64_t backup_id) {
     if (!session_ || backup_id != marked_id_) return;
     session_->reader = row_store_.create_snapshot(
         {log_.get_applied_index(), context_.term, {}, state_.capture_state()});
-    fill_page();
+    fill_next_page();
   });
   log_.propose_records();
 }
@@ -44,7 +44,7 @@ void BackupSource::read_page(std::uint64_t backup_id, std::uint64_t page_index,
   mark_log(backup_id);
   const bool is_current = session_ && backup_id == marked_id_;
   const bool is_next_page =
-      is_current && session_->is_page_complete && page_index == session_->page_index + 1;
+      is_current && !session_->pages.empty() && page_index == session_->page_index + 1;
   if (!is_next_page && !(is_current && page_index == session_->page_index)) {
     return on_page(Error(error_code::object_not_in_prerequisite_state,
                          fmt::format("site {} no longer has page {} of backup {}: its leader "
@@ -53,28 +53,41 @@ void BackupSource::read_page(std::uint64_t backup_id, std::uint64_t page_index,
   }
   session_->expiry = context_.now + session_timeout;
   session_->on_page = std::move(on_page);
-  if (!is_next_page) return send_page();
-  session_->page_index = page_index;
-  session_->page.Clear();
-  session_->is_page_complete = false;
-  fill_page();
+  if (is_next_page) {
+    session_->page_index = page_index;
+    session_->pages.pop_front();
+    if (!session_->is_filling) fill_next_page();
+  }
+  send_page();
 }
 
-void BackupSource::fill_page() {
-  if (session_->has_read_all || session_->page.ByteSizeLong() >= target_page_bytes) {
-    session_->is_page_complete = true;
-    return send_page();
+void BackupSource::fill_next_page() {
+  session_->is_filling = session_->pages.size() < 2;
+  if (!session_->is_filling) return;
+  if (!session_->has_read_all && session_->next_page.ByteSizeLong() < target_page_bytes) {
+    return session_->reader->read_chunk([this](std::optional<std::string> chunk) {
+      session_->has_read_all = !chunk;
+      if (chunk) session_->next_page.add_chunks(std::move(*chunk));
+      fill_next_page();
+    });
   }
-  session_->reader->read_chunk([this](std::optional<std::string> chunk) {
-    session_->has_read_all = !chunk;
-    if (chunk) session_->page.add_chunks(std::move(*chunk));
-    fill_page();
-  });
+  const auto text = std::make_shared<std::string>();
+  context_.run_in_background(
+      txn::WorkKind::serialization,
+      [text, page = std::exchange(session_->next_page, {})] {
+        *text = absl::Base64Escape(serialize_message(page));
+      },
+      [this, text, backup_id = marked_id_] {
+        if (!session_ || backup_id != marked_id_) return;
+        session_->pages.push_back(std::move(*text));
+        send_page();
+        fill_next_page();
+      });
 }
 
 void BackupSource::send_page() {
-  if (!session_->is_page_complete || !session_->on_page) return;
-  std::exchange(session_->on_page, nullptr)(absl::Base64Escape(serialize_message(session_->page)));
+  if (session_->pages.empty() || !session_->on_page) return;
+  std::exchange(session_->on_page, nullptr)(session_->pages.front());
 }
 
 void BackupSource::sweep_timeouts() {

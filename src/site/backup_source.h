@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <string>
@@ -41,13 +42,15 @@ class BackupSource {
     TimePoint expiry;
     std::unique_ptr<kv::SnapshotReader> reader;  // Null before the mark applies, and at the end.
     bool has_read_all = false;
-    std::uint64_t page_index = 0;
-    proto::BackupPage page;
-    bool is_page_complete = false;
+    bool is_filling = true;  // It waits for the mark, a chunk or a worker thread.
+    proto::BackupPage next_page;
+    std::uint64_t page_index = 0;  // Of the last request.
+    // That page in Base64, and the one after it, which is read while the first is in transit.
+    std::deque<std::string> pages;
     std::function<void(Result<std::string>)> on_page;
   };
 
-  void fill_page();
+  void fill_next_page();
   void send_page();
 
   const txn::LeaderContext& context_;

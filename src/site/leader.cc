@@ -23,7 +23,7 @@ constexpr std::size_t max_bulk_backlog_bytes = std::size_t{128} << 20;
 
 Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
     : resources_(resources),
-      log_(resources.raft_log, resources.state, resources.row_store),
+      log_(resources.raft_log, resources.state, resources.row_store, resources.environment),
       context_{
           .site = resources.options.address.site,
           .term = term,
@@ -66,6 +66,10 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
            [this] { return log_.has_unapplied_records() ? LogicalTime() : close_timestamp(); },
            resources.state.get_clock_bound() + 1, min_clock_bound_lead,
            resources.options.min_unversioned_bytes_per_second}),
+      exporter_(
+          {context_, resources.raft_log, resources.state, resources.row_store, resources.executor,
+           resources.environment,
+           [this] { return log_.has_unapplied_records() ? LogicalTime() : close_timestamp(); }}),
       call_handler_{resources.options.address.node,
                     resources.node_monitor,
                     context_,
@@ -310,6 +314,7 @@ void Leader::run_pending_work() {
     participant_.run_pending_work();
   } while (context_.outbox.take_messages(txn::get_site_bit(context_.site), context_.now, dispatch));
   advance_tuner();
+  exporter_.advance_reads();
   propose_records();
 }
 
@@ -339,6 +344,7 @@ void Leader::sweep_timeouts() {
   participant_.sweep_timeouts();
   snapshots_.sweep_timeouts();
   backup_.sweep_timeouts();
+  exporter_.sweep_timeouts();
   if (auto lineage = resources_.lineage_guard.take_record(context_.now)) {
     proto::Record record;
     *record.mutable_lineage() = std::move(*lineage);

@@ -61,6 +61,7 @@ class Leader {
   TimePoint get_next_deadline() const;
 
   ClusterVersion get_cluster_version() const { return log_.get_cluster_version(); }
+  LogIndex get_needed_index() const { return exporter_.get_needed_index(); }
 
   // Aborts the transactions of the clients of `node`, except those that are committing.
   void abort_node_transactions(NodeId node);
@@ -102,7 +103,7 @@ class Leader {
   txn::SnapshotService snapshots_;
   BackupSource backup_;
   ChangePublisher publisher_;
-  LogExporter exporter_{publisher_};
+  LogExporter exporter_;
   const SiteCallHandler call_handler_;
 
   txn::LogicalTime proposed_clock_bound_ = 0;

@@ -259,6 +259,7 @@ std::string reset_lineage(std::string_view state, std::uint64_t backup_fingerpri
     throw Error(error_code::data_corrupted, "the backup's checkpoint is malformed");
   }
   message.clear_lineage();
+  message.clear_log_readers();  // They follow the history that ends here.
   // The bit keeps it apart from bootstrap_origin, and from 0.
   message.mutable_lineage()->set_backup_fingerprint(backup_fingerprint | 2);
   return serialize_message(message);

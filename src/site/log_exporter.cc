@@ -3,111 +3,282 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/ascii.h"
 #include "base/serialization.h"
 #include "site/change_filter.h"
+#include "site/log_page.h"
 
 namespace interlock::site {
 namespace {
 
-constexpr std::size_t max_page_bytes = std::size_t{2} << 20;
-constexpr Duration reader_timeout = 10s;
+constexpr std::size_t default_page_bytes = std::size_t{2} << 20;
+constexpr Duration session_timeout = 30s;
+
+std::size_t get_max_bytes(const proto::LogPageRequest& request) {
+  return request.max_bytes() == 0 ? default_page_bytes
+                                  : std::min<std::size_t>(request.max_bytes(), max_log_page_bytes);
+}
+
+Error make_history_error(SiteId site, const proto::LogPosition& position) {
+  return {invalid_position,
+          fmt::format("the reader's position (index={} term={}) is of another history of site {}: "
+                      "this is another cluster, or it has been restored or has lost commits since",
+                      position.index(), position.term(), site)};
+}
+
+bool is_entry_of_position(std::string_view payload, const proto::LogPageRequest& request) {
+  const proto::LogPosition& position = request.position();
+  if (position.checksum() != 0) return position.checksum() == compute_entry_checksum(payload);
+  if (position.history_id() != 0 || payload.empty()) return true;
+  // Cluster version 2 stored this position, so the entry must be one that it could read. An entry
+  // starts with its format_version.
+  proto::EntryPayload header;
+  return parse_message(payload.substr(0, 2), header) &&
+         header.format_version() <= to_integer(ClusterVersion::v2);
+}
 
 }  // namespace
 
-void LogExporter::read_page(std::string_view argument,
-                            std::function<void(Result<std::string>)> on_page) {
-  txn::LeaderContext& context = resources_.context;
+LogExporter::LogExporter(Resources resources)
+    : resources_(std::move(resources)),
+      context_(resources_.context),
+      registry_(resources_.state.get_log_readers()) {}
+
+std::uint32_t LogExporter::get_history_id() const {
+  return to_history_id(resources_.state.get_lineage().site_id());
+}
+
+void LogExporter::read_page(std::string_view argument, Callback on_page) {
   proto::LogPageRequest request;
   if (std::string bytes;
       !absl::Base64Unescape(to_absl(argument), &bytes) || !parse_message(bytes, request)) {
     return on_page(Error(error_code::invalid_parameter_value, "the page request is malformed"));
   }
-  const auto page = std::make_shared<proto::LogPage>();
-  Payloads payloads;
-  if (request.has_position()) {
-    const raft::Log& log = resources_.raft_log.get_log();
-    const raft::LogPosition position{request.position().term(), request.position().index()};
-    if (position.term > context.term) {
-      return on_page(
-          Error(error_code::serialization_failure,
-                fmt::format("site {} has no entry of term {} yet", context.site, position.term)));
-    }
-    if (!log.contains(position)) {
-      Error error(error_code::object_not_in_prerequisite_state,
-                  fmt::format("the reader fell too far behind, or is of another cluster: site {} "
-                              "has no log entry with index={} term={}, and keeps indexes {} to {}",
-                              context.site, position.index, position.term, log.get_base_index(),
-                              log.get_last_index()));
-      error.hint = "Start again from the current state. raft.retained_log_mib keeps more log.";
-      return on_page(std::move(error));
-    }
-    payloads = add_entries(request, *page);
-  } else if (!request.has_copy()) {
-    set_start(request, *page);
+  if (get_history_id() == 0) {
+    return on_page(Error(error_code::serialization_failure,
+                         fmt::format("site {} has not logged its history id yet", context_.site)));
+  }
+  const proto::LogPosition& position = request.position();
+  if (position.history_id() != 0 && position.history_id() != get_history_id()) {
+    return on_page(make_history_error(context_.site, position));
+  }
+  if (position.term() > context_.term) {
+    // Unless this leader is deposed, in which case the call times out, no such term exists.
+    return context_.log.confirm_leadership(
+        [on_page, error = make_history_error(context_.site, position)] { on_page(error); });
   }
 
-  const auto text = std::make_shared<std::string>();
-  context.run_in_background(
-      txn::WorkKind::snapshot,
-      [page, text, request, payloads = std::move(payloads), &rows = resources_.rows] {
-        if (request.has_copy()) copy_rows(rows, request.copy(), *page->mutable_copy());
-        std::size_t offset = request.offset();
-        for (int index = 0; index < page->entries_size(); ++index, offset = 0) {
-          const std::string& payload = *payloads[index];
-          page->mutable_entries(index)->set_payload(
-              payload.substr(std::min(offset, payload.size()), max_page_bytes));
-        }
-        *text = absl::Base64Escape(serialize_message(*page));
-      },
-      [text, on_page = std::move(on_page)] { on_page(std::move(*text)); });
+  // A barrier's entry holds the timestamp on every replica, and closes it. It also shows that this
+  // leader has the current rows.
+  if (request.read_timestamp() != 0) context_.log.append_held_timestamp(request.read_timestamp());
+  if (request.has_copy()) {
+    return context_.log.append_barrier([this, request, on_page] { send_rows(request, on_page); });
+  }
+  if (request.read_timestamp() != 0) context_.log.append_barrier(nullptr);
+  if (!request.has_position()) return send_start(request, std::move(on_page));
+  Session& session = record_progress(request, request.needed_index());
+  if (request.is_heartbeat()) return on_page(std::string());
+  session.read = {std::move(request), std::move(on_page)};
+  has_waiting_reads_ = true;
+  advance_reads();
 }
 
-void LogExporter::set_start(const proto::LogPageRequest& request, proto::LogPage& page) const {
+LogExporter::Session& LogExporter::record_progress(const proto::LogPageRequest& request,
+                                                   LogIndex needed_index) {
+  proto::LogReader reader = request.reader();
+  if (!request.has_reader()) reader.set_id(static_cast<std::uint32_t>(request.session_id()));
+  std::unique_ptr<Session>& session = sessions_[request.session_id()];
+  if (!session) session = std::make_unique<Session>(raft::LogCursor(resources_.raft_log.get_log()));
+  session->expiry = context_.now + session_timeout;
+  session->reader_id = reader.id();
+  session->needed_index = needed_index;
+  // Processes that resumed from the same feed's cursors share its id.
+  for (const auto& [session_id, other] : sessions_) {
+    if (other->reader_id == reader.id()) needed_index = std::min(needed_index, other->needed_index);
+  }
+  reader.set_needed_index(needed_index);
+  registry_.update_reader(std::move(reader), resources_.environment.get_wall_time());
+  return *session;
+}
+
+void LogExporter::send_start(const proto::LogPageRequest& request, Callback on_page) {
   const raft::Log& log = resources_.raft_log.get_log();
+  const mvcc::VersionStore& versions = resources_.state.get_versions();
   const LogIndex index = request.starts_at_oldest()
                              ? log.get_base_index()
                              : resources_.raft_log.get_status().applied_index;
-  page.mutable_start()->set_term(log.get_term(index));
-  page.mutable_start()->set_index(index);
-  page.set_max_timestamp(resources_.versions.get_max_timestamp());
-  for (const auto& [id, writes] : resources_.versions.get_prepares()) {
-    page.add_prepared_ids(to_integer(id));
+  proto::LogPage start_page;
+  start_page.mutable_start()->set_term(log.get_term(index));
+  start_page.mutable_start()->set_index(index);
+  start_page.mutable_start()->set_history_id(get_history_id());
+  start_page.set_max_timestamp(versions.get_max_timestamp());
+  for (const auto& [id, writes] : versions.get_prepares()) {
+    start_page.add_prepared_ids(to_integer(id));
   }
-  publisher_.record_position(request.reader_id(), index);
+  record_progress(request, index);
+  send_page(request, [start_page](proto::LogPage& page) { page = start_page; }, std::move(on_page));
 }
 
-LogExporter::Payloads LogExporter::add_entries(const proto::LogPageRequest& request,
-                                               proto::LogPage& page) {
-  const TimePoint now = resources_.context.now;
-  absl::erase_if(readers_, [&](const auto& entry) { return entry.second->expiry < now; });
-  std::unique_ptr<Reader>& reader = readers_[request.reader_id()];
-  if (!reader) reader = std::make_unique<Reader>(raft::LogCursor(resources_.raft_log.get_log()));
-  reader->expiry = now + reader_timeout;
-  publisher_.record_position(request.reader_id(), request.needed_index());
-
-  *page.mutable_start() = request.position();
-  const LogIndex applied_index = resources_.raft_log.get_status().applied_index;
-  LogIndex index = request.position().index();
-  Payloads payloads;
-  for (std::size_t byte_count = 0; index < applied_index; ++index) {
-    const raft::LogEntry* entry = reader->cursor.fetch_entry(index + 1);
-    if (entry == nullptr) break;
-    byte_count += raft::get_entry_size(*entry);
-    if (byte_count > max_page_bytes && !payloads.empty()) break;
-    payloads.push_back(entry->payload);
-    proto::StreamPosition& position = *page.add_entries()->mutable_position();
-    position.set_term(entry->term);
-    position.set_index(index + 1);
-    page.set_is_partial(payloads.size() == 1 &&
-                        entry->payload->size() > request.offset() + max_page_bytes);
-    if (page.is_partial()) break;
+void LogExporter::send_rows(const proto::LogPageRequest& request, Callback on_page) {
+  const mvcc::VersionStore& versions = resources_.state.get_versions();
+  const LogicalTime timestamp = request.read_timestamp();
+  if (timestamp > versions.get_resolved_timestamp()) {
+    return on_page(
+        Error(error_code::serialization_failure,
+              fmt::format("site {} has not resolved timestamp {} yet", context_.site, timestamp)));
   }
-  page.set_has_more(index < applied_index);
-  if (index == applied_index) page.set_closed_timestamp(resources_.close_timestamp());
-  return payloads;
+  std::shared_ptr<const kv::RowReader> snapshot;
+  if (timestamp != 0) {
+    snapshot = versions.create_snapshot({.timestamp = timestamp}, resources_.executor);
+    if (!snapshot) {
+      return on_page(Error(
+          snapshot_too_old,
+          fmt::format("site {} no longer has the rows of timestamp {}", context_.site, timestamp)));
+    }
+  }
+  const auto fill_page = [request, snapshot, &rows = resources_.rows](proto::LogPage& page) {
+    page.set_read_timestamp(request.read_timestamp());
+    try {
+      copy_rows(snapshot ? *snapshot : rows, request.copy(), *page.mutable_copy());
+    } catch (const Error& error) {  // The table was truncated or dropped. A retry cannot succeed.
+      throw Error(snapshot_too_old, error.message);
+    }
+  };
+  send_page(request, fill_page, std::move(on_page));
+}
+
+void LogExporter::advance_reads() {
+  if (!std::exchange(has_waiting_reads_, false)) return;
+  for (const auto& [session_id, session] : sessions_) {
+    if (!session->read) continue;
+    try {
+      if (!collect_entries(session->cursor, *session->read)) {
+        has_waiting_reads_ = true;
+        continue;
+      }
+      send_entries(std::move(*session->read));
+    } catch (const Error& error) {
+      session->read->on_page(error);
+    }
+    session->read.reset();
+  }
+}
+
+bool LogExporter::collect_entries(raft::LogCursor& cursor, Read& read) const {
+  const raft::Log& log = resources_.raft_log.get_log();
+  const proto::LogPosition& position = read.request.position();
+  if (position.index() < log.get_base_index()) {
+    throw_error(invalid_position,
+                "the reader fell too far behind: it is at index {} of site {}, which keeps indexes "
+                "{} to {}. raft.reader_log_mib sets how much log is kept",
+                position.index(), context_.site, log.get_base_index(), log.get_last_index());
+  }
+  // The base has no entry to compare. In a restored site, it may be where the other history forks.
+  const bool may_be_fork = position.history_id() == 0 && position.index() == log.get_base_index() &&
+                           resources_.state.get_lineage().backup_fingerprint() != 0;
+  if (may_be_fork || !log.contains({position.term(), position.index()})) {
+    throw make_history_error(context_.site, position);
+  }
+  if (!read.is_position_verified && position.index() > log.get_base_index()) {
+    const raft::LogEntry* entry = cursor.fetch_entry(position.index());
+    if (entry == nullptr) return false;
+    if (!is_entry_of_position(*entry->payload, read.request)) {
+      throw make_history_error(context_.site, position);
+    }
+  }
+  read.is_position_verified = true;
+
+  const LogIndex applied_index = resources_.raft_log.get_status().applied_index;
+  const std::size_t max_bytes = get_max_bytes(read.request);
+  // The rest of an entry is a page of its own.
+  while (position.index() + read.entries.size() < applied_index && read.byte_count < max_bytes &&
+         (read.entries.empty() || read.request.offset() == 0)) {
+    const raft::LogEntry* entry = cursor.fetch_entry(position.index() + read.entries.size() + 1);
+    if (entry == nullptr) return false;
+    read.byte_count += raft::get_entry_size(*entry);
+    if (read.byte_count <= max_bytes || read.entries.empty()) read.entries.push_back(*entry);
+  }
+  return true;
+}
+
+void LogExporter::send_entries(Read read) {
+  const proto::LogPageRequest& request = read.request;
+  const std::size_t max_bytes = get_max_bytes(request);
+  proto::LogPage header;
+  *header.mutable_start() = request.position();
+  header.mutable_start()->set_history_id(get_history_id());
+  header.set_is_partial(read.entries.size() == 1 &&
+                        read.entries[0].payload->size() > request.offset() + max_bytes);
+  header.set_has_more(header.is_partial() || request.position().index() + read.entries.size() <
+                                                 resources_.raft_log.get_status().applied_index);
+  if (!header.has_more()) header.set_closed_timestamp(resources_.close_timestamp());
+  if (header.closed_timestamp() != 0) {
+    header.set_closed_time_us(resources_.environment.get_wall_time().time_since_epoch().count());
+  }
+  auto fill_page = [header, entries = std::move(read.entries), offset = request.offset(),
+                    max_bytes](proto::LogPage& page) {
+    page = header;
+    for (const raft::LogEntry& entry : entries) {
+      proto::LogPage::Entry& added = *page.add_entries();
+      added.mutable_position()->set_term(entry.term);
+      added.mutable_position()->set_index(page.start().index() + page.entries_size());
+      const std::string& payload = *entry.payload;
+      added.set_payload(payload.substr(std::min<std::size_t>(offset, payload.size()), max_bytes));
+    }
+  };
+  auto send = [this, request, fill_page = std::move(fill_page),
+               on_page = std::move(read.on_page)]() mutable {
+    send_page(request, std::move(fill_page), std::move(on_page));
+  };
+  // closed_time_us says that the site had committed nothing more at that time, which a deposed
+  // leader cannot know.
+  header.closed_timestamp() != 0 ? context_.log.confirm_leadership(std::move(send)) : send();
+}
+
+void LogExporter::send_page(const proto::LogPageRequest& request,
+                            std::function<void(proto::LogPage&)> fill_page,
+                            Callback on_page) const {
+  const auto result = std::make_shared<Result<std::string>>(std::string());
+  context_.run_in_background(
+      // Reports may occupy the threads of snapshots for long, and must not delay the log.
+      request.has_copy() ? txn::WorkKind::snapshot : txn::WorkKind::serialization,
+      [result, fill_page = std::move(fill_page), is_compressed = request.max_bytes() != 0] {
+        try {
+          proto::LogPage page;
+          fill_page(page);
+          if (is_compressed) page = compress_page(page);
+          *result = absl::Base64Escape(serialize_message(page));
+        } catch (const Error& error) {
+          *result = error;
+        }
+      },
+      [result, on_page = std::move(on_page)] { on_page(std::move(*result)); });
+}
+
+void LogExporter::sweep_timeouts() {
+  absl::erase_if(sessions_, [&](const auto& entry) { return entry.second->expiry < context_.now; });
+  std::optional<proto::LogReaders> readers =
+      registry_.take_record(resources_.environment.get_wall_time());
+  if (!readers || !context_.is_version_active(ClusterVersion::v3)) return;
+  proto::Record record;
+  *record.mutable_log_readers() = std::move(*readers);
+  context_.log.append_record(std::move(record), nullptr);
+}
+
+void LogExporter::record_backup(Duration age) {
+  const WallTime now = resources_.environment.get_wall_time();
+  proto::LogReader backup;
+  backup.set_kind(proto::LogReader::BACKUP);
+  backup.set_processed_time_us((now - age).time_since_epoch().count());
+  registry_.update_reader(std::move(backup), now);
+}
+
+proto::TextTable LogExporter::get_reader_rows() const {
+  return registry_.get_reader_rows(context_.site, resources_.raft_log.get_status().applied_index,
+                                   resources_.environment.get_wall_time());
 }
 
 }  // namespace interlock::site

@@ -4,39 +4,90 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/error.h"
-#include "site/change_publisher.h"
+#include "kv/operation_executor.h"
+#include "proto/log_export.pb.h"
+#include "raft/replicated_log.h"
+#include "site/reader_registry.h"
+#include "site/replica.h"
+#include "site/replicated_state.h"
+#include "txn/leader_context.h"
 
 namespace interlock::site {
 
-// Serves the change stream in pages, to readers outside the cluster that poll for it. Not
-// thread-safe. Performs no I/O.
+// Serves a leader's log, and its rows at a timestamp, in pages to readers outside the cluster that
+// poll for them. Not thread-safe. Performs no I/O.
 class LogExporter {
  public:
-  explicit LogExporter(ChangePublisher& publisher)
-      : publisher_(publisher), resources_(publisher.get_resources()) {}
+  using Callback = std::function<void(Result<std::string>)>;
+
+  struct Resources {
+    txn::LeaderContext& context;
+    const raft::ReplicatedLog& raft_log;
+    const ReplicatedState& state;
+    const kv::RowReader& rows;
+    const kv::OperationExecutor& executor;
+    const ReplicaEnvironment& environment;
+    // Closes a timestamp as of the last applied entry, without a record. Returns 0 if it cannot.
+    std::function<LogicalTime()> close_timestamp;
+  };
+
+  explicit LogExporter(Resources resources);
 
   // Takes a proto::LogPageRequest and passes a proto::LogPage, both in Base64. May run `on_page`
-  // before it returns.
-  void read_page(std::string_view argument, std::function<void(Result<std::string>)> on_page);
+  // before it returns. Of a session's overlapping requests for entries, the last is answered.
+  void read_page(std::string_view argument, Callback on_page);
+  // Continues the requests that wait for the log store. Call it in every turn.
+  void advance_reads();
+  void sweep_timeouts();
+
+  // Records that a backup with the state of `age` ago is complete.
+  void record_backup(Duration age);
+  bool drop_reader(std::uint32_t reader_id) { return registry_.drop_reader(reader_id); }
+  proto::TextTable get_reader_rows() const;
+  // Unlike the logged list, it also covers the readers of cluster version 2.
+  LogIndex get_needed_index() const { return site::get_needed_index(registry_.get_readers()); }
 
  private:
-  struct Reader {
+  // A request for entries, and those that it has collected.
+  struct Read {
+    proto::LogPageRequest request;
+    Callback on_page;
+    bool is_position_verified = false;
+    std::vector<raft::LogEntry> entries;
+    std::size_t byte_count = 0;
+  };
+
+  struct Session {
     raft::LogCursor cursor;
     TimePoint expiry;
+    std::uint32_t reader_id = 0;
+    LogIndex needed_index;
+    std::optional<Read> read;
   };
-  using Payloads = std::vector<std::shared_ptr<const std::string>>;
 
-  void set_start(const proto::LogPageRequest& request, proto::LogPage& page) const;
-  // Adds entries without their payloads to `page`, and returns those.
-  Payloads add_entries(const proto::LogPageRequest& request, proto::LogPage& page);
+  Session& record_progress(const proto::LogPageRequest& request, LogIndex needed_index);
+  std::uint32_t get_history_id() const;
+  void send_start(const proto::LogPageRequest& request, Callback on_page);
+  void send_rows(const proto::LogPageRequest& request, Callback on_page);
+  // Returns false while it waits for the log store. Throws Error if the position is not in the log.
+  bool collect_entries(raft::LogCursor& cursor, Read& read) const;
+  void send_entries(Read read);
+  // Runs `fill_page`, which may throw Error, and encodes the page on a worker thread.
+  void send_page(const proto::LogPageRequest& request,
+                 std::function<void(proto::LogPage&)> fill_page, Callback on_page) const;
 
-  ChangePublisher& publisher_;
-  const ChangePublisher::Resources& resources_;
-  absl::btree_map<std::uint64_t, std::unique_ptr<Reader>> readers_;
+  const Resources resources_;
+  txn::LeaderContext& context_;
+  ReaderRegistry registry_;
+  absl::btree_map<std::uint64_t, std::unique_ptr<Session>> sessions_;
+  bool has_waiting_reads_ = false;
 };
 
 }  // namespace interlock::site

@@ -16,6 +16,7 @@
 #include "site/lineage_guard.h"
 #include "site/mirror_controller.h"
 #include "site/mirror_reads.h"
+#include "site/reader_registry.h"
 #include "site/replicated_state.h"
 #include "txn/failure_detector.h"
 #include "txn/protocol.h"
@@ -205,6 +206,9 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   void restore_state(std::string_view state) override {
     state_.restore_state(state);
     mirror_controller_.publish_own_view(state_.get_versions());
+  }
+  LogIndex get_needed_index() const override {
+    return leader_ ? leader_->get_needed_index() : site::get_needed_index(state_.get_log_readers());
   }
 
   void on_leadership_acquired(Term term) override {

@@ -57,6 +57,7 @@ class ReplicaEnvironment {
  public:
   virtual ~ReplicaEnvironment() = default;
   virtual TimePoint get_time() const = 0;
+  virtual WallTime get_wall_time() const = 0;
   // Best effort: the message may be lost, delayed, reordered or repeated.
   virtual void send_message(NodeAddress destination, StreamKind stream_kind,
                             proto::PeerMessage message) = 0;

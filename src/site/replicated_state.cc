@@ -116,6 +116,9 @@ void ReplicatedState::apply_record(proto::Record& record) {
     case proto::Record::kLineage:
       lineage_ = record.lineage();
       break;
+    case proto::Record::kLogReaders:
+      log_readers_ = record.log_readers();
+      break;
     case proto::Record::kBackupId:
       backup_id_ = record.backup_id();
       break;
@@ -145,6 +148,7 @@ std::function<std::string()> ReplicatedState::capture_state() const {
   state.set_clock_bound(clock_bound_);
   *state.mutable_tuner_state() = tuner_state_;
   *state.mutable_lineage() = lineage_;
+  if (!log_readers_.readers().empty()) *state.mutable_log_readers() = log_readers_;
   state.set_backup_id(backup_id_);
   outcomes_.save_state(state);
   return [base = std::move(state), prepares = std::move(prepares)] {
@@ -174,6 +178,7 @@ void ReplicatedState::restore_state(std::string_view serialized) {
   clock_bound_ = state.clock_bound();
   tuner_state_ = state.tuner_state();
   lineage_ = state.lineage();
+  log_readers_ = state.log_readers();
   backup_id_ = state.backup_id();
   outcomes_.restore_state(state);
 }

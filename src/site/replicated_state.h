@@ -55,6 +55,7 @@ class ReplicatedState {
   txn::LogicalTime get_clock_bound() const { return clock_bound_; }
   std::uint64_t get_backup_id() const { return backup_id_; }
   const proto::SiteLineage& get_lineage() const { return lineage_; }
+  const proto::LogReaders& get_log_readers() const { return log_readers_; }
   const proto::TunerState& get_tuner_state() const { return tuner_state_; }
 
  private:
@@ -69,6 +70,7 @@ class ReplicatedState {
   txn::LogicalTime clock_bound_ = 0;
   proto::TunerState tuner_state_;
   proto::SiteLineage lineage_;
+  proto::LogReaders log_readers_;
   std::uint64_t backup_id_ = 0;
 };
 

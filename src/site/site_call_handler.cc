@@ -71,6 +71,7 @@ std::optional<proto::TextTable> read_view(const SiteCallHandler& handler,
     return statistics.get_hot_row_rows(handler.context.now, start_time, describe_key);
   if (name == "interlock_abort_causes") return statistics.get_abort_cause_rows(start_time);
   if (name == "interlock_in_doubt") return handler.participant.get_in_doubt_rows();
+  if (name == "interlock_log_readers") return handler.exporter.get_reader_rows();
   if (name == "interlock_mirrors")
     return handler.mirror_controller.get_mirror_rows(handler.context.now);
   if (name == "interlock_speculation") return handler.coordinator.get_speculation_rows();
@@ -189,6 +190,16 @@ void SiteCallHandler::run_call(const proto::SiteCall& call, const Callback& on_r
     return exporter.read_page(call.arguments(0), [on_result](Result<std::string> page) {
       page.has_value() ? on_result(make_value_table(*page)) : on_result(std::move(page.error()));
     });
+  }
+  if (std::uint32_t number = 0;
+      call.arguments_size() == 1 && absl::SimpleAtoi(call.arguments(0), &number)) {
+    if (call.name() == kv::site_call::drop_log_reader) {
+      return on_result(make_value_table(exporter.drop_reader(number) ? 1 : 0));
+    }
+    if (call.name() == kv::site_call::record_backup) {
+      exporter.record_backup(std::chrono::milliseconds(number));
+      return on_result(proto::TextTable());
+    }
   }
   if (std::optional<Error> error = run_tuner_command(tuner, call)) {
     return on_result(std::move(*error));

@@ -24,6 +24,7 @@ proto::OperationResult make_expected_result(const proto::OperationResult& result
   proto::OperationResult expected;
   expected.set_row_count(result.row_count());
   expected.set_resume_key(result.resume_key());
+  expected.set_replicated_writes(result.replicated_writes());
   expected.set_digest(compute_digest(result.data()));
   return expected;
 }
@@ -32,6 +33,7 @@ bool is_expected_result(const proto::OperationResult& expected,
                         const proto::OperationResult& result) {
   return expected.row_count() == result.row_count() &&
          expected.resume_key() == result.resume_key() &&
+         expected.replicated_writes() == result.replicated_writes() &&
          (expected.digest().empty() ? expected.data() == result.data()
                                     : expected.digest() == compute_digest(result.data()));
 }

@@ -3,6 +3,7 @@ import contextlib
 import dataclasses
 import os
 import subprocess
+import threading
 from unittest import mock
 
 from faults.checker import Checker
@@ -13,6 +14,7 @@ from faults.injector import export_credentials
 from faults.run import RunOptions, record_local_history
 from local_cluster import get_endpoint, wait_until
 
+ENVIRONMENT_LOCK = threading.Lock()
 LIGHT_LOAD = RunOptions(clients_per_node=1, process_count=2, booking_clients=6, rows_per_site=5000)
 
 
@@ -37,7 +39,7 @@ def check_history(cluster, features=FEATURES):
 
 def connect_to_node(cluster, node):
     """Returns a context manager for a Connection to `node`, an entry of `local status`."""
-    with mock.patch.dict(os.environ):
+    with ENVIRONMENT_LOCK, mock.patch.dict(os.environ):
         export_credentials(cluster)
         return contextlib.closing(Connection([get_endpoint(node)]))
 

@@ -1,8 +1,6 @@
 """`interlock archive`, `restore --to-time` and `interlock changes`, under load and failovers."""
 import contextlib
-import json
 import random
-import re
 import subprocess
 import threading
 import time
@@ -12,8 +10,8 @@ from decimal import Decimal
 import pytest
 
 from fault_support import connect_to_site, execute_with_retries, run_process
-from http_client import fetch_path, get_credentials
 from local_cluster import EXECUTABLE, wait_until
+from log_readers import follow_changes
 
 HOT_ROW_COUNT = 2
 CLIENT_COUNT = 9
@@ -131,33 +129,19 @@ def test_restore_to_time(cluster, tmp_path):
                                        if end_time < loss_time - 5}
 
 
-@contextlib.contextmanager
-def follow_changes(cluster, path, *options):
-    """Yields a function that returns the complete lines so far."""
-    def read_lines():
-        return [json.loads(line) for line in path.read_text().split("\n")[:-1]]
-
-    with (path.open("w") as output,
-          run_process([EXECUTABLE, "changes", "--data-dir", cluster.directory, *options],
-                      stdout=output)):
-        wait_until(read_lines)
-        yield read_lines
-
-
-def test_changes_are_whole_ordered_and_resume_without_a_gap(cluster, tmp_path):
-    with (follow_changes(cluster, tmp_path / "all") as read_lines,
-          run_transfers(cluster) as acknowledged):
+def test_changes_are_whole_ordered_and_resume_without_a_gap(cluster):
+    with follow_changes(cluster) as feed, run_transfers(cluster) as acknowledged:
         wait_for_transfers(acknowledged)
         kill_leader(cluster, 1)
         wait_for_transfers(acknowledged)
-        lines = wait_until(lambda: len(found := read_lines()) > 200 and found)[:120]
+        lines = [feed.read_transaction() for _ in range(200)][:120]
     transfers = read_transfers(cluster)
-    with follow_changes(cluster, tmp_path / "rest", "--cursor", lines[-1]["cursor"]) as read_lines:
+    with follow_changes(cluster, "--cursor", lines[-1]["cursor"]) as feed:
         for sql in ("DELETE FROM accounts WHERE site = 2 AND id = 1", "TRUNCATE transfers"):
             execute_with_retries(cluster, sql)
-        wait_until(lambda: "truncate" in str(read_lines()[-1]))
-        *transfer_lines, deletion, truncation = (line for line in lines + read_lines()
-                                                 if "changes" in line)
+        while "truncate" not in str(lines[-1]["changes"]):
+            lines.append(feed.read_transaction())
+    *transfer_lines, deletion, truncation = lines
 
     order = [(int(line["timestamp"]), int(line["transaction_id"])) for line in transfer_lines]
     assert order == sorted(set(order))
@@ -166,39 +150,17 @@ def test_changes_are_whole_ordered_and_resume_without_a_gap(cluster, tmp_path):
         assert sorted(change["table"] for change in line["changes"]) == [
             "accounts", "accounts", "transfers"]
         for change in line["changes"]:
-            key = tuple(change["key"].values())
             if change["table"] == "transfers":
                 seen_ids.append(int(change["row"]["id"]))
-            elif change["operation"] == "add":
-                balances[key] = balances.get(key, 0) + Decimal(change["deltas"]["balance"])
-            else:
-                balances[key] = Decimal(change["row"]["balance"])
+                continue
+            key = tuple(change["key"].values())
+            balance = (Decimal(change["row"]["balance"]) if "row" in change
+                       else balances.get(key, 0) + Decimal(change["deltas"]["balance"]))
+            assert abs(balance - balances.get(key, 0)) == Decimal("0.05")
+            balances[key] = balance
         assert sum(balances.values()) == 0
     assert sorted(seen_ids) == sorted(transfers)
     assert deletion["changes"] == [{"operation": "delete", "table": "accounts", "site": 2,
                                     "key": {"site": "2", "id": "1"}}]
     assert {(change["operation"], change["table"]) for change in truncation["changes"]} == {
         ("define", "transfers"), ("truncate", "transfers")}
-
-
-def test_reader_that_fell_behind_is_told_so(create_cluster, tmp_path):
-    cluster = create_cluster(settings=["raft.checkpoint_entries=100", "raft.retained_log_mib=0"])
-    with follow_changes(cluster, tmp_path / "changes") as read_lines:
-        cursor = read_lines()[0]["cursor"]
-    kill_leader(cluster, 1)
-    with connect_to_site(cluster, 1) as connection:
-        connection.fetch_rows("CREATE TABLE numbers (id int)")
-        for number in range(400):
-            connection.fetch_rows(f"INSERT INTO numbers VALUES ({number})")
-
-    def read_checkpoint_index():
-        _, metrics = fetch_path(cluster, cluster.wait_for_leader(1), "/metrics",
-                                get_credentials(cluster))
-        return float(re.search(r"^interlock_raft_checkpoint_index\S* (.+)", metrics, re.M)[1])
-    # The log is truncated only after a checkpoint, which is written in the background.
-    wait_until(lambda: read_checkpoint_index() >= 100)
-    # A new leader also retains the log for the killed node until its 1.5 s quorum timeout expires.
-    time.sleep(3)
-    result = subprocess.run([EXECUTABLE, "changes", "--data-dir", cluster.directory, "--cursor",
-                             cursor], capture_output=True, text=True, timeout=60)
-    assert result.returncode == 1 and "fell too far behind" in result.stderr

@@ -10,6 +10,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from http_client import fetch_path, fetch_status, get_credentials
 from local_cluster import REPOSITORY, wait_until
+from log_readers import create_backup, follow_changes, run_archive
 
 
 def fetch_metrics(cluster, node):
@@ -96,8 +97,11 @@ def test_only_the_leader_reports_the_metrics_of_its_site(cluster, table_name):
     assert "interlock_commits_total" not in follower_metrics
 
 
-def test_alert_rules_use_only_metrics_that_exist(cluster):
-    metrics = fetch_metrics(cluster, cluster.wait_for_leader(1))
+def test_alert_rules_use_only_metrics_that_exist(create_cluster, tmp_path):
+    cluster = create_cluster(site_count=1, nodes_per_site=1)
+    with run_archive(cluster, tmp_path), follow_changes(cluster):
+        create_backup(cluster, tmp_path)
+        metrics = fetch_metrics(cluster, cluster.wait_for_leader(1))
     rules = (REPOSITORY / "packaging" / "alerts.yml").read_text()
     assert set(re.findall(r"interlock_\w+", rules)) <= set(metrics)
     assert metrics["interlock_certificate_expiry_timestamp_seconds"].value > time.time() + 86400

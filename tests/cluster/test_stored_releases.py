@@ -1,14 +1,22 @@
-"""The data and the backups that each release wrote open whole in this build."""
+"""The data, backups, archives and cursors that each release wrote open whole in this build."""
+import datetime
 import shutil
 import tarfile
+from decimal import Decimal
 
 import pytest
 
 from local_cluster import REPOSITORY, wait_until
+from log_readers import (follow_changes, restore_cluster, run_archive, run_until_exit,
+                         wait_for_archive)
 
-pytestmark = pytest.mark.parametrize(
-    "fixture", sorted((REPOSITORY / "tests" / "fixtures").glob("*.*.*")),
+FIXTURES = sorted((REPOSITORY / "tests" / "fixtures").glob("*.*.*"))
+for_each_release = pytest.mark.parametrize("fixture", FIXTURES, ids=lambda path: path.name)
+for_each_archive = pytest.mark.parametrize(
+    "fixture", [path for path in FIXTURES if (path / "archive").exists()],
     ids=lambda path: path.name)
+READ_BALANCES = "SELECT balance FROM accounts ORDER BY site"
+ARCHIVED_TRANSFER_COUNT = 200
 
 
 def check_contents(cluster, fixture):
@@ -26,7 +34,7 @@ def read_cluster_id(data_directory):
     return (data_directory / "identity").read_text().split("cluster_id=")[1].split()[0]
 
 
-def test_data_directories_open(create_cluster, fixture):
+def open_data_directories(create_cluster, fixture):
     """The fixture has no private keys, so it joins a new cluster under that cluster's id."""
     cluster = create_cluster(site_count=2, nodes_per_site=1)
     cluster.stop()
@@ -41,11 +49,63 @@ def test_data_directories_open(create_cluster, fixture):
         (directory / "identity").write_text(
             identity.replace(read_cluster_id(directory), cluster_id))
     cluster.start()
-    check_contents(cluster, fixture)
+    return cluster
 
 
+@for_each_release
+def test_data_directories_open(create_cluster, fixture):
+    check_contents(open_data_directories(create_cluster, fixture), fixture)
+
+
+@for_each_release
 def test_backup_restores(create_cluster, fixture):
     cluster = create_cluster(site_count=2, start=False)
     cluster.run_command("up", "--restore", fixture / "backup", "--base-port", cluster.base_port,
                         "--rtt-ms", cluster.rtt_ms)
     check_contents(cluster, fixture)
+
+
+@for_each_archive
+def test_archive_restores_and_is_not_continued_by_the_restored_cluster(create_cluster, fixture,
+                                                                       tmp_path):
+    cluster, _ = restore_cluster(create_cluster, fixture, "latest")
+    check_contents(cluster, fixture)
+    assert cluster.execute(READ_BALANCES) == [(-50,), (50,)]
+    archive = shutil.copytree(fixture / "archive", tmp_path / "archive")
+    assert "another history" in run_until_exit(cluster, "archive", "--output-dir", archive)
+    cursor = (fixture / "cursor.txt").read_text().strip()
+    assert "Empty the copy" in run_until_exit(cluster, "changes", "--cursor", cursor)
+
+
+@for_each_archive
+def test_archive_restores_whole_transactions_at_earlier_times(create_cluster, fixture):
+    _, end_time = restore_cluster(create_cluster, fixture, "latest")
+    cluster, _ = restore_cluster(create_cluster, fixture,
+                                 end_time - datetime.timedelta(seconds=2.3))
+    (debit,), (credit,) = cluster.execute(READ_BALANCES)
+    assert 0 < credit == -debit < 50
+
+
+@for_each_archive
+def test_archive_mirrors_and_cursor_continue_after_the_upgrade(create_cluster, fixture, tmp_path):
+    cluster = open_data_directories(create_cluster, fixture)
+    for name in ("archive", "backup"):
+        shutil.copytree(fixture / name, tmp_path / name)
+    with run_archive(cluster, tmp_path):
+        cluster.execute("UPDATE accounts SET balance = balance * 2")
+        wait_for_archive(cluster)
+    restored, _ = restore_cluster(create_cluster, tmp_path, "latest")
+    assert restored.execute(READ_BALANCES) == [(-100,), (100,)]
+
+    cursor = (fixture / "cursor.txt").read_text().strip()
+    with follow_changes(cluster, "--cursor", cursor) as feed:
+        balances = {"1": 0, "2": 0}
+        for count in range(1, ARCHIVED_TRANSFER_COUNT + 1):
+            for change in feed.read_changes():
+                site = change["key"]["site"]
+                balances[site] = (Decimal(change["row"]["balance"]) if "row" in change
+                                  else balances[site] + Decimal(change["deltas"]["balance"]))
+            assert balances == {"1": -count * Decimal("0.25"), "2": count * Decimal("0.25")}
+        assert [change["row"]["balance"] for change in feed.read_changes()] == ["-100.00", "100.00"]
+
+    wait_until(lambda: cluster.execute("SELECT bool_and(is_ready) FROM interlock_mirrors")[0][0])

@@ -5,21 +5,49 @@
 
 #include <algorithm>
 #include <boost/endian/buffers.hpp>
+#include <nlohmann/json.hpp>
 #include <ranges>
 #include <string>
 #include <vector>
 
 #include "base/error.h"
 #include "cli/common/log_follower.h"
+#include "site/log_page.h"
 #include "storage/io/checksummed_message.h"
 
 namespace interlock::cli {
 namespace {
 
 namespace fs = std::filesystem;
+using namespace std::string_view_literals;
 using PageSize = boost::endian::little_uint32_buf_t;
 
-constexpr std::uint64_t max_segment_bytes = std::uint64_t{256} << 20;
+constexpr std::uint32_t archive_format_version = 2;
+constexpr const char* manifest_name = "archive.json";
+// Before compression. It bounds what a restore reads to find a time.
+constexpr std::uint64_t max_segment_bytes = std::uint64_t{128} << 20;
+
+struct Manifest {
+  std::uint32_t reader_id;
+  std::uint32_t site_count;
+};
+
+// An archive of version 1 has none.
+std::optional<Manifest> read_archive_manifest(const fs::path& directory) {
+  const fs::path path = directory / manifest_name;
+  if (!fs::exists(path)) return std::nullopt;
+  try {
+    const auto manifest = nlohmann::json::parse(storage::read_file(path));
+    if (manifest.at("format_version") != archive_format_version) {
+      throw_error(error_code::feature_not_supported,
+                  "\"{}\" has format_version={}, but this build reads only {}", path.native(),
+                  manifest.at("format_version").dump(), archive_format_version);
+    }
+    return Manifest{manifest.at("reader_id"), manifest.at("site_count")};
+  } catch (const nlohmann::json::exception& error) {
+    throw_error(error_code::data_corrupted, "\"{}\" is malformed: {}", path.native(), error.what());
+  }
+}
 
 fs::path get_site_directory(const fs::path& directory, SiteId site) {
   return directory / fmt::format("site{}", site);
@@ -38,44 +66,119 @@ std::vector<fs::path> list_segments(const fs::path& site_directory) {
   return paths;
 }
 
+// Returns the size that `frame` starts with. Missing bytes count as zeros.
+std::uint32_t load_page_size(std::string_view frame) {
+  PageSize size(0);
+  frame.copy(reinterpret_cast<char*>(size.data()), sizeof size);
+  return size.value();
+}
+
+std::optional<proto::LogPage> decode_page(std::string_view encoded) {
+  proto::LogPage page;
+  try {
+    storage::decode_checksummed(encoded, {}, page);
+  } catch (const Error&) {  // Its advice is for a data directory.
+    return std::nullopt;
+  }
+  return site::decompress_page(page) ? std::optional(std::move(page)) : std::nullopt;
+}
+
+// `tail` is the rest of a file, from a page that cannot be decoded. The writer syncs each page
+// before the next, so an interrupted write leaves the start of one page, and then at most zeros.
+// No checksum covers the size, and a damaged one is recognized by the intact pages that it hides.
+bool is_interrupted_write(std::string_view tail) {
+  const std::size_t written_size = tail.find_last_not_of('\0') + 1;
+  if (written_size <= sizeof(PageSize)) return true;
+  if (written_size >= sizeof(PageSize) + load_page_size(tail)) return false;
+  if (decode_page(tail.substr(sizeof(PageSize)))) return false;
+  // After its size and its checksum, a page has the version of encode_checksummed().
+  constexpr std::string_view version = "\1\0\0\0"sv;
+  constexpr std::size_t version_offset = sizeof(PageSize) + sizeof(std::uint64_t);
+  for (std::size_t offset = tail.find(version, version_offset + 1);
+       offset != std::string_view::npos; offset = tail.find(version, offset + 1)) {
+    const std::string_view frame = tail.substr(offset - version_offset);
+    const std::size_t size = load_page_size(frame);
+    if (sizeof(PageSize) + size <= frame.size() &&
+        decode_page(frame.substr(sizeof(PageSize), size)))
+      return false;
+  }
+  return true;
+}
+
 // Returns false if `visitor` did.
-bool visit_segment(const fs::path& path, absl::FunctionRef<bool(const proto::LogPage&)> visitor) {
+bool visit_segment(const fs::path& path, PagePredicate visitor) {
   const storage::File file(path, O_RDONLY);
-  const std::uint64_t file_size = file.get_size();
-  for (std::uint64_t offset = 0; offset + sizeof(PageSize) <= file_size;) {
-    PageSize size(0);
-    file.read_at(offset, sizeof size).copy(reinterpret_cast<char*>(size.data()), sizeof size);
-    const std::uint64_t end_offset = offset + sizeof size + size.value();
-    if (size.value() == 0 || end_offset > file_size) break;
-    proto::LogPage page;
-    try {
-      storage::decode_checksummed(file.read_at(offset + sizeof size, size.value()), path.native(),
-                                  page);
-    } catch (const Error&) {
-      if (end_offset == file_size) break;
-      throw_error(error_code::data_corrupted, "archive file \"{}\" is corrupt at byte {}",
-                  path.native(), offset);
+  const std::uint64_t file_size = file.get_size();  // An archiver may be appending.
+  for (std::uint64_t offset = 0; offset < file_size;) {
+    const std::uint32_t size = load_page_size(file.read_at(offset, sizeof(PageSize)));
+    const std::uint64_t end_offset = offset + sizeof(PageSize) + size;
+    std::optional<proto::LogPage> page;
+    if (end_offset <= file_size) page = decode_page(file.read_at(offset + sizeof(PageSize), size));
+    if (!page) {
+      if (is_interrupted_write(file.read_at(offset, file_size - offset))) break;
+      Error error(error_code::data_corrupted,
+                  fmt::format("archive file \"{}\" is corrupt at byte {}", path.native(), offset));
+      error.hint =
+          "Use another copy of the file. Otherwise, the archive ends there once you truncate the "
+          "file to that size, and remove the site's later files.";
+      throw error;
     }
-    if (!visitor(page)) return false;
+    if (!visitor(*page)) return false;
     offset = end_offset;
   }
   return true;
 }
 
+bool is_same_position(const proto::LogPosition& left, const proto::LogPosition& right) {
+  const auto is_same_or_unknown = [](std::uint32_t first, std::uint32_t second) {
+    return first == second || first == 0 || second == 0;
+  };
+  return left.index() == right.index() && left.term() == right.term() &&
+         is_same_or_unknown(left.history_id(), right.history_id()) &&
+         is_same_or_unknown(left.checksum(), right.checksum());
+}
+
 }  // namespace
 
-void visit_archived_pages(const fs::path& directory, SiteId site,
-                          absl::FunctionRef<bool(const proto::LogPage&)> visitor) {
-  std::optional<std::uint64_t> last_index;
-  for (const fs::path& path : list_segments(get_site_directory(directory, site))) {
+std::uint32_t open_archive_manifest(const fs::path& directory, SiteId site_count) {
+  std::optional<Manifest> manifest = read_archive_manifest(directory);
+  if (!manifest) {
+    manifest = {generate_reader_id(), site_count};
+    const nlohmann::ordered_json json = {{"format_version", archive_format_version},
+                                         {"reader_id", manifest->reader_id},
+                                         {"site_count", manifest->site_count}};
+    storage::replace_file(directory / manifest_name, json.dump(2) + "\n");
+  }
+  if (manifest->site_count != site_count) {
+    throw_error(error_code::object_not_in_prerequisite_state,
+                "the archive \"{}\" is of another cluster: it has {} sites, and this one has {}",
+                directory.native(), manifest->site_count, site_count);
+  }
+  return manifest->reader_id;
+}
+
+void visit_archived_pages(const fs::path& directory, SiteId site, PagePredicate can_start_at,
+                          PagePredicate visitor) {
+  read_archive_manifest(directory);
+  const std::vector<fs::path> segments = list_segments(get_site_directory(directory, site));
+  std::size_t first_index = segments.size();
+  for (bool is_found = false; !is_found && first_index > 0;) {
+    visit_segment(segments[--first_index], [&](const proto::LogPage& page) {
+      is_found = can_start_at(page);
+      return false;
+    });
+  }
+  std::optional<proto::LogPosition> position;
+  for (const fs::path& path : segments | std::views::drop(first_index)) {
     const bool continues = visit_segment(path, [&](const proto::LogPage& page) {
-      if (last_index.value_or(page.start().index()) != page.start().index()) {
+      if (position && !is_same_position(*position, page.start())) {
         throw_error(error_code::data_corrupted,
-                    "archive file \"{}\" starts after index {}, but the files before it end at "
-                    "index {}: one is missing or damaged",
-                    path.native(), page.start().index(), *last_index);
+                    "archive file \"{}\" starts after index {}, and does not continue the files "
+                    "before it, which end at index {}: one is missing, damaged or of another "
+                    "archive",
+                    path.native(), page.start().index(), position->index());
       }
-      last_index = get_end_position(page).index();
+      position = make_end_position(page);
       return visitor(page);
     });
     if (!continues) return;
@@ -86,31 +189,37 @@ ArchiveWriter::ArchiveWriter(const fs::path& directory, SiteId site)
     : site_directory_(get_site_directory(directory, site)) {
   storage::create_durable_directory(site_directory_);
   const std::vector<fs::path> segments = list_segments(site_directory_);
-  if (!segments.empty()) segment_number_ = std::stoull(segments.back().stem());
-  for (const fs::path& path : segments | std::views::reverse) {
-    storage::File(path, O_RDONLY).sync_data();  // Its writer may have ended before it did so.
-    visit_segment(path, [this](const proto::LogPage& page) {
-      position_ = get_end_position(page);
-      return true;
-    });
-    if (position_) break;
-  }
+  if (segments.empty()) return;
+  segment_number_ = std::stoull(segments.back().stem());
+  storage::File(segments.back(), O_RDONLY).sync_data();  // Its writer may have ended before that.
+  // In version 1, only a page with entries gives a position that identifies its history.
+  const auto identifies_history = [](const proto::LogPage& page) {
+    return !page.entries().empty() || page.start().history_id() != 0;
+  };
+  visit_archived_pages(directory, site, identifies_history, [&](const proto::LogPage& page) {
+    if (!position_ || identifies_history(page)) position_ = make_end_position(page);
+    return true;
+  });
 }
 
 void ArchiveWriter::append_page(const proto::LogPage& page) {
-  if (!segment_.is_open() || offset_ >= max_segment_bytes) {
+  if (!segment_.is_open() || uncompressed_bytes_ >= max_segment_bytes) {
     segment_ = storage::File(site_directory_ / fmt::format("{:012}.pages", ++segment_number_),
                              O_WRONLY | O_CREAT | O_EXCL);
-    offset_ = 0;
+    offset_ = uncompressed_bytes_ = 0;
     storage::sync_directory(site_directory_);
   }
-  std::string frame = storage::encode_checksummed(page);
+  proto::LogPage stored = site::compress_page(page);
+  // The last byte is then not 0, so is_interrupted_write() takes any damage for what it is.
+  stored.set_format_version(archive_format_version);
+  std::string frame = storage::encode_checksummed(stored);
   const PageSize size(frame.size());
   frame.insert(0, reinterpret_cast<const char*>(size.data()), sizeof size);
   segment_.write_at(offset_, frame);
   segment_.sync_data();
   offset_ += frame.size();
-  position_ = get_end_position(page);
+  uncompressed_bytes_ += page.ByteSizeLong();
+  position_ = make_end_position(page);
 }
 
 }  // namespace interlock::cli

@@ -7,16 +7,22 @@
 #include <optional>
 
 #include "base/ids.h"
-#include "proto/changes.pb.h"
+#include "proto/log_export.pb.h"
 #include "storage/io/file.h"
 
 // The files of a log archive; docs/backup.md has their format. Failures are thrown as Error.
 namespace interlock::cli {
 
-// Visits the pages of `site` in order, until `visitor` returns false. A page that an interrupted
-// writer left incomplete is skipped.
+using PagePredicate = absl::FunctionRef<bool(const proto::LogPage&)>;
+
+// Returns the id under which the sites know this archive. Creates the manifest if it is missing.
+std::uint32_t open_archive_manifest(const std::filesystem::path& directory, SiteId site_count);
+
+// Visits the pages of `site` in order, until `visitor` returns false. It starts with the newest
+// file whose first page satisfies `can_start_at`, or else with the oldest. A page that an
+// interrupted writer left incomplete is skipped, and any other damage is an error.
 void visit_archived_pages(const std::filesystem::path& directory, SiteId site,
-                          absl::FunctionRef<bool(const proto::LogPage&)> visitor);
+                          PagePredicate can_start_at, PagePredicate visitor);
 
 // Appends one site's pages. It never changes an existing file.
 class ArchiveWriter {
@@ -24,16 +30,17 @@ class ArchiveWriter {
   ArchiveWriter(const std::filesystem::path& directory, SiteId site);
 
   // Returns the position after the archived pages, if there are any.
-  const std::optional<proto::StreamPosition>& get_position() const { return position_; }
+  const std::optional<proto::LogPosition>& get_position() const { return position_; }
   // The page is durable on return.
   void append_page(const proto::LogPage& page);
 
  private:
   const std::filesystem::path site_directory_;
-  std::optional<proto::StreamPosition> position_;
+  std::optional<proto::LogPosition> position_;
   std::uint64_t segment_number_ = 0;  // Of the last one.
   storage::File segment_;
   std::uint64_t offset_ = 0;
+  std::uint64_t uncompressed_bytes_ = 0;  // Of segment_.
 };
 
 }  // namespace interlock::cli

@@ -1,34 +1,36 @@
 #include "cli/backup/archive_replay.h"
 
-#include <absl/container/btree_map.h>
-#include <absl/time/time.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <utility>
 
-#include "base/check.h"
 #include "base/error.h"
-#include "base/serialization.h"
 #include "cli/backup/archive_directory.h"
+#include "kv/reservation.h"
 #include "kv/write_batch.h"
+#include "site/log_page.h"
 #include "site/replicated_state.h"
-#include "sql/execute/row_codec.h"
+#include "sql/execute/column_update.h"
 
 namespace interlock::cli {
 namespace {
 
-WallTime parse_time(const std::string& text) {
-  if (text == "latest") return WallTime::max();
-  for (const char* format : {"%Y-%m-%d %H:%M:%E*S%Ez", "%Y-%m-%dT%H:%M:%E*S%Ez"}) {
-    if (absl::Time time; absl::ParseTime(format, text, &time, nullptr)) {
-      return WallTime(Duration(absl::ToUnixMicros(time)));
-    }
+// `lineage` is of the backup of `site`, or of its archived log. It names the history of that site,
+// and of the others that it has heard.
+void check_histories(const RecoveryTarget& target, SiteId site, const proto::SiteLineage& lineage) {
+  for (int index = 0; std::cmp_less(index, target.history_ids.size()); ++index) {
+    const std::uint32_t expected_id =
+        site::to_history_id(SiteId(index + 1) == site      ? lineage.site_id()
+                            : index < lineage.sites_size() ? lineage.sites(index).site_id()
+                                                           : 0);
+    const std::uint32_t archived_id = target.history_ids[index];
+    if (expected_id == 0 || archived_id == 0 || archived_id == expected_id) continue;
+    throw_error(error_code::invalid_parameter_value,
+                "the archive \"{}\" has another history of site {} than the backup: it is of "
+                "another cluster, or a restore lies between them",
+                target.archive_directory.native(), index + 1);
   }
-  throw_error(error_code::invalid_parameter_value,
-              "--to-time is \"{}\", expected \"latest\" or a time with its UTC offset, such as "
-              "\"2027-01-08 14:30:00+01\"",
-              text);
 }
 
 // Replays a site's log as if every transaction above the target had aborted. Prepares that are
@@ -52,7 +54,10 @@ class Replay {
       state_.apply_entry(part, {});
       part.clear_records();
     }
-    *part.mutable_acknowledged_ids() = entry.acknowledged_ids();
+    // Beyond the target, an acknowledgement may be of a decision that its site does not replay.
+    acknowledged_ids_.MergeFrom(entry.acknowledged_ids());
+    if (entry.closed_timestamp() == 0 || entry.closed_timestamp() >= target_) return;
+    part.mutable_acknowledged_ids()->Swap(&acknowledged_ids_);
     state_.apply_entry(part, {});
   }
 
@@ -69,101 +74,79 @@ class Replay {
     if (prepared == nullptr) return false;
     if (decision.timestamp() > target_) decision.set_is_committed(false);
     if (decision.is_committed() && !decision.counter_writes().empty()) {
-      decision.set_counter_writes(add_reservations(prepared->locks));
+      decision.set_counter_writes(resolve_updates(
+          *prepared, {decision.timestamp(), TransactionId{decision.transaction_id()}}));
     }
     return true;
   }
 
-  // The logged rows may include the deltas of transactions that were left out.
-  std::string add_reservations(std::string_view encoded_locks) const {
-    proto::LoggedLocks locks;
-    CHECK(parse_message(encoded_locks, locks));
-    absl::btree_map<std::string_view, std::string> changed_rows;
-    for (const proto::Reservation& reservation : locks.reservations()) {
-      const auto [row, is_new] = changed_rows.try_emplace(reservation.key());
-      if (is_new && !rows_.read_row(reservation.key(), row->second)) {
-        changed_rows.erase(row);
-        continue;
-      }
-      for (const proto::CounterChange& change : reservation.changes()) {
-        sql::add_to_row_counter(row->second, change.column(), change.delta());
-      }
-    }
-    std::string writes;
-    for (const auto& [key, row] : changed_rows) {
-      kv::append_write(writes, {kv::WriteKind::put, key, row});
-    }
-    return writes;
+  // The logged rows may include the updates of transactions that were left out. Those of a commit
+  // record cannot, because its timestamp exceeds all that are logged before it.
+  std::string resolve_updates(const kv::SealedWrites& prepared,
+                              const kv::CommitStamp& stamp) const {
+    std::string updated_rows;
+    const auto resolve_update = [&](const kv::Write& write) {
+      std::string previous_row;
+      if (write.kind != kv::WriteKind::update || !rows_.read_row(write.key, previous_row)) return;
+      std::string row = previous_row;
+      sql::apply_column_update(row, write.value, stamp);
+      kv::append_updated_row(updated_rows, write.key, previous_row, row);
+    };
+    kv::visit_writes(prepared.writes, resolve_update);
+    kv::visit_writes(kv::convert_reservations(prepared.locks), resolve_update);
+    return updated_rows;
   }
 
   const LogicalTime target_;
   const kv::RowReader& rows_;
   site::ReplicatedState state_;
+  google::protobuf::RepeatedField<std::uint64_t> acknowledged_ids_;  // Not applied yet.
 };
 
 }  // namespace
-
-// A site that has closed a timestamp gives every later transaction of its clients a larger one.
-RecoveryTarget find_recovery_target(const std::filesystem::path& archive_directory,
-                                    SiteId site_count, const std::string& time) {
-  const WallTime end_time = parse_time(time);
-  RecoveryTarget target{archive_directory, UINT64_MAX, WallTime::max()};
-  for (SiteId site = 1; site <= site_count; ++site) {
-    LogicalTime closed_timestamp = 0;
-    WallTime closed_time;
-    visit_archived_pages(archive_directory, site, [&](const proto::LogPage& page) {
-      const WallTime received_time{Duration(page.received_time_us())};
-      if (received_time > end_time) return false;
-      if (page.closed_timestamp() > closed_timestamp) {
-        closed_timestamp = page.closed_timestamp();
-        closed_time = received_time;
-      }
-      return true;
-    });
-    if (closed_timestamp == 0) {
-      throw_error(error_code::invalid_parameter_value,
-                  "the archive \"{}\" has nothing of site {} up to --to-time {}",
-                  archive_directory.native(), site, time);
-    }
-    target.timestamp = std::min(target.timestamp, closed_timestamp);
-    target.time = std::min(target.time, closed_time);
-  }
-  return target;
-}
 
 kv::Checkpoint replay_archive(const RecoveryTarget& target, SiteId site, kv::RowStore& rows,
                               const std::function<void()>& wait_for_flush) {
   kv::Checkpoint checkpoint = rows.get_checkpoint();
   Replay replay(target.timestamp, rows, checkpoint.state);
+  check_histories(target, site, replay.get_state().get_lineage());
   bool has_passed_backup = false;
+  bool is_complete = false;
   // The first closed timestamp after the backup is at least that of each commit in it.
   bool is_target_after_backup = false;
   const auto has_reached_target = [&](LogicalTime closed_timestamp) {
     if (!has_passed_backup || closed_timestamp == 0) return false;
     is_target_after_backup = is_target_after_backup || closed_timestamp <= target.timestamp;
-    return closed_timestamp >= target.timestamp;
+    is_complete = closed_timestamp >= target.timestamp;
+    return is_complete;
   };
-  visit_archived_pages(target.archive_directory, site, [&](const proto::LogPage& page) {
-    for (const proto::LogPage::Entry& archived : page.entries()) {
-      const proto::StreamPosition& position = archived.position();
-      if (position.index() < checkpoint.index || archived.payload().empty()) continue;
-      google::protobuf::Arena arena;
-      proto::EntryPayload& entry = *site::ReplicatedState::parse_entry(archived.payload(), arena);
-      if (!has_passed_backup) {
-        has_passed_backup =
-            position.index() == checkpoint.index && position.term() == checkpoint.term &&
-            entry.records().rbegin()->backup_id() == replay.get_state().get_backup_id();
-        if (!has_passed_backup) return false;
-        continue;
-      }
-      replay.apply_entry(entry);
-      checkpoint.index = position.index();
-      checkpoint.term = position.term();
-      if (rows.is_overloaded()) wait_for_flush();
-      if (has_reached_target(entry.closed_timestamp())) return false;
-    }
-    return !has_reached_target(page.closed_timestamp());
-  });
+  const auto precedes_backup = [&](const proto::LogPage& page) {
+    return page.start().index() < checkpoint.index;
+  };
+  visit_archived_pages(
+      target.archive_directory, site, precedes_backup, [&](const proto::LogPage& page) {
+        for (const proto::LogPage::Entry& archived : page.entries()) {
+          const proto::LogPosition& position = archived.position();
+          if (position.index() < checkpoint.index || archived.payload().empty()) continue;
+          google::protobuf::Arena arena;
+          proto::EntryPayload& entry =
+              *site::ReplicatedState::parse_entry(archived.payload(), arena);
+          if (!has_passed_backup) {
+            has_passed_backup =
+                position.index() == checkpoint.index && position.term() == checkpoint.term &&
+                entry.records().rbegin()->backup_id() == replay.get_state().get_backup_id();
+            if (!has_passed_backup) return false;
+            continue;
+          }
+          replay.apply_entry(entry);
+          check_histories(target, site, replay.get_state().get_lineage());
+          checkpoint.index = position.index();
+          checkpoint.term = position.term();
+          if (rows.is_overloaded()) wait_for_flush();
+          if (has_reached_target(entry.closed_timestamp())) return false;
+        }
+        return !has_reached_target(page.closed_timestamp());
+      });
   if (!has_passed_backup) {
     throw_error(error_code::invalid_parameter_value,
                 "the archive \"{}\" does not cover the backup of site {}, at index {}: it starts "
@@ -173,6 +156,11 @@ kv::Checkpoint replay_archive(const RecoveryTarget& target, SiteId site, kv::Row
   if (!is_target_after_backup) {
     throw_error(error_code::invalid_parameter_value,
                 "the backup of site {} is later than --to-time: use an earlier backup", site);
+  }
+  if (!is_complete) {
+    throw_error(error_code::data_corrupted,
+                "the archive \"{}\" of site {} became shorter during the restore",
+                target.archive_directory.native(), site);
   }
   checkpoint.state = replay.get_state().capture_state()();
   return checkpoint;

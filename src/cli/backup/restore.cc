@@ -1,6 +1,5 @@
 #include "cli/backup/restore.h"
 
-#include <absl/time/time.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 
@@ -61,11 +60,15 @@ void verify_backup(const std::filesystem::path& backup_directory, SiteId site_co
 
 std::optional<RecoveryTarget> RecoveryOptions::find_target(SiteId site_count) const {
   if (!archive_directory) return std::nullopt;
-  RecoveryTarget target = find_recovery_target(*archive_directory, site_count, time);
-  fmt::print("Restoring the state of {}.\n",
-             absl::FormatTime("%Y-%m-%d %H:%M:%E3S+00",
-                              absl::FromUnixMicros(target.time.time_since_epoch().count()),
-                              absl::UTCTimeZone()));
+  const WallTime requested_time = parse_recovery_time(time);
+  RecoveryTarget target = find_recovery_target(*archive_directory, site_count, requested_time);
+  fmt::print("Restoring the state of {}.\n", format_recovery_time(target.time));
+  if (requested_time != WallTime::max() && requested_time > target.time + 1s) {
+    fmt::print(stderr,
+               "warning: that is {} s before --to-time. The archive has no later state that is "
+               "consistent and certain to lack all commits after --to-time.\n",
+               (requested_time - target.time) / 1s);
+  }
   return target;
 }
 

@@ -1,108 +1,126 @@
 #include "cli/common/log_follower.h"
 
 #include <absl/strings/escaping.h>
-#include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
-#include <thread>
 #include <utility>
 
 #include "base/error.h"
 #include "base/serialization.h"
-#include "base/time.h"
 #include "kv/site_calls.h"
+#include "net/event_loop.h"
 #include "node/threads.h"
-#include "site/replicated_state.h"
+#include "site/log_page.h"
 
 namespace interlock::cli {
 namespace {
 
-constexpr Duration retry_interval = 250ms;
-constexpr std::size_t copy_bytes = std::size_t{1} << 20;
+constexpr std::size_t min_page_bytes = std::size_t{256} << 10;
+constexpr std::size_t initial_page_bytes = std::size_t{2} << 20;
+// The gateway repeats a call that takes much longer, and the page then travels twice.
+constexpr Duration max_page_duration = 1s;
 
 }  // namespace
 
-LogFollower::LogFollower(std::vector<std::string> connection_strings, SiteId site,
-                         std::function<bool()> is_canceled)
-    : connection_strings_(std::move(connection_strings)),
-      site_(site),
-      is_canceled_(std::move(is_canceled)),
-      reader_id_(node::generate_seed()),
-      connection_index_(site - 1) {}
+LogFollower::LogFollower(SiteClient client, proto::LogReader::Kind kind, std::uint32_t reader_id)
+    : client_(std::move(client)), page_bytes_(initial_page_bytes) {
+  request_template_.set_session_id(node::generate_seed());
+  request_template_.mutable_reader()->set_kind(kind);
+  request_template_.mutable_reader()->set_id(reader_id);
+}
 
 proto::LogPage LogFollower::read_page(proto::LogPageRequest& request) {
-  request.set_reader_id(reader_id_);
-  const std::array parameters = {std::to_string(site_), std::string(kv::site_call::read_log_page),
-                                 absl::Base64Escape(serialize_message(request))};
-  for (bool has_failed = false;; has_failed = true) {
-    try {
-      if (!connection_) {
-        connection_.emplace(connection_strings_[connection_index_ % connection_strings_.size()]);
-      }
-      std::string bytes;
-      proto::LogPage page;
-      if (!absl::Base64Unescape(connection_->execute("SELECT interlock_call_site($1, $2, $3, NULL)",
-                                                     parameters)[0][0],
-                                &bytes) ||
-          !parse_message(bytes, page)) {
-        throw_error(error_code::data_corrupted, "a log page of site {} is malformed", site_);
-      }
-      if (has_failed) fmt::print(stderr, "Site {} answers again.\n", site_);
-      return page;
-    } catch (const Error& error) {
-      if (!is_transient_error(error) || is_canceled_()) throw;
-      if (!has_failed) fmt::print(stderr, "Waiting for site {}: {}\n", site_, error.message);
+  while (true) {
+    request.set_max_bytes(page_bytes_);
+    if (request.has_copy()) request.mutable_copy()->set_max_bytes(page_bytes_);
+    const TimePoint start_time = net::read_clock();
+    const std::optional<std::string> text = client_.try_call(
+        kv::site_call::read_log_page, absl::Base64Escape(serialize_message(request)));
+    const Duration duration = net::read_clock() - start_time;
+    if (duration > max_page_duration) page_bytes_ = std::max(page_bytes_ / 2, min_page_bytes);
+    if (!text) continue;
+    proto::LogPage page;
+    if (std::string bytes; !absl::Base64Unescape(*text, &bytes) || !parse_message(bytes, page) ||
+                           !site::decompress_page(page)) {
+      throw_error(error_code::data_corrupted, "a log page of site {} is malformed",
+                  client_.get_site());
     }
-    connection_.reset();
-    ++connection_index_;
-    std::this_thread::sleep_for(retry_interval);
+    if (duration < max_page_duration / 2 && (page.has_more() || !page.copy().next_key().empty())) {
+      page_bytes_ = std::min(page_bytes_ * 2, site::max_log_page_bytes);
+    }
+    return page;
   }
 }
 
+proto::LogPageRequest LogFollower::make_request(const proto::LogPosition& position,
+                                                const ReaderProgress& progress) const {
+  proto::LogPageRequest request = request_template_;
+  *request.mutable_position() = position;
+  request.set_needed_index(progress.needed_index);
+  request.set_read_timestamp(progress.held_timestamp);
+  request.mutable_reader()->set_processed_time_us(progress.processed_time_us);
+  return request;
+}
+
 proto::LogPage LogFollower::find_start(bool is_oldest) {
-  proto::LogPageRequest request;
+  proto::LogPageRequest request = request_template_;
   request.set_starts_at_oldest(is_oldest);
   return read_page(request);
 }
 
-proto::LogPage LogFollower::read_entries(const proto::StreamPosition& position,
-                                         LogIndex needed_index) {
-  proto::LogPageRequest request;
-  *request.mutable_position() = position;
-  request.set_needed_index(needed_index);
+proto::LogPage LogFollower::read_entries(const proto::LogPosition& position,
+                                         const ReaderProgress& progress) {
+  proto::LogPageRequest request = make_request(position, progress);
   proto::LogPage page = read_page(request);
   std::string prefix;
+  // A new leader may not have applied the entry yet, and then sends none.
   while (page.is_partial() || (!prefix.empty() && page.entries().empty())) {
     if (page.is_partial()) prefix += page.entries(0).payload();
     request.set_offset(prefix.size());
     page = read_page(request);
   }
-  if (!prefix.empty()) page.mutable_entries(0)->mutable_payload()->insert(0, prefix);
-  for (const proto::LogPage::Entry& entry : page.entries()) {
-    if (entry.payload().empty()) continue;
-    google::protobuf::Arena arena;
-    page.set_closed_timestamp(
-        std::max(page.closed_timestamp(),
-                 site::ReplicatedState::parse_entry(entry.payload(), arena)->closed_timestamp()));
+  if (!prefix.empty()) {
+    std::string& payload = *page.mutable_entries(0)->mutable_payload();
+    payload = std::move(prefix += payload);
   }
   return page;
 }
 
-proto::CopyReply LogFollower::copy_rows(const std::string& begin) {
-  proto::LogPageRequest request;
+void LogFollower::send_heartbeat(const proto::LogPosition& position,
+                                 const ReaderProgress& progress) {
+  proto::LogPageRequest request = make_request(position, progress);
+  request.set_is_heartbeat(true);
+  read_page(request);
+}
+
+proto::LogPage LogFollower::copy_rows(const std::string& begin, LogicalTime timestamp) {
+  proto::LogPageRequest request = request_template_;
   request.mutable_copy()->set_begin(begin);
-  request.mutable_copy()->set_max_bytes(copy_bytes);
-  return read_page(request).copy();
+  request.set_read_timestamp(timestamp);
+  return read_page(request);
 }
 
-const proto::StreamPosition& get_end_position(const proto::LogPage& page) {
-  return page.entries().empty() ? page.start() : page.entries().rbegin()->position();
+proto::LogPosition make_position(const proto::LogPage& page, const proto::LogPage::Entry& entry) {
+  proto::LogPosition position = entry.position();
+  position.set_history_id(page.start().history_id());
+  position.set_checksum(site::compute_entry_checksum(entry.payload()));
+  return position;
 }
 
-SiteId fetch_site_count(const std::string& connection_string) {
-  return std::stoul(
-      SqlConnection(connection_string).execute("SELECT interlock_site_count()")[0][0]);
+proto::LogPosition make_end_position(const proto::LogPage& page) {
+  return page.entries().empty() ? page.start() : make_position(page, *page.entries().rbegin());
 }
+
+// It checks no version, so that an archiver can copy the entries of a later release.
+std::int64_t find_end_time_us(const proto::LogPage& page) {
+  proto::EntryPayload entry;
+  if (page.closed_time_us() != 0 || page.entries().empty() ||
+      !parse_message(page.entries().rbegin()->payload(), entry)) {
+    return page.closed_time_us();
+  }
+  return entry.proposal_time_us();
+}
+
+std::uint32_t generate_reader_id() { return static_cast<std::uint32_t>(node::generate_seed()) | 1; }
 
 }  // namespace interlock::cli

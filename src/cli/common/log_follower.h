@@ -1,46 +1,53 @@
 #pragma once
 
 #include <cstddef>
-#include <functional>
-#include <optional>
+#include <cstdint>
 #include <string>
-#include <vector>
 
 #include "base/ids.h"
-#include "cli/common/sql_connection.h"
-#include "proto/changes.pb.h"
+#include "cli/common/site_client.h"
+#include "proto/log_export.pb.h"
 
 namespace interlock::cli {
 
-// Reads one site's change stream through SQL connections. Its methods wait out failovers and
-// outages, and throw Error for any other failure. Not thread-safe.
+// What a reader tells a site with each request.
+struct ReaderProgress {
+  LogIndex needed_index;               // The site keeps the entries after it.
+  std::int64_t processed_time_us = 0;  // As in proto::LogReader, or 0 if it is not known.
+  LogicalTime held_timestamp;          // If not 0, the site keeps the rows of this timestamp.
+};
+
+// Reads one site's log and rows in pages. Its methods wait as SiteClient does, and throw Error for
+// any other failure. Not thread-safe.
 class LogFollower {
  public:
-  // It tries the connection strings in turn, from that of `site`. It gives up waiting once
-  // `is_canceled` returns true.
-  LogFollower(std::vector<std::string> connection_strings, SiteId site,
-              std::function<bool()> is_canceled);
+  LogFollower(SiteClient client, proto::LogReader::Kind kind, std::uint32_t reader_id);
 
   // Returns a page without entries, whose `start` is the oldest or the newest position.
   proto::LogPage find_start(bool is_oldest);
-  // Returns whole entries after `position`, if there are any. Its closed timestamp covers theirs.
-  // The site tries to keep the entries after `needed_index`.
-  proto::LogPage read_entries(const proto::StreamPosition& position, LogIndex needed_index);
-  proto::CopyReply copy_rows(const std::string& begin);
+  // Returns whole entries after `position`, if there are any.
+  proto::LogPage read_entries(const proto::LogPosition& position, const ReaderProgress& progress);
+  void send_heartbeat(const proto::LogPosition& position, const ReaderProgress& progress);
+  // Returns a page with the rows of one key space from `begin` on, as of `timestamp`. If that is 0,
+  // each row is as of some time during the call.
+  proto::LogPage copy_rows(const std::string& begin, LogicalTime timestamp);
 
  private:
+  proto::LogPageRequest make_request(const proto::LogPosition& position,
+                                     const ReaderProgress& progress) const;
   proto::LogPage read_page(proto::LogPageRequest& request);
 
-  const std::vector<std::string> connection_strings_;
-  const SiteId site_;
-  const std::function<bool()> is_canceled_;
-  const std::uint64_t reader_id_;
-  std::size_t connection_index_;
-  std::optional<SqlConnection> connection_;
+  SiteClient client_;
+  proto::LogPageRequest request_template_;
+  std::size_t page_bytes_;  // It adapts to the link, so that a page arrives well within a timeout.
 };
 
-// Returns the position after the entries of `page`.
-const proto::StreamPosition& get_end_position(const proto::LogPage& page);
-SiteId fetch_site_count(const std::string& connection_string);
+// Returns the position after `entry`, which is one of `page`.
+proto::LogPosition make_position(const proto::LogPage& page, const proto::LogPage::Entry& entry);
+// Returns the position after all entries of `page`.
+proto::LogPosition make_end_position(const proto::LogPage& page);
+// Returns the site's Unix time at the end of `page`, or 0 if the page does not have it.
+std::int64_t find_end_time_us(const proto::LogPage& page);
+std::uint32_t generate_reader_id();
 
 }  // namespace interlock::cli

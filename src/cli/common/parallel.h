@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <future>
+#include <stop_token>
 #include <vector>
 
 namespace interlock::cli {
@@ -16,6 +17,20 @@ void run_in_parallel(std::size_t thread_count, const Function& function) {
     futures.push_back(std::async(std::launch::async, [&function, index] { function(index); }));
   }
   for (std::future<void>& future : futures) future.get();
+}
+
+// Calls function(index, stop_token) likewise. The first exception signals the token, and is the one
+// that is rethrown.
+template <typename Function>
+void run_until_failure(std::size_t thread_count, const Function& function) {
+  std::stop_source stop_source;
+  run_in_parallel(thread_count, [&](std::size_t index) {
+    try {
+      function(index, stop_source.get_token());
+    } catch (...) {
+      if (stop_source.request_stop()) throw;
+    }
+  });
 }
 
 }  // namespace interlock::cli

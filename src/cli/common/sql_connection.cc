@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
+#include <poll.h>
 
 #include <array>
 #include <optional>
@@ -11,10 +12,12 @@
 namespace interlock::cli {
 namespace {
 
-PGconn* open_connection(const std::string& connection_string) {
-  const std::array<const char*, 4> keys = {"dbname", "client_encoding",
+PGconn* open_connection(const std::string& connection_string, bool has_timeout) {
+  // The connection string overrides the keys before it, and an empty value is ignored.
+  const std::array<const char*, 5> keys = {"connect_timeout", "dbname", "client_encoding",
                                            "fallback_application_name"};
-  const std::array<const char*, 4> values = {connection_string.c_str(), "UTF8", "interlock"};
+  const std::array<const char*, 5> values = {has_timeout ? "5" : "", connection_string.c_str(),
+                                             "UTF8", "interlock"};
   return PQconnectdbParams(keys.data(), values.data(), /*expand_dbname=*/1);
 }
 
@@ -46,18 +49,22 @@ std::vector<const char*> get_pointers(std::span<const std::string> parameters) {
 
 }  // namespace
 
-SqlConnection::SqlConnection(const std::string& connection_string)
-    : connection_(open_connection(connection_string), PQfinish) {
+SqlConnection::SqlConnection(const std::string& connection_string,
+                             std::optional<Duration> response_timeout)
+    : connection_(open_connection(connection_string, response_timeout.has_value()), PQfinish),
+      response_timeout_(response_timeout) {
   check_sent(PQstatus(connection_.get()) == CONNECTION_OK);
   PQsetNoticeProcessor(connection_.get(), [](void*, const char*) {}, nullptr);
 }
 
 SqlConnection::Rows SqlConnection::execute(const std::string& sql,
                                            std::span<const std::string> parameters) {
-  const ResultPointer result = check_result(
-      parameters.empty() ? PQexec(connection_.get(), sql.c_str())
-                         : PQexecParams(connection_.get(), sql.c_str(), parameters.size(), nullptr,
-                                        get_pointers(parameters).data(), nullptr, nullptr, 0));
+  const ResultPointer result =
+      check_result(response_timeout_ ? execute_with_timeout(sql, parameters)
+                   : parameters.empty()
+                       ? PQexec(connection_.get(), sql.c_str())
+                       : PQexecParams(connection_.get(), sql.c_str(), parameters.size(), nullptr,
+                                      get_pointers(parameters).data(), nullptr, nullptr, 0));
   Rows rows(PQntuples(result.get()));
   for (int row = 0; row < PQntuples(result.get()); ++row) {
     for (int column = 0; column < PQnfields(result.get()); ++column) {
@@ -65,6 +72,27 @@ SqlConnection::Rows SqlConnection::execute(const std::string& sql,
     }
   }
   return rows;
+}
+
+PGresult* SqlConnection::execute_with_timeout(const std::string& sql,
+                                              std::span<const std::string> parameters) {
+  PGconn* connection = connection_.get();
+  check_sent(PQsendQueryParams(connection, sql.c_str(), parameters.size(), nullptr,
+                               get_pointers(parameters).data(), nullptr, nullptr, 0));
+  const auto timeout_ms = static_cast<int>(*response_timeout_ / 1ms);
+  ResultPointer first_result(nullptr, PQclear);
+  while (true) {
+    while (PQisBusy(connection) != 0) {
+      if (pollfd socket{PQsocket(connection), POLLIN}; poll(&socket, 1, timeout_ms) == 0) {
+        throw_error(error_code::connection_failure, "{}:{} sent nothing for {} ms",
+                    PQhost(connection), PQport(connection), timeout_ms);
+      }
+      check_sent(PQconsumeInput(connection));
+    }
+    ResultPointer result(PQgetResult(connection), PQclear);
+    if (!result) return first_result.release();
+    if (!first_result) first_result = std::move(result);
+  }
 }
 
 std::vector<ColumnDescription> SqlConnection::describe_result(const std::string& sql) {

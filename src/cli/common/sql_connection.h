@@ -3,12 +3,14 @@
 #include <libpq-fe.h>
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/error.h"
+#include "base/time.h"
 
 namespace interlock::cli {
 
@@ -30,7 +32,10 @@ class SqlConnection {
   using Rows = std::vector<std::vector<std::string>>;
 
   // `connection_string` is libpq's: a URL or KEY=VALUE pairs. PG* variables supply the rest.
-  explicit SqlConnection(const std::string& connection_string);
+  // With a `response_timeout`, execute() takes one statement, and fails if the server is silent
+  // for that long; connect_timeout then has a default too.
+  explicit SqlConnection(const std::string& connection_string,
+                         std::optional<Duration> response_timeout = {});
 
   Rows execute(const std::string& sql, std::span<const std::string> parameters = {});
   std::vector<ColumnDescription> describe_result(const std::string& sql);
@@ -45,10 +50,12 @@ class SqlConnection {
  private:
   using ResultPointer = std::unique_ptr<PGresult, decltype(&PQclear)>;
 
+  PGresult* execute_with_timeout(const std::string& sql, std::span<const std::string> parameters);
   ResultPointer check_result(PGresult* result) const;
   void check_sent(int status) const;
 
   std::unique_ptr<PGconn, decltype(&PQfinish)> connection_;
+  std::optional<Duration> response_timeout_;
 };
 
 // True if `error` may end by itself, as after a failover.

@@ -15,6 +15,7 @@ namespace {
 
 constexpr std::string_view abort_causes_view = "interlock_abort_causes";
 constexpr std::string_view in_doubt_view = "interlock_in_doubt";
+constexpr std::string_view log_readers_view = "interlock_log_readers";
 constexpr std::string_view mirrors_view = "interlock_mirrors";
 
 // A metric with one sample for each row of a view.
@@ -173,6 +174,25 @@ void add_mirror_metrics(MetricWriter& writer, const proto::TextTable& table) {
                     max_lag_ms / 1000);
 }
 
+void add_log_reader_metrics(MetricWriter& writer, const proto::TextTable& table) {
+  const auto add_samples = [&](std::string_view kind, std::string_view name,
+                               std::string_view help) {
+    writer.add_header(name, help);
+    for (const proto::TextRow& row : table.rows()) {
+      if (get_column_text(log_readers_view, row, "kind") != kind) continue;
+      const std::string_view reader_id = get_column_text(log_readers_view, row, "reader_id");
+      writer.add_sample(name, kind == "backup" ? "" : fmt::format(R"(,reader_id="{}")", reader_id),
+                        get_column_number(log_readers_view, row, "lag_ms").value_or(0) / 1000);
+    }
+  };
+  add_samples("archive", "interlock_archive_lag_seconds",
+              "The age of the last state of this site that an archive has.");
+  add_samples("changes", "interlock_change_feed_lag_seconds",
+              "The age of the last state that a change feed has printed.");
+  add_samples("backup", "interlock_backup_age_seconds",
+              "The age of the state in the last complete backup.");
+}
+
 bool is_leader(const NodeReport& report) {
   return report.replica.status.raft.role == raft::Role::leader;
 }
@@ -182,11 +202,8 @@ bool is_leader(const NodeReport& report) {
 std::vector<ViewKey> list_metric_views(const NodeReport& report) {
   if (!is_leader(report)) return {};
   const SiteId site = report.address.site;
-  return {{site, sites_view},
-          {site, timeouts_view},
-          {site, abort_causes_view},
-          {site, in_doubt_view},
-          {site, mirrors_view}};
+  return {{site, sites_view},    {site, timeouts_view},    {site, abort_causes_view},
+          {site, in_doubt_view}, {site, log_readers_view}, {site, mirrors_view}};
 }
 
 std::string format_metrics(const NodeReport& report, const ViewCache& views,
@@ -203,6 +220,8 @@ std::string format_metrics(const NodeReport& report, const ViewCache& views,
   }
   const auto in_doubt = views.get_view({report.address.site, in_doubt_view});
   if (is_leader(report) && in_doubt.has_value()) add_in_doubt_metrics(writer, **in_doubt);
+  const auto readers = views.get_view({report.address.site, log_readers_view});
+  if (is_leader(report) && readers.has_value()) add_log_reader_metrics(writer, **readers);
   const auto mirrors = views.get_view({report.address.site, mirrors_view});
   if (is_leader(report) && mirrors.has_value()) add_mirror_metrics(writer, **mirrors);
   return writer.take_text();

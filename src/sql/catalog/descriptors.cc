@@ -114,6 +114,7 @@ std::string encode_table(const Table& table) {
   }
   encoded.set_fixed_site(table.fixed_site);
   encoded.set_is_mirrored(table.is_mirrored);
+  encoded.set_is_replicated(table.is_replicated);
   return serialize_descriptor(encoded);
 }
 
@@ -123,7 +124,8 @@ Table decode_table(std::string_view row) {
               .version = encoded.version(),
               .name = encoded.name(),
               .fixed_site = encoded.fixed_site(),
-              .is_mirrored = encoded.is_mirrored()};
+              .is_mirrored = encoded.is_mirrored(),
+              .is_replicated = encoded.is_replicated()};
   for (const auto& column : encoded.columns()) table.columns.push_back(decode_column(column));
   for (const auto& index : encoded.indexes()) table.indexes.push_back(decode_index(index));
   // A descriptor may lack is_primary on the index that holds the rows.

@@ -83,6 +83,8 @@ struct Table {
   // The site of every row, or 0 if the first primary-key column is the site column.
   SiteId fixed_site = 0;
   bool is_mirrored = false;  // Every site keeps an asynchronous copy of the other sites' rows.
+  // Every site has a synchronous copy of all rows. `fixed_site` then only has its sequences.
+  bool is_replicated = false;
 };
 
 // Returns the key column of a table without a primary key. Its default generates unique values.

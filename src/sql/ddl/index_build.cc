@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/serialization.h"
+#include "sql/catalog/catalog_history.h"
 #include "sql/catalog/keys.h"
 #include "sql/execute/raw_operations.h"
 
@@ -223,6 +224,7 @@ Task<> IndexBuild::finish_build() {
   table.version = environment.draw_random_bits();
   change.put_table(table);
   change.version = catalog_.make_next_version(environment.draw_random_bits());
+  add_history_row(catalog_, context_.get_cluster_version(), change);
   change.writes[make_standalone_marker_key()] = std::nullopt;
   const proto::Operation operation = make_catalog_change_operation(catalog_.get_version(), change);
   for (SiteId site = 1; site <= context_.get_site_count(); ++site) {

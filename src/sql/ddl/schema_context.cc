@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/access.h"
+#include "sql/catalog/catalog_history.h"
 #include "sql/catalog/keys.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/ownership.h"
@@ -61,6 +62,7 @@ SiteOperations SchemaContext::build_change_operations(CatalogChange& change) {
   update_dependents(*this, change);
   update_access(*this, change);
   change.version = catalog_->make_next_version(draw_id());
+  add_history_row(*catalog_, session_.get_cluster_version(), change);
   if (session_.is_whole_transaction()) change.writes[make_standalone_marker_key()] = std::nullopt;
   const proto::Operation operation = make_catalog_change_operation(catalog_->get_version(), change);
   SiteOperations operations;

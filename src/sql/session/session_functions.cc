@@ -150,6 +150,21 @@ Task<Value> run_site_call(Session& session, Row arguments) {
   co_return get_first_value(table);
 }
 
+// Returns the number of sites that knew the reader.
+Task<Value> drop_log_reader(Session& session, Row arguments) {
+  co_await session.get_authorization().refresh_privileges();
+  session.get_authorization().check_superuser("function interlock_drop_log_reader");
+  if (has_null(arguments)) co_return Value();
+  std::int64_t site_count = 0;
+  if (!std::in_range<std::uint32_t>(arguments[0].get_integer())) co_return Value(site_count);
+  proto::SiteCall call;
+  call.set_name(std::string(kv::site_call::drop_log_reader));
+  call.add_arguments(std::to_string(arguments[0].get_integer()));
+  const std::vector<proto::TextTable> tables = co_await call_all_sites(session, std::move(call));
+  for (const proto::TextTable& table : tables) site_count += table.rows(0).values(0) == "1" ? 1 : 0;
+  co_return Value(site_count);
+}
+
 // `arguments` are an optional site, and after it an optional list of milliseconds. Returns the
 // number of sites changed.
 Task<Value> run_tuner_command(Session& session, std::string_view name, Row arguments) {
@@ -191,6 +206,7 @@ std::span<const SessionFunctionDefinition> get_session_functions() {
       {{"current_setting", {text, boolean}, text, stable}, get_setting, immediate},
       {{"current_user", {}, text, stable}, get_current_user, immediate},
       {{"interlock_call_site", {integer, text, text, text}, text}, run_site_call},
+      {{"interlock_drop_log_reader", {bigint}, integer}, sql::drop_log_reader},
       {{"interlock_home_site", {}, integer, stable}, get_home_site, immediate},
       {{"interlock_pin_timeouts", {}, integer}, call_tuner<pin_timeouts>},
       {{"interlock_pin_timeouts", {integer}, integer}, call_tuner<pin_timeouts>},

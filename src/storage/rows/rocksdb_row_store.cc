@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <future>
 #include <utility>
 #include <vector>
 
@@ -173,14 +174,17 @@ class RocksdbRowStore final : public kv::RowStore {
 
   std::unique_ptr<kv::SnapshotReader> create_snapshot(kv::Checkpoint checkpoint) override {
     const fs::path path = directory_ / fmt::format("snapshot-{}", next_directory_number_++);
-    flush_thread_.add_task([this, path, version = layers_.seal_version(),
+    const auto on_copied = std::make_shared<std::promise<void>>();
+    transfer_thread_.add_task([copied = on_copied->get_future().share()] { copied.wait(); });
+    flush_thread_.add_task([this, path, on_copied, version = layers_.seal_version(),
                             checkpoint = std::move(checkpoint)]() mutable {
       checkpoint.encode_state();
       layers_.flush_version(*version);
       version->database->create_copy(path);
       write_manifest(path, 0, checkpoint, version->database->get_sequence_number());
+      on_copied->set_value();
     });
-    return create_directory_reader(path, flush_thread_, post_);
+    return create_directory_reader(path, transfer_thread_, post_);
   }
 
   std::unique_ptr<kv::SnapshotWriter> receive_snapshot() override {
@@ -266,6 +270,8 @@ class RocksdbRowStore final : public kv::RowStore {
   mutable LayerStack layers_;
   WorkerThread flush_thread_{options_.on_derived_failure ? "mirror-flush" : "row-flush",
                              on_failure_};  // Stops before what its tasks use.
+  // Reads snapshots, which thus neither wait for later flushes nor delay them. It stops first.
+  WorkerThread transfer_thread_{"row-transfer"};
   // The flush starts on the replica thread, so that it cannot overtake a snapshot's.
   TombstoneCompactor compactor_{{
       [this, post = scope_.create_post_function()] {

@@ -1,0 +1,175 @@
+#include "cli/changes/change_encoder.h"
+
+#include <fmt/format.h>
+
+#include <iterator>
+#include <utility>
+
+#include "base/big_endian.h"
+#include "cli/changes/schema_description.h"
+#include "kv/key_space_set.h"
+#include "sql/catalog/keys.h"
+
+namespace interlock::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr std::size_t max_output_bytes = std::size_t{1} << 20;
+
+// A new table may take the name of a dropped one, so the drops come first.
+Json describe_differences(const ChangeEncoder::TablesById& previous_tables,
+                          const ChangeEncoder::TablesById& tables) {
+  Json changes = Json::array();
+  for (const auto& [id, encoder] : previous_tables) {
+    if (!tables.contains(id))
+      changes.push_back(describe_table_operation("drop", encoder->get_table()));
+  }
+  for (const auto& [id, encoder] : tables) {
+    const auto found = previous_tables.find(id);
+    const sql::Table* previous =
+        found == previous_tables.end() ? nullptr : &found->second->get_table();
+    const sql::Table& table = encoder->get_table();
+    if (previous == &table) continue;
+    changes.push_back(describe_table(table, previous));
+    if (previous != nullptr &&
+        previous->get_primary_key().key_space != table.get_primary_key().key_space) {
+      changes.push_back(describe_table_operation("truncate", table));
+    }
+  }
+  return changes;
+}
+
+}  // namespace
+
+Json ChangeEncoder::apply_catalog_writes(std::string_view writes) {
+  std::optional<TablesById> previous_tables;
+  Json definitions;
+  kv::visit_writes(writes, [&](const kv::Write& write) {
+    if (sql::is_table_key(write.key) || write.kind == kv::WriteKind::erase_range) return;
+    const std::optional<sql::CatalogRowKind> kind = sql::get_catalog_row_kind(write.key);
+    if (!kind) return;
+    if (!previous_tables) previous_tables = tables_;
+    if (kind == sql::CatalogRowKind::catalog_version) {
+      catalog_version_ = load_big_endian(write.value);
+    } else if (kind == sql::CatalogRowKind::table) {
+      const std::uint64_t id = load_big_endian(sql::get_catalog_key_suffix(write.key));
+      tables_.erase(id);
+      if (write.kind == kv::WriteKind::put) {
+        tables_[id] = std::make_shared<const TableEncoder>(sql::decode_table(write.value));
+      }
+    } else if (Json definition = describe_definition(write); !definition.is_null()) {
+      definitions.push_back(std::move(definition));
+    }
+  });
+  if (!previous_tables) return nullptr;
+  map_key_spaces(*previous_tables);
+  Json result = {{"changes", describe_differences(*previous_tables, tables_)}};
+  if (!definitions.is_null()) result["definitions"] = std::move(definitions);
+  return result;
+}
+
+void ChangeEncoder::map_key_spaces(const TablesById& previous_tables) {
+  key_spaces_.clear();
+  for (const auto& [id, encoder] : tables_) {
+    const sql::Table& table = encoder->get_table();
+    const sql::Index* key_index = &get_feed_key(table);
+    // The rows that a transaction deleted before it added the key have no entry in that index.
+    if (const auto previous = previous_tables.find(id);
+        previous != previous_tables.end() &&
+        previous->second->get_table().get_primary_key().key_space ==
+            table.get_primary_key().key_space &&
+        get_feed_key(previous->second->get_table()).key_space != key_index->key_space) {
+      key_index = &table.get_primary_key();
+    }
+    for (const sql::Index& index : table.indexes) {
+      key_spaces_[static_cast<std::uint64_t>(index.key_space)] = {
+          encoder.get(), key_index, &index == &table.get_primary_key(), &index == key_index};
+    }
+  }
+}
+
+void ChangeEncoder::start_change(const kv::CommitStamp& stamp) {
+  if (output_.size() >= 2 * max_output_bytes) flush_output();
+  if (std::exchange(has_open_line_, true)) {
+    output_ += ',';
+    return;
+  }
+  fmt::format_to(std::back_inserter(output_),
+                 R"({{"timestamp":"{}","transaction_id":"{}","changes":[)",
+                 stamp.timestamp.get_value(), to_integer(stamp.id));
+}
+
+bool ChangeEncoder::start_line(const CommittedTransaction& transaction) {
+  // Every site has the same catalog writes.
+  const Json schema = apply_catalog_writes(transaction.sites.front().writes);
+  if (!schema.is_null()) {
+    for (const Json& change : schema["changes"]) {
+      start_change(transaction.stamp);
+      output_ += change.dump();
+    }
+  }
+  // A new row may take a unique value of a deleted one, so the deletes come first.
+  for (const kv::WriteKind kind : {kv::WriteKind::erase, kv::WriteKind::put}) {
+    for (const SiteChanges& site : transaction.sites)
+      append_row_changes(transaction.stamp, site, kind);
+  }
+  if (!schema.is_null()) map_key_spaces(tables_);
+
+  const bool has_definitions = schema.contains("definitions");
+  if (has_definitions && !has_open_line_) start_change(transaction.stamp);
+  if (has_open_line_) output_ += ']';
+  if (has_definitions) output_ += R"(,"definitions":)" + schema["definitions"].dump();
+  return has_open_line_;
+}
+
+void ChangeEncoder::append_row_changes(const kv::CommitStamp& stamp, const SiteChanges& site,
+                                       kv::WriteKind kind) {
+  std::size_t unknown_count = 0;
+  kv::KeySpaceSet erased_key_spaces;
+  kv::visit_writes(site.writes, [&](const kv::Write& write) {
+    if (write.kind == kv::WriteKind::erase_range)
+      erased_key_spaces.insert(kv::get_key_space(write.key));
+  });
+  kv::visit_writes(site.writes, [&](const kv::Write& write) {
+    if (write.kind != kind || !sql::is_table_key(write.key)) return;
+    const auto found = key_spaces_.find(kv::get_key_space(write.key));
+    if (found == key_spaces_.end()) {
+      if (!erased_key_spaces.contains(kv::get_key_space(write.key))) ++unknown_count;
+      return;
+    }
+    const KeySpaceUse& use = found->second;
+    if (!(kind == kv::WriteKind::put ? use.has_upserts : use.has_deletes)) return;
+    start_change(stamp);
+    if (kind == kv::WriteKind::put) {
+      use.encoder->append_upsert(output_, site.site, *use.key_index, write);
+    } else {
+      use.encoder->append_delete(output_, site.site, *use.key_index, write);
+    }
+  });
+  for (const SiteChanges::Addition& addition : site.additions) {
+    const auto found = key_spaces_.find(kv::get_key_space(addition.key));
+    if (kind != kv::WriteKind::put || found == key_spaces_.end()) continue;
+    start_change(stamp);
+    found->second.encoder->append_addition(output_, site.site, *found->second.key_index, addition);
+  }
+  // Cluster version 2 keeps no history of the catalog.
+  if (unknown_count != 0) {
+    start_change(stamp);
+    output_ +=
+        Json{{"operation", "obsolete"}, {"site", site.site}, {"count", unknown_count}}.dump();
+  }
+}
+
+void ChangeEncoder::finish_line(std::string_view cursor) {
+  output_ += std::exchange(has_open_line_, false) ? ',' : '{';
+  output_.append(R"("cursor":")").append(cursor).append("\"}\n");
+  if (output_.size() >= max_output_bytes) flush_output();
+}
+
+void ChangeEncoder::flush_output() {
+  if (!output_.empty()) write_output_(output_);
+  output_.clear();
+}
+
+}  // namespace interlock::cli

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <string_view>
+
+#include "cli/changes/table_encoder.h"
+#include "cli/changes/transaction_merger.h"
+
+namespace interlock::cli {
+
+// Turns transactions into the lines of docs/changes.md, and follows their schema changes. Not
+// thread-safe.
+class ChangeEncoder {
+ public:
+  using TablesById = absl::btree_map<std::uint64_t, std::shared_ptr<const TableEncoder>>;
+
+  // `write_output` gets the text in parts of bounded size, however large a transaction is.
+  explicit ChangeEncoder(std::function<void(std::string_view)> write_output)
+      : write_output_(std::move(write_output)) {}
+
+  // The catalog rows of the write batch `writes` take effect. Returns an object that describes them
+  // in the arrays `changes` and `definitions`, or null if the batch has none.
+  nlohmann::ordered_json apply_catalog_writes(std::string_view writes);
+  const TablesById& get_tables() const { return tables_; }
+  std::uint64_t get_catalog_version() const { return catalog_version_; }
+
+  // Starts a line. Returns false, and starts none, if `transaction` changed nothing that the feed
+  // shows. Call it in the order of the stamps.
+  bool start_line(const CommittedTransaction& transaction);
+  // Ends the line with `cursor`, or adds a line with only that.
+  void finish_line(std::string_view cursor);
+  void flush_output();
+
+ private:
+  // What the keys of one index mean.
+  struct KeySpaceUse {
+    const TableEncoder* encoder;
+    const sql::Index* key_index;
+    bool has_upserts;  // It holds the rows.
+    bool has_deletes;  // It is `key_index`.
+  };
+
+  // A table whose key differs in `previous_tables` gets its hidden key.
+  void map_key_spaces(const TablesById& previous_tables);
+  // Appends what precedes an element of `changes`.
+  void start_change(const kv::CommitStamp& stamp);
+  void append_row_changes(const kv::CommitStamp& stamp, const SiteChanges& site,
+                          kv::WriteKind kind);
+
+  const std::function<void(std::string_view)> write_output_;
+  std::string output_;
+  bool has_open_line_ = false;
+  std::uint64_t catalog_version_ = 0;
+  TablesById tables_;
+  absl::flat_hash_map<std::uint64_t, KeySpaceUse> key_spaces_;
+};
+
+}  // namespace interlock::cli

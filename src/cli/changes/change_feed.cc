@@ -1,0 +1,273 @@
+#include "cli/changes/change_feed.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <deque>
+#include <system_error>
+
+#include "base/big_endian.h"
+#include "base/error.h"
+#include "base/serialization.h"
+#include "cli/changes/change_encoder.h"
+#include "cli/changes/initial_scan.h"
+#include "cli/changes/page_fetcher.h"
+#include "cli/common/parallel.h"
+#include "net/event_loop.h"
+#include "site/log_page.h"
+#include "sql/catalog/catalog_history.h"
+#include "sql/catalog/keys.h"
+
+namespace interlock::cli {
+namespace {
+
+constexpr std::uint32_t cursor_format_version = 2;
+// Without a newer cursor, a reader of a quiet cluster would fall behind the sites' logs.
+constexpr Duration idle_cursor_interval = 10s;
+// A consumer stores a cursor some time after it is printed, so the sites keep the log for the
+// cursors of this long.
+constexpr Duration consumer_delay = 1min;
+constexpr Duration progress_interval = 250ms;
+constexpr Duration stall_report_interval = 30s;
+
+// Thread-safe.
+void write_stdout(std::string_view text) {
+  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size() || std::fflush(stdout) != 0) {
+    throw std::system_error(errno, std::generic_category(), "stdout");
+  }
+}
+
+proto::ChangeCursor parse_cursor(const std::string& text, SiteId site_count) {
+  proto::ChangeCursor cursor;
+  if (std::string bytes; !absl::WebSafeBase64Unescape(text, &bytes) ||
+                         !parse_message(bytes, cursor) ||
+                         SiteId(cursor.positions_size()) != site_count) {
+    throw_error(error_code::invalid_parameter_value,
+                "--cursor is \"{}\", expected a cursor of a cluster of {} sites", text, site_count);
+  }
+  if (cursor.format_version() > cursor_format_version) {
+    throw_error(error_code::feature_not_supported,
+                "--cursor has format_version={}, but this build reads only up to {}",
+                cursor.format_version(), cursor_format_version);
+  }
+  // The version is the last field.
+  if (cursor.format_version() == 0 && cursor.positions(0).history_id() != 0) {
+    throw_error(error_code::invalid_parameter_value, "--cursor \"{}\" is truncated", text);
+  }
+  return cursor;
+}
+
+class ChangeFeed {
+ public:
+  explicit ChangeFeed(const std::vector<std::string>& connection_strings)
+      : site_count_(fetch_site_count(connection_strings)),
+        create_follower_([this, connection_strings](SiteId site, std::stop_token stop_token) {
+          return LogFollower({connection_strings, site, std::move(stop_token)},
+                             proto::LogReader::FEED, reader_id_);
+        }),
+        sites_(site_count_) {}
+
+  void resume_at_cursor(const std::string& text) {
+    const proto::ChangeCursor cursor = parse_cursor(text, site_count_);
+    if (cursor.reader_id() != 0) reader_id_ = cursor.reader_id();
+    merger_.emplace(cursor);
+    start_fetching();
+    // Nothing is printed until every site has accepted its position.
+    for (SiteId site = 1; site <= site_count_;) {
+      if (read_page([&](SiteId other) { return other == site; })) ++site;
+    }
+    sql::RowsByKey rows = fetch_rows(sql::get_catalog_range(), 0);
+    const std::uint64_t current_version = load_big_endian(rows[sql::make_catalog_version_key()]);
+    // A cursor of cluster version 2 precedes the whole history.
+    const std::uint64_t version = cursor.format_version() != 0
+                                      ? cursor.catalog_version()
+                                      : sql::get_early_version(current_version);
+    if (!sql::roll_back_tables(rows, fetch_rows(sql::get_catalog_history_range(), 0), version)) {
+      throw Error(site::invalid_position,
+                  "the reader fell too far behind: the catalog has changed too often since");
+    }
+    load_catalog(rows);
+  }
+
+  // Starts at a new timestamp, and prints the tables as of it if `has_initial_scan`.
+  void start_now(bool has_initial_scan) {
+    std::optional<sql::RowsByKey> rows;
+    while (!rows) rows = try_start();
+    const nlohmann::ordered_json schema = load_catalog(*rows);
+    if (has_initial_scan && !schema.is_null()) {
+      nlohmann::ordered_json line = {{"timestamp", std::to_string(held_timestamp_)},
+                                     {"initial_scan", true}};
+      line.update(schema);
+      write_stdout(line.dump() + '\n');
+      scan_tables(create_follower_, site_count_, encoder_.get_tables(), held_timestamp_,
+                  write_stdout);
+    }
+    held_timestamp_ = 0;
+  }
+
+  [[noreturn]] void print_transactions() {
+    print_cursor();
+    for (TimePoint print_time = net::read_clock();; read_needed_page()) {
+      const TimePoint now = net::read_clock();
+      while (const std::optional<CommittedTransaction> transaction = merger_->take_transaction()) {
+        if (!encoder_.start_line(*transaction)) continue;
+        print_cursor();
+        print_time = now;
+      }
+      if (now - print_time >= idle_cursor_interval) {
+        print_cursor();
+        print_time = now;
+      }
+      encoder_.flush_output();
+      if (now - progress_time_ >= progress_interval) report_progress();
+    }
+  }
+
+ private:
+  struct Site {
+    // The closed timestamps that are not resolved at all sites, with this site's Unix times.
+    std::deque<std::pair<LogicalTime, std::int64_t>> closed_times;
+    std::int64_t processed_time_us = 0;
+    std::deque<LogIndex> resume_indexes;  // At each report_progress() of the last consumer_delay.
+  };
+
+  // Returns the catalog at the new held_timestamp_, or nullopt if that became too old meanwhile.
+  std::optional<sql::RowsByKey> try_start() {
+    std::vector<proto::LogPage> start_pages(site_count_);
+    run_until_failure(site_count_, [&](std::size_t index, const std::stop_token& stop_token) {
+      start_pages[index] = create_follower_(index + 1, stop_token).find_start(false);
+    });
+    merger_.emplace(start_pages);
+    start_fetching();
+    while (!merger_->can_start()) read_needed_page();
+    held_timestamp_ = merger_->start_now();
+    report_progress();
+    // Afterwards no read at that timestamp can meet a prepare, and no new transaction precedes it.
+    while (merger_->get_resolved_timestamp() < held_timestamp_) read_needed_page();
+    try {
+      return fetch_rows(sql::get_catalog_range(), held_timestamp_);
+    } catch (const Error& error) {
+      if (error.code != site::snapshot_too_old) throw;
+    }
+    return std::nullopt;
+  }
+
+  void start_fetching() {
+    merger_->update_cursor(cursor_);
+    fetcher_.emplace(create_follower_,
+                     std::vector(cursor_.positions().begin(), cursor_.positions().end()));
+  }
+
+  // `range` is a whole key space of site 1.
+  sql::RowsByKey fetch_rows(const kv::KeyRange& range, LogicalTime timestamp) const {
+    LogFollower follower = create_follower_(1, {});
+    sql::RowsByKey rows;
+    for (std::string key = range.begin; !key.empty();) {
+      const proto::LogPage page = follower.copy_rows(key, timestamp);
+      kv::visit_writes(page.copy().rows(),
+                       [&](const kv::Write& put) { rows.emplace(put.key, put.value); });
+      key = page.copy().next_key();
+    }
+    return rows;
+  }
+
+  nlohmann::ordered_json load_catalog(const sql::RowsByKey& rows) {
+    std::string batch;
+    for (const auto& [key, row] : rows) kv::append_write(batch, {kv::WriteKind::put, key, row});
+    return encoder_.apply_catalog_writes(batch);
+  }
+
+  // Returns false if no page arrives soon.
+  bool read_page(absl::FunctionRef<bool(SiteId)> is_needed) {
+    const auto fetched = fetcher_->take_page(is_needed, progress_interval);
+    if (!fetched) return false;
+    const auto& [site, page] = *fetched;
+    const SiteCommits& commits = merger_->get_site(site);
+    const LogicalTime closed_timestamp = commits.get_closed_timestamp();
+    merger_->add_page(site, page);
+    fetcher_->seek_position(site, commits.get_read_position());
+    if (commits.get_closed_timestamp() > closed_timestamp) {
+      sites_[site - 1].closed_times.emplace_back(commits.get_closed_timestamp(),
+                                                 find_end_time_us(page));
+    }
+    return true;
+  }
+
+  void read_needed_page() {
+    const LogicalTime resolved_timestamp = merger_->get_resolved_timestamp();
+    const TimePoint start_time = net::read_clock();
+    read_page([this](SiteId site) { return merger_->needs_page(site); });
+    stall_duration_ = merger_->get_resolved_timestamp() > resolved_timestamp
+                          ? Duration::zero()
+                          : stall_duration_ + (net::read_clock() - start_time);
+    if (stall_duration_ < stall_report_interval) return;
+    stall_duration_ = {};
+    // A site that does not answer has been reported by its SiteClient.
+    for (SiteId site = 1; site <= site_count_; ++site) {
+      const SiteCommits& commits = merger_->get_site(site);
+      if (commits.get_resolved_timestamp() == resolved_timestamp &&
+          commits.get_closed_timestamp() > resolved_timestamp) {
+        fmt::print(stderr, "Waiting for a transaction that is in doubt at site {}.\n", site);
+      }
+    }
+  }
+
+  void report_progress() {
+    progress_time_ = net::read_clock();
+    for (SiteId site_id = 1; site_id <= site_count_; ++site_id) {
+      Site& site = sites_[site_id - 1];
+      for (; !site.closed_times.empty() &&
+             site.closed_times.front().first <= merger_->get_resolved_timestamp();
+           site.closed_times.pop_front()) {
+        site.processed_time_us = site.closed_times.front().second;
+      }
+      // Counting reports leaves out the time for which a slow consumer blocks the output.
+      site.resume_indexes.emplace_back(merger_->get_site(site_id).get_resume_position().index());
+      if (std::ssize(site.resume_indexes) > consumer_delay / progress_interval) {
+        site.resume_indexes.pop_front();
+      }
+      fetcher_->set_progress(
+          site_id, {site.resume_indexes.front(), site.processed_time_us, held_timestamp_});
+    }
+  }
+
+  void print_cursor() {
+    merger_->update_cursor(cursor_);
+    cursor_.set_reader_id(reader_id_);
+    cursor_.set_catalog_version(encoder_.get_catalog_version());
+    cursor_.set_format_version(cursor_format_version);
+    encoder_.finish_line(absl::WebSafeBase64Escape(serialize_message(cursor_)));
+  }
+
+  const SiteId site_count_;
+  std::uint32_t reader_id_ = generate_reader_id();
+  const FollowerFactory create_follower_;
+  std::vector<Site> sites_;
+  std::optional<TransactionMerger> merger_;
+  ChangeEncoder encoder_{write_stdout};
+  proto::ChangeCursor cursor_;  // Reused for each line.
+  LogicalTime held_timestamp_;  // That of the start, until the tables have been read at it.
+  TimePoint progress_time_;
+  Duration stall_duration_{};
+  std::optional<PageFetcher> fetcher_;
+};
+
+}  // namespace
+
+void print_changes(const std::vector<std::string>& connection_strings, const FeedOptions& options) {
+  try {
+    ChangeFeed feed(connection_strings);
+    options.cursor ? feed.resume_at_cursor(*options.cursor)
+                   : feed.start_now(options.has_initial_scan);
+    feed.print_transactions();
+  } catch (Error& error) {
+    if (error.code == site::invalid_position) {
+      error.hint = "Empty the copy, and start again with --initial-scan and without --cursor.";
+    }
+    throw;
+  }
+}
+
+}  // namespace interlock::cli

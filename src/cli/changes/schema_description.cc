@@ -1,0 +1,135 @@
+#include "cli/changes/schema_description.h"
+
+#include <algorithm>
+#include <string>
+
+#include "base/big_endian.h"
+#include "sql/catalog/keys.h"
+#include "sql/catalog/sequence.h"
+#include "sql/types/text_format.h"
+
+namespace interlock::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+Json list_column_names(const sql::Table& table, const std::vector<std::uint32_t>& positions) {
+  Json names = Json::array();
+  for (const std::uint32_t position : positions) names.push_back(table.columns[position].name);
+  return names;
+}
+
+Json describe_column(const sql::Column& column, std::size_t position, bool is_added) {
+  Json result = {{"id", position + 1},
+                 {"name", column.name},
+                 {"type", sql::format_type(column.type)},
+                 {"not_null", column.is_not_null},
+                 {"default", column.default_text.empty() ? Json() : Json(column.default_text)}};
+  if (column.identity != sql::Identity::none && column.default_text.empty()) {
+    result["identity"] = column.identity == sql::Identity::always ? "always" : "by default";
+  }
+  if (is_added) {
+    const sql::Value& value = column.missing_value;
+    result["initial_value"] = value.is_null() ? Json() : Json(sql::format_text(value, column.type));
+  }
+  return result;
+}
+
+Json describe_index(const sql::Table& table, const sql::Index& index) {
+  Json result = {{"name", index.name},
+                 {"columns", list_column_names(table, index.columns)},
+                 {"unique", index.is_unique},
+                 {"primary", index.is_primary}};
+  for (std::size_t position = 0;
+       index.order != sql::IndexOrder() && position < index.columns.size(); ++position) {
+    result["order"].push_back(
+        std::string(index.order.is_descending(position) ? "DESC" : "ASC") +
+        (index.order.is_nulls_first(position) ? " NULLS FIRST" : " NULLS LAST"));
+  }
+  return result;
+}
+
+Json describe_sequence(std::string_view row) {
+  sql::SequenceSet sequences;
+  sequences.add_row(row);
+  const sql::Sequence& sequence = *sequences.get_all().begin()->second;
+  return {{"name", sequence.name},
+          {"type", sql::format_type(sequence.type)},
+          {"start", std::to_string(sequence.start)},
+          {"increment", std::to_string(sequence.increment)},
+          {"min_value", std::to_string(sequence.min_value)},
+          {"max_value", std::to_string(sequence.max_value)},
+          {"cycle", sequence.is_cycling}};
+}
+
+}  // namespace
+
+const sql::Index& get_feed_key(const sql::Table& table) {
+  const auto declared = std::ranges::find_if(table.indexes, [](const sql::Index& index) {
+    return index.is_primary && index.state == sql::IndexState::ready;
+  });
+  return declared == table.indexes.end() ? table.get_primary_key() : *declared;
+}
+
+Json describe_table_operation(const char* operation, const sql::Table& table) {
+  return {{"operation", operation}, {"table", table.name}, {"table_id", std::to_string(table.id)}};
+}
+
+Json describe_table(const sql::Table& table, const sql::Table* previous) {
+  Json result = describe_table_operation("define", table);
+  result["previous_name"] = previous == nullptr ? Json() : Json(previous->name);
+  result["columns"] = Json::array();
+  for (std::size_t position = 0; position < table.columns.size(); ++position) {
+    if (table.columns[position].is_hidden) continue;
+    const bool is_added = previous != nullptr && position >= previous->columns.size();
+    result["columns"].push_back(describe_column(table.columns[position], position, is_added));
+  }
+  const sql::Index& key = get_feed_key(table);
+  result["key_columns"] = table.columns[key.columns.front()].is_hidden
+                              ? Json::array()
+                              : list_column_names(table, key.columns);
+  result["has_row_id"] = table.has_hidden_key();
+  result["indexes"] = Json::array();
+  for (const sql::Index& index : table.indexes) {
+    if (index.state == sql::IndexState::ready &&
+        (&index != &table.get_primary_key() || !table.has_hidden_key())) {
+      result["indexes"].push_back(describe_index(table, index));
+    }
+  }
+  result["checks"] = Json::array();
+  for (const sql::CheckConstraint& check : table.checks) {
+    result["checks"].push_back({{"name", check.name}, {"condition", check.text}});
+  }
+  if (table.fixed_site != 0) {
+    result["site"] = table.fixed_site;
+  } else {
+    result["site_column"] = table.columns[table.get_primary_key().columns.front()].name;
+  }
+  result["mirrored"] = table.is_mirrored;
+  return result;
+}
+
+Json describe_definition(const kv::Write& write) {
+  using enum sql::CatalogRowKind;
+  const std::optional<sql::CatalogRowKind> kind = sql::get_catalog_row_kind(write.key);
+  if (kind != view && kind != routine && kind != sequence) return nullptr;
+  const bool is_drop = write.kind != kv::WriteKind::put;
+  const std::string_view suffix = sql::get_catalog_key_suffix(write.key);
+  Json result = {{"operation", is_drop ? "drop" : "define"},
+                 {"kind", kind == view      ? "view"
+                          : kind == routine ? "routine"
+                                            : "sequence"}};
+  if (kind == sequence) {
+    result["id"] = std::to_string(load_big_endian(suffix));
+    if (!is_drop) result.update(describe_sequence(write.value));
+    return result;
+  }
+  result["name"] = suffix;
+  if (!is_drop) {
+    result["sql"] = kind == view ? sql::decode_view(write.value).definition
+                                 : sql::decode_routine(write.value).definition;
+  }
+  return result;
+}
+
+}  // namespace interlock::cli

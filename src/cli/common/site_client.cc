@@ -1,0 +1,95 @@
+#include "cli/common/site_client.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <thread>
+#include <utility>
+
+#include "base/error.h"
+#include "net/event_loop.h"
+
+namespace interlock::cli {
+namespace {
+
+// A node that runs answers every call within 5 s, if only with an error.
+constexpr Duration response_timeout = 8s;
+constexpr Duration retry_interval = 250ms;
+constexpr Duration report_interval = 1min;
+// A connection to another site costs WAN bandwidth, so the site's own nodes are tried again.
+constexpr Duration max_fallback_duration = 5min;
+
+}  // namespace
+
+SiteClient::SiteClient(std::vector<std::string> connection_strings, SiteId site,
+                       std::stop_token stop_token, Duration max_wait)
+    : connection_strings_(std::move(connection_strings)),
+      site_(site),
+      stop_token_(std::move(stop_token)),
+      max_wait_(max_wait) {}
+
+std::string SiteClient::call_site(std::string_view name, const std::string& first_argument,
+                                  const std::string& second_argument) {
+  while (true) {
+    if (auto value = try_call(name, first_argument, second_argument)) return std::move(*value);
+  }
+}
+
+std::optional<std::string> SiteClient::try_call(std::string_view name,
+                                                const std::string& first_argument,
+                                                const std::string& second_argument) {
+  const TimePoint start_time = net::read_clock();
+  if (connection_ && connection_offset_ != 0 &&
+      start_time - connection_time_ > max_fallback_duration) {
+    connection_.reset();
+    connection_offset_ = 0;
+  }
+  try {
+    if (!connection_) {
+      const std::size_t index = (site_ - 1 + connection_offset_) % connection_strings_.size();
+      connection_.emplace(connection_strings_[index], response_timeout);
+      connection_time_ = start_time;
+    }
+    SqlConnection::Rows rows = connection_->execute(
+        second_argument.empty() ? "SELECT interlock_call_site($1, $2, $3, NULL)"
+                                : "SELECT interlock_call_site($1, $2, $3, $4)",
+        std::span<const std::string>(
+            std::array{std::to_string(site_), std::string(name), first_argument, second_argument})
+            .first(second_argument.empty() ? 3 : 4));
+    if (std::exchange(failure_time_, std::nullopt)) {
+      fmt::print(stderr, "Site {} answers again.\n", site_);
+    }
+    return std::move(rows.at(0).at(0));
+  } catch (const Error& error) {
+    const TimePoint now = net::read_clock();
+    // The node may also lack memory or connections, or an operator may cancel the statement.
+    const bool is_transient = is_transient_error(error) || error.code.starts_with("53") ||
+                              error.code == error_code::query_canceled;
+    if (!is_transient || stop_token_.stop_requested() ||
+        now - failure_time_.value_or(start_time) > max_wait_) {
+      throw;
+    }
+    if (!failure_time_ || now - report_time_ >= report_interval) {
+      fmt::print(stderr, "Waiting for site {}: {}\n", site_, error.message);
+      report_time_ = now;
+    }
+    failure_time_ = failure_time_.value_or(start_time);
+  }
+  connection_.reset();
+  connection_offset_ = (connection_offset_ + 1) % connection_strings_.size();
+  std::this_thread::sleep_for(retry_interval);
+  return std::nullopt;
+}
+
+SiteId fetch_site_count(const std::vector<std::string>& connection_strings) {
+  for (std::size_t index = 0;; ++index) {
+    try {
+      SqlConnection connection(connection_strings[index], response_timeout);
+      return std::stoul(connection.execute("SELECT interlock_site_count()")[0][0]);
+    } catch (const Error& error) {
+      if (!is_transient_error(error) || index + 1 == connection_strings.size()) throw;
+    }
+  }
+}
+
+}  // namespace interlock::cli

@@ -1,0 +1,76 @@
+#include "sql/catalog/catalog_history.h"
+
+#include <functional>
+#include <string_view>
+
+#include "base/big_endian.h"
+#include "kv/write_batch.h"
+#include "sql/catalog/keys.h"
+
+namespace interlock::sql {
+namespace {
+
+constexpr KeySpace history_key_space{0x0100'0000'0000'0080};
+// The rows form a ring, indexed by the count of changes in their version.
+constexpr std::uint32_t slot_count = 1 << 16;
+
+// Returns the number of changes from `earlier` to `later`, modulo 2^32.
+std::uint32_t count_changes(std::uint64_t earlier, std::uint64_t later) {
+  return static_cast<std::uint32_t>((later >> 32) - (earlier >> 32));
+}
+
+}  // namespace
+
+kv::KeyRange get_catalog_history_range() { return get_key_range(history_key_space); }
+
+void add_history_row(const Catalog& catalog, ClusterVersion cluster_version,
+                     CatalogChange& change) {
+  if (cluster_version < ClusterVersion::v3) return;
+  absl::btree_map<std::uint64_t, const Table*> replaced_tables;  // Null for a new one.
+  for (const auto& [key, row] : change.writes) {
+    if (get_catalog_row_kind(key) == CatalogRowKind::table) {
+      replaced_tables[load_big_endian(get_catalog_key_suffix(key))] = nullptr;
+    }
+  }
+  if (replaced_tables.empty()) return;
+  for (const auto& [name, table] : catalog.get_tables()) {
+    if (replaced_tables.contains(table->id)) replaced_tables[table->id] = table.get();
+  }
+  std::string row = encode_version(change.version);
+  for (const auto& [id, table] : replaced_tables) {
+    kv::append_write(row, {table != nullptr ? kv::WriteKind::put : kv::WriteKind::erase,
+                           make_table_key(id), table != nullptr ? encode_table(*table) : ""});
+  }
+  std::string key = make_key_prefix(history_key_space);
+  append_big_endian(key, (change.version >> 32) % slot_count, sizeof(slot_count));
+  change.writes[key] = std::move(row);
+}
+
+bool roll_back_tables(RowsByKey& catalog_rows, const RowsByKey& history_rows,
+                      std::uint64_t version) {
+  absl::btree_map<std::uint32_t, std::string_view, std::greater<>> undo_batches;  // Newest first.
+  for (const auto& [key, row] : history_rows) {
+    const std::uint64_t row_version = load_big_endian(row.substr(0, sizeof(version)));
+    if (!Catalog::is_later_version(row_version, version)) continue;
+    // This row may have replaced one that is needed.
+    if (count_changes(version, row_version) > slot_count) return false;
+    undo_batches[count_changes(version, row_version)] =
+        std::string_view(row).substr(sizeof(version));
+  }
+  std::string& version_row = catalog_rows[make_catalog_version_key()];
+  if (count_changes(version, load_big_endian(version_row)) > slot_count) return false;
+  version_row = encode_version(version);
+  for (const auto& [change_count, batch] : undo_batches) {
+    kv::visit_writes(batch, [&](const kv::Write& write) {
+      catalog_rows.erase(std::string(write.key));
+      if (write.kind == kv::WriteKind::put) catalog_rows.emplace(write.key, write.value);
+    });
+  }
+  return true;
+}
+
+std::uint64_t get_early_version(std::uint64_t version) {
+  return version - (std::uint64_t{slot_count / 2} << 32);
+}
+
+}  // namespace interlock::sql
