@@ -8,6 +8,8 @@ import psycopg
 import pytest
 
 import query_generator
+import routine_generator
+from local_cluster import wait_until
 from servers import PLACEMENT, run_cluster
 
 SCRIPT_DIRECTORY = Path(__file__).with_name("statements")
@@ -224,6 +226,33 @@ def test_generated_statements_have_the_results_of_postgresql(comparison):
         comparison.run(statement)
     comparison.assert_no_differences()
     assert sum(len(result) == 3 and bool(result[2]) for result in results) > count / 2
+
+
+@pytest.mark.parametrize("is_mirrored", [False, True], ids=["locks", "mirrors"])
+def test_generated_routines_have_the_results_of_postgresql(comparison, is_mirrored):
+    """For a long run, set INTERLOCK_GENERATOR_COUNT and INTERLOCK_GENERATOR_SEED."""
+    count = int(os.environ.get("INTERLOCK_GENERATOR_COUNT", 100))
+    generator = routine_generator.RoutineGenerator(
+        int(os.environ.get("INTERLOCK_GENERATOR_SEED", 1)) + is_mirrored)
+    for statement in routine_generator.SCHEMA:
+        comparison.run(statement)
+    if is_mirrored:
+        comparison.actual.exec_(b"ALTER TABLE stock SET (mirrored = true)")
+        query = b"SELECT bool_and(is_ready) FROM interlock_mirrors"
+        wait_until(lambda: comparison.actual.exec_(query).get_value(0, 0) == b"t")
+    success_count = 0
+    for _ in range(count):
+        statements = generator.draw_function_and_calls()
+        for statement in statements:
+            is_success = len(comparison.run(statement)) == 3
+            success_count += is_success and statement.startswith("SELECT generated")
+        if comparison.differences:
+            comparison.differences.append(";\n".join(statements))
+            break
+    for statement in routine_generator.CLEANUP:
+        comparison.run(statement)
+    comparison.assert_no_differences()
+    assert success_count > count
 
 
 def test_unsupported_constructs_are_refused_by_name(comparison):
