@@ -45,7 +45,7 @@ class RoutineGenerator:
             "FOUND", "NOT FOUND", f"{self.draw_value()} < {self.draw_value()}",
             f"EXISTS (SELECT FROM stock WHERE {self.draw_rows()})"])
 
-    def draw_write(self):
+    def draw_write(self, rows=None):
         value = self.draw_value()
         change = self.random.choice([f"amount = amount + {value}", f"amount = amount - {value}",
                                      f"amount = amount - 1, tag = {value}", f"tag = {value}",
@@ -54,7 +54,7 @@ class RoutineGenerator:
             "", "ON CONFLICT DO NOTHING",
             f"ON CONFLICT (site, id) DO UPDATE SET tag = (stock.amount + {value}) % 10"])
         return self.random.choice([
-            *[f"UPDATE stock SET {change} WHERE {self.draw_rows()}"] * 12,
+            *[f"UPDATE stock SET {change} WHERE {rows or self.draw_rows()}"] * 12,
             *[f"INSERT INTO stock VALUES (1 + {value} % 3, {value}, 15, 1) {conflict}"] * 4,
             f"UPDATE stock SET code = {value} % 4 WHERE {self.draw_key()}",
             f"DELETE FROM stock WHERE {self.draw_key()}"])
@@ -63,9 +63,10 @@ class RoutineGenerator:
         variable, strict = self.draw_variable(), self.random.choice(["", "", "", "STRICT"])
         return self.random.choice([
             *[self.draw_write()] * 5,
-            f"{self.draw_write()} RETURNING (amount + {self.draw_value()}) % 10 "
+            f"{self.draw_write(self.draw_key())} RETURNING (amount + {self.draw_value()}) % 10 "
             f"INTO {strict} {variable}",
-            f"{self.draw_write()} RETURNING tag INTO {strict} {variable}",
+            f"UPDATE stock SET amount = 9 WHERE {self.draw_rows()} "
+            f"RETURNING tag INTO {strict} {variable}",
             f"{self.draw_write()}; IF NOT FOUND THEN RAISE 'missing %', {variable}; END IF",
             f"SELECT * INTO {strict} r FROM stock WHERE {self.draw_key()}",
             f"SELECT (amount + {self.draw_value()}) % 10 INTO {strict} {variable} FROM stock "

@@ -5,6 +5,7 @@
 #include "sql/expression/builtin_function.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/node_builder.h"
+#include "sql/logical/tree_summary.h"
 
 namespace interlock::sql {
 namespace {
@@ -49,7 +50,9 @@ void visit_statement(LogicalPlan& plan, LogicalNode& statement,
   if (const auto* with = node.get_if<logical::With>()) {
     if (with->is_eager) {
       visit_statement(plan, node.inputs[0], writers);
-      writers.push_back(&node);
+      // A WITH query that nothing reads runs last.
+      if (summarize_tree(plan, node.inputs[1]).free_tables.contains(with->table_index))
+        writers.push_back(&node);
     }
     return visit_statement(plan, node.inputs[1], writers);
   }

@@ -288,6 +288,15 @@ Expression make_call(std::string_view name, std::vector<Expression> arguments) {
       if (name == operator_name) return make_comparison(kind, name, std::move(arguments));
     }
     if (name == "nullif") return make_nullif(std::move(arguments));
+    if (name == "to_char" &&
+        (arguments[0].type.id == TypeId::integer || arguments[0].type.id == TypeId::real)) {
+      // The number keeps its type, which decides how many digits are significant.
+      const TypeId widest_type =
+          arguments[0].type.is_integer() ? TypeId::bigint : TypeId::double_precision;
+      Expression call = make_call(name, make_column(0, widest_type), std::move(arguments[1]));
+      call.arguments[0] = std::move(arguments[0]);
+      return call;
+    }
     if (is_pattern_operator(name)) arguments[0] = pad_character(std::move(arguments[0]));
     if (name == "||") name = resolve_concatenation(arguments[0], arguments[1]);
   }

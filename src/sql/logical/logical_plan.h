@@ -184,7 +184,8 @@ struct Window {
 
 // Two inputs: a common table expression, and the query whose rows and columns this node returns.
 // The first runs at most once, when a TableReference first needs it or, if `is_eager`, before the
-// second. One that writes must be eager. Later reads see its writes.
+// second. One that writes must be eager, and follows the second's write if nothing reads it. Later
+// reads see its writes.
 struct With {
   std::uint32_t table_index = 0;  // Unique in the statement.
   ColumnIds columns;              // Of the first input.

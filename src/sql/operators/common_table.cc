@@ -50,15 +50,17 @@ class With final : public UnaryOperator {
  private:
   Continuation start_inputs(Frame& frame) const override {
     set_rows(frame, *table_, nullptr);
-    if (is_eager_) {
+    if (is_eager_ && table_->is_referenced) {
       start_query(frame, *table_);
-      if (table_->is_referenced) {
-        get_rows(frame, *table_);
-      } else {
-        table_->query->discard_rows(frame);
-      }
+      get_rows(frame, *table_);
     }
-    return input_->start(frame);
+    const Continuation work = input_->start(frame);
+    if (is_eager_ && !table_->is_referenced) {
+      // As in PostgreSQL, this write follows that of the body.
+      start_query(frame, *table_);
+      table_->query->discard_rows(frame);
+    }
+    return work;
   }
 
   bool produce_rows(Frame& frame, RowConsumer consumer) const override {

@@ -99,5 +99,10 @@ WITH added AS (INSERT INTO tickets VALUES (1, 70, 1))
  INSERT INTO tickets VALUES (1, 71, 1), (1, 3, 1) ON CONFLICT (site, id) DO UPDATE SET price = 8 RETURNING *;
 WITH changed AS (UPDATE tickets SET price = 50 WHERE site = 2 AND id = 1 RETURNING price)
  INSERT INTO tickets SELECT 2, 4, price FROM changed ON CONFLICT (site, id) DO UPDATE SET price = excluded.price;
+WITH changed AS (UPDATE tickets SET price = 1 WHERE id = 2) UPDATE tickets SET price = 20 WHERE id = 2;
+WITH changed AS (UPDATE tickets SET price = 1 WHERE id IN (5, 6)) DELETE FROM tickets WHERE id = 5;
+WITH erased AS (DELETE FROM tickets WHERE id = 9) INSERT INTO tickets VALUES (1, 9, 0);
+WITH changed AS (UPDATE tickets SET price = 1 WHERE id = 9)
+ INSERT INTO tickets VALUES (1, 9, 0) ON CONFLICT (site, id) DO UPDATE SET price = 77;
 SELECT * FROM tickets;
 DROP FUNCTION check_seats, clear_prices, divide, get_tenant, record_calls, record_call;
