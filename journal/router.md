@@ -1,0 +1,63 @@
+# One router at the gateway
+
+**Problem.** At e16a5e8 any of a dozen ordinary statements ended speculation for its whole transaction, and each speculative statement
+visited the leader's replica thread, which was 80 to 90% busy. Seven execution paths were chosen in five classes.
+`journal/speculation.md` describes that design.
+
+## Decisions
+
+**The timestamp may move in both directions.** The design advances one timestamp r after each locked round, and has separate rules for
+home rows, locked rows and a newer closed timestamp. Freshness turned out not to depend on r at all: a new result must be the same
+with every later change that a fresh copy knows. So the only invariant is that *some* timestamp makes all results true, and one search over
+three candidates (the last, that of the locks, the newest closed) replaces those rules. Proving earlier results after a locked round is the same
+search with an empty round.
+
+**No leases at the gateway.** The design lets r advance within the leases. That is unsafe here: the coordinator can abort an idle transaction and
+release its locks before the lease ends, and the gateway may not know yet. Locks count only up to the timestamp of the last reply. Above it
+a locked result is proven on the mirror like any other.
+
+**Read positions replace the writes in votes.** A follower cannot know the remote writes of its site's commits. But the prepare of each is in the
+other site's stream, at most one publishing interval behind its vote. The leader now names the last acknowledged vote of each site, and the gateway
+waits until its mirror has closed that. That deleted `RecentWrites` and a copy of every write in every vote. The same position serves
+single reads of home rows on any node, which deleted `FollowerReads`. `MirrorReads` remains, for a standby follower whose mirror has no history
+while its source is cut off.
+
+**Savepoints travel as several parts of one request.** Markers between the operations of one part were the alternative. A part takes its reservations
+before it runs anything, so an undo in its middle would have needed a second kind of undo log. Savepoints that nothing can roll back are dropped, so
+the usual booking is still one part, locked in key order.
+
+**Errors are never expected results.** They always go to their site, so a site compares only successes.
+
+**Each column is a choice of its own.** Subsets of whole pending updates miss a case: an undecided update of (a, b) can win a and lose b to a visible commit.
+
+**Coroutines, not steps.** The old gateway had 4 modes, 7 steps and 6 booleans. The modes remain an explicit enumeration; the steps are now the
+positions in four short coroutines. A transaction of one batch bypasses them.
+
+## Variants
+
+`simulate_tuning mirrored=1 mode=off scale=0.1`, one seed, 12 to 15 s, before locks by column. Commits/s. In the first two columns each statement costs ten times its CPU
+time, which adds about 2.5 ms of latency; the others have `cpu_scale=0.1`.
+
+| Variant | `orm` | `trains` | `orm` | `corridor` | `sale` |
+|---|---|---|---|---|---|
+| As built | 8,367 | 4,609 | 11,978 | 10,580 | 4,985 |
+| Earlier results run under locks in every remote round | 8,441 | 4,297 | | | |
+| The same in home rounds too | 8,424 | 4,474 | | | |
+| Heartbeats move the clock by the one-way delay | 8,367 | 4,609 | | | |
+| Wait up to 120 ms for a pending change's decision instead of locking | 8,370 | 4,566 | | | |
+| No suspension of a row after a failure | 8,347 | 4,799 | | | |
+| Speculate through four failures, not two | | | 12,625 | 10,572 | 4,795 |
+| Both of the last two | 8,329 | 5,216 | 13,165 | 10,418 | 5,205 |
+
+Proving on the mirrors is as fast as locking on `orm` and 7% faster on `trains`, and keeps the cost rule for home statements. I expected waiting for the decision
+to win, since it is half a round trip on average; it does not, because all waiters then collide. Speculating for longer gains up to 13%, but raised the slowest `corridor`
+booking from 3.6 to 6.3 s, so the design's two failures stay. Each variant was a condition of one to three lines in `current_rounds.cc`, `routed_transaction.cc` or `leader.cc`, and none was kept.
+
+## Failures
+
+- The generator found no wrong result, but two breaches of the cost rule. A home statement that was certain to fail first waited 85 ms for the mirrors to close
+  the timestamp of an earlier lock. And `SKIP LOCKED` could not be replayed on rows that the transaction held by a range lock.
+- Fault seeds 128, 168 and 172 aborted a node: a timestamp that a long read holds is "readable", but lacks the later commits that speculation needs.
+- The simulated rolling upgrade aborted on every seed, because no list existed under cluster version 2.
+- The stale read that was 15.6 s old came from extrapolating the logical clock to before the term. An age is now measured only by samples of the current term, or by a
+  mirror's own arrival times.
