@@ -61,3 +61,19 @@ booking from 3.6 to 6.3 s, so the design's two failures stay. Each variant was a
 - The simulated rolling upgrade aborted on every seed, because no list existed under cluster version 2.
 - The stale read that was 15.6 s old came from extrapolating the logical clock to before the term. An age is now measured only by samples of the current term, or by a
   mirror's own arrival times.
+
+## TPC-C's New-Order
+
+A pgbench script of its 45 statements, with 10 clients on one warehouse at another site, 100 ms away, and no other transaction type. One run of 15 s each on a busy machine.
+
+| | Mean | Retries a commit |
+|---|---|---|
+| As designed: a suspension for each row, and no speculation after two failures | 556 and 761 ms | 0.6 and 1.0 |
+| A `FOR UPDATE` that this node has sent counts as a pending change | 408 ms | 1.0 |
+| The same without suspensions | 397 ms | 0.9 |
+| Two failures lock only the statement that failed | 380 ms | 0.9 |
+| The same with `lock_timeout = 1500` | 368 ms | 0.03 |
+
+A lock that is held but not prepared is in no mirror, so a speculating client queued behind it only to fail. And a retry that stopped speculating held its
+district for 30 round trips. What remains is the queue: whoever reads the next order number holds the district for two round trips, and ten clients share ten districts.
+The retries are lock timeouts in that queue, and cost 3%.

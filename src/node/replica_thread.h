@@ -16,6 +16,7 @@
 #include "node/worker_pool.h"
 #include "site/replica.h"
 #include "storage/data_directory.h"
+#include "txn/router/statement_history.h"
 
 namespace interlock::node {
 
@@ -54,6 +55,9 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   void read_local_rows(std::function<void(const kv::RowReader&)> read);
   // These three are thread-safe.
   const mirror::MirrorSet& get_views() const { return views_; }
+  std::shared_ptr<txn::StatementHistory> get_statement_history() const {
+    return statement_history_;
+  }
   kv::OperationExecutor& get_executor() { return *executor_; }
   kv::QueryResources& get_query_resources() { return query_resources_; }
   // Thread-safe. Runs `work` on a thread for snapshot reads.
@@ -95,6 +99,8 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   const std::unique_ptr<kv::OperationExecutor> executor_;
   std::deque<MessageChannel<proto::GatewayReply>> reply_channels_;
   mirror::MirrorSet views_;
+  const std::shared_ptr<txn::StatementHistory> statement_history_ =
+      std::make_shared<txn::StatementHistory>();
   MirrorThread mirror_thread_;
   NetworkThread publisher_thread_;
   net::PeerNetwork network_;

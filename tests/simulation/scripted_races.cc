@@ -48,7 +48,22 @@ class Race {
     if (get_amount(*response) == 0) throw Violation("stale read: a deposed leader answered");
   }
 
-  // Nor may it answer from its mirrors, which lack what its successor has acknowledged.
+  // A write that changes no row on a mirror may change one at its site.
+  void update_after_remote_write() {
+    cluster_.run_setup("ALTER TABLE items SET (mirrored = true)");
+    run_for(3s);
+    SqlClient& buyer = connect(1, true);
+    cluster_.run_query(buyer, "BEGIN");
+    write_rows(connect(2, true), "2");
+    const Response response = cluster_.run_query(
+        buyer, "UPDATE items SET amount = amount - 1 WHERE site = 2 AND amount > 0");
+    if (response.is_success() && response.results.at(0).command_tag != "UPDATE 1") {
+      throw Violation("false sold out: a mirror lacked an acknowledged write");
+    }
+  }
+
+  // A deposed leader must not answer from its mirrors either, which lack what its successor has
+  // acknowledged.
   void speculate_at_deposed_leader() {
     cluster_.run_setup("ALTER TABLE items SET (mirrored = true)");
     run_for(3s);
@@ -184,13 +199,14 @@ class Race {
   ScriptedCluster cluster_;
 };
 
-constexpr std::array<void (*)(Race&), 6> races = {
+constexpr std::array<void (*)(Race&), 7> races = {
     [](Race& race) { race.read_at_deposed_leader(); },
     [](Race& race) { race.read_above_bound(); },
     [](Race& race) { race.read_after_lost_lock(/*switches_to_snapshot=*/false); },
     [](Race& race) { race.read_after_lost_lock(/*switches_to_snapshot=*/true); },
     [](Race& race) { race.read_after_late_decision(); },
     [](Race& race) { race.speculate_at_deposed_leader(); },
+    [](Race& race) { race.update_after_remote_write(); },
 };
 
 }  // namespace

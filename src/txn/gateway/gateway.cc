@@ -457,8 +457,8 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
   const GatewayOptions options_;
   GatewayEnvironment& environment_;
   proto::GatewayAddress address_;
-  Router router_{options_.address.site, options_.site_count, *options_.mirrors, *options_.executor,
-                 *this};
+  Router router_{options_.address.site, options_.site_count, *options_.mirrors,
+                 *options_.executor,    *options_.history,   *this};
   Term term_ = 0;
   ClusterVersion cluster_version_ = min_active_cluster_version;
   bool is_isolated_ = false;

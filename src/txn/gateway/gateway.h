@@ -10,6 +10,7 @@
 #include "kv/transaction_service.h"
 #include "mirror/mirror_set.h"
 #include "proto/gateway.pb.h"
+#include "txn/router/statement_history.h"
 
 namespace interlock::txn {
 
@@ -21,6 +22,8 @@ struct GatewayOptions {
   // These are thread-safe, and outlive the gateway.
   const mirror::MirrorSet* mirrors = nullptr;
   kv::OperationExecutor* executor = nullptr;
+  // The gateways of a node share it.
+  std::shared_ptr<StatementHistory> history = std::make_shared<StatementHistory>();
 };
 
 class GatewayEnvironment {

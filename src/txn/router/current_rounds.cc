@@ -18,6 +18,7 @@ using Kind = LocalAnswer::Kind;
 
 // Bounds the memory of one transaction's lists.
 constexpr std::size_t max_listed_bytes = std::size_t{16} << 20;
+constexpr std::size_t max_locker_count = 64;
 
 bool has_error_code(const proto::RoundResult& result, std::string_view code) {
   return std::ranges::any_of(result.parts(),
@@ -65,7 +66,7 @@ bool CurrentRounds::start_only_round(const proto::Round& round,
 Task<proto::RoundResult> CurrentRounds::run_round(proto::Round& round,
                                                   std::span<const Fingerprint> fingerprints) {
   lock_timeout_us_ = round.lock_timeout_us();
-  if (round.is_schema_change()) stop_speculation(Cause::not_mirrored);
+  has_changed_schema_ = has_changed_schema_ || round.is_schema_change();
   if (round.commit()) {
     co_return co_await run_under_locks(round, find_sites(&OperationList::needs_request),
                                        Cause::commit);
@@ -111,11 +112,15 @@ std::optional<Cause> CurrentRounds::find_obstacle(const proto::Round& round,
   if (!first_position_ && router_.mirrors.get_mirrored_key_spaces()->empty()) {
     return Cause::not_mirrored;
   }
-  if (stop_cause_) return stop_cause_;
+  if (has_changed_schema_) return Cause::not_mirrored;
   if (!round.may_speculate()) return Cause::speculation_off;
-  if (router_.history.has_just_failed(fingerprints, router_.environment.get_time())) {
+  if (std::ranges::any_of(fingerprints,
+                          std::bind_front(&ValidationFailures::forbids_speculation, &failures_))) {
     return Cause::failed_validation;
   }
+  if (const auto cause =
+          router_.history.predict_failure(fingerprints, router_.environment.get_time()))
+    return cause;
   if (!first_position_ && router_.get_initial_timestamp() == 0) return Cause::mirror_behind;
   return std::nullopt;
 }
@@ -219,6 +224,7 @@ Task<proto::RoundResult> CurrentRounds::run_under_locks(const proto::Round& roun
   proto::RoundRequest request = make_request(round, other_sites, cause);
   absl::InlinedVector<SiteId, 8> sites;
   for (const proto::EncodedPart& part : request.parts()) sites.push_back(part.site());
+  record_lockers(round, sites);
   const Future<proto::RoundReply> received;
   attempt_->run_round(std::move(request), !round.parts().empty(), received.get_resolver());
   is_round_outstanding_ = true;
@@ -246,12 +252,30 @@ Task<proto::RoundResult> CurrentRounds::run_under_locks(const proto::Round& roun
   co_return decode_results(reply.results(), round.parts_size());
 }
 
+void CurrentRounds::record_lockers(const proto::Round& round, std::span<const SiteId> sites) {
+  const auto record_operation = [this](SiteId site, const proto::Operation& operation) {
+    if (!operation.has_locking_clause() || lockers_.size() == max_locker_count) return;
+    auto locker = router_.history.record_locker({site, operation}, router_.environment.get_time());
+    if (locker) lockers_.push_back(std::move(locker));
+  };
+  for (const proto::Part& part : round.parts()) {
+    for (const proto::Operation& operation : part.operations())
+      record_operation(part.site(), operation);
+  }
+  for (const SiteId site : sites) {
+    for (const ListedOperation& listed : get_speculation().get_list(site).get_unsent_operations()) {
+      record_operation(site, *listed.operation);
+    }
+  }
+}
+
 void CurrentRounds::record_locked_results(proto::Round& round, const proto::RoundResult& result,
                                           Cause cause) {
   // A reader may have to validate its results after a snapshot, and speculation may replay them.
-  const bool is_needed = round.has_read_options()
-                             ? !round.read_options().is_read_only()
-                             : !stop_cause_ && !router_.mirrors.get_mirrored_key_spaces()->empty();
+  const bool is_needed =
+      round.has_read_options()
+          ? !round.read_options().is_read_only()
+          : !has_changed_schema_ && !router_.mirrors.get_mirrored_key_spaces()->empty();
   for (int index = 0; index < round.parts_size(); ++index) {
     speculation_->get_list(round.parts(index).site())
         .append_sent_part(
@@ -286,6 +310,7 @@ Task<> CurrentRounds::prove_earlier_results(const proto::Round& round,
 
 void CurrentRounds::record_failed_validation(SiteId site, const proto::Operation& operation) {
   has_failed_validation_ = true;
+  failures_.add_failure({site, operation});
   router_.history.record_failed_validation({site, operation}, router_.environment.get_time());
 }
 
@@ -352,6 +377,7 @@ void CurrentRounds::interrupt_round() {
 
 void CurrentRounds::abort_attempt() {
   attempt_.reset();
+  lockers_.clear();
   speculation_.reset();
   is_round_outstanding_ = false;
 }

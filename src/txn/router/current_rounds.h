@@ -6,6 +6,8 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <utility>
+#include <vector>
 
 #include "base/error.h"
 #include "base/task.h"
@@ -45,7 +47,8 @@ class CurrentRounds {
   Task<std::optional<proto::RoundResult>> run_small_read(proto::Round& round,
                                                          std::span<const Fingerprint> fingerprints,
                                                          bool may_lock);
-  void stop_speculation(kv::RoundTripCause cause) { stop_cause_ = cause; }
+  void inherit_failures(const ValidationFailures& failures) { failures_ = failures; }
+  const ValidationFailures& get_failures() const { return failures_; }
 
   // These serve a transaction that has only read, and moves to a snapshot. Its reads stay listed,
   // so that a later write can validate them.
@@ -89,6 +92,7 @@ class CurrentRounds {
                                            kv::RoundTripCause cause);
   proto::RoundRequest make_request(const proto::Round& round, SiteMask other_sites,
                                    kv::RoundTripCause cause);
+  void record_lockers(const proto::Round& round, std::span<const SiteId> sites);
   void record_locked_results(proto::Round& round, const proto::RoundResult& result,
                              kv::RoundTripCause cause);
   Task<> validate_sites(SiteMask sites, kv::RoundTripCause cause);
@@ -102,13 +106,15 @@ class CurrentRounds {
 
   std::shared_ptr<Speculation> speculation_;  // Shared with a worker. Null until it is needed.
   LocalCopies::Position first_position_;      // Null until a round tries to speculate.
-  std::optional<kv::RoundTripCause> stop_cause_;
+  bool has_changed_schema_ = false;
   bool has_snapshot_reads_ = false;  // They are listed, and have not been sent since.
   bool has_discarded_reads_ = false;
   std::size_t read_byte_count_ = 0;
+  ValidationFailures failures_;  // With those of the attempts that it repeats.
   bool has_failed_validation_ = false;
 
-  std::unique_ptr<LockingAttempt> attempt_;  // Null until a round needs the coordinator.
+  std::unique_ptr<LockingAttempt> attempt_;     // Null until a round needs the coordinator.
+  std::vector<std::shared_ptr<void>> lockers_;  // From StatementHistory::record_locker().
   RetrySignature signature_;
   std::uint64_t lock_timeout_us_ = 0;  // Of the client's last round.
   bool has_remote_writes_ = false;

@@ -16,8 +16,6 @@ constexpr Duration max_idle_lock_time_before_write = 1s;
 // It also does so at its next read, once it is this old.
 constexpr Duration max_read_lock_time = 1s;
 constexpr std::size_t max_recorded_read_count = 64;
-// "The first free seat" fails on another row each time, and priority does nothing without locks.
-constexpr int max_failed_validation_count = 2;
 
 bool has_operations(const proto::Round& round) {
   return std::ranges::any_of(round.parts(),
@@ -129,9 +127,6 @@ Task<> RoutedTransaction::run_client_round() {
 
 Task<proto::RoundResult> RoutedTransaction::route_round() {
   record_fingerprints();
-  if (earlier_failure_count_ >= max_failed_validation_count) {
-    current_.stop_speculation(kv::RoundTripCause::failed_validation);
-  }
   // Another attempt would have another id, so one whose id the client knows must not switch.
   if (has_operations(round_) ? !round_.has_read_options() || (round_.record_outcome() && !reader_)
                              : round_.record_outcome() && mode_ != Mode::snapshot) {
@@ -151,13 +146,13 @@ void RoutedTransaction::record_fingerprints() {
   current_.record_client_round(fingerprints_, round_.commit());
   if (!first_operation_ && !fingerprints_.empty()) {
     first_operation_ = fingerprints_.front();
-    const std::optional<int> failure_count =
+    const std::optional<ValidationFailures> failures =
         may_write_later()
             ? router_.history.take_expected_retry(session_id_, *first_operation_, get_time())
             : std::nullopt;
     // The retry of a writer must not lose its locks to a snapshot again.
-    if (failure_count && mode_ == Mode::starting) mode_ = Mode::writing;
-    earlier_failure_count_ = failure_count.value_or(0);
+    if (failures && mode_ == Mode::starting) mode_ = Mode::writing;
+    if (failures) current_.inherit_failures(*failures);
   }
   if (!round_.has_read_options() || round_.read_options().is_whole_transaction() ||
       round_.read_options().is_read_only()) {
@@ -324,10 +319,10 @@ void RoutedTransaction::deliver_later(Result<proto::RoundResult> result) {
 }
 
 void RoutedTransaction::end_transaction(Error error) {
-  const int failure_count = earlier_failure_count_ + (current_.has_failed_validation() ? 1 : 0);
+  const ValidationFailures& failures = current_.get_failures();
   if (mode_ != Mode::ended && error.is_retryable() && first_operation_ &&
-      (failure_count > 0 || (mode_ == Mode::writing && !reads_.empty()))) {
-    router_.history.expect_retry(session_id_, *first_operation_, failure_count, get_time());
+      (failures.get_count() > 0 || (mode_ == Mode::writing && !reads_.empty()))) {
+    router_.history.expect_retry(session_id_, *first_operation_, failures, get_time());
   }
   error_ = std::move(error);
   mode_ = Mode::ended;

@@ -92,8 +92,7 @@ class RoutedTransaction final : public kv::Transaction {
   bool allows_staleness_ = true;
 
   std::optional<Fingerprint> first_operation_;
-  Fingerprints reads_;             // Before its first write, one for each program.
-  int earlier_failure_count_ = 0;  // Failed validations of the attempts that it repeats.
+  Fingerprints reads_;  // Before its first write, one for each program.
 
   // Of the client's round.
   proto::Round round_;

@@ -56,11 +56,13 @@ class Router {
   };
 
   Router(SiteId home, SiteId count, const mirror::MirrorSet& mirror_set,
-         kv::OperationExecutor& operation_executor, RouterEnvironment& router_environment)
+         kv::OperationExecutor& operation_executor, StatementHistory& statement_history,
+         RouterEnvironment& router_environment)
       : home_site(home),
         site_count(count),
         mirrors(mirror_set),
         executor(operation_executor),
+        history(statement_history),
         environment(router_environment),
         snapshot_client(home, router_environment) {}
 
@@ -93,9 +95,9 @@ class Router {
   const SiteId site_count;
   const mirror::MirrorSet& mirrors;
   kv::OperationExecutor& executor;
+  StatementHistory& history;
   RouterEnvironment& environment;
   SnapshotClient snapshot_client;
-  StatementHistory history;
 
  private:
   using Holds = std::vector<std::weak_ptr<const LogicalTime>>;

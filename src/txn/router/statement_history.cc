@@ -14,6 +14,7 @@ constexpr Duration min_suspension = 500ms;
 constexpr Duration max_suspension = 16s;
 // A failure within this time after a suspension doubles the next one.
 constexpr Duration suspension_memory = 2s;
+constexpr Duration failure_memory = 60s;
 constexpr Duration retry_timeout = 10s;
 
 // Forgetting everything now and then costs a few wrong predictions, and needs no timer.
@@ -24,31 +25,52 @@ void limit_size(auto& entries) {
 }  // namespace
 
 bool StatementHistory::precede_write(std::span<const Fingerprint> reads) const {
+  const std::lock_guard lock(mutex_);
   return std::ranges::all_of(
       reads, [this](const Fingerprint& read) { return write_scores_.contains(read.program_hash); });
 }
 
 void StatementHistory::record_write(std::span<const Fingerprint> reads) {
+  const std::lock_guard lock(mutex_);
   limit_size(write_scores_);
   for (const Fingerprint& read : reads) write_scores_[read.program_hash] = initial_write_score;
 }
 
 void StatementHistory::record_read_only_end(std::span<const Fingerprint> reads) {
+  const std::lock_guard lock(mutex_);
   for (const Fingerprint& read : reads) {
     const auto found = write_scores_.find(read.program_hash);
     if (found != write_scores_.end() && --found->second == 0) write_scores_.erase(found);
   }
 }
 
-bool StatementHistory::has_just_failed(std::span<const Fingerprint> operations,
-                                       TimePoint now) const {
-  return std::ranges::any_of(operations, [&](const Fingerprint& operation) {
+std::optional<kv::RoundTripCause> StatementHistory::predict_failure(
+    std::span<const Fingerprint> operations, TimePoint now) const {
+  const std::lock_guard lock(mutex_);
+  for (const Fingerprint& operation : operations) {
+    if (locker_counts_.contains(operation.row_hash)) return kv::RoundTripCause::pending_change;
     const auto found = suspensions_.find(operation.row_hash);
-    return found != suspensions_.end() && now < found->second.expiry;
-  });
+    if (found != suspensions_.end() && now < found->second.expiry)
+      return kv::RoundTripCause::failed_validation;
+  }
+  return std::nullopt;
+}
+
+std::shared_ptr<void> StatementHistory::record_locker(const Fingerprint& operation, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  const auto failure = failure_times_.find(operation.program_hash);
+  if (failure == failure_times_.end() || now >= failure->second + failure_memory) return nullptr;
+  ++locker_counts_[operation.row_hash];
+  return {this, [row_hash = operation.row_hash](StatementHistory* history) {
+            const std::lock_guard release_lock(history->mutex_);
+            if (--history->locker_counts_[row_hash] == 0) history->locker_counts_.erase(row_hash);
+          }};
 }
 
 void StatementHistory::record_failed_validation(const Fingerprint& operation, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  limit_size(failure_times_);
+  failure_times_[operation.program_hash] = now;
   limit_size(suspensions_);
   auto& [expiry, duration] = suspensions_[operation.row_hash];
   if (now < expiry) return;  // The operation speculated before this suspension.
@@ -59,22 +81,25 @@ void StatementHistory::record_failed_validation(const Fingerprint& operation, Ti
 }
 
 void StatementHistory::expect_retry(std::uint32_t session_id, const Fingerprint& first,
-                                    int failure_count, TimePoint now) {
+                                    const ValidationFailures& failures, TimePoint now) {
+  const std::lock_guard lock(mutex_);
   limit_size(retries_);
   for (const std::uint64_t key : {combine_hashes(first.program_hash, session_id), first.row_hash}) {
-    retries_[key] = {now + retry_timeout, failure_count};
+    retries_[key] = {now + retry_timeout, failures};
   }
 }
 
-std::optional<int> StatementHistory::take_expected_retry(std::uint32_t session_id,
-                                                         const Fingerprint& first, TimePoint now) {
-  std::optional<int> failure_count;
+std::optional<ValidationFailures> StatementHistory::take_expected_retry(std::uint32_t session_id,
+                                                                        const Fingerprint& first,
+                                                                        TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  std::optional<ValidationFailures> failures;
   for (const std::uint64_t key : {combine_hashes(first.program_hash, session_id), first.row_hash}) {
     const auto retry = retries_.extract(key);
     if (retry.empty() || now >= retry.mapped().expiry) continue;
-    failure_count = std::max(failure_count.value_or(0), retry.mapped().failure_count);
+    failures = failures.value_or(retry.mapped().failures);
   }
-  return failure_count;
+  return failures;
 }
 
 }  // namespace interlock::txn

@@ -3,16 +3,47 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <memory>
+#include <mutex>
 #include <optional>
 #include <span>
 
 #include "base/time.h"
+#include "kv/round_trips.h"
 #include "txn/router/fingerprint.h"
 
 namespace interlock::txn {
 
-// What one gateway has learned about its clients' statements. A wrong prediction costs time, never
-// isolation. Not thread-safe. Reads no clock.
+// The failed validations of one transaction's attempts. "The first free seat" fails on another row
+// each time, and priority does nothing without locks. So a statement that has failed twice locks
+// whatever its row, and in the end every statement does. That comes late, because a long
+// transaction would then hold its popular rows for dozens of round trips.
+class ValidationFailures {
+ public:
+  void add_failure(const Fingerprint& operation) {
+    ++count_;
+    twice_failed_programs_ |= failed_programs_ & get_program_bit(operation);
+    failed_programs_ |= get_program_bit(operation);
+  }
+  int get_count() const { return count_; }
+  bool forbids_speculation(const Fingerprint& operation) const {
+    return count_ >= max_count || (twice_failed_programs_ & get_program_bit(operation)) != 0;
+  }
+
+ private:
+  static constexpr int max_count = 4;
+
+  static std::uint64_t get_program_bit(const Fingerprint& operation) {
+    return std::uint64_t{1} << operation.program_hash % 64;
+  }
+
+  int count_ = 0;
+  std::uint64_t failed_programs_ = 0;
+  std::uint64_t twice_failed_programs_ = 0;
+};
+
+// What the gateways of one node have learned about their clients' statements. A wrong prediction
+// costs time, never isolation. Thread-safe. Reads no clock.
 class StatementHistory {
  public:
   // True if each of `reads` has recently preceded a write. Such reads speculate, or wait for their
@@ -22,18 +53,24 @@ class StatementHistory {
   void record_write(std::span<const Fingerprint> reads);
   void record_read_only_end(std::span<const Fingerprint> reads);
 
-  // True if one of `operations` has just failed a validation, so that locking first is faster.
-  bool has_just_failed(std::span<const Fingerprint> operations, TimePoint now) const;
+  // Returns why one of `operations` would probably fail its validation, so that locking first is
+  // faster.
+  std::optional<kv::RoundTripCause> predict_failure(std::span<const Fingerprint> operations,
+                                                    TimePoint now) const;
+  // Notes that `operation`, which has a locking clause, is on its way to its site. A mirror shows
+  // the write that follows only a round trip or two later. So if the statement's results have
+  // lately been changing, that counts as a pending change for as long as the result, which may be
+  // null, exists.
+  std::shared_ptr<void> record_locker(const Fingerprint& operation, TimePoint now);
   void record_failed_validation(const Fingerprint& operation, TimePoint now);
 
-  // Notes that a writing transaction which began with `first` was aborted, after `failure_count`
-  // failed validations in all of its attempts.
-  void expect_retry(std::uint32_t session_id, const Fingerprint& first, int failure_count,
-                    TimePoint now);
-  // Returns that count, once, for a transaction that begins with the same statement on the same
+  // Notes that a writing transaction which began with `first` was aborted.
+  void expect_retry(std::uint32_t session_id, const Fingerprint& first,
+                    const ValidationFailures& failures, TimePoint now);
+  // Returns those failures, once, for a transaction that begins with the same statement on the same
   // session, or with the same keys on any.
-  std::optional<int> take_expected_retry(std::uint32_t session_id, const Fingerprint& first,
-                                         TimePoint now);
+  std::optional<ValidationFailures> take_expected_retry(std::uint32_t session_id,
+                                                        const Fingerprint& first, TimePoint now);
 
  private:
   // A suspension that soon follows another lasts longer.
@@ -43,12 +80,15 @@ class StatementHistory {
   };
   struct Retry {
     TimePoint expiry;
-    int failure_count = 0;
+    ValidationFailures failures;
   };
 
+  mutable std::mutex mutex_;  // Guards the other members.
   // By program: the read-only transactions that it takes to forget the last write.
   absl::flat_hash_map<std::uint64_t, int> write_scores_;
-  absl::flat_hash_map<std::uint64_t, Suspension> suspensions_;  // By Fingerprint::row_hash.
+  absl::flat_hash_map<std::uint64_t, Suspension> suspensions_;   // By Fingerprint::row_hash.
+  absl::flat_hash_map<std::uint64_t, TimePoint> failure_times_;  // By program.
+  absl::flat_hash_map<std::uint64_t, int> locker_counts_;        // By Fingerprint::row_hash.
   absl::flat_hash_map<std::uint64_t, Retry> retries_;
 };
 
