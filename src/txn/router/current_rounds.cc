@@ -25,6 +25,24 @@ bool has_error_code(const proto::RoundResult& result, std::string_view code) {
                              [code](const auto& part) { return part.error().code() == code; });
 }
 
+bool is_deferrable(const proto::Round& round) {
+  return std::ranges::all_of(round.parts(), [](const proto::Part& part) {
+    return std::ranges::all_of(part.operations(), &proto::Operation::is_deferrable);
+  });
+}
+
+proto::RoundResult defer_round(proto::Round& round, Speculation& speculation) {
+  proto::RoundResult result;
+  for (proto::Part& part : *round.mutable_parts()) {
+    proto::PartResult& part_result = *result.add_parts();
+    while (part_result.results_size() < part.operations_size()) part_result.add_results();
+    speculation.get_list(part.site())
+        .append_part(part, part_result,
+                     {.may_write = true, .is_replayable = false, .depends_on_rows = false});
+  }
+  return result;
+}
+
 }  // namespace
 
 bool has_part_error(const proto::RoundResult& result) {
@@ -135,6 +153,7 @@ Task<LocalAnswer> CurrentRounds::try_locally(proto::Round& round,
   if (speculation.get_byte_count() > max_listed_bytes) {
     co_return LocalAnswer{.cause = Cause::too_large};
   }
+  if (is_deferrable(round)) co_return defer_round(round, speculation);
   std::optional<Cause> obstacle = find_obstacle(round, fingerprints);
   if (!obstacle && !first_position_) {
     first_position_ = co_await router_.confirm_position();
