@@ -52,7 +52,10 @@ inline Error make_leader_change_error(SiteId site) {
 }
 
 inline Error make_validation_error(SiteId site) {
-  Error error = make_site_error(site, "could not confirm the result of an earlier statement");
+  Error error(error_code::serialization_failure,
+              fmt::format("could not serialize access: site {} could not confirm the result of an "
+                          "earlier statement",
+                          site));
   error.detail = "The statement was answered without locks, and its rows have since changed.";
   error.hint = "Retry the transaction.";
   return error;

@@ -431,6 +431,7 @@ void Coordinator::receive_execute_reply(SiteId source, proto::ExecuteReply& repl
     return;
   }
   if (!reply.has_abort()) site->lock_report.clear();
+  site->is_lock_report_new = true;
   if (!reply.lock_report().empty()) site->lock_report = std::move(*reply.mutable_lock_report());
   if (reply.differing_result_number() != 0) {
     ++statistics_.failed_validation_count;
@@ -572,8 +573,10 @@ void Coordinator::propose_commit(Transaction& transaction) {
 
 void Coordinator::describe_locks(Transaction& transaction, proto::RoundReply& reply) const {
   reply.set_timestamp(transaction.timestamp);
-  for (const proto::EncodedPart& part : transaction.request.parts()) {
-    reply.add_lock_reports(transaction.find_site(part.site())->lock_report);
+  for (SiteState& site : transaction.sites) {
+    if (!std::exchange(site.is_lock_report_new, false)) continue;
+    while (static_cast<SiteId>(reply.lock_reports_size()) <= site.site) reply.add_lock_reports();
+    reply.set_lock_reports(static_cast<int>(site.site), site.lock_report);
   }
   reply.set_has_remote_writes(std::ranges::any_of(transaction.sites, [this](const SiteState& site) {
     return site.has_writes && site.site != context_.site;

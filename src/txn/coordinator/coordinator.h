@@ -105,8 +105,9 @@ class Coordinator {
     TimePoint next_probe_time;
     TimePoint progress_deadline;
     LogicalTime vote_time = 0;
-    std::string lock_report;      // The last proto::LockReport, for a retry.
-    std::string predicted_locks;  // A proto::Part that this round must send, or empty.
+    std::string lock_report;          // The last proto::LockReport, for a retry.
+    bool is_lock_report_new = false;  // The gateway does not have it.
+    std::string predicted_locks;      // A proto::Part that this round must send, or empty.
   };
 
   enum class Phase {

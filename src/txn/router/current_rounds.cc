@@ -153,7 +153,11 @@ Task<LocalAnswer> CurrentRounds::try_locally(proto::Round& round,
   if (speculation.get_byte_count() > max_listed_bytes) {
     co_return LocalAnswer{.cause = Cause::too_large};
   }
-  if (is_deferrable(round)) co_return defer_round(round, speculation);
+  if (is_deferrable(round)) {
+    LocalAnswer deferred{Kind::answered};
+    deferred.result = defer_round(round, speculation);
+    co_return deferred;
+  }
   std::optional<Cause> obstacle = find_obstacle(round, fingerprints);
   if (!obstacle && !first_position_) {
     first_position_ = co_await router_.confirm_position();
@@ -263,9 +267,11 @@ Task<proto::RoundResult> CurrentRounds::run_under_locks(const proto::Round& roun
     // A coordinator of cluster version 2 gives no timestamp, and then nothing is compared with it.
     const LogicalTime timestamp = std::max<std::uint64_t>(reply.timestamp(), 1);
     get_speculation().set_locked_timestamp(timestamp);
-    for (int index = 0; const SiteId site : sites) {
-      speculation_->get_list(site).mark_sent(
-          timestamp, index < reply.lock_reports_size() ? reply.lock_reports(index++) : "");
+    for (const SiteId site : sites) speculation_->get_list(site).mark_sent(timestamp);
+    // A retry's remembered locks may be at sites without a part.
+    for (SiteId site = 0; const std::string& report : reply.lock_reports()) {
+      if (!report.empty()) speculation_->get_list(site).set_report(timestamp, report);
+      ++site;
     }
   }
   co_return decode_results(reply.results(), round.parts_size());

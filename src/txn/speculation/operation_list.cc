@@ -81,13 +81,17 @@ void OperationList::append_part(proto::Part& part, const proto::PartResult& resu
   }
 }
 
-void OperationList::mark_sent(LogicalTime lock_timestamp, const std::string& encoded_report) {
+void OperationList::mark_sent(LogicalTime lock_timestamp) {
   for (; sent_count_ < operations_.size(); ++sent_count_) {
     ListedOperation& listed = operations_[sent_count_];
     listed.has_run_at_site = true;
     if (listed.lock_timestamp == 0) listed.lock_timestamp = lock_timestamp;
     report_savepoint_ = listed.savepoint;
   }
+  set_report(lock_timestamp, {});
+}
+
+void OperationList::set_report(LogicalTime lock_timestamp, const std::string& encoded_report) {
   if (!parse_message(encoded_report, report_)) report_.Clear();
   report_timestamp_ = lock_timestamp;
   report_replay_.emplace(sent_count_, TableSet());

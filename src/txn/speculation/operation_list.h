@@ -52,8 +52,10 @@ class OperationList {
   // `prototype` has their flags and their lock_timestamp.
   void append_part(proto::Part& part, const proto::PartResult& result,
                    const ListedOperation& prototype);
-  // Every operation has now run at the site. `encoded_report` is a proto::LockReport.
-  void mark_sent(LogicalTime lock_timestamp, const std::string& encoded_report);
+  // Every operation has now run at the site.
+  void mark_sent(LogicalTime lock_timestamp);
+  // `encoded_report` is a proto::LockReport from after the sent operations.
+  void set_report(LogicalTime lock_timestamp, const std::string& encoded_report);
   // As append_part(), for the part of the last mark_sent(). Unless `is_needed`, it is dropped at
   // once.
   void append_sent_part(proto::Part& part, const proto::PartResult& result,

@@ -75,12 +75,10 @@ TEST_F(SpeculationTest, ChangedResultFailsCommitAndIsCounted) {
       run_query(home_client, "SELECT validation_failures FROM interlock_speculation WHERE site = 1")
           .rows,
       ElementsAre(Row{"1"}));
-  run_query(home_client, "BEGIN");
-  EXPECT_THAT(run_query(home_client, locking_read).rows, ElementsAre(Row{"7"}));
-  EXPECT_THAT(
-      run_query(remote_client, "SELECT refused_losing FROM interlock_speculation WHERE site = 1")
-          .rows,
-      ElementsAre(Row{"1"}));
+  run_query(client, "BEGIN");
+  const TimePoint start_time = cluster.get_context().get_time();
+  EXPECT_THAT(run_query(client, locking_read).rows, ElementsAre(Row{"7"}));
+  EXPECT_GE(cluster.get_context().get_time() - start_time, round_trip);  // It has just failed.
 }
 
 TEST_F(SpeculationTest, ChangedRowWithSameResultCommits) {
@@ -97,7 +95,8 @@ TEST_F(SpeculationTest, LaterConstraintViolationIsRetryable) {
 }
 
 TEST_F(SpeculationTest, SkipLockedAndNowaitSeeLocksOfTheirSite) {
-  for (const char* text : {"BEGIN", "SAVEPOINT s"}) run_query(remote_client, text);
+  for (const char* text : {"SET interlock.speculation = off", "BEGIN"})
+    run_query(remote_client, text);
   run_query(remote_client, locking_read);
   EXPECT_THAT(
       run_query(client, "SELECT id FROM items WHERE site = 2 ORDER BY id FOR UPDATE SKIP LOCKED")
@@ -117,7 +116,7 @@ TEST_F(SpeculationTest, SoldOutNeedsItsSite) {
       "UPDATE 1");
 }
 
-TEST_F(SpeculationTest, EmptyResultOfGatewayJoinNeedsItsSites) {
+TEST_F(SpeculationTest, OutdatedEmptyResultOfGatewayJoinCannotCommit) {
   run_query(remote_client, "UPDATE items SET amount = 30 WHERE site = 2 AND id = 1");
   run_at_home("UPDATE items SET note = 'first' WHERE site = 3 AND id = 1");
   const Response response =
@@ -125,7 +124,8 @@ TEST_F(SpeculationTest, EmptyResultOfGatewayJoinNeedsItsSites) {
                         "SELECT 1 FROM items a, items b WHERE a.site = 2 AND a.id = 1 AND "
                         "b.site = 3 AND b.id = 1 AND a.amount = b.amount");
   EXPECT_TRUE(response.error_code == error_code::serialization_failure ||
-              response.results.at(0).rows.size() == 1);
+              response.results.at(0).rows.size() == 1 ||
+              cluster.run_query(client, "COMMIT").error_code == error_code::serialization_failure);
 }
 
 TEST_F(SpeculationTest, ReadsWriteThatHomeSiteAcknowledged) {
@@ -143,6 +143,69 @@ TEST_F(SpeculationTest, RollbackToSavepointKeepsEarlierSpeculativeWrite) {
     run_query(client, text);
   }
   EXPECT_THAT(run_query(client, locking_read).rows, ElementsAre(Row{"1"}));
+}
+
+TEST_F(SpeculationTest, EmptyUpdateWithGatewayJoinNeedsItsSites) {
+  run_query(remote_client, "UPDATE items SET amount = 30 WHERE site = 2 AND id = 1");
+  const Response response =
+      cluster.run_query(client,
+                        "UPDATE items a SET note = 'equal' FROM items b WHERE a.site = 3 AND a.id "
+                        "= 1 AND b.site = 2 AND b.id = 1 AND a.amount = b.amount");
+  EXPECT_TRUE(response.error_code == error_code::serialization_failure ||
+              response.results.at(0).command_tag == "UPDATE 1");
+}
+
+TEST_F(SpeculationTest, ThousandsOfRowsAndLongPauseCostNoRoundTrip) {
+  run_at_home("INSERT INTO items SELECT 2, id, id, 'new' FROM generate_series(10, 3009) id");
+  cluster.get_context().loop.run_for(15s);
+  EXPECT_EQ(run_at_home("SELECT * FROM items WHERE site = 2").rows.size(), 3002);
+  run_query(client, "COMMIT");
+}
+
+TEST_F(SpeculationTest, ChangeWithinLargeResultFailsCommit) {
+  run_at_home("INSERT INTO items SELECT 2, id, id, 'new' FROM generate_series(10, 509) id");
+  run_at_home("SELECT * FROM items WHERE site = 2");
+  run_query(remote_client, "UPDATE items SET amount = 7 WHERE site = 2 AND id = 1");
+  EXPECT_EQ(cluster.run_query(client, "COMMIT").error_code, error_code::serialization_failure);
+}
+
+TEST_F(SpeculationTest, ThousandsOfRollbacksShareOneRequest) {
+  for (int count = 0; count < 2000; ++count) {
+    for (const char* text :
+         {"UPDATE items SET amount = amount + 1 WHERE site = 2 AND id = 1", "SAVEPOINT s",
+          "DELETE FROM items WHERE site = 2 AND id = 1", "ROLLBACK TO s", "RELEASE s"}) {
+      run_at_home(text);
+    }
+  }
+  run_query(client, "COMMIT");
+  EXPECT_THAT(run_query(client, locking_read).rows, ElementsAre(Row{"2010"}));
+}
+
+TEST_F(SpeculationTest, ServerRepeatsFunctionAfterFailedValidation) {
+  run_query(client, "ROLLBACK");
+  run_query(
+      client,
+      "CREATE FUNCTION copy_amount() RETURNS integer LANGUAGE plpgsql AS 'DECLARE v integer; BEGIN "
+      "SELECT amount INTO v FROM items WHERE site = 2 AND id = 1; "
+      "UPDATE items SET amount = v WHERE site = 3 AND id = 1; RETURN v; END'");
+  cluster.get_context().loop.run_for(1s);
+  run_query(remote_client, "UPDATE items SET amount = 7 WHERE site = 2 AND id = 1");
+  EXPECT_THAT(run_query(client, "SELECT copy_amount()").rows, ElementsAre(Row{"7"}));
+  EXPECT_THAT(run_query(client, "SELECT sum(validation_failures) FROM interlock_speculation").rows,
+              ElementsAre(Row{"1"}));
+}
+
+TEST_F(SpeculationTest, ForUpdateLocksRowThatWasUpdatedAtHome) {
+  run_query(client, "SET interlock.speculation = off");
+  run_query(client, "UPDATE items SET note = 'first' WHERE site = 3 AND id = 1");
+  run_query(client, "SELECT * FROM items WHERE site = 2 AND id = 1");
+  run_at_home("UPDATE items SET note = 'mine' WHERE site = 2 AND id = 1");
+  run_query(client, locking_read);
+  EXPECT_EQ(cluster
+                .run_query(remote_client,
+                           "SELECT id FROM items WHERE site = 2 AND id = 1 FOR SHARE NOWAIT")
+                .error_code,
+            "55P03");
 }
 
 }  // namespace
