@@ -4,6 +4,12 @@
 
 namespace interlock::kv {
 
+const char* get_access_name(const Access& access) {
+  if (access.conflicts_with(access)) return "exclusive";
+  if (!access.adds.empty()) return "reservation";
+  return access.is_read_only() ? "shared" : "assignment";
+}
+
 Access get_access(const proto::Lock& lock) {
   if (lock.read_columns() == 0) return lock.is_exclusive() ? Access::exclusive : Access::shared;
   return {ColumnMask(lock.read_columns()), ColumnMask(lock.assigned_columns()),

@@ -20,7 +20,7 @@ struct Access {
     return {.reads = columns | ColumnMask::existence};
   }
 
-  constexpr bool empty() const { return *this == Access(); }
+  constexpr bool empty() const { return reads.empty(); }
   constexpr bool is_read_only() const { return (assigns | adds).empty(); }
   constexpr ColumnMask get_reserved_columns() const { return adds | bounds; }
   constexpr bool covers(const Access& other) const {
@@ -31,6 +31,22 @@ struct Access {
   // reservations do depends on their values (lock/escrow.h).
   constexpr bool conflicts_with(const Access& other) const {
     return is_invalidated_by(other) || other.is_invalidated_by(*this);
+  }
+  // True if the deltas of one can decide whether the other is granted.
+  constexpr bool competes_with(const Access& other) const {
+    return adds.intersects(other.bounds) || bounds.intersects(other.adds);
+  }
+  // True if it reads or assigns a counter that it also reserves, which makes reserving useless.
+  constexpr bool conflicts_with_own_reservation() const {
+    return reads.intersects(adds) || assigns.intersects(get_reserved_columns());
+  }
+
+  Access widen_to_row() const { return is_read_only() ? shared : exclusive; }
+  // Returns the part that is locked without the values of a reservation.
+  constexpr Access omit_reservation() const { return {reads, assigns}; }
+  // Returns the access that reads and assigns the counters instead of reserving them.
+  constexpr Access replace_reservation() const {
+    return {reads | get_reserved_columns(), assigns | adds};
   }
 
   constexpr Access operator|(const Access& other) const {
@@ -55,6 +71,10 @@ inline constexpr Access Access::existence{ColumnMask::existence};
 inline constexpr Access Access::shared{ColumnMask::all};
 inline constexpr Access Access::for_update{ColumnMask::all, ColumnMask::row_lock};
 inline constexpr Access Access::exclusive{ColumnMask::all, ColumnMask::all};
+
+// Returns "shared", "exclusive", "reservation" or "assignment", for messages and views. Two locks
+// with the same access conflict only if it is called exclusive.
+const char* get_access_name(const Access& access);
 
 Access get_access(const proto::Lock& lock);
 // Any `access` but Access::shared and Access::exclusive needs cluster version 3 to leave a node.

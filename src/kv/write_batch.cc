@@ -65,6 +65,16 @@ void visit_writes(std::string_view batch, absl::FunctionRef<void(const Write&)> 
   }
 }
 
+std::string_view get_leading_updates(std::string_view batch) {
+  std::string_view rest = batch;
+  while (rest.starts_with(static_cast<char>(WriteKind::update))) {
+    rest.remove_prefix(1);
+    consume_field(rest);
+    consume_field(rest);
+  }
+  return batch.substr(0, batch.size() - rest.size());
+}
+
 void visit_stored_writes(std::string_view batch, absl::FunctionRef<void(const Write&)> visitor) {
   visit_writes(batch, [&](const Write& write) {
     if (write.kind == WriteKind::updated_row) {

@@ -39,6 +39,10 @@ void visit_writes(std::string_view batch, absl::FunctionRef<void(const Write&)> 
 // As visit_writes(), for a row store: omits each update, and presents each updated_row as a put.
 void visit_stored_writes(std::string_view batch, absl::FunctionRef<void(const Write&)> visitor);
 
+// Returns the updates with which `batch` begins, without reading the rest. A transaction's batch
+// has no others.
+std::string_view get_leading_updates(std::string_view batch);
+
 // Return the row after and before `write`, an updated_row, in log order.
 std::string_view get_updated_row(const Write& write);
 std::string get_previous_row(const Write& write);

@@ -1,128 +1,160 @@
 #include "lock/escrow.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "base/check.h"
 
 namespace interlock::lock {
 namespace {
 
-Claims add_changes(Claims claims, const proto::Reservation& reservation) {
-  for (const proto::CounterChange& change : reservation.changes()) {
-    auto claim = std::ranges::find(claims, change.column(), &Claim::column);
-    if (claim == claims.end()) claim = &claims.emplace_back(Claim{.column = change.column()});
-    // The change sees the earlier deltas of its own transaction, so its bounds shift by them.
-    claim->min_value = std::max(claim->min_value, change.min_value() - claim->delta);
-    claim->max_value = std::min(claim->max_value, change.max_value() - claim->delta);
-    claim->delta += change.delta();
-  }
-  return claims;
-}
+// Coefficients can come from parameters, so the number of expressions has no other limit.
+constexpr std::size_t max_expression_count = 64;
 
-// Other transactions are granted reservations on the strength of each claim's net delta. So a
-// change that may be revoked must not shrink it, or revoking it could break their conditions.
-bool shrinks_delta(const Claims& claims, const proto::Reservation& reservation) {
-  return std::ranges::any_of(reservation.changes(), [&](const proto::CounterChange& change) {
-    const auto* claim = std::ranges::find(claims, change.column(), &Claim::column);
-    return claim != claims.end() &&
-           ((claim->delta < 0 && change.delta() > 0) || (claim->delta > 0 && change.delta() < 0));
-  });
-}
-
-void count_bound(auto& bounds, absl::int128 value, int sign) {
-  const auto position = bounds.try_emplace(value, 0).first;
+void count_limit(auto& limits, kv::CounterSum value, int sign) {
+  const auto position = limits.try_emplace(value, 0).first;
   position->second += sign;
-  if (position->second == 0) bounds.erase(position);
+  if (position->second == 0) limits.erase(position);
 }
 
 }  // namespace
 
-LockStatus Escrow::reserve_changes(Claims& claims, const proto::Reservation& reservation,
-                                   const CounterReader& read_counter) {
-  if (reservation.is_revocable() && shrinks_delta(claims, reservation)) return LockStatus::refused;
-  for (const proto::CounterChange& change : reservation.changes()) {
-    if (const Counter* counter = find_counter(change.column())) {
-      if (!counter->is_known) return LockStatus::refused;
-      continue;
-    }
-    const auto value = read_counter(reservation.key(), change.column());
-    if (!value) return LockStatus::refused;
-    counters_.push_back({.column = change.column(), .committed = *value});
+Escrow::ChangeRange Escrow::Holder::compute_range(const kv::LinearExpression& expression) const {
+  ChangeRange range;
+  for (const kv::CounterDeltas& reserved : deltas) {
+    range.total += kv::compute_change(expression, reserved);
+    range.lowest = std::min(range.lowest, range.total);
+    range.highest = std::max(range.highest, range.total);
   }
+  return range;
+}
 
-  Claims new_claims = add_changes(claims, reservation);
-  count_claims(claims, -1);
-  LockStatus status = LockStatus::refused;
-  if (!is_impossible(new_claims)) {
-    count_claims(new_claims, 1);
-    if (is_certain(new_claims)) {
-      claims = std::move(new_claims);
-      return LockStatus::granted;
-    }
-    count_claims(new_claims, -1);
-    status = LockStatus::waiting;
+LockStatus Escrow::add_reservation(TransactionId id, std::string_view key,
+                                   const kv::Reservation& reservation,
+                                   const CounterReader& read_counter) {
+  const auto previous = holders_.find(id);
+  const bool is_holder = previous != holders_.end();
+  Holder holder = is_holder ? previous->second : Holder();
+  for (const kv::CounterBound& bound : reservation.bounds) {
+    const std::optional<std::size_t> index = track_expression(bound.expression, holder);
+    if (!index) return LockStatus::refused;
+    // The reservation sees the earlier deltas of its own transaction, so its bounds shift by them.
+    const Sum own_change = holder.compute_range(bound.expression).total;
+    const Claim added{*index, bound.min_value - own_change, bound.max_value - own_change};
+    Claim* claim = std::ranges::find(holder.claims, *index, &Claim::expression_index);
+    if (claim == holder.claims.end()) claim = &holder.claims.emplace_back(added);
+    claim->min_value = std::max(claim->min_value, added.min_value);
+    claim->max_value = std::min(claim->max_value, added.max_value);
   }
-  count_claims(claims, 1);
+  holder.deltas.push_back(reservation.deltas);
+
+  if (is_holder) count_holder(previous->second, -1);
+  count_holder(holder, 1);
+  const LockStatus status = test_claims(holder, key, read_counter);
+  if (status == LockStatus::granted) {
+    holders_.insert_or_assign(id, std::move(holder));
+  } else {
+    count_holder(holder, -1);
+    if (is_holder) count_holder(previous->second, 1);
+  }
   return status;
 }
 
-void Escrow::restore_changes(Claims& claims, const proto::Reservation& reservation,
-                             const CounterReader& read_counter) {
-  for (const proto::CounterChange& change : reservation.changes()) {
-    if (find_counter(change.column())) continue;
-    const auto value = read_counter(reservation.key(), change.column());
-    counters_.push_back(
-        {.column = change.column(), .is_known = value.has_value(), .committed = value.value_or(0)});
+LockStatus Escrow::test_claims(const Holder& holder, std::string_view key,
+                               const CounterReader& read_counter) const {
+  LockStatus status = LockStatus::granted;
+  for (std::size_t index = 0; index < expressions_.size(); ++index) {
+    const TrackedExpression& tracked = expressions_[index];
+    const ChangeRange own = holder.compute_range(tracked.expression);
+    const Claim* claim = std::ranges::find(holder.claims, index, &Claim::expression_index);
+    const bool has_claim = claim != holder.claims.end();
+    if (tracked.floors.empty() || (!has_claim && own.lowest == own.highest)) continue;
+    const std::optional<Sum> committed = kv::compute_value(
+        tracked.expression, [&](std::uint32_t column) { return read_counter(key, column); });
+    if (!committed) return LockStatus::refused;
+    const Sum lowest = *committed + tracked.lowest_change;
+    const Sum highest = *committed + tracked.highest_change;
+    if (has_claim && std::max(lowest - own.lowest, claim->min_value) >
+                         std::min(highest - own.highest, claim->max_value)) {
+      return LockStatus::refused;
+    }
+    if (lowest < tracked.floors.rbegin()->first || highest > tracked.ceilings.begin()->first) {
+      status = LockStatus::waiting;
+    }
   }
-  count_claims(claims, -1);
-  claims = add_changes(claims, reservation);
-  count_claims(claims, 1);
+  return status;
 }
 
-void Escrow::revoke_changes(Claims& claims, const proto::Reservation& reservation) {
-  count_claims(claims, -1);
-  for (const proto::CounterChange& change : reservation.changes()) {
-    std::ranges::find(claims, change.column(), &Claim::column)->delta -= change.delta();
+void Escrow::restore_deltas(TransactionId id, const kv::CounterDeltas& deltas) {
+  Holder& holder = holders_[id];
+  count_holder(holder, -1);
+  holder.deltas.push_back(deltas);
+  count_holder(holder, 1);
+}
+
+void Escrow::revoke_reservation(TransactionId id) {
+  Holder& holder = holders_.at(id);
+  CHECK(!holder.deltas.empty());
+  count_holder(holder, -1);
+  holder.deltas.pop_back();
+  count_holder(holder, 1);
+}
+
+// The transaction has its timestamp, and every later reservation follows it, so its bounds end.
+void Escrow::invert_deltas(TransactionId id) {
+  Holder& holder = holders_.at(id);
+  count_holder(holder, -1);
+  holder.claims.clear();
+  std::ranges::reverse(holder.deltas);
+  for (kv::CounterDeltas& reserved : holder.deltas) {
+    for (kv::CounterDelta& change : reserved) change.delta = -std::max(change.delta, -INT64_MAX);
   }
-  count_claims(claims, 1);
+  count_holder(holder, 1);
 }
 
-void Escrow::release_claims(const Claims& claims, bool is_committed) {
-  count_claims(claims, -1);
-  if (!is_committed) return;
-  for (const Claim& claim : claims) find_counter(claim.column)->committed += claim.delta;
+void Escrow::remove_holder(TransactionId id) {
+  const auto holder = holders_.find(id);
+  CHECK(holder != holders_.end());
+  count_holder(holder->second, -1);
+  holders_.erase(holder);
 }
 
-Escrow::Counter* Escrow::find_counter(std::uint32_t column) {
-  const auto position = std::ranges::find(counters_, column, &Counter::column);
-  return position == counters_.end() ? nullptr : &*position;
-}
-
-void Escrow::count_claims(const Claims& claims, int sign) {
-  for (const Claim& claim : claims) {
-    Counter& counter = *find_counter(claim.column);
-    const absl::int128 decrease = std::min<absl::int128>(claim.delta, 0);
-    const absl::int128 increase = claim.delta - decrease;
-    counter.negative_sum += sign * decrease;
-    counter.positive_sum += sign * increase;
-    // The sums include the claim's own delta, which its condition does not see.
-    count_bound(counter.floors, claim.min_value + decrease, sign);
-    count_bound(counter.ceilings, claim.max_value + increase, sign);
+std::optional<std::size_t> Escrow::track_expression(const kv::LinearExpression& expression,
+                                                    const Holder& requester) {
+  auto* tracked = std::ranges::find(expressions_, expression, &TrackedExpression::expression);
+  if (tracked != expressions_.end()) return tracked - expressions_.begin();
+  if (expressions_.size() < max_expression_count) {
+    tracked = &expressions_.emplace_back();
+  } else {
+    tracked = std::ranges::find_if(expressions_, [&](const TrackedExpression& other) {
+      const std::size_t index = &other - expressions_.data();
+      return other.floors.empty() &&
+             std::ranges::count(requester.claims, index, &Claim::expression_index) == 0;
+    });
+    if (tracked == expressions_.end()) return std::nullopt;
+    tracked->lowest_change = tracked->highest_change = 0;
   }
+  tracked->expression = expression;
+  for (const auto& [id, holder] : holders_) {
+    const ChangeRange range = holder.compute_range(expression);
+    tracked->lowest_change += range.lowest;
+    tracked->highest_change += range.highest;
+  }
+  return tracked - expressions_.begin();
 }
 
-bool Escrow::is_certain(const Claims& claims) {
-  return std::ranges::all_of(claims, [this](const Claim& claim) {
-    const Counter& counter = *find_counter(claim.column);
-    return counter.get_lowest() >= counter.floors.rbegin()->first &&
-           counter.get_highest() <= counter.ceilings.begin()->first;
-  });
-}
-
-bool Escrow::is_impossible(const Claims& claims) {
-  return std::ranges::any_of(claims, [this](const Claim& claim) {
-    const Counter& counter = *find_counter(claim.column);
-    return std::max(counter.get_lowest(), claim.min_value) >
-           std::min(counter.get_highest(), claim.max_value);
-  });
+void Escrow::count_holder(const Holder& holder, int sign) {
+  for (std::size_t index = 0; index < expressions_.size(); ++index) {
+    TrackedExpression& tracked = expressions_[index];
+    const ChangeRange range = holder.compute_range(tracked.expression);
+    tracked.lowest_change += sign * range.lowest;
+    tracked.highest_change += sign * range.highest;
+    const Claim* claim = std::ranges::find(holder.claims, index, &Claim::expression_index);
+    if (claim == holder.claims.end()) continue;
+    // The sums include the holder's own deltas, which its claim does not see.
+    count_limit(tracked.floors, claim->min_value + range.lowest, sign);
+    count_limit(tracked.ceilings, claim->max_value + range.highest, sign);
+  }
 }
 
 }  // namespace interlock::lock

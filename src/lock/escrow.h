@@ -1,75 +1,92 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
-#include <absl/numeric/int128.h>
 
 #include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
-#include <cstdint>
+#include <cstddef>
+#include <optional>
+#include <string_view>
 
+#include "kv/reservation.h"
 #include "lock/lock_table.h"
-#include "proto/operation.pb.h"
 
 namespace interlock::lock {
 
-// Everything that one transaction has reserved on one column. Sums use 128 bits, so that no
-// combination of 64-bit deltas and bounds overflows.
-struct Claim {
-  std::uint32_t column = 0;
-  absl::int128 delta = 0;
-  // The value before the transaction's first change must be in [min_value, max_value].
-  absl::int128 min_value = INT64_MIN;
-  absl::int128 max_value = INT64_MAX;
-};
-
-using Claims = absl::InlinedVector<Claim, 1>;
-
-// The outstanding reservations of one key. Each operation takes time linear in the number of
-// distinct conditions, which is usually one, however many transactions hold reservations.
+// The outstanding reservations of one key. For each linear expression that one of them bounds, it
+// tracks how far all their deltas may still move it. Tracking columns instead would not do: deltas
+// on x and on y can each be safe alone, and together break a bound on x + y.
+//
+// Invariant: every holder's bounds are true under every outcome of the other holders. An operation
+// takes time linear in the number of distinct bounds, which is usually one, however many
+// transactions hold reservations.
 class Escrow {
  public:
-  // Adds `reservation` to its transaction's `claims` and returns granted, or changes nothing and
-  // returns waiting or refused.
-  LockStatus reserve_changes(Claims& claims, const proto::Reservation& reservation,
-                             const CounterReader& read_counter);
-  // Adds `reservation` to `claims` without testing any condition.
-  void restore_changes(Claims& claims, const proto::Reservation& reservation,
-                       const CounterReader& read_counter);
-  // Removes the deltas of a revocable `reservation`, the newest in `claims`. Its conditions remain,
-  // because its transaction has seen that they were true.
-  void revoke_changes(Claims& claims, const proto::Reservation& reservation);
-  void release_claims(const Claims& claims, bool is_committed);
+  // Adds `reservation` to those of `id` and returns granted, or else returns waiting or refused.
+  LockStatus add_reservation(TransactionId id, std::string_view key,
+                             const kv::Reservation& reservation, const CounterReader& read_counter);
+  // Adds `deltas` without any bound.
+  void restore_deltas(TransactionId id, const kv::CounterDeltas& deltas);
+  // Removes the deltas of the newest reservation of `id`. Its bounds remain, because the
+  // transaction has seen that they were true.
+  void revoke_reservation(TransactionId id);
+  // The CounterReader now includes the deltas of `id`, although its commit may still be lost.
+  void invert_deltas(TransactionId id);
+  void remove_holder(TransactionId id);
+
+  bool empty() const { return holders_.empty(); }
+  std::size_t get_holder_count() const { return holders_.size(); }
 
  private:
+  using Sum = kv::CounterSum;
   // A multiset: the number of claims for each value.
-  using Bounds = boost::container::small_flat_map<absl::int128, int, 1>;
+  using Limits = boost::container::small_flat_map<Sum, int, 1>;
 
-  struct Counter {
-    std::uint32_t column = 0;
-    // False if the CounterReader refused the row when a claim was restored, as it does once other
-    // commits have made the row too large. `committed` then means nothing, and grants nothing.
-    bool is_known = true;
-    absl::int128 committed = 0;
-    // The value if only the negative, or only the positive, outstanding deltas commit.
-    absl::int128 get_lowest() const { return committed + negative_sum; }
-    absl::int128 get_highest() const { return committed + positive_sum; }
-    absl::int128 negative_sum = 0;
-    absl::int128 positive_sum = 0;
-    // Every claim's condition is certain while get_lowest() is at least each floor and
-    // get_highest() is at most each ceiling.
-    Bounds floors;
-    Bounds ceilings;
+  struct TrackedExpression {
+    kv::LinearExpression expression;
+    // The sums of ChangeRange::lowest and highest over all holders.
+    Sum lowest_change = 0;
+    Sum highest_change = 0;
+    // Every claim is certain while the committed value plus `lowest_change` is at least each floor,
+    // and plus `highest_change` is at most each ceiling.
+    Limits floors;
+    Limits ceilings;
   };
 
-  Counter* find_counter(std::uint32_t column);
-  // Adds (`sign` = 1) or removes (`sign` = -1) `claims` in the sums and bounds.
-  void count_claims(const Claims& claims, int sign);
-  // `claims` must be counted.
-  bool is_certain(const Claims& claims);
-  // `claims` must not be counted.
-  bool is_impossible(const Claims& claims);
+  // Without any delta of its holder, the expression must be in [min_value, max_value].
+  struct Claim {
+    std::size_t expression_index;
+    Sum min_value;
+    Sum max_value;
+  };
 
-  absl::InlinedVector<Counter, 1> counters_;
+  struct ChangeRange {
+    Sum lowest = 0;
+    Sum highest = 0;
+    Sum total = 0;
+  };
+
+  struct Holder {
+    // ROLLBACK TO can revoke the newest reservations, so any prefix of them may commit.
+    ChangeRange compute_range(const kv::LinearExpression& expression) const;
+
+    absl::InlinedVector<kv::CounterDeltas, 1> deltas;  // Of each reservation, oldest first.
+    absl::InlinedVector<Claim, 1> claims;
+  };
+
+  // Returns the index of `expression`, or nullopt if too many others are in use. Those at the
+  // indexes of `requester.claims` count as in use.
+  std::optional<std::size_t> track_expression(const kv::LinearExpression& expression,
+                                              const Holder& requester);
+  // Adds (`sign` = 1) or removes (`sign` = -1) `holder` in the sums and limits.
+  void count_holder(const Holder& holder, int sign);
+  // `holder` must be counted.
+  LockStatus test_claims(const Holder& holder, std::string_view key,
+                         const CounterReader& read_counter) const;
+
+  absl::InlinedVector<TrackedExpression, 1> expressions_;
+  absl::flat_hash_map<TransactionId, Holder> holders_;
 };
 
 }  // namespace interlock::lock

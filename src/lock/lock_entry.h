@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
-#include <array>
+#include <algorithm>
 #include <cstdint>
 #include <list>
 #include <memory>
@@ -11,6 +11,7 @@
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "lock/escrow.h"
 #include "lock/interval_tree.h"
@@ -18,84 +19,130 @@
 
 namespace interlock::lock {
 
-inline constexpr std::array lock_modes = {LockMode::shared, LockMode::exclusive,
-                                          LockMode::reservation};
-
-constexpr bool is_conflict(LockMode first, LockMode second) {
-  return first != second || first == LockMode::exclusive;
-}
-
-// One value for each LockMode.
-template <typename Value>
-class ByMode {
+// A multiset of modes. A few statements produce all locks on a row, so there are few distinct modes
+// however many transactions hold or wait.
+class ModeCounts {
  public:
-  Value& operator[](LockMode mode) { return values_[static_cast<std::size_t>(mode)]; }
-  const Value& operator[](LockMode mode) const { return values_[static_cast<std::size_t>(mode)]; }
-
-  // Returns the sum of the values of the modes that conflict with `mode`.
-  int count_conflicts(LockMode mode) const {
-    int count = 0;
-    for (const LockMode other : lock_modes) count += is_conflict(mode, other) ? (*this)[other] : 0;
-    return count;
+  void add_mode(const LockMode& mode) {
+    const auto position = std::ranges::find(counts_, mode, &Count::mode);
+    ++(position == counts_.end() ? counts_.emplace_back(Count{mode}) : *position).count;
+  }
+  void remove_mode(const LockMode& mode) {
+    const auto position = std::ranges::find(counts_, mode, &Count::mode);
+    if (--position->count == 0) counts_.erase(position);
   }
 
-  bool operator==(const ByMode&) const = default;
+  int count_conflicts(const LockMode& mode) const {
+    int total = 0;
+    for (const auto& [other, count] : counts_) total += other.conflicts_with(mode) ? count : 0;
+    return total;
+  }
+  // Returns the union of the modes without one occurrence of `omitted`.
+  LockMode get_union(const LockMode& omitted) const {
+    LockMode total;
+    for (const auto& [mode, count] : counts_) {
+      if (count > 1 || mode != omitted) total |= mode;
+    }
+    return total;
+  }
 
  private:
-  std::array<Value, lock_modes.size()> values_{};
+  struct Count {
+    LockMode mode;
+    int count = 0;
+  };
+
+  std::vector<Count> counts_;
 };
 
 // What one transaction holds on one entry.
 struct Holder {
-  ByMode<bool> modes;
-  bool is_logged = false;          // Of the shared lock.
-  std::unique_ptr<Claims> claims;  // Set with the reservation mode.
+  LockMode mode;           // The union of its granted requests.
+  bool is_logged = false;  // As in LockRequest.
 };
 
 // Most entries have one holder, which needs no allocation here.
 class HolderMap {
  public:
-  bool empty() const { return !first_ && others_.empty(); }
+  bool empty() const { return first_.mode.empty() && (!others_ || others_->holders.empty()); }
 
-  const Holder* find(TransactionId id) const {
-    if (first_ && first_id_ == id) return &*first_;
-    const auto position = others_.find(id);
-    return position == others_.end() ? nullptr : &position->second;
+  // Returns an empty mode if `id` holds nothing.
+  Holder get_holder(TransactionId id) const {
+    if (is_first(id)) return first_;
+    if (!others_) return {};
+    const auto position = others_->holders.find(id);
+    return position == others_->holders.end() ? Holder() : position->second;
   }
-  Holder* find(TransactionId id) { return const_cast<Holder*>(std::as_const(*this).find(id)); }
+  bool contains(TransactionId id) const { return !get_holder(id).mode.empty(); }
 
-  // `id` must be absent.
-  Holder& insert(TransactionId id) {
-    if (first_) return others_[id];
-    first_id_ = id;
-    return first_.emplace();
+  // An empty mode removes `id`. Returns what it held before.
+  Holder exchange_holder(TransactionId id, const Holder& holder) {
+    if (is_first(id)) return std::exchange(first_, holder);
+    Holder previous;
+    if (others_) {
+      if (const auto node = others_->holders.extract(id)) {
+        previous = node.mapped();
+        others_->modes.remove_mode(previous.mode);
+      }
+    }
+    if (first_.mode.empty()) {
+      first_id_ = id;
+      first_ = holder;
+    } else if (!holder.mode.empty()) {
+      if (!others_) others_ = std::make_unique<Others>();
+      others_->holders.emplace(id, holder);
+      others_->modes.add_mode(holder.mode);
+    }
+    return previous;
   }
 
-  void erase(TransactionId id) {
-    if (first_ && first_id_ == id) return first_.reset();
-    others_.erase(id);
+  // True if another holder than `id` conflicts with `mode`.
+  bool has_conflict(TransactionId id, const LockMode& mode) const {
+    if (first_id_ != id && first_.mode.conflicts_with(mode)) return true;
+    const int conflict_count = others_ ? others_->modes.count_conflicts(mode) : 0;
+    if (conflict_count != 1) return conflict_count > 1;
+    return is_first(id) || !get_holder(id).mode.conflicts_with(mode);
   }
 
-  void visit_holders(absl::FunctionRef<void(TransactionId, const Holder&)> visit) const {
-    if (first_) visit(first_id_, *first_);
-    for (const auto& [id, holder] : others_) visit(id, holder);
+  // Tests the holders, in no particular order, until `predicate` is true.
+  bool has_holder(absl::FunctionRef<bool(TransactionId, const LockMode&)> predicate) const {
+    if (!first_.mode.empty() && predicate(first_id_, first_.mode)) return true;
+    return others_ && std::ranges::any_of(others_->holders, [&](const auto& holder) {
+             return predicate(holder.first, holder.second.mode);
+           });
+  }
+
+  // Returns the columns that other holders than `id` may assign.
+  kv::ColumnMask get_assigned_columns(TransactionId id) const {
+    const kv::ColumnMask columns = is_first(id) ? kv::ColumnMask() : first_.mode.assigns;
+    if (!others_) return columns;
+    return columns |
+           others_->modes.get_union(is_first(id) ? LockMode() : get_holder(id).mode).assigns;
   }
 
  private:
+  struct Others {
+    absl::flat_hash_map<TransactionId, Holder> holders;
+    ModeCounts modes;
+  };
+
+  bool is_first(TransactionId id) const { return first_id_ == id && !first_.mode.empty(); }
+
   TransactionId first_id_{};
-  std::optional<Holder> first_;
-  absl::flat_hash_map<TransactionId, Holder> others_;
+  Holder first_;
+  std::unique_ptr<Others> others_;
 };
 
 struct Waiter {
   TransactionId transaction{};
   LockMode mode = LockMode::shared;
   bool is_logged = false;
+  bool is_holder = false;  // Of the same entry.
   Priority priority = no_priority;
-  // The order of arrival in the whole table. An upgrade has 0, so that it precedes all others of
-  // its priority.
+  std::uint64_t arrival = 0;  // The order of arrival in the whole table.
+  // As `arrival`, but 0 for an upgrade, so that it precedes all others of its priority.
   std::uint64_t sequence = 0;
-  const proto::Reservation* reservation = nullptr;  // Set with the reservation mode.
+  const kv::Reservation* reservation = nullptr;
 
   bool precedes(const Waiter& other) const {
     return std::pair(priority, sequence) < std::pair(other.priority, other.sequence);
@@ -131,10 +178,9 @@ struct LockEntry {
   bool is_marked = false;  // Scratch space for visiting each entry once.
 
   HolderMap holders;
-  ByMode<int> holder_counts;
   std::list<Waiter> waiters;  // Ordered by Waiter::precedes().
-  ByMode<int> waiter_counts;
-  int upgrade_count = 0;           // Of the waiters.
+  ModeCounts waiter_modes;
+  int waiting_holder_count = 0;
   std::unique_ptr<Escrow> escrow;  // Set while reservations are outstanding.
 };
 

@@ -24,19 +24,26 @@ struct Transaction {
   Priority priority = no_priority;
   EntryList held_entries;  // In order of first acquisition.
   LockEntry* waiting_entry = nullptr;
-  std::list<Waiter>::iterator waiter;                       // Valid with waiting_entry.
-  std::unique_ptr<proto::Reservation> waiting_reservation;  // What waiter->reservation points to.
+  std::list<Waiter>::iterator waiter;                    // Valid with waiting_entry.
+  std::unique_ptr<kv::Reservation> waiting_reservation;  // What waiter->reservation points to.
 };
 
 bool is_empty_range(const LockRequest& request) {
   return !request.end_key.empty() && request.end_key <= request.key;
 }
 
-bool has_conflicting_holder(const LockEntry& entry, const Waiter& request) {
-  const int conflict_count = entry.holder_counts.count_conflicts(request.mode);
-  if (conflict_count == 0) return false;
-  const Holder* own = entry.holders.find(request.transaction);
-  return !own || conflict_count > own->modes.count_conflicts(request.mode);
+// True if a holder of `held` that makes `request` precedes the waiters of its priority in the queue
+// of `entry`. They may be waiting for it, directly or not. One that only adds other columns to its
+// lock queues as usual, or a stream of such transactions would starve a reader of those columns.
+// Later arrivals do not count, because nothing re-examines the queue for them.
+bool is_upgrade(const LockEntry& entry, const LockMode& held, const Waiter& request) {
+  const LockMode& mode = request.mode;
+  if (held.empty()) return false;
+  if (held.covers(mode) || held.conflicts_with(mode) || held.competes_with(mode)) return true;
+  return entry.waiter_modes.count_conflicts(held) > 0 &&
+         std::ranges::any_of(entry.waiters, [&](const Waiter& other) {
+           return other.arrival < request.arrival && other.mode.conflicts_with(held);
+         });
 }
 
 void sort_unique(std::vector<TransactionId>& transactions) {
@@ -60,8 +67,10 @@ class LockTable::Implementation {
     Transaction& transaction = transactions_[request.transaction];
     CHECK(!transaction.waiting_entry);
     LockEntry& entry = index_.find_or_create_entry(key, end_key);
-    const bool is_upgrade = entry.holders.find(request.transaction) != nullptr;
-    request.sequence = is_upgrade ? 0 : ++last_sequence_;
+    const LockMode held = entry.holders.get_holder(request.transaction).mode;
+    request.is_holder = !held.empty();
+    request.arrival = ++last_sequence_;
+    request.sequence = is_upgrade(entry, held, request) ? 0 : request.arrival;
     request.priority = transaction.priority;
 
     const LockStatus status = try_grant(entry, request, transaction);
@@ -75,21 +84,46 @@ class LockTable::Implementation {
 
   void restore_entry(std::string_view key, std::string_view end_key, const Waiter& request) {
     LockEntry& entry = index_.find_or_create_entry(key, end_key);
-    Holder& holder = add_holder(entry, request, transactions_[request.transaction]);
+    add_holder(entry, request, transactions_[request.transaction]);
     if (!request.reservation) return;
     if (!entry.escrow) entry.escrow = std::make_unique<Escrow>();
-    entry.escrow->restore_changes(*holder.claims, *request.reservation, read_counter_);
+    entry.escrow->restore_deltas(request.transaction, request.reservation->deltas);
   }
 
-  std::vector<Wakeup> revoke_reservation(TransactionId id, const proto::Reservation& reservation) {
-    LockEntry& entry = index_.find_or_create_entry(reservation.key(), {});
-    Holder* holder = entry.holders.find(id);
-    CHECK(holder != nullptr && holder->claims != nullptr);
-    entry.escrow->revoke_changes(*holder->claims, reservation);
+  std::vector<Wakeup> revoke_reservation(TransactionId id, std::string_view key) {
+    LockEntry& entry = index_.find_or_create_entry(key, {});
+    CHECK(entry.escrow != nullptr);
+    entry.escrow->revoke_reservation(id);
     return grant_waiters({&entry});
   }
 
-  std::vector<Wakeup> release_locks(TransactionId id, bool is_committed) {
+  std::vector<Wakeup> release_assignments(TransactionId id, const LockRequest& request,
+                                          LockPredicate may_release) {
+    LockEntry& entry = index_.find_or_create_entry(request.key, request.end_key);
+    EntryList changed_entries;
+    visit_overlapping_entries(entry, [&](LockEntry& other) {
+      Holder holder = other.holders.get_holder(id);
+      if (holder.mode.assigns.empty() ||
+          !may_release({other.get_key(), other.get_end_key(), holder.mode}))
+        return;
+      holder.mode.assigns = {};
+      other.holders.exchange_holder(id, holder);
+      changed_entries.push_back(&other);
+    });
+    index_.erase_if_unused(entry);
+    return grant_waiters(changed_entries);
+  }
+
+  kv::ColumnMask get_columns_assigned_by_others(TransactionId id, std::string_view key) {
+    LockEntry& entry = index_.find_or_create_entry(key, {});
+    kv::ColumnMask columns;
+    visit_overlapping_entries(
+        entry, [&](const LockEntry& other) { columns |= other.holders.get_assigned_columns(id); });
+    index_.erase_if_unused(entry);
+    return columns;
+  }
+
+  std::vector<Wakeup> release_locks(TransactionId id) {
     auto node = transactions_.extract(id);
     if (!node) return {};
     Transaction& transaction = node.mapped();
@@ -97,12 +131,12 @@ class LockTable::Implementation {
     total_lock_count_ -= entries.size();
     LockEntry* waiting_entry = transaction.waiting_entry;
     if (waiting_entry) {
-      if (!waiting_entry->holders.find(id)) entries.push_back(waiting_entry);
+      if (!waiting_entry->holders.contains(id)) entries.push_back(waiting_entry);
       dequeue_waiter(transaction);
     }
     // The entries were last used a round trip ago. Requesting them together overlaps the misses.
     for (const LockEntry* entry : entries) prefetch_object(*entry);
-    for (LockEntry* entry : entries) remove_holder(*entry, id, is_committed);
+    for (LockEntry* entry : entries) remove_holder(*entry, id);
     return grant_waiters(entries);
   }
 
@@ -113,14 +147,13 @@ class LockTable::Implementation {
     EntryList changed_entries;
     EntryList kept_entries;
     for (LockEntry* entry : transaction->held_entries) {
-      Holder& holder = *entry->holders.find(id);
-      if (holder.modes[LockMode::shared] && !holder.is_logged) {
-        holder.modes[LockMode::shared] = false;
-        --entry->holder_counts[LockMode::shared];
+      if (Holder holder = entry->holders.get_holder(id);
+          !holder.is_logged && !holder.mode.covers(LockMode::for_update)) {
+        holder.mode.reads = kv::ColumnMask::existence;
+        entry->holders.exchange_holder(id, holder.mode.is_read_only() ? Holder() : holder);
         changed_entries.push_back(entry);
       }
-      if (holder.modes == ByMode<bool>()) {
-        entry->holders.erase(id);
+      if (!entry->holders.contains(id)) {
         --total_lock_count_;
       } else {
         kept_entries.push_back(entry);
@@ -135,9 +168,8 @@ class LockTable::Implementation {
     if (!transaction) return {};
     for (LockEntry* entry : transaction->held_entries) {
       if (entry->is_range || entry->get_key() != key) continue;
-      if (!std::exchange(entry->holders.find(id)->modes[LockMode::exclusive], false)) break;
-      --entry->holder_counts[LockMode::exclusive];
-      add_holder(*entry, {id, LockMode::shared, true}, *transaction);
+      if (!entry->holders.get_holder(id).mode.covers(LockMode::exclusive)) break;
+      entry->holders.exchange_holder(id, {LockMode::shared, true});
       return grant_waiters({entry});
     }
     return {};
@@ -162,21 +194,22 @@ class LockTable::Implementation {
                                   const Transaction& transaction, const Predicate& predicate) {
     if (entry.waiters.empty()) return false;
     const bool is_outranked = entry.waiters.front().priority < request.priority;
-    if (!is_outranked && entry.waiter_counts.count_conflicts(request.mode) == 0) return false;
+    if (!is_outranked && entry.waiter_modes.count_conflicts(request.mode) == 0) return false;
     // To queue behind a waiter that waits for this transaction would deadlock.
-    const ByMode<bool> held_modes = get_overlapping_modes(entry, request.transaction, transaction);
+    const LockMode held = get_overlapping_mode(entry, request.transaction, transaction);
+    const bool skips_queue = is_upgrade(entry, held, request);
     for (const Waiter& other : entry.waiters) {
       if (!other.precedes(request)) break;
       if (other.priority == request.priority) {
-        if (held_modes != ByMode<bool>()) break;
-        if (is_conflict(other.mode, request.mode) && predicate(other)) return true;
+        if (skips_queue) break;
+        if (other.mode.conflicts_with(request.mode) && predicate(other)) return true;
         continue;
       }
       // A later reservation could take the amount that a waiting one needs.
-      const bool is_blocked_by_own_lock =
-          held_modes.count_conflicts(other.mode) > 0 || held_modes[LockMode::reservation];
-      const bool are_both_shared = other.mode == LockMode::shared && request.mode == other.mode;
-      if (!is_blocked_by_own_lock && !are_both_shared && predicate(other)) return true;
+      const auto delays_other = [&](const LockMode& mode) {
+        return mode.conflicts_with(other.mode) || mode.competes_with(other.mode);
+      };
+      if (delays_other(request.mode) && !delays_other(held) && predicate(other)) return true;
     }
     return false;
   }
@@ -186,7 +219,8 @@ class LockTable::Implementation {
     const auto has_other_waiter = [&](const LockEntry* entry) {
       return entry->key_space.range_count > 0 ||
              (!entry->waiters.empty() && &entry->waiters.back() != &*transaction.waiter) ||
-             (entry->waiters.size() > 1 && entry->holders.find(transaction.waiter->transaction));
+             (entry->waiters.size() > 1 &&
+              entry->holders.contains(transaction.waiter->transaction));
     };
     return transaction.held_entries.size() > max_searched_edge_count ||
            has_other_waiter(transaction.waiting_entry) ||
@@ -196,41 +230,34 @@ class LockTable::Implementation {
   std::size_t get_total_lock_count() const { return total_lock_count_; }
 
  private:
-  // Returns the modes of the transaction's locks that overlap `entry`.
-  static ByMode<bool> get_overlapping_modes(const LockEntry& entry, TransactionId id,
-                                            const Transaction& transaction) {
-    ByMode<bool> modes;
-    const auto add_modes = [&](const LockEntry& held) {
-      const Holder* holder = held.holders.find(id);
-      for (const LockMode mode : lock_modes) modes[mode] |= holder && holder->modes[mode];
-    };
-    if (entry.key_space.range_count == 0) {
-      add_modes(entry);
-      return modes;
-    }
+  // Returns the union of the transaction's locks that overlap `entry`.
+  static LockMode get_overlapping_mode(const LockEntry& entry, TransactionId id,
+                                       const Transaction& transaction) {
+    if (entry.key_space.range_count == 0) return entry.holders.get_holder(id).mode;
+    LockMode mode;
     // Recent locks are the most likely to be near the entry.
     for (const LockEntry* held : std::views::reverse(transaction.held_entries)) {
-      if (held->get_interval().overlaps(entry.get_interval())) add_modes(*held);
-      if (modes[LockMode::exclusive]) break;
+      if (!held->get_interval().overlaps(entry.get_interval())) continue;
+      mode |= held->holders.get_holder(id).mode;
+      if (mode.covers(LockMode::exclusive)) break;
     }
-    return modes;
+    return mode;
   }
 
-  static bool holds_exclusive_lock(LockEntry& entry, TransactionId id) {
-    return has_overlapping_entry(entry, [id](const LockEntry& other) {
-      if (other.holder_counts[LockMode::exclusive] == 0) return false;
-      const Holder* holder = other.holders.find(id);
-      return holder && holder->modes[LockMode::exclusive];
+  static bool may_assign_counter(LockEntry& entry, const Waiter& request) {
+    return has_overlapping_entry(entry, [&](const LockEntry& other) {
+      const LockMode held = other.holders.get_holder(request.transaction).mode;
+      return held.assigns.intersects(request.mode.get_reserved_columns());
     });
   }
 
   // Grants `request` if the rules allow it now. Does not queue or dequeue it.
   LockStatus try_grant(LockEntry& entry, const Waiter& request, Transaction& transaction) {
-    if (request.reservation && holds_exclusive_lock(entry, request.transaction)) {
+    if (request.reservation && may_assign_counter(entry, request)) {
       return LockStatus::refused;
     }
     const bool is_blocked = has_overlapping_entry(entry, [&](const LockEntry& other) {
-      return has_conflicting_holder(other, request) ||
+      return other.holders.has_conflict(request.transaction, request.mode) ||
              has_blocking_waiter(other, request, transaction, [](const Waiter&) { return true; });
     });
     if (is_blocked) return LockStatus::waiting;
@@ -241,62 +268,48 @@ class LockTable::Implementation {
 
   LockStatus try_reserve(LockEntry& entry, const Waiter& request, Transaction& transaction) {
     if (!entry.escrow) entry.escrow = std::make_unique<Escrow>();
-    const Holder* holder = entry.holders.find(request.transaction);
-    Claims claims = holder && holder->claims ? *holder->claims : Claims();
-    const LockStatus status =
-        entry.escrow->reserve_changes(claims, *request.reservation, read_counter_);
-    if (status == LockStatus::granted) {
-      *add_holder(entry, request, transaction).claims = std::move(claims);
-    } else if (entry.holder_counts[LockMode::reservation] == 0) {
-      entry.escrow.reset();
-    }
+    const LockStatus status = entry.escrow->add_reservation(request.transaction, entry.get_key(),
+                                                            *request.reservation, read_counter_);
+    if (status == LockStatus::granted) add_holder(entry, request, transaction);
+    if (entry.escrow->empty()) entry.escrow.reset();
     return status;
   }
 
-  Holder& add_holder(LockEntry& entry, const Waiter& request, Transaction& transaction) {
-    Holder* existing = entry.holders.find(request.transaction);
-    if (!existing) {
+  void add_holder(LockEntry& entry, const Waiter& request, Transaction& transaction) {
+    const Holder held = entry.holders.get_holder(request.transaction);
+    if (held.mode.empty()) {
       transaction.held_entries.push_back(&entry);
       ++total_lock_count_;
     }
-    Holder& holder = existing ? *existing : entry.holders.insert(request.transaction);
-    if (!std::exchange(holder.modes[request.mode], true)) ++entry.holder_counts[request.mode];
-    holder.is_logged |= request.is_logged;
-    if (request.reservation && !holder.claims) holder.claims = std::make_unique<Claims>();
-    return holder;
+    entry.holders.exchange_holder(request.transaction,
+                                  {held.mode | request.mode, held.is_logged || request.is_logged});
   }
 
-  static void remove_holder(LockEntry& entry, TransactionId id, bool is_committed) {
-    const Holder* holder = entry.holders.find(id);
-    if (!holder) return;
-    for (const LockMode mode : lock_modes) entry.holder_counts[mode] -= holder->modes[mode];
-    if (entry.holder_counts[LockMode::reservation] == 0) {
-      entry.escrow.reset();  // From now on a writer may change the committed values.
-    } else if (holder->claims) {
-      entry.escrow->release_claims(*holder->claims, is_committed);
-    }
-    entry.holders.erase(id);
+  static void remove_holder(LockEntry& entry, TransactionId id) {
+    if (entry.holders.exchange_holder(id, {}).mode.get_reserved_columns().empty()) return;
+    if (entry.escrow->get_holder_count() == 1) return entry.escrow.reset();
+    entry.escrow->remove_holder(id);
   }
 
   static void enqueue_waiter(LockEntry& entry, Waiter request, Transaction& transaction) {
     if (request.reservation) {
-      transaction.waiting_reservation = std::make_unique<proto::Reservation>(*request.reservation);
+      transaction.waiting_reservation = std::make_unique<kv::Reservation>(*request.reservation);
       request.reservation = transaction.waiting_reservation.get();
     }
     const auto position =
         std::find_if(entry.waiters.rbegin(), entry.waiters.rend(), [&](const Waiter& other) {
           return !request.precedes(other);
         }).base();
-    entry.upgrade_count += request.sequence == 0;
+    entry.waiting_holder_count += request.is_holder;
     transaction.waiter = entry.waiters.insert(position, request);
     transaction.waiting_entry = &entry;
-    ++entry.waiter_counts[request.mode];
+    entry.waiter_modes.add_mode(request.mode);
   }
 
   static void dequeue_waiter(Transaction& transaction) {
     LockEntry& entry = *std::exchange(transaction.waiting_entry, nullptr);
-    --entry.waiter_counts[transaction.waiter->mode];
-    entry.upgrade_count -= transaction.waiter->sequence == 0;
+    entry.waiter_modes.remove_mode(transaction.waiter->mode);
+    entry.waiting_holder_count -= transaction.waiter->is_holder;
     entry.waiters.erase(transaction.waiter);
     transaction.waiting_reservation.reset();
   }
@@ -334,10 +347,11 @@ class LockTable::Implementation {
       const LockStatus status = try_grant(entry, waiter, transaction);
       if (status != LockStatus::waiting) {
         wakeups.push_back({waiter.transaction, status});
-        has_woken_reservation |= waiter.mode == LockMode::reservation;
+        has_woken_reservation |= waiter.reservation != nullptr;
         dequeue_waiter(transaction);
-      } else if (waiter.mode == LockMode::exclusive && entry.upgrade_count == 0 &&
-                 entry.key_space.range_count == 0) {
+      } else if (entry.waiting_holder_count == 0 && entry.key_space.range_count == 0 &&
+                 std::cmp_equal(entry.waiter_modes.count_conflicts(waiter.mode),
+                                entry.waiters.size())) {
         break;  // It blocks everyone behind it.
       }
     }
@@ -361,39 +375,83 @@ void LockTable::set_priority(TransactionId transaction, Priority priority) {
 }
 
 LockStatus LockTable::acquire_lock(TransactionId transaction, const LockRequest& request) {
-  CHECK(request.mode != LockMode::reservation);
+  CHECK(!request.mode.empty() && request.mode.get_reserved_columns().empty());
   if (is_empty_range(request)) return LockStatus::granted;
   return implementation_->acquire_entry(request.key, request.end_key,
                                         {transaction, request.mode, request.is_logged});
 }
 
-LockStatus LockTable::acquire_reservation(TransactionId transaction,
-                                          const proto::Reservation& reservation) {
+LockStatus LockTable::acquire_reservation(TransactionId transaction, std::string_view key,
+                                          const kv::Reservation& reservation) {
+  if (reservation.deltas.empty()) return LockStatus::refused;
   return implementation_->acquire_entry(
-      reservation.key(), {},
-      {.transaction = transaction, .mode = LockMode::reservation, .reservation = &reservation});
+      key, {},
+      {.transaction = transaction, .mode = reservation.get_access(), .reservation = &reservation});
 }
 
-std::vector<Wakeup> LockTable::revoke_reservation(TransactionId transaction,
-                                                  const proto::Reservation& reservation) {
-  return implementation_->revoke_reservation(transaction, reservation);
+std::vector<Wakeup> LockTable::revoke_reservation(TransactionId transaction, std::string_view key) {
+  return implementation_->revoke_reservation(transaction, key);
 }
 
 void LockTable::restore_lock(TransactionId transaction, const LockRequest& request) {
-  CHECK(request.mode != LockMode::reservation);
+  CHECK(!request.mode.empty() && request.mode.get_reserved_columns().empty());
   if (is_empty_range(request)) return;
   implementation_->restore_entry(request.key, request.end_key, {transaction, request.mode, true});
 }
 
-void LockTable::restore_reservation(TransactionId transaction,
-                                    const proto::Reservation& reservation) {
+void LockTable::restore_deltas(TransactionId transaction, std::string_view key,
+                               const kv::CounterDeltas& deltas) {
+  if (deltas.empty()) return;
+  const kv::Reservation reservation{deltas};
   implementation_->restore_entry(
-      reservation.key(), {},
-      {.transaction = transaction, .mode = LockMode::reservation, .reservation = &reservation});
+      key, {},
+      {.transaction = transaction, .mode = reservation.get_access(), .reservation = &reservation});
 }
 
-std::vector<Wakeup> LockTable::release_locks(TransactionId transaction, bool is_committed) {
-  return implementation_->release_locks(transaction, is_committed);
+void LockTable::begin_commit(TransactionId id) {
+  const Transaction* transaction = implementation_->find_transaction(id);
+  if (!transaction) return;
+  for (const LockEntry* entry : transaction->held_entries) {
+    if (entry->escrow && !entry->holders.get_holder(id).mode.adds.empty()) {
+      entry->escrow->invert_deltas(id);
+    }
+  }
+}
+
+std::vector<Wakeup> LockTable::release_locks(TransactionId transaction) {
+  return implementation_->release_locks(transaction);
+}
+
+std::vector<Wakeup> LockTable::release_assignments(TransactionId transaction,
+                                                   const LockRequest& request,
+                                                   LockPredicate may_release) {
+  return implementation_->release_assignments(transaction, request, may_release);
+}
+
+kv::ColumnMask LockTable::get_columns_assigned_by_others(TransactionId transaction,
+                                                         std::string_view key) {
+  return implementation_->get_columns_assigned_by_others(transaction, key);
+}
+
+bool LockTable::visit_concurrent_assigners(TransactionId id,
+                                           absl::FunctionRef<bool(TransactionId)> visitor) const {
+  const Transaction* transaction = implementation_->find_transaction(id);
+  if (!transaction) return false;
+  bool has_blind_assignment = false;
+  for (LockEntry* entry : transaction->held_entries) {
+    const LockMode held = entry->holders.get_holder(id).mode;
+    const kv::ColumnMask columns = held.assigns - held.reads;
+    if (columns.empty()) continue;
+    has_blind_assignment = true;
+    const auto ends_visit = [&](TransactionId holder, const LockMode& mode) {
+      return holder != id && mode.assigns.intersects(columns) && !visitor(holder);
+    };
+    if (has_overlapping_entry(
+            *entry, [&](const LockEntry& other) { return other.holders.has_holder(ends_visit); })) {
+      break;
+    }
+  }
+  return has_blind_assignment;
 }
 
 std::vector<Wakeup> LockTable::release_unlogged_locks(TransactionId transaction) {
@@ -412,17 +470,19 @@ std::vector<TransactionId> LockTable::get_blocking_holders(TransactionId waiter)
   std::vector<TransactionId> blockers;
   const Transaction* transaction = implementation_->find_transaction(waiter);
   if (!transaction || !transaction->waiting_entry) return blockers;
-  const auto collect_holders = [&](const LockEntry& entry, LockMode mode) {
-    if (entry.holder_counts.count_conflicts(mode) == 0) return;
-    entry.holders.visit_holders([&](TransactionId id, const Holder& holder) {
-      if (id != waiter && holder.modes.count_conflicts(mode) > 0) blockers.push_back(id);
+  const LockMode mode = transaction->waiter->mode;
+  const auto collect_holders = [&](const LockEntry& entry, auto is_blocked_by) {
+    entry.holders.has_holder([&](TransactionId id, const LockMode& held) {
+      if (id != waiter && (mode.*is_blocked_by)(held)) blockers.push_back(id);
+      return false;
     });
   };
-  const LockMode mode = transaction->waiter->mode;
-  visit_overlapping_entries(*transaction->waiting_entry,
-                            [&](const LockEntry& entry) { collect_holders(entry, mode); });
-  if (mode == LockMode::reservation && blockers.empty() && get_blocking_waiters(waiter).empty()) {
-    collect_holders(*transaction->waiting_entry, LockMode::exclusive);
+  visit_overlapping_entries(*transaction->waiting_entry, [&](const LockEntry& entry) {
+    if (entry.holders.has_conflict(waiter, mode)) collect_holders(entry, &LockMode::conflicts_with);
+  });
+  if (transaction->waiter->reservation && blockers.empty() &&
+      get_blocking_waiters(waiter).empty()) {
+    collect_holders(*transaction->waiting_entry, &LockMode::competes_with);
   }
   sort_unique(blockers);
   return blockers;
@@ -487,13 +547,8 @@ std::vector<LockRequest> LockTable::get_held_locks(TransactionId id) const {
   if (!transaction) return locks;
   locks.reserve(transaction->held_entries.size());
   for (const LockEntry* entry : transaction->held_entries) {
-    const Holder& holder = *entry->holders.find(id);
-    for (const LockMode mode : lock_modes) {
-      const bool is_shared = mode == LockMode::shared;
-      if (!holder.modes[mode] || (is_shared && holder.modes[LockMode::exclusive])) continue;
-      locks.push_back(
-          {entry->get_key(), entry->get_end_key(), mode, is_shared && holder.is_logged});
-    }
+    const Holder holder = entry->holders.get_holder(id);
+    locks.push_back({entry->get_key(), entry->get_end_key(), holder.mode, holder.is_logged});
   }
   return locks;
 }

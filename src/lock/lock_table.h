@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -9,21 +11,21 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "proto/operation.pb.h"
+#include "kv/access.h"
+#include "kv/reservation.h"
 
 namespace interlock::lock {
 
-// Shared locks are compatible with each other, and so are reservations. All other pairs conflict.
-enum class LockMode : std::uint8_t { shared, exclusive, reservation };
+using LockMode = kv::Access;
+inline const char* get_mode_name(const LockMode& mode) { return kv::get_access_name(mode); }
 
 enum class LockStatus : std::uint8_t {
   granted,
   // The request is queued. A later call yields a Wakeup for it, unless it is cancelled first.
   waiting,
-  // Reservations only, and nothing was acquired: a condition is false under every outcome of the
-  // outstanding reservations, a counter is absent, or the transaction already holds the key
-  // exclusively (so it may have rewritten the row), or a revocable change opposes the transaction's
-  // earlier ones. The caller runs the plain UPDATE instead.
+  // Reservations only, and nothing was acquired: a bound is false under every outcome of the
+  // outstanding reservations, a counter is absent, or the transaction may have assigned one. The
+  // caller reads and assigns the counters instead.
   refused,
 };
 
@@ -49,7 +51,7 @@ struct Wakeup {
 
 // Returns the committed value of an exact numeric column, or nullopt if the row is absent or the
 // value is NULL. The value must include the writes of every transaction already released as
-// committed. The reader must not call the lock table.
+// committed, or passed to begin_commit(). The reader must not call the lock table.
 using CounterReader =
     std::function<std::optional<std::int64_t>(std::string_view key, std::uint32_t column)>;
 
@@ -64,33 +66,46 @@ class LockTable {
   // Applies to the transaction's later requests. It must not be waiting.
   void set_priority(TransactionId transaction, Priority priority);
 
-  // request.mode is shared or exclusive. Requesting a held lock again is granted at once.
+  // request.mode has no reservation. Requesting a held lock again is granted at once.
   [[nodiscard]] LockStatus acquire_lock(TransactionId transaction, const LockRequest& request);
 
   // Grants `reservation` if its conditions, and those of the key's other holders, are true under
   // every outcome of the outstanding reservations. Each grant adds to the transaction's earlier
   // deltas on the key, which are certain to it.
-  [[nodiscard]] LockStatus acquire_reservation(TransactionId transaction,
-                                               const proto::Reservation& reservation);
+  [[nodiscard]] LockStatus acquire_reservation(TransactionId transaction, std::string_view key,
+                                               const kv::Reservation& reservation);
 
-  // Undoes the deltas of the transaction's newest reservation on a key, which is_revocable. The
-  // transaction keeps its lock, and must not be waiting.
+  // Undoes the deltas of the transaction's newest reservation on `key`. The transaction keeps its
+  // lock and the reservation's bounds.
   [[nodiscard]] std::vector<Wakeup> revoke_reservation(TransactionId transaction,
-                                                       const proto::Reservation& reservation);
+                                                       std::string_view key);
 
   // Reinstate a prepared transaction's logged locks on a new leader, without checking for
-  // conflicts. Restore a transaction's reservations in their original order.
+  // conflicts. Like reads, bounds are not restored: they last only as long as the lease.
   void restore_lock(TransactionId transaction, const LockRequest& request);
-  void restore_reservation(TransactionId transaction, const proto::Reservation& reservation);
+  void restore_deltas(TransactionId transaction, std::string_view key,
+                      const kv::CounterDeltas& deltas);
+
+  // The transaction's deltas have become visible to the CounterReader, but it keeps its locks until
+  // its commit is durable.
+  void begin_commit(TransactionId transaction);
 
   // Must end every transaction that made a request, even a refused one.
-  // Cancels the transaction's wait and releases all its locks. If `is_committed`, its writes must
+  // Cancels the transaction's wait and releases all its locks. If it has committed, its writes must
   // already be visible to the CounterReader. An unknown transaction is ignored.
-  [[nodiscard]] std::vector<Wakeup> release_locks(TransactionId transaction, bool is_committed);
+  [[nodiscard]] std::vector<Wakeup> release_locks(TransactionId transaction);
 
-  // Releases only the transaction's shared locks that were requested without is_logged.
-  // The transaction must not be waiting.
+  // Releases the transaction's reads, except those that were requested with is_logged, and those
+  // that its writes depend on: the existence of their rows, and all of a row that is locked as by
+  // FOR UPDATE. The transaction must not be waiting.
   [[nodiscard]] std::vector<Wakeup> release_unlogged_locks(TransactionId transaction);
+
+  // Gives up the right to assign from each lock of the transaction that overlaps `request`, and for
+  // which `may_release` returns true.
+  using LockPredicate = absl::FunctionRef<bool(const LockRequest& held)>;
+  [[nodiscard]] std::vector<Wakeup> release_assignments(TransactionId transaction,
+                                                        const LockRequest& request,
+                                                        LockPredicate may_release);
 
   // Turns the transaction's exclusive lock on the single `key`, if any, into a logged shared lock.
   [[nodiscard]] std::vector<Wakeup> downgrade_lock(TransactionId transaction, std::string_view key);
@@ -108,9 +123,16 @@ class LockTable {
   // `waiter`. The result is empty if a search of bounded length finds no such cycle.
   std::vector<TransactionId> find_cycle(TransactionId waiter) const;
 
+  // Returns the columns of `key` that other transactions than `transaction` may assign.
+  kv::ColumnMask get_columns_assigned_by_others(TransactionId transaction, std::string_view key);
+  // Visits the other transactions that may assign a column of a row that `transaction` may assign,
+  // with repetitions, until `visitor` returns false. Returns false if `transaction` reads every
+  // column that it may assign, which excludes other assigners for as long as it keeps its reads.
+  bool visit_concurrent_assigners(TransactionId transaction,
+                                  absl::FunctionRef<bool(TransactionId)> visitor) const;
+
   std::optional<LockRequest> get_waiting_request(TransactionId transaction) const;
-  // Returns one element for each key or range and mode, in order of first acquisition. An exclusive
-  // lock stands for the shared lock on the same key.
+  // Returns one element for each key or range, in order of first acquisition.
   std::vector<LockRequest> get_held_locks(TransactionId transaction) const;
   // Returns the number of keys and ranges that the transaction holds in any mode.
   std::size_t get_lock_count(TransactionId transaction) const;

@@ -129,6 +129,7 @@ void Leader::receive_site_message(SiteId source, proto::SiteMessage message, boo
     next_sweep_time_ = context_.now;
   }
   dispatch_message(source, message);
+  coordinator_.receive_clock(source, message);
 }
 
 void Leader::dispatch_message(SiteId source, proto::SiteMessage& message) {

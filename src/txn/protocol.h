@@ -46,10 +46,12 @@ inline constexpr Duration progress_timeout = 4s;
 // The longest that priority lets a transaction wait for a lock while it holds others.
 inline constexpr Duration max_priority_timeout_with_locks = 2s;
 
-// A commit logs each reserved row whole, so these bound the size of its record. An UPDATE past
-// either limit takes an exclusive lock instead.
-inline constexpr std::size_t max_reserved_row_bytes = std::size_t{16} << 10;
-inline constexpr std::size_t max_reservation_count = 1024;  // For one transaction at one site.
+// A commit logs the whole row of each update of columns, which the replica thread must compute. An
+// UPDATE past one of these limits locks as FOR UPDATE does, and writes whole rows instead.
+inline constexpr std::size_t max_updated_row_bytes = std::size_t{16} << 10;
+// For one transaction at one site.
+inline constexpr std::size_t max_updated_row_count = 1024;
+inline constexpr std::size_t max_reservation_count = 1024;
 
 // Larger messages use the bulk stream.
 inline constexpr std::size_t max_control_bytes = std::size_t{64} << 10;

@@ -72,7 +72,7 @@ def test_units_returned_after_a_savepoint_are_not_sold_twice(table, first, secon
 
 @pytest.mark.parametrize("sql", [
     "UPDATE {} SET units = 0", "SELECT pg_sleep(20)",
-    "SELECT count(*) FROM {}, generate_series(1, 2) WHERE site > 1"])
+    "SELECT count(*) FROM (SELECT FROM {} WHERE site > 1 FOR SHARE) t, generate_series(1, 2)"])
 def test_transaction_continues_after_statement_timeout(table, first, second, sql):
     second.execute(f"BEGIN; SELECT * FROM {table} WHERE site = 2 FOR UPDATE")
     first.execute(f"BEGIN; SET LOCAL lock_timeout = '20s'; {add_units(table, 1, 1)}; SAVEPOINT a;"

@@ -75,3 +75,34 @@ def test_nowait_fails_only_behind_a_conflicting_lock(cluster, table):
         assert cluster.execute(query + "UPDATE SKIP LOCKED", [1]) == []
         with pytest.raises(psycopg.errors.LockNotAvailable, match=table):
             cluster.execute(query + "UPDATE NOWAIT", [1])
+
+
+def test_own_reservation_does_not_hide_a_row(cluster, table):
+    row = "WHERE site = 2 AND id = 1"
+    with cluster.connect() as connection:
+        connection.execute(f"BEGIN; UPDATE {table} SET weight = weight + 1 {row}")
+        query = f"SELECT weight FROM {table} {row} FOR UPDATE SKIP LOCKED"
+        assert connection.execute(query).fetchall() == [(38,)]
+
+
+@pytest.mark.parametrize("write", ["INSERT INTO {t} VALUES (2, -%s, 8)",
+                                   "UPDATE {t} SET station = 8 WHERE site = 2 AND id = %s"])
+def test_acknowledged_write_is_seen_before_its_decision_arrives(cluster, table, write):
+    claim = (f"DELETE FROM {table} WHERE site = 2 AND id IN (SELECT id FROM {table} "
+             "WHERE site = 2 AND station = 8 LIMIT 1 FOR UPDATE SKIP LOCKED)")
+    with cluster.connect(1) as producer, cluster.connect(2) as consumer:
+        for row_id in range(1, 11):
+            producer.execute(write.format(t=table) % row_id)
+            assert consumer.execute(claim).rowcount == 1
+
+
+@pytest.mark.parametrize("station_site", [1, 2])
+def test_join_locks_only_the_rows_that_it_returns(cluster, table, station_site):
+    cluster.execute(f"INSERT INTO {table} VALUES ({station_site}, -7, 0)")
+    query = (f"SELECT w.id FROM {table} s JOIN {table} w ON s.id = -w.station WHERE w.site = 2 "
+             f"AND s.site = {station_site} ORDER BY w.id LIMIT 2 FOR UPDATE OF w SKIP LOCKED")
+    cluster.execute("EXPLAIN " + query)
+    with cluster.connect(1) as first, cluster.connect(3) as second:
+        for connection, expected in (first, [(1,), (2,)]), (second, [(3,), (4,)]):
+            connection.execute("BEGIN")
+            assert connection.execute(query).fetchall() == expected

@@ -24,6 +24,13 @@ add_test(NAME simulation_with_progress_clients
          COMMAND simulate --progress-clients --seeds 1:60 --require "transfers committed=1000")
 add_test(NAME simulation_with_mirrors_and_progress_clients
          COMMAND simulate --mirrors --progress-clients --seeds 1:40 --require "transfers committed=500")
+add_test(NAME simulation_with_column_clients
+         COMMAND simulate --column-clients --seeds 1:200 --require "column transactions committed=5000"
+                 --require "column snapshots checked=2000")
+add_test(NAME simulation_with_mirrors_and_column_clients
+         COMMAND simulate --column-clients --mirrors --seeds 1:60 --require "column transactions committed=1500")
+add_test(NAME simulation_of_upgrades_with_column_clients
+         COMMAND simulate --upgrade --column-clients --seeds 1:60 --require "upgrades under load=10")
 add_test(NAME simulation_of_upgrades
          COMMAND simulate --upgrade --seeds 1:200 --require "upgrades under load=30")
 add_test(NAME simulation_of_upgrades_with_mirrors

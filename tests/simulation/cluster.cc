@@ -103,6 +103,21 @@ bool Cluster::is_undisturbed_since(SiteId site, SiteId other_site, TimePoint tim
          is_undisturbed(site, other_site);
 }
 
+// A disk that has an entry of the node's current term has the leader's log up to that entry.
+void Cluster::report_commits(const Node& node, const raft::Status& status) {
+  const support::LogContents& log = node.machine.disk.log;
+  if (log.entries.empty() || log.entries.back().term != status.term) return;
+  LogIndex& index = site_histories_[node.machine.address.site].next_reported_index;
+  for (; index <= status.commit_index && log.find_entry(index) != nullptr; ++index) {
+    const auto& payload = log.find_entry(index)->payload;
+    proto::EntryPayload entry;
+    if (!payload || !entry.ParseFromString(*payload)) continue;
+    for (const proto::Record& record : entry.records()) {
+      if (record.has_commit()) commit_observer_(record.commit());
+    }
+  }
+}
+
 void Cluster::check_raft_invariants(Node& node) {
   const NodeAddress address = node.machine.address;
   const raft::Status status = node.process->get_status().raft;
@@ -117,6 +132,8 @@ void Cluster::check_raft_invariants(Node& node) {
     if (is_new) ++context_.statistics["elections"];
     if (is_new && election_observer_) election_observer_(node);
   }
+
+  if (commit_observer_) report_commits(node, status);
 
   // The disk may still hold entries that a queued write replaces, so only an idle log is compared.
   const support::LogContents& log = node.machine.disk.log;

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "proto/records.pb.h"
 #include "simulation/network.h"
 #include "simulation/process.h"
 
@@ -39,6 +40,11 @@ class Cluster {
     election_observer_ = std::move(observer);
   }
 
+  // Calls `observer` at least once for each commit record, after Raft has committed it.
+  void set_commit_observer(std::function<void(const proto::CommitRecord&)> observer) {
+    commit_observer_ = std::move(observer);
+  }
+
   // True if every node runs, has caught up, and has the same rows as the others of its site.
   bool has_converged();
 
@@ -58,6 +64,7 @@ class Cluster {
     std::map<Term, NodeId> leaders;
     std::map<LogIndex, Term> committed_terms;
     std::map<NodeId, LogIndex> checked_indexes;
+    LogIndex next_reported_index = 1;
   };
 
   struct Disturbance {
@@ -67,6 +74,7 @@ class Cluster {
 
   void check_raft_invariants(Node& node);
   void check_cluster_version(const Node& node) const;
+  void report_commits(const Node& node, const raft::Status& status);
 
   Context& context_;
   const Scenario& scenario_;
@@ -75,6 +83,7 @@ class Cluster {
   std::map<std::pair<SiteId, SiteId>, TimePoint> fault_end_times_;
   std::vector<Disturbance> disturbances_;  // Disjoint and ascending.
   std::function<void(Node&)> election_observer_;
+  std::function<void(const proto::CommitRecord&)> commit_observer_;
   std::map<NodeAddress, Node> nodes_;
 };
 

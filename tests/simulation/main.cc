@@ -125,6 +125,8 @@ int main(int argument_count, char** arguments) {
                        "Mirror the tables, and check the mirrors");
   application.add_flag("--limit-clients", options.has_limit_clients,
                        "Add clients that check scans with LIMIT");
+  application.add_flag("--column-clients", options.has_column_clients,
+                       "Add clients that check locks by column");
   application.add_flag("--progress-clients", options.has_progress_clients,
                        "Add clients that check that every retried transaction commits");
   application.add_flag("--upgrade", options.has_upgrade,

@@ -3,6 +3,8 @@
 #include <optional>
 
 #include "simulation/transaction_client.h"
+#include "sql/catalog/keys.h"
+#include "sql/execute/column_update.h"
 #include "sql/execute/operation_executor.h"
 
 namespace interlock::simulation {
@@ -23,11 +25,12 @@ std::optional<support::RowMap> read_key_space(const mvcc::VersionView& versions,
                             [&](const mvcc::Version&, std::string_view) { has_conflict = true; });
   if (has_conflict) return std::nullopt;
   support::RowMap rows;
-  snapshot->scan_rows(range, kv::ScanOrder::ascending,
-                      [&](std::string_view key, std::string_view row) {
-                        rows.emplace(key, row);
-                        return true;
-                      });
+  snapshot->scan_rows(
+      range, kv::ScanOrder::ascending, [&](std::string_view key, std::string_view row) {
+        // Which stamps a snapshot has depends on its base.
+        rows.emplace(key, sql::get_catalog_range().contains(key) ? row : sql::skip_stamps(row));
+        return true;
+      });
   return rows;
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "simulation/availability_probe.h"
+#include "simulation/column_clients.h"
 #include "simulation/fault_injector.h"
 #include "simulation/generation_client.h"
 #include "simulation/limit_client.h"
@@ -46,6 +47,7 @@ class Simulation {
         generation_client_(context, scenario_, cluster_),
         mirror_checker_(context, scenario_, cluster_) {
     context.trace_event("{}", format_scenario(scenario_));
+    if (options.has_column_clients) column_clients_.emplace(context, scenario_, cluster_);
     if (options.has_progress_clients) progress_clients_.emplace(context, scenario_, cluster_);
     for (SiteId site = 1; site <= scenario_.get_site_count(); ++site) {
       probe_clients_.emplace_back(context, cluster_, site, fmt::format("probe {}", site));
@@ -84,6 +86,9 @@ class Simulation {
       start_task(generation_client_.read_rows(site, end_time));
     }
     for (LimitClient& client : limit_clients_) start_task(client.run_transactions(end_time));
+    if (column_clients_) {
+      for (Task<>& task : column_clients_->create_tasks(end_time)) start_task(std::move(task));
+    }
     if (progress_clients_) {
       for (Task<>& task : progress_clients_->create_tasks(end_time)) start_task(std::move(task));
     }
@@ -106,6 +111,11 @@ class Simulation {
     wait_for_tasks("unavailable: the final state cannot be read", 10s);
     check_history(workload_.get_history());
     wait_for_convergence();
+    if (column_clients_) {
+      start_task(column_clients_->read_final_state());
+      wait_for_tasks("unavailable: the final rows of cells cannot be read", 10s);
+      column_clients_->check_history();
+    }
     wait_until("diverged mirror: it is not ready, lags or has other rows than its source", 25s,
                [this] { return mirror_checker_.have_mirrors_converged(); });
   }
@@ -145,6 +155,9 @@ class Simulation {
     std::ranges::move(generation_client_.get_setup_statements(), std::back_inserter(statements));
     if (progress_clients_) {
       std::ranges::move(progress_clients_->get_setup_statements(), std::back_inserter(statements));
+    }
+    if (column_clients_) {
+      std::ranges::move(column_clients_->get_setup_statements(), std::back_inserter(statements));
     }
     if (!limit_clients_.empty()) {
       std::ranges::move(LimitClient::get_setup_statements(scenario_.get_site_count()),
@@ -196,6 +209,7 @@ class Simulation {
   std::deque<SqlClient> probe_clients_;
   std::deque<TransactionClient> clients_;
   std::deque<LimitClient> limit_clients_;
+  std::optional<ColumnClients> column_clients_;
   std::optional<ProgressClients> progress_clients_;
   std::vector<Task<>> tasks_;
 };

@@ -292,7 +292,7 @@ void lock_scans(BindContext& context, LogicalNode& node, const ScopeRange& range
   if (auto* scan = node.get_if<logical::Scan>()) {
     if (scan->first_column < range.first_column || scan->first_column >= range.end_column) return;
     context.shared->privileges.add_row_lock(scan->first_column);
-    scan->is_for_update |= is_exclusive;
+    (is_exclusive ? scan->is_for_update : scan->is_for_share) = true;
     scan->lock_wait = std::max(scan->lock_wait, lock_wait);
   } else if (node.get_if<logical::With>() != nullptr) {
     lock_scans(context, node.inputs[1], range, is_exclusive, lock_wait);
@@ -323,7 +323,7 @@ void apply_locking_clause(BindContext& context, const PgQuery__LockingClause& cl
   if (ranges.empty()) {
     for (const ScopeRange& range : scope.ranges) ranges.push_back(&range);
   }
-  // A transaction that has written keeps its shared locks, which is all that FOR SHARE asks.
+  // Only a transaction that has written is certain to keep its locks.
   context.shared->is_write |= !ranges.empty();
   const bool is_exclusive = clause.strength >= PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORNOKEYUPDATE;
   for (const ScopeRange* range : ranges) lock_scans(context, node, *range, is_exclusive, lock_wait);

@@ -7,6 +7,7 @@
 #include "sql/bind/query_binder.h"
 #include "sql/bind/select_binder.h"
 #include "sql/bind/system_objects.h"
+#include "sql/bind/target_lock.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/parser.h"
 #include "sql/parse/quoting.h"
@@ -100,6 +101,7 @@ class WriteBinder {
     BoundQuery query = bind_returning(returning);
     query.node = make_logical_node(logical::Modify{target_, bind_assignments(scope_, assignments)},
                                    std::move(input));
+    relax_target_lock(query.node);
     return query;
   }
 

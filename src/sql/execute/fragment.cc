@@ -23,9 +23,7 @@ concept OneOf = (std::same_as<std::remove_const_t<T>, Candidates> || ...);
 // compiling when a structure gains a field, which the format must then cover.
 template <typename T>
 auto list_fields(T& value) {
-  if constexpr (OneOf<T, Scan>) {
-    return std::tie(value.table, value.first_column, value.is_for_update, value.lock_wait);
-  } else if constexpr (OneOf<T, Recursion>) {
+  if constexpr (OneOf<T, Recursion>) {
     return std::tie(value.columns, value.input_columns, value.table_index, value.is_distinct);
   } else if constexpr (OneOf<T, Filter, Project, Sort, Unique>) {
     auto& [a] = value;
@@ -86,6 +84,12 @@ class Encoder {
     write(table->id);
     write(table->version);
   }
+  // A site before cluster version 3 reads the locking clause as a boolean, and so as FOR UPDATE.
+  void write(const Scan& scan) {
+    write(static_cast<const TableColumns&>(scan));
+    write(scan.is_for_update ? 1 : 2 * static_cast<int>(scan.is_for_share));
+    write(scan.lock_wait);
+  }
   void write(const Expression& expression) {
     proto::Expression encoded;
     encode_expression(expression, encoded);
@@ -132,6 +136,13 @@ class Decoder {
   void read(std::shared_ptr<const Table>& table) {
     const std::uint64_t id = consume_varint(input_);
     table = find_table_(id, consume_varint(input_));
+  }
+  void read(Scan& scan) {
+    read(static_cast<TableColumns&>(scan));
+    const std::uint64_t locking_clause = consume_varint(input_);
+    scan.is_for_update = locking_clause == 1;
+    scan.is_for_share = locking_clause == 2;
+    read(scan.lock_wait);
   }
   void read(Expression& expression) {
     proto::Expression encoded;
@@ -212,8 +223,10 @@ Fragment convert_to_fragment(std::shared_ptr<const Table> table, ProgramDefiniti
       node.index += first_column;
     });
   });
-  plan.root = {
-      Scan{{std::move(table), first_column}, definition.is_for_update, definition.lock_wait}};
+  plan.root = {Scan{{std::move(table), first_column},
+                    definition.is_for_update,
+                    definition.lock_wait,
+                    definition.is_for_share}};
   if (definition.filter) plan.root = make_filter(std::move(plan.root), {*definition.filter});
 
   std::vector<ComputedColumn> columns;

@@ -27,7 +27,7 @@ class SiteCompiler final : public PlanCompiler {
     if (group == nullptr) {
       const bool is_sort = root_.get_if<logical::Sort>() != nullptr;
       const Demand demand{{columns.begin(), columns.end()}, bound_column, is_sort};
-      if (!fragment_.given_method || !is_sort || find_skipping_scan(root_) != nullptr)
+      if (!fragment_.given_method || !is_sort || find_unclaimed_scan(root_) != nullptr)
         return compile(root_, demand);
       // The gateway has found no index in this order.
       return make_sort(compile(root_.inputs[0], make_input_demand(root_, {demand.columns})),
@@ -42,7 +42,7 @@ class SiteCompiler final : public PlanCompiler {
   }
 
   OperatorPointer compile(const LogicalNode& node, const Demand& demand) override {
-    const logical::Scan* scan = find_skipping_scan(node);
+    const logical::Scan* scan = find_unclaimed_scan(node);
     if (scan != nullptr && claimed_scans_.insert(scan).second)
       return compile_claim(node, *scan, demand);
     const LogicalNode& source = node.get_if<logical::Filter>() != nullptr ? node.inputs[0] : node;
@@ -51,11 +51,9 @@ class SiteCompiler final : public PlanCompiler {
   }
 
  private:
-  // Returns the SKIP LOCKED scan whose rows `node` filters, joins or sorts, if there is one.
-  static const logical::Scan* find_skipping_scan(const LogicalNode& node) {
-    const LogicalNode& input = node.get_if<logical::Sort>() != nullptr ? node.inputs[0] : node;
-    const auto* scan = find_pipeline_source(input, true).get_if<logical::Scan>();
-    return scan != nullptr && scan->lock_wait == LockWait::skip ? scan : nullptr;
+  const logical::Scan* find_unclaimed_scan(const LogicalNode& node) const {
+    return find_skipping_scan(
+        node, [this](const logical::Scan& scan) { return claimed_scans_.contains(&scan); });
   }
 
   // The claim comes last, so that it locks only the rows that a limit above it takes.
@@ -72,7 +70,7 @@ class SiteCompiler final : public PlanCompiler {
             : compile(node, demand);
     claimed_scans_.erase(&scan);
     return make_row_claim(std::move(input), scan,
-                          scan.is_for_update ? kv::Access::exclusive : kv::Access::shared);
+                          scan.is_for_update ? kv::Access::for_update : kv::Access::shared);
   }
 
   // `node` is a Scan, or a Filter directly above one.
@@ -80,8 +78,11 @@ class SiteCompiler final : public PlanCompiler {
     const auto& scan = *find_pipeline_source(node, false).get_if<logical::Scan>();
     ScanPlan plan{.columns = scan, .lookup = demand.lookup, .is_first_scan = &scan == first_scan_};
     const ColumnSet columns = make_input_demand(node, demand).columns;
+    kv::ColumnMask read_columns;
     for (ColumnId column = scan.first_column; scan.contains(column); ++column) {
       plan.is_needed.push_back(columns.contains(column));
+      if (plan.is_needed.back())
+        read_columns |= kv::ColumnMask::from_column(column - scan.first_column);
     }
     const bool is_root_sorted = root_.get_if<logical::Sort>() != nullptr && demand.order.empty();
     plan.ends_at_result_limit =
@@ -100,8 +101,9 @@ class SiteCompiler final : public PlanCompiler {
       plan.method.locks_visited_keys_only =
           !plan.is_first_scan && (demand.may_stop_early || demand.lookup);
     }
-    plan.method.access = scan.is_for_update ? kv::Access::exclusive : kv::Access::shared;
-    plan.method.peeks = scan.lock_wait == LockWait::skip;
+    plan.method.access = get_scan_access(read_columns, scan.is_for_update, scan.is_for_share);
+    plan.method.index_access = get_scan_access({}, scan.is_for_update, scan.is_for_share);
+    plan.method.peeks = scan.lock_wait == LockWait::skip || scan.lock_wait == LockWait::peek;
     plan.refuses_waits = scan.lock_wait == LockWait::fail;
     return plan;
   }
@@ -129,6 +131,21 @@ class SiteCompiler final : public PlanCompiler {
   absl::flat_hash_set<const logical::Scan*> claimed_scans_;  // By a node that is being compiled.
 };
 
+// A site would escalate the locks of this many rows to their range anyway, but only after it has
+// computed all writes in vain. Returns false if the run lacks that lock, and will be repeated.
+bool lock_targets(ProgramRun& run, const std::vector<KeyValue>& targets) {
+  constexpr std::size_t min_escalated_row_count = 10'000;
+  if (targets.size() <= min_escalated_row_count) return true;
+  const auto [first, last] = std::ranges::minmax_element(targets, {}, &KeyValue::key);
+  bool has_row = false;
+  run.view.scan_rows({first->key, last->key + '\0'}, run.update_plan->get_bulk_access(),
+                     kv::ScanOrder::ascending, [&](std::string_view, std::string_view) {
+                       has_row = true;
+                       return false;
+                     });
+  return has_row;
+}
+
 }  // namespace
 
 CompiledFragment::CompiledFragment(const Fragment& fragment)
@@ -155,7 +172,8 @@ std::vector<KeyValue> CompiledFragment::collect_targets(SiteFrame& frame) const 
     KeyValue target;
     encode_key(write_->table->get_primary_key(),
                std::span(frame.values).subspan(first_written_column_), target.key);
-    if (!keys.insert_key(target.key).is_new) return true;
+    // With a filter, a later row for the same key may be the first to pass it.
+    if (!write_->definition.filter && !keys.insert_key(target.key).is_new) return true;
     frame.save_columns(result_columns_, target.value);
     byte_count += target.key.size() + target.value.size();
     check_byte_count(byte_count, "the set of rows to modify");
@@ -168,13 +186,22 @@ std::vector<KeyValue> CompiledFragment::collect_targets(SiteFrame& frame) const 
 proto::OperationResult CompiledFragment::write_targets(std::vector<KeyValue> targets,
                                                        DecodedArguments& arguments,
                                                        kv::TransactionView& view) const {
-  ProgramRun run{*write_->table, write_->definition, write_->codec, arguments, view};
+  ProgramRun run{*write_->table, write_->definition,
+                 write_->codec,  write_->update_plan.get(),
+                 arguments,      view};
+  run.is_bulk_update = run.update_plan != nullptr && targets.size() > max_column_locked_row_count;
+  if (run.is_bulk_update && !lock_targets(run, targets)) return {};
+  absl::flat_hash_set<std::string> written_keys;
   for (KeyValue& target : targets) {
+    if (written_keys.contains(target.key)) continue;
+    const std::uint64_t row_count = run.result.row_count();
     std::string_view values = target.value;
     for (const ColumnId column : result_columns_)
       consume_value(values, arguments.parameters[column]);
     arguments.spans.assign(1, {std::move(target.key), {}});
     run.definition.kind == ProgramKind::update ? run_update(run) : run_erase(run);
+    if (run.definition.filter && run.result.row_count() > row_count)
+      written_keys.insert(arguments.spans[0].begin);
   }
   return std::move(run.result);
 }

@@ -29,8 +29,7 @@ class Inserter {
     writer_.check_row(row);
     const Index& primary_key = run_.table.get_primary_key();
     encode_key(primary_key, row, key_);
-    const bool is_key_used =
-        !unused_range_.contains(key_) && run_.view.read_row(key_, kv::Access::exclusive, buffer_);
+    const bool is_key_used = !unused_range_.contains(key_) && read_unique_key(key_);
 
     const ConflictAction action = run_.definition.conflict_action;
     if (action != ConflictAction::fail) {
@@ -46,6 +45,13 @@ class Inserter {
   }
 
  private:
+  // With ON CONFLICT, a key that exists is no error, and must not exclude the row's other users.
+  bool read_unique_key(std::string_view key) {
+    const bool allows_conflict = run_.definition.conflict_action != ConflictAction::fail;
+    return run_.view.read_row(key, allows_conflict ? kv::Access::existence : kv::Access::exclusive,
+                              buffer_);
+  }
+
   // Returns the primary key of a row with which ON CONFLICT applies to `row`.
   std::optional<std::string> find_conflict(const Row& row, bool is_key_used) {
     const std::optional<std::uint32_t> target = run_.definition.conflict_index_position;
@@ -54,8 +60,7 @@ class Inserter {
     for (std::uint32_t position = 1; position < run_.table.indexes.size(); ++position) {
       const Index& index = run_.table.indexes[position];
       if (index.is_unique && target.value_or(position) == position &&
-          encode_key(index, row, entry_key) &&
-          run_.view.read_row(entry_key, kv::Access::exclusive, buffer_)) {
+          encode_key(index, row, entry_key) && read_unique_key(entry_key)) {
         return get_primary_key_of_entry(run_.table, buffer_);
       }
     }
@@ -65,11 +70,12 @@ class Inserter {
   void update_conflicting_row(const std::string& key, const Row& excluded_row) {
     if (written_keys_.contains(key)) throw_repeated_upsert();
     // The row can be absent only in a run that lacks a lock, and is discarded.
-    if (!run_.view.read_row(key, kv::Access::exclusive, buffer_)) return;
+    if (!run_.view.read_row(key, run_.update_plan->get_initial_access(), buffer_)) return;
     Row row(excluded_row.size());
     run_.codec.decode_row(key, buffer_, row);
     row.insert(row.end(), excluded_row.begin(), excluded_row.end());
-    if (run_.passes_filter(run_.make_context(row))) note_written_key(writer_.update_row(key, row));
+    if (const std::string* new_key = writer_.filter_and_update_row(key, buffer_, row))
+      note_written_key(*new_key);
   }
 
   void note_written_key(const std::string& key) {

@@ -94,7 +94,8 @@ class Executor final : public kv::OperationExecutor {
       });
     }
     ProgramRun run{*program->table, folded_definition ? *folded_definition : program->definition,
-                   program->codec, arguments, view};
+                   program->codec,  program->update_plan.get(),
+                   arguments,       view};
     run_program(run);
     return std::move(run.result);
   }

@@ -95,14 +95,31 @@ void add_used_columns(const Expression& expression, ColumnSet& columns) {
   });
 }
 
+const logical::Scan* find_skipping_scan(const LogicalNode& node,
+                                        absl::FunctionRef<bool(const logical::Scan&)> is_claimed) {
+  if (const auto* scan = node.get_if<logical::Scan>()) {
+    return scan->lock_wait == LockWait::skip && !is_claimed(*scan) ? scan : nullptr;
+  }
+  const auto* join = node.get_if<logical::Join>();
+  const bool keeps_rows = node.get_if<logical::Filter>() != nullptr ||
+                          node.get_if<logical::Project>() != nullptr ||
+                          node.get_if<logical::Sort>() != nullptr ||
+                          (join != nullptr && join->kind != logical::JoinKind::full);
+  if (!keeps_rows) return nullptr;
+  const logical::Scan* scan = find_skipping_scan(node.inputs[0], is_claimed);
+  if (scan != nullptr || join == nullptr || join->kind != logical::JoinKind::inner) return scan;
+  return find_skipping_scan(node.inputs[1], is_claimed);
+}
+
 AccessRequest make_access_request(const logical::Scan& scan, Conditions conditions,
                                   const Demand& demand) {
-  AccessRequest request{.table = scan.table,
-                        .conditions = std::move(conditions),
-                        .order = demand.order,
-                        // An index entry that is read without a lock may not match its row.
-                        .tests_all_conditions = scan.lock_wait == LockWait::skip,
-                        .prefers_order = demand.may_stop_early};
+  AccessRequest request{
+      .table = scan.table,
+      .conditions = std::move(conditions),
+      .order = demand.order,
+      // An index entry that is read without a lock may not match its row.
+      .tests_all_conditions = scan.lock_wait == LockWait::skip || scan.lock_wait == LockWait::peek,
+      .prefers_order = demand.may_stop_early};
   if (demand.lookup) request.optional_conditions = demand.lookup->conditions;
   for (Conditions* list : {&request.conditions, &request.optional_conditions}) {
     for (Expression& condition : *list) localize_columns(condition, scan);

@@ -100,6 +100,11 @@ class PlanCompiler {
 ColumnIds select_output_columns(const LogicalNode& node, const ColumnSet& columns);
 void add_used_columns(const Expression& expression, ColumnSet& columns);
 
+// Returns the first SKIP LOCKED scan that is not `is_claimed`, and of which `node` only filters,
+// joins or sorts the rows, or null.
+const logical::Scan* find_skipping_scan(const LogicalNode& node,
+                                        absl::FunctionRef<bool(const logical::Scan&)> is_claimed);
+
 // Returns the request for `scan` with `conditions`, which are over the frame, and `demand`.
 AccessRequest make_access_request(const logical::Scan& scan, Conditions conditions,
                                   const Demand& demand);

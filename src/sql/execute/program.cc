@@ -13,8 +13,8 @@
 #include "sql/catalog/keys.h"
 #include "sql/execute/fragment.h"
 #include "sql/execute/operation_format.h"
-#include "sql/execute/reservation_rule.h"
 #include "sql/execute/row_codec.h"
+#include "sql/execute/update_plan.h"
 #include "sql/expression/row_id.h"
 #include "sql/logical/tree_summary.h"
 #include "sql/types/row_encoding.h"
@@ -30,24 +30,34 @@ constexpr std::size_t max_point_insert_count = 1000;
 constexpr std::size_t max_declared_lock_count = 10'000;
 constexpr std::uint64_t max_series_size = kv::max_transaction_bytes / kv::key_space_size;
 
-void add_lock(proto::Operation& operation, KeySpan span, bool is_exclusive) {
+void add_lock(proto::Operation& operation, KeySpan span, const kv::Access& access) {
   proto::Lock& lock = *operation.add_locks();
   lock.set_key(std::move(span.begin));
   if (!span.is_point()) lock.set_end_key(std::move(span.end));
-  lock.set_is_exclusive(is_exclusive);
+  kv::set_access(lock, access);
 }
 
-void declare_span_locks(std::span<const KeySpan> spans, bool is_limited, bool is_exclusive,
+void declare_span_locks(std::span<const KeySpan> spans, bool is_limited, const kv::Access& access,
                         proto::Operation& operation) {
   if (spans.size() <= max_declared_lock_count) {
     for (const KeySpan& span : spans) {
-      if (span.is_point() || !is_limited) add_lock(operation, span, is_exclusive);
+      if (span.is_point() || !is_limited) add_lock(operation, span, access);
     }
     return;
   }
   const KeySpan& last = spans.back();
   add_lock(operation, {spans.front().begin, last.is_point() ? last.begin + '\0' : last.end},
-           is_exclusive);
+           access);
+}
+
+kv::ColumnMask find_used_columns(ProgramDefinition& definition) {
+  kv::ColumnMask columns;
+  visit_expressions(definition, [&](const Expression& root) {
+    visit_nodes(root, [&](const Expression& node) {
+      if (node.kind == ExpressionKind::column) columns |= kv::ColumnMask::from_column(node.index);
+    });
+  });
+  return columns;
 }
 
 // Returns the smallest span that has the primary keys of `rows`.
@@ -87,8 +97,17 @@ Program::Program(std::shared_ptr<const Table> table, ProgramDefinition definitio
       encoded_(1, static_cast<char>(Opcode::run_program)),
       version_key_(make_table_version_key(table_->id)),
       version_row_(encode_version(table_->version)),
-      used_parameters_(find_used_parameters(definition_)),
-      reservation_rule_(ReservationRule::derive_rule(*table_, definition_)) {
+      used_parameters_(find_used_parameters(definition_)) {
+  if (!definition_.assignments.empty()) {
+    update_plan_ = std::make_shared<const UpdatePlan>(*table_, definition_);
+    row_access_ = update_plan_->get_initial_access();
+  } else if (definition_.kind == ProgramKind::select) {
+    row_access_ = get_scan_access(find_used_columns(definition_), definition_.is_for_update,
+                                  definition_.is_for_share);
+  } else if (definition_.kind == ProgramKind::backfill) {
+    row_access_ = kv::Access::shared;
+  }
+
   proto::Program program;
   program.set_table_id(table_->id);
   program.set_table_version(table_->version);
@@ -123,24 +142,52 @@ void Program::build_operation(const Arguments& arguments, Environment& environme
       spans.size() + arguments.rows.size() + arguments.series.count_numbers();
   operation.set_is_bulk(has_range || key_count > max_inline_key_count);
 
-  if (arguments.allows_reservation && is_reservable() && spans.size() == 1 && !has_range) {
-    proto::Reservation& reservation = *operation.mutable_reservation();
-    reservation.set_key(spans.front().begin);
-    if (reservation_rule_->add_changes({{}, arguments.parameters, environment}, reservation))
-      return;
-    operation.clear_reservation();
+  if (arguments.allows_reservation && spans.size() == 1 && !has_range &&
+      declare_reservation(arguments, environment, operation)) {
+    return;
   }
-  operation.set_has_locking_clause(definition_.is_for_update);
+  operation.set_has_locking_clause(definition_.is_for_update || definition_.is_for_share);
   // A declared lock would wait.
   if (definition_.lock_wait != LockWait::wait) return;
   const bool is_backfill = definition_.kind == ProgramKind::backfill;
   // Only the site can find how much of a range a limit leaves to be locked.
   const bool is_limited =
       is_backfill ? arguments.limit != no_row_limit : ends_at_limit(definition_, arguments.limit);
-  const bool is_exclusive =
-      (definition_.kind != ProgramKind::select && !is_backfill) || definition_.is_for_update;
-  declare_span_locks(spans, is_limited, is_exclusive, operation);
+  declare_span_locks(spans, is_limited, get_span_access(spans.size()), operation);
   if (!insert_span) declare_row_locks(arguments.rows, operation);
+  if (row_access_.is_read_only()) return;
+  // A site before cluster version 3 ignores a lock's columns, and reads as exclusively as it
+  // writes.
+  for (proto::Lock& lock : *operation.mutable_locks()) lock.set_is_exclusive(true);
+}
+
+bool Program::declare_reservation(const Arguments& arguments, Environment& environment,
+                                  proto::Operation& operation) const {
+  if (definition_.kind != ProgramKind::update || definition_.index_position != 0 ||
+      !update_plan_->is_pure_reservation()) {
+    return false;
+  }
+  const ReservationRule& rule = update_plan_->reserving->rule;
+  const auto reservation = rule.compute_reservation({{}, arguments.parameters, environment});
+  if (!reservation || !rule.encode_reservation(*reservation, *operation.mutable_reservation())) {
+    operation.clear_reservation();
+    return false;
+  }
+  operation.mutable_reservation()->set_key(arguments.spans.front().begin);
+  return true;
+}
+
+kv::Access Program::get_span_access(std::size_t span_count) const {
+  const bool is_primary = definition_.index_position == 0;
+  if (definition_.kind == ProgramKind::update) {
+    const kv::Access access =
+        span_count > max_column_locked_row_count ? update_plan_->get_bulk_access() : row_access_;
+    return is_primary ? access : update_plan_->get_index_access(access);
+  }
+  if (definition_.kind == ProgramKind::select && !is_primary) {
+    return get_scan_access({}, definition_.is_for_update, definition_.is_for_share);
+  }
+  return update_plan_ ? kv::Access::exclusive : row_access_;
 }
 
 // For a series, the span is a guess from its two ends. The site locks any key outside it.
@@ -175,13 +222,24 @@ std::optional<KeySpan> Program::find_bulk_insert_span(const Arguments& arguments
 }
 
 void Program::declare_row_locks(std::span<const Row> rows, proto::Operation& operation) const {
+  const bool may_exist =
+      definition_.conflict_action != ConflictAction::fail &&
+      rows.size() <= max_inline_key_count;  // The replica thread looks each one up.
   std::string primary_key;
   for (const Row& row : rows) {
     encode_key(table_->get_primary_key(), row, primary_key);
+    const auto declare_lock = [&](std::string key, const kv::Access& access_if_present) {
+      add_lock(operation, {std::move(key), {}},
+               may_exist ? access_if_present : kv::Access::exclusive);
+      operation.mutable_locks()->rbegin()->set_is_exclusive_if_absent(may_exist);
+    };
     for (const Index& index : std::span(table_->indexes).subspan(1)) {
-      add_lock(operation, {make_index_entry_key(index, row, primary_key), {}}, true);
+      if (may_exist && !index.is_unique) continue;
+      declare_lock(
+          make_index_entry_key(index, row, primary_key),
+          update_plan_ ? update_plan_->get_index_access(row_access_) : kv::Access::existence);
     }
-    add_lock(operation, {std::move(primary_key), {}}, true);
+    declare_lock(std::move(primary_key), update_plan_ ? row_access_ : kv::Access::existence);
   }
 }
 
@@ -193,10 +251,28 @@ FragmentProgram::FragmentProgram(const Fragment& fragment) : parameters_(fragmen
   uses_environment_ = summary.uses_environment || fragment.write.has_value();
   if (const logical::Scan* scan = fragment.find_first_scan();
       scan && scan->lock_wait == LockWait::wait) {
-    declared_access_ = scan->is_for_update ? kv::Access::exclusive : kv::Access::shared;
+    // The site locks any further column that it turns out to read.
+    kv::ColumnMask columns;
+    const auto add_column = [&](ColumnId column) {
+      if (scan->contains(column))
+        columns |= kv::ColumnMask::from_column(column - scan->first_column);
+    };
+    std::ranges::for_each(fragment.plan.result_columns, add_column);
+    for (const LogicalNode* node = &fragment.plan.root; !node->inputs.empty();
+         node = node->inputs.data()) {
+      // A view's Project also computes columns that nothing uses.
+      if (node->get_if<logical::Project>() != nullptr) continue;
+      visit_read_columns(*node, add_column);
+      visit_expressions(*node, [&](const Expression& expression) {
+        std::ranges::for_each(find_columns(expression), add_column);
+      });
+    }
+    declared_access_ = get_scan_access(columns, scan->is_for_update, scan->is_for_share);
   }
   prototype_.set_has_locking_clause(
-      !fragment.write && std::ranges::any_of(summary.scans, &logical::Scan::is_for_update));
+      !fragment.write && std::ranges::any_of(summary.scans, [](const logical::Scan* scan) {
+        return scan->is_for_update || scan->is_for_share;
+      }));
   absl::btree_map<std::uint64_t, std::uint64_t> versions;
   for (const logical::Scan* scan : summary.scans) versions[scan->table->id] = scan->table->version;
   for (const auto& [id, version] : versions) {
@@ -219,8 +295,7 @@ void FragmentProgram::build_operation(const Arguments& arguments, SiteId site,
   operation.set_is_bulk(spans.empty() || spans.size() > max_inline_key_count ||
                         !std::ranges::all_of(spans, &KeySpan::is_point));
   if (!declared_access_) return;
-  declare_span_locks(spans, arguments.limit != no_row_limit,
-                     declared_access_ == kv::Access::exclusive, operation);
+  declare_span_locks(spans, arguments.limit != no_row_limit, *declared_access_, operation);
 }
 
 void decode_result_rows(const proto::OperationResult& result, std::vector<Row>& rows) {

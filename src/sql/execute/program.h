@@ -16,7 +16,7 @@
 
 namespace interlock::sql {
 
-class ReservationRule;
+struct UpdatePlan;
 
 // The numbers of generate_series(). `step` is not 0.
 struct Series {
@@ -40,7 +40,7 @@ struct Arguments {
   std::span<const Row> rows;
   Series series;
   std::uint64_t limit = no_row_limit;  // Of a select: LIMIT plus OFFSET.
-  // Use a reservation lock if this is an eligible update of one primary key.
+  // Declare the reservation of an update of one primary key that does nothing else.
   bool allows_reservation = false;
 };
 
@@ -58,12 +58,15 @@ class Program {
   const Table& get_table() const { return *table_; }
   const ProgramDefinition& get_definition() const { return definition_; }
   const std::vector<std::uint32_t>& get_used_parameters() const { return used_parameters_; }
-  // True if an update of one primary key can use a reservation lock.
-  bool is_reservable() const { return reservation_rule_ != nullptr; }
+  // Returns the access with which the program first reaches each of a few rows.
+  kv::Access get_row_access() const { return row_access_; }
 
  private:
   std::optional<KeySpan> find_bulk_insert_span(const Arguments& arguments,
                                                Environment& environment) const;
+  bool declare_reservation(const Arguments& arguments, Environment& environment,
+                           proto::Operation& operation) const;
+  kv::Access get_span_access(std::size_t span_count) const;
   void declare_row_locks(std::span<const Row> rows, proto::Operation& operation) const;
 
   std::shared_ptr<const Table> table_;
@@ -73,7 +76,8 @@ class Program {
   std::string version_row_;
   std::vector<std::uint32_t> used_parameters_;
   bool uses_environment_ = false;
-  std::shared_ptr<const ReservationRule> reservation_rule_;
+  std::shared_ptr<const UpdatePlan> update_plan_;  // Null without assignments.
+  kv::Access row_access_ = kv::Access::exclusive;
 };
 
 struct Fragment;

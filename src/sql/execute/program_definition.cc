@@ -30,6 +30,7 @@ void encode_definition(const ProgramDefinition& definition, proto::Program& enco
   encoded.set_index_position(definition.index_position);
   encoded.set_is_descending(definition.is_descending);
   encoded.set_is_for_update(definition.is_for_update);
+  encoded.set_is_for_share(definition.is_for_share);
   encoded.set_lock_wait(static_cast<std::uint32_t>(definition.lock_wait));
   if (definition.filter) encode_expression(*definition.filter, *encoded.mutable_filter());
   for (const auto& output : definition.outputs) encode_expression(output, *encoded.add_outputs());
@@ -66,6 +67,7 @@ ProgramDefinition decode_definition(const proto::Program& encoded) {
       .index_position = encoded.index_position(),
       .is_descending = encoded.is_descending(),
       .is_for_update = encoded.is_for_update(),
+      .is_for_share = encoded.is_for_share(),
       .lock_wait = static_cast<LockWait>(encoded.lock_wait()),
       .is_aggregate = encoded.is_aggregate(),
       .conflict_action = static_cast<ConflictAction>(encoded.conflict_action())};

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "kv/access.h"
 #include "sql/catalog/descriptors.h"
 #include "sql/expression/aggregate.h"
 #include "sql/expression/expression.h"
@@ -36,8 +37,9 @@ struct ProgramDefinition {
   ProgramKind kind = ProgramKind::select;
   // The position in Table::indexes of the index that Arguments::spans belong to.
   std::uint32_t index_position = 0;
-  bool is_descending = false;           // Visit the keys in reverse order.
-  bool is_for_update = false;           // A select takes exclusive locks.
+  bool is_descending = false;  // Visit the keys in reverse order.
+  bool is_for_update = false;
+  bool is_for_share = false;
   LockWait lock_wait = LockWait::wait;  // Of a select. Any other needs cluster version 2.
   // Leave out the conjuncts that the spans imply: they would prevent a reservation.
   std::optional<Expression> filter;
@@ -66,6 +68,12 @@ struct ProgramDefinition {
 inline bool ends_at_limit(const ProgramDefinition& definition, std::uint64_t limit) {
   return limit != no_row_limit && definition.kind == ProgramKind::select &&
          !definition.is_aggregate && definition.sort_keys.empty();
+}
+
+// Returns the access of a scan that reads `columns`.
+inline kv::Access get_scan_access(kv::ColumnMask columns, bool is_for_update, bool is_for_share) {
+  if (is_for_update) return kv::Access::for_update;
+  return is_for_share ? kv::Access::shared : kv::Access::read_columns(columns);
 }
 
 // Calls `visitor` with the root of each expression.

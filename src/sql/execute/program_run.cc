@@ -5,7 +5,6 @@
 
 #include "base/error.h"
 #include "sql/catalog/keys.h"
-#include "sql/execute/span_reader.h"
 #include "sql/types/row_encoding.h"
 
 namespace interlock::sql {
@@ -15,14 +14,10 @@ DecodedProgram::DecodedProgram(std::shared_ptr<const Table> program_table,
     : table(std::move(program_table)),
       definition(std::move(program_definition)),
       used_parameters(find_used_parameters(definition)),
-      codec(*table, std::vector(table->columns.size(), true)) {}
-
-void ProgramRun::visit_rows(kv::RowVisitor visitor) {
-  const auto get_chunk_size = [] { return no_row_limit; };
-  SpanReader(view, table,
-             {.index_position = definition.index_position, .access = kv::Access::exclusive},
-             visitor, get_chunk_size)
-      .visit_rows(arguments.spans);
+      codec(*table, std::vector(table->columns.size(), true)) {
+  if (!definition.assignments.empty())
+    update_plan = std::make_unique<UpdatePlan>(*table, definition);
+  if (definition.kind == ProgramKind::update && !update_plan) throw_malformed_encoding();
 }
 
 void ProgramRun::add_result_row(std::span<const Value> table_row) {

@@ -9,6 +9,7 @@
 #include "sql/execute/operation_format.h"
 #include "sql/execute/program_definition.h"
 #include "sql/execute/row_codec.h"
+#include "sql/execute/update_plan.h"
 #include "sql/expression/evaluator.h"
 
 namespace interlock::sql {
@@ -21,6 +22,7 @@ struct DecodedProgram {
   ProgramDefinition definition;
   std::vector<std::uint32_t> used_parameters;
   RowCodec codec;
+  std::unique_ptr<const UpdatePlan> update_plan;  // Null without assignments.
 };
 
 // The state of one run of a program. Its methods and the functions below throw Error.
@@ -32,18 +34,17 @@ struct ProgramRun {
     return !definition.filter || evaluate_condition(*definition.filter, context);
   }
 
-  // Visits the table rows of the spans until `visitor` returns false. Ignores the filter.
-  void visit_rows(kv::RowVisitor visitor);
-
   // Counts a row of the result, and appends its outputs, if there are any.
   void add_result_row(std::span<const Value> table_row);
 
   const Table& table;
   const ProgramDefinition& definition;
   const RowCodec& codec;
+  const UpdatePlan* update_plan;
   DecodedArguments& arguments;
   kv::TransactionView& view;
   proto::OperationResult result;
+  bool is_bulk_update = false;  // See max_column_locked_row_count.
 };
 
 void run_update(ProgramRun& run);

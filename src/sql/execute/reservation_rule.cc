@@ -1,15 +1,20 @@
 #include "sql/execute/reservation_rule.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
-#include <optional>
+#include <iterator>
+#include <utility>
 
 #include "base/error.h"
-#include "sql/execute/row_codec.h"
+#include "proto/operation.pb.h"
 #include "sql/expression/builtin_function.h"
 #include "sql/types/cast.h"
 
 namespace interlock::sql {
 namespace {
+
+using kv::CounterSum;
 
 constexpr int max_counter_precision = 18;
 
@@ -21,23 +26,6 @@ bool fits_counter(Type type) {
           type.get_precision() <= max_counter_precision && type.get_scale() >= 0);
 }
 
-int get_counter_scale(Type type) { return type.is_integer() ? 0 : type.get_scale(); }
-
-bool is_column(const Expression& expression, std::uint32_t column) {
-  return expression.kind == ExpressionKind::column && expression.index == column;
-}
-
-bool is_exact_row_constant(const Expression& expression) {
-  return is_exact(expression.type) && !contains_kind(expression, ExpressionKind::column) &&
-         !is_volatile(expression);
-}
-
-bool is_indexed(const Table& table, std::uint32_t column) {
-  return std::ranges::any_of(table.indexes, [&](const Index& index) {
-    return std::ranges::count(index.columns, column) > 0;
-  });
-}
-
 IntegerRange get_counter_range(Type type) {
   if (type.is_integer()) return get_integer_range(type.id);
   std::int64_t limit = 1;
@@ -45,165 +33,320 @@ IntegerRange get_counter_range(Type type) {
   return {1 - limit, limit - 1};
 }
 
-// Returns `value` in units of the counter's last digit, or nullopt if it is NULL or too large.
-std::optional<std::int64_t> to_counter_units(const Value& value, Type type, Rounding rounding) {
-  if (value.is_null()) return std::nullopt;
-  const int scale = get_counter_scale(type);
-  if (value.get_kind() == ValueKind::numeric) {
-    return value.get_numeric().rescale(scale, rounding).get_coefficient();
+// The number units * 10^-scale. Unlike Numeric it never allocates. Its methods throw Error if a
+// result is so large that adding a reservation's deltas to it could overflow.
+struct Decimal {
+  static CounterSum check_units(bool has_overflowed, const CounterSum& units) {
+    constexpr CounterSum limit = CounterSum{1} << 120;
+    if (has_overflowed || units > limit || units < -limit) throw_numeric_overflow();
+    return units;
   }
-  if (scale == 0) return value.get_integer();
-  return Numeric(value.get_integer()).rescale(scale).get_coefficient();
+
+  Decimal operator*(const Decimal& other) const {
+    CounterSum product = 0;
+    return {check_units(__builtin_mul_overflow(units, other.units, &product), product),
+            scale + other.scale};
+  }
+  Decimal operator+(const Decimal& other) const {
+    const int sum_scale = std::max(scale, other.scale);
+    return {check_units(false, round_down(sum_scale) + other.round_down(sum_scale)), sum_scale};
+  }
+  Decimal operator-() const { return {-units, scale}; }
+
+  // Return the number in units of 10^-new_scale.
+  CounterSum round_down(int new_scale) const {
+    CounterSum result = units;
+    for (int digit = scale; digit < new_scale; ++digit) result = check_units(false, result * 10);
+    for (int digit = new_scale; digit < scale; ++digit) {
+      result = (result < 0 ? result - 9 : result) / 10;
+    }
+    return result;
+  }
+  CounterSum round_up(int new_scale) const { return -(-*this).round_down(new_scale); }
+
+  CounterSum units = 0;
+  int scale = 0;
+};
+
+// Returns nullopt if a factor is NULL, is not finite, or exceeds 64 bits. Throws Error.
+std::optional<Decimal> multiply_factors(const std::vector<Expression>& factors, bool is_negated,
+                                        const EvaluationContext& context) {
+  Decimal product{is_negated ? -1 : 1};
+  for (const Expression& factor : factors) {
+    const Value value = evaluate_expression(factor, context);
+    if (value.is_null()) return std::nullopt;
+    if (value.get_kind() == ValueKind::integer) {
+      product = product * Decimal{value.get_integer()};
+    } else if (const auto coefficient = value.get_numeric().get_coefficient()) {
+      product = product * Decimal{*coefficient, value.get_numeric().get_scale()};
+    } else {
+      return std::nullopt;
+    }
+  }
+  return product;
+}
+
+// Narrows the bound on `expression` to [min, max]. Returns false if that leaves no value.
+bool narrow_bound(const kv::LinearExpression& expression, CounterSum min, CounterSum max,
+                  kv::Reservation& reservation) {
+  auto* bound = std::ranges::find(reservation.bounds, expression, &kv::CounterBound::expression);
+  if (bound == reservation.bounds.end()) {
+    bound = &reservation.bounds.emplace_back(kv::CounterBound{expression});
+  }
+  min = std::max<CounterSum>(min, bound->min_value);
+  max = std::min<CounterSum>(max, bound->max_value);
+  bound->min_value = static_cast<std::int64_t>(min);
+  bound->max_value = static_cast<std::int64_t>(max);
+  return min <= max;
 }
 
 }  // namespace
 
-std::unique_ptr<ReservationRule> ReservationRule::derive_rule(const Table& table,
-                                                              const ProgramDefinition& definition) {
-  if (definition.kind != ProgramKind::update || definition.index_position != 0 ||
-      !definition.outputs.empty() || definition.assignments.empty()) {
-    return nullptr;
+ReservationRule::ReservationRule(const Table& table, const std::vector<Assignment>& assignments) {
+  for (const Column& column : table.columns) {
+    const bool fits = fits_counter(column.type);
+    roles_.push_back(fits ? Role::term : Role::factor);
+    scales_.push_back(fits && !column.type.is_integer() ? column.type.get_scale() : 0);
   }
-  auto rule = std::make_unique<ReservationRule>();
-  for (const Assignment& assignment : definition.assignments) {
-    if (!rule->add_counter(table, assignment)) return nullptr;
-  }
-  for (const CheckConstraint& check : table.checks) {
-    for (const Expression* conjunct : split_conjuncts(check.condition)) {
-      // The stored row satisfies any other conjunct, unless its value can change by itself.
-      const bool needs_check = rule->mentions_counter(*conjunct) || uses_environment(*conjunct);
-      if (needs_check && !rule->add_bound(*conjunct, true)) return nullptr;
-    }
-  }
-  if (definition.filter) {
-    for (const Expression* conjunct : split_conjuncts(*definition.filter)) {
-      if (!rule->add_bound(*conjunct, false)) return nullptr;
-    }
-  }
-  return rule;
-}
-
-bool ReservationRule::add_counter(const Table& table, const Assignment& assignment) {
-  const std::uint32_t column = assignment.column;
-  const Type type = table.columns[column].type;
-  if (!fits_counter(type) || is_indexed(table, column)) return false;
-
-  // The cast to the column's type only checks the range, given an amount of the column's scale.
-  const bool is_cast =
-      assignment.value.kind == ExpressionKind::cast && assignment.value.type == type;
-  const Expression& sum = is_cast ? assignment.value.arguments[0] : assignment.value;
-  if (sum.kind != ExpressionKind::call || sum.arguments.size() != 2) return false;
-  const std::string_view name = sum.function->name;
-  const bool is_commuted = name == "+" && is_column(sum.arguments[1], column);
-  const Expression& amount = sum.arguments[is_commuted ? 0 : 1];
-  if ((name != "+" && name != "-") || !is_column(sum.arguments[is_commuted ? 1 : 0], column) ||
-      !is_exact_row_constant(amount)) {
-    return false;
-  }
-  counters_.push_back({column, type, {{amount, name == "-"}}, {}});
-  return true;
-}
-
-bool ReservationRule::add_bound(const Expression& conjunct, bool is_check) {
-  if (conjunct.kind < ExpressionKind::equal || conjunct.kind > ExpressionKind::greater_or_equal ||
-      conjunct.kind == ExpressionKind::not_equal) {
-    return false;
-  }
-  for (Counter& counter : counters_) {
-    for (const int side : {0, 1}) {
-      const Expression& limit = conjunct.arguments[1 - side];
-      if (is_column(conjunct.arguments[side], counter.column) && is_exact_row_constant(limit)) {
-        counter.bounds.push_back(
-            {side == 0 ? conjunct.kind : commute_comparison(conjunct.kind), limit, is_check});
-        return true;
+  // A row does not store these.
+  for (const std::uint32_t column : table.get_primary_key().columns) roles_[column] = Role::factor;
+  const std::vector<Role> unassigned_roles = roles_;
+  for (const Assignment& assignment : assignments) {
+    if (unassigned_roles.at(assignment.column) == Role::term) {
+      roles_[assignment.column] = Role::counter;
+      std::vector<Constraint> ranges;
+      if (auto counter = make_counter(assignment, table.columns[assignment.column].type, ranges)) {
+        counters_.push_back(std::move(*counter));
+        std::ranges::move(ranges, std::back_inserter(constraints_));
+        continue;
       }
     }
+    roles_[assignment.column] = Role::assigned;
   }
-  return add_difference_bound(conjunct, is_check);
 }
 
-bool ReservationRule::add_difference_bound(const Expression& comparison, bool is_check) {
-  const bool is_commuted = comparison.arguments[0].index > comparison.arguments[1].index;
-  const Expression& minuend = comparison.arguments[is_commuted ? 1 : 0];
-  const Expression& subtrahend = comparison.arguments[is_commuted ? 0 : 1];
-  if (minuend.kind != ExpressionKind::column || subtrahend.kind != ExpressionKind::column ||
-      minuend.index == subtrahend.index || !fits_counter(minuend.type) ||
-      !fits_counter(subtrahend.type) ||
-      get_counter_scale(minuend.type) != get_counter_scale(subtrahend.type)) {
-    return false;
+std::optional<ReservationRule::Counter> ReservationRule::make_counter(
+    const Assignment& assignment, Type type, std::vector<Constraint>& ranges) const {
+  // The cast to the column's type only checks the range, given an amount of the column's scale.
+  const Expression& value = assignment.value;
+  const bool is_cast = value.kind == ExpressionKind::cast && value.type == type;
+  const Expression& result = is_cast ? value.arguments[0] : value;
+  std::optional<Sum> sum = linearize(result, Role::counter, ranges);
+  if (!sum) return std::nullopt;
+  const auto is_old_value = [&](const Term& term) {
+    return term.column == assignment.column && !term.is_negated && term.factors.empty();
+  };
+  // "SET x = x" is an idiom for locking a row, so it has no counter.
+  if (std::erase_if(*sum, is_old_value) != 1 || sum->empty() ||
+      std::ranges::any_of(*sum, [](const Term& term) { return term.column.has_value(); })) {
+    return std::nullopt;
   }
-  const std::uint32_t column = make_difference_counter(minuend.index, subtrahend.index);
-  auto difference = std::ranges::find(counters_, column, &Counter::column);
-  if (difference == counters_.end()) {
-    if (!is_check) return false;
-    std::vector<Term> terms;
-    for (const Counter& counter : counters_) {
-      if (counter.column != minuend.index && counter.column != subtrahend.index) continue;
-      const Term& term = counter.terms.front();
-      terms.push_back({term.amount, term.is_subtracted != (counter.column == subtrahend.index)});
-    }
-    difference = counters_.insert(counters_.end(), {column, minuend.type, std::move(terms), {}});
+  const IntegerRange range = get_counter_range(type);
+  if (type.is_integer() && result.type.is_integer() && *ranges.back().max >= range.max) {
+    ranges.pop_back();
   }
-  difference->bounds.push_back({is_commuted ? commute_comparison(comparison.kind) : comparison.kind,
-                                {.type = TypeId::integer, .value = Value(0)},
-                                is_check});
-  return true;
+  return Counter{assignment.column, std::move(*sum), range.min, range.max};
+}
+
+bool ReservationRule::is_counter(std::uint32_t column) const {
+  return roles_[column] == Role::counter;
 }
 
 bool ReservationRule::mentions_counter(const Expression& expression) const {
+  return mentions_role(expression, Role::counter);
+}
+
+bool ReservationRule::mentions_role(const Expression& expression, Role role) const {
   bool is_mentioned = false;
   visit_nodes(expression, [&](const Expression& node) {
-    for (const Counter& counter : counters_) is_mentioned |= is_column(node, counter.column);
+    is_mentioned |= node.kind == ExpressionKind::column && node.index < roles_.size() &&
+                    roles_[node.index] == role;
   });
   return is_mentioned;
 }
 
-bool ReservationRule::add_changes(const EvaluationContext& context,
-                                  proto::Reservation& reservation) const {
+std::optional<ReservationRule::Sum> ReservationRule::linearize(
+    const Expression& expression, Role min_role, std::vector<Constraint>& ranges) const {
+  if (!is_exact(expression.type)) return std::nullopt;
+  const bool has_counter = mentions_counter(expression);
+  if (has_counter || mentions_role(expression, min_role)) {
+    if (expression.kind == ExpressionKind::column) return Sum{{expression.index}};
+    const std::size_t range_count = ranges.size();
+    std::optional<Sum> sum = linearize_operator(expression, min_role, ranges);
+    if (sum && expression.type.is_integer()) {
+      const IntegerRange range = get_integer_range(expression.type.id);
+      ranges.push_back({*sum, range.min, range.max});
+    }
+    if (sum || has_counter) return sum;
+    ranges.resize(range_count);
+  }
+  if (is_volatile(expression)) return std::nullopt;
+  return Sum{{.factors = {expression}}};
+}
+
+std::optional<ReservationRule::Sum> ReservationRule::linearize_operator(
+    const Expression& expression, Role min_role, std::vector<Constraint>& ranges) const {
+  const std::vector<Expression>& operands = expression.arguments;
+  if (expression.kind == ExpressionKind::cast) {
+    const bool keeps_value = expression.type.is_integer() ? operands[0].type.is_integer()
+                                                          : !expression.type.has_modifier();
+    return keeps_value ? linearize(operands[0], min_role, ranges) : std::nullopt;
+  }
+  if (expression.kind != ExpressionKind::call) return std::nullopt;
+  const std::string_view name = expression.function->name;
+  if (name == "*" && operands.size() == 2 && mentions_counter(expression)) {
+    const bool is_commuted = mentions_counter(operands[1]);
+    const Expression& factor = operands[is_commuted ? 0 : 1];
+    std::optional<Sum> sum = linearize(operands[is_commuted ? 1 : 0], min_role, ranges);
+    if (!sum || mentions_counter(factor) || !is_exact(factor.type) || is_volatile(factor)) {
+      return std::nullopt;
+    }
+    for (Term& term : *sum) term.factors.push_back(factor);
+    return sum;
+  }
+  if (name != "+" && name != "-") return std::nullopt;
+  Sum sum;
+  for (const Expression& operand : operands) {
+    std::optional<Sum> terms = linearize(operand, min_role, ranges);
+    if (!terms) return std::nullopt;
+    for (Term& term : *terms) {
+      term.is_negated ^= name == "-" && &operand == &operands.back();
+      sum.push_back(std::move(term));
+    }
+  }
+  return sum;
+}
+
+bool ReservationRule::add_condition(const Expression& conjunct, bool is_check) {
+  using enum ExpressionKind;
+  const ExpressionKind kind = conjunct.kind;
+  // Factors are evaluated on the old row.
+  if (kind < equal || kind > greater_or_equal || kind == not_equal ||
+      (is_check && mentions_role(conjunct, Role::assigned))) {
+    return false;
+  }
+  std::vector<Constraint> added;
+  std::optional<Sum> difference = linearize(conjunct.arguments[0], Role::term, added);
+  std::optional<Sum> subtrahend = linearize(conjunct.arguments[1], Role::term, added);
+  if (!difference || !subtrahend) return false;
+  for (Term& term : *subtrahend) difference->emplace_back(std::move(term)).is_negated ^= true;
+  Constraint& comparison = added.emplace_back(Constraint{std::move(*difference)});
+  if (kind != less && kind != less_or_equal) comparison.min = 0;
+  if (kind != greater && kind != greater_or_equal) comparison.max = 0;
+  comparison.is_strict = kind == less || kind == greater;
+  for (Constraint& constraint : added) {
+    constraints_.emplace_back(std::move(constraint)).is_after_change = is_check;
+  }
+  return true;
+}
+
+void ReservationRule::visit_factors(absl::FunctionRef<void(const Expression&)> visitor) const {
+  const auto visit_sum = [&](const Sum& sum) {
+    for (const Term& term : sum) std::ranges::for_each(term.factors, visitor);
+  };
+  for (const Counter& counter : counters_) visit_sum(counter.amount);
+  for (const Constraint& constraint : constraints_) visit_sum(constraint.sum);
+}
+
+std::optional<kv::Reservation> ReservationRule::compute_reservation(
+    const EvaluationContext& context) const {
   try {
-    return std::ranges::all_of(counters_, [&](const Counter& counter) {
-      return compute_change(counter, context, *reservation.add_changes());
-    });
+    kv::Reservation reservation;
+    for (const auto& [column, terms, min_units, max_units] : counters_) {
+      Decimal amount;
+      for (const Term& term : terms) {
+        const auto product = multiply_factors(term.factors, term.is_negated, context);
+        if (!product) return std::nullopt;
+        amount = amount + *product;
+      }
+      const CounterSum delta = amount.round_down(scales_[column]);
+      if (delta != amount.round_up(scales_[column]) || delta < -INT64_MAX || delta > INT64_MAX ||
+          !narrow_bound({{column}}, min_units - std::min<CounterSum>(delta, 0),
+                        max_units - std::max<CounterSum>(delta, 0), reservation)) {
+        return std::nullopt;
+      }
+      reservation.deltas.push_back({column, static_cast<std::int64_t>(delta)});
+    }
+    for (const Constraint& constraint : constraints_) {
+      if (!add_bound(constraint, context, reservation)) return std::nullopt;
+    }
+    return reservation;
   } catch (const Error&) {
-    return false;  // The UPDATE reports it, if the row exists.
+    return std::nullopt;  // The UPDATE reports it, if it reaches that expression.
   }
 }
 
-bool ReservationRule::compute_change(const Counter& counter, const EvaluationContext& context,
-                                     proto::CounterChange& change) {
-  const bool is_difference = is_difference_counter(counter.column);
-  __int128 delta = 0;
-  for (const Term& term : counter.terms) {
-    const Value amount_value = evaluate_expression(term.amount, context);
-    const auto amount = to_counter_units(amount_value, counter.type, Rounding::floor);
-    if (!amount || amount != to_counter_units(amount_value, counter.type, Rounding::ceiling)) {
-      return false;
+bool ReservationRule::add_bound(const Constraint& constraint, const EvaluationContext& context,
+                                kv::Reservation& reservation) const {
+  using Coefficient = std::pair<std::uint32_t, Decimal>;  // Of one unit of a column.
+  absl::InlinedVector<Coefficient, 2> coefficients;
+  Decimal constant;
+  int scale = 0;
+  for (const Term& term : constraint.sum) {
+    std::optional<Decimal> product = multiply_factors(term.factors, term.is_negated, context);
+    if (!product) return false;
+    if (!term.column) {
+      constant = constant + *product;
+      continue;
     }
-    delta += term.is_subtracted ? -__int128{*amount} : *amount;
+    product->scale += scales_[*term.column];
+    scale = std::max(scale, product->scale);
+    auto* entry = std::ranges::lower_bound(coefficients, *term.column, {}, &Coefficient::first);
+    if (entry == coefficients.end() || entry->first != *term.column) {
+      entry = coefficients.insert(entry, {*term.column, {}});
+    }
+    entry->second = entry->second + *product;
   }
-  const IntegerRange range = get_counter_range(is_difference ? TypeId::bigint : counter.type);
-  __int128 min = std::max<__int128>(range.min, range.min - delta);
-  __int128 max = std::min<__int128>(range.max, range.max - delta);
-
-  for (const Bound& bound : counter.bounds) {
-    const Value limit = evaluate_expression(bound.limit, context);
-    const auto floor = to_counter_units(limit, counter.type, Rounding::floor);
-    const auto ceiling = to_counter_units(limit, counter.type, Rounding::ceiling);
-    if (!floor || !ceiling) return false;
-    const __int128 offset = bound.is_after_change ? delta : 0;
-    using enum ExpressionKind;
-    const ExpressionKind kind = bound.comparison;
-    if (kind == greater) min = std::max(min, *floor - offset + 1);
-    if (kind == less) max = std::min(max, *ceiling - offset - 1);
-    if (kind == greater_or_equal || kind == equal) min = std::max(min, *ceiling - offset);
-    if (kind == less_or_equal || kind == equal) max = std::min(max, *floor - offset);
+  kv::LinearExpression expression;
+  for (const auto& [column, coefficient] : coefficients) {
+    const CounterSum units = coefficient.round_down(scale);
+    if (units < -INT32_MAX || units > INT32_MAX) return false;
+    expression.push_back({column, static_cast<std::int32_t>(units)});
   }
-  if (min > max || delta != static_cast<std::int64_t>(delta)) return false;
 
-  change.set_column(counter.column);
-  change.set_delta(static_cast<std::int64_t>(delta));
-  change.set_min_value(static_cast<std::int64_t>(min));
-  change.set_max_value(static_cast<std::int64_t>(max));
+  const CounterSum change =
+      constraint.is_after_change ? kv::compute_change(expression, reservation.deltas) : 0;
+  CounterSum min = -CounterSum{UINT64_MAX};
+  CounterSum max = UINT64_MAX;
+  if (constraint.min) {
+    const Decimal limit = Decimal{*constraint.min} + -constant;
+    min = (constraint.is_strict ? limit.round_down(scale) + 1 : limit.round_up(scale)) - change;
+  }
+  if (constraint.max) {
+    const Decimal limit = Decimal{*constraint.max} + -constant;
+    max = (constraint.is_strict ? limit.round_up(scale) - 1 : limit.round_down(scale)) - change;
+  }
+  if (expression.front().coefficient >= 0) return narrow_bound(expression, min, max, reservation);
+  for (kv::LinearTerm& term : expression) term.coefficient = -term.coefficient;
+  return narrow_bound(expression, -max, -min, reservation);
+}
+
+bool ReservationRule::encode_reservation(const kv::Reservation& reservation,
+                                         proto::Reservation& encoded) const {
+  const auto is_filter_on_several_columns = [](const Constraint& constraint) {
+    const auto has_column = [](const Term& term) { return term.column.has_value(); };
+    return !constraint.is_after_change && std::ranges::count_if(constraint.sum, has_column) > 1;
+  };
+  for (const auto& [expression, min_value, max_value] : reservation.bounds) {
+    if (expression.size() > 2 || expression[0].coefficient != 1) return false;
+    std::uint32_t column = expression[0].column;
+    if (expression.size() == 2) {
+      // Before cluster version 3 a site tracks a difference only through the reservations that name
+      // it. A CHECK makes all of them do so.
+      if (expression[1].coefficient != -1 ||
+          std::ranges::any_of(constraints_, is_filter_on_several_columns)) {
+        return false;
+      }
+      column |= expression[1].column << 16;
+    }
+    const CounterSum delta = kv::compute_change(expression, reservation.deltas);
+    if (delta != static_cast<std::int64_t>(delta)) return false;
+    proto::CounterChange& change = *encoded.add_changes();
+    change.set_column(column);
+    change.set_delta(static_cast<std::int64_t>(delta));
+    change.set_min_value(min_value);
+    change.set_max_value(max_value);
+  }
   return true;
 }
 

@@ -1,64 +1,84 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
+#include <optional>
 #include <vector>
 
-#include "proto/operation.pb.h"
+#include "kv/reservation.h"
 #include "sql/catalog/descriptors.h"
 #include "sql/execute/program_definition.h"
 #include "sql/expression/evaluator.h"
 
 namespace interlock::sql {
 
-// Turns an UPDATE into a reservation. An UPDATE is eligible if it has no RETURNING, and
-//  - each assignment adds to or subtracts from its own column an amount that needs no column;
-//  - those columns are unindexed, and are integers or numeric(p,s) with p <= 18;
-//  - each conjunct of the filter, and each conjunct of a CHECK that mentions such a column or is
-//    not immutable, compares one of those columns with a value that needs no column, or with
-//    another column of the same scale.
+// Turns the part of an UPDATE that concerns its *counters* into a kv::Reservation.
 //
-// A comparison of two columns bounds a further counter, their difference. It is right only if every
-// reservation on either column also changes that counter. A CHECK ensures this, because it applies
-// to all updates. So a filter may compare only two columns that a CHECK compares too.
+// A counter is a column, an integer or a numeric(p,s) with p <= 18, to which the UPDATE adds an
+// amount that depends on no counter. Each condition on a counter must compare two expressions that
+// are linear in the counters. Other columns of those types may be terms too. Every other operand is
+// a *factor*, which is evaluated, and whose columns the UPDATE therefore reads.
 class ReservationRule {
  public:
-  // Returns null unless `definition` is eligible.
-  static std::unique_ptr<ReservationRule> derive_rule(const Table& table,
-                                                      const ProgramDefinition& definition);
+  // Finds the counters among `assignments`.
+  ReservationRule(const Table& table, const std::vector<Assignment>& assignments);
 
-  // Adds the changes to `reservation`. Returns false if only the UPDATE itself can handle these
-  // parameters: an amount that is NULL, inexact or too large, or bounds that exclude every value.
-  bool add_changes(const EvaluationContext& context, proto::Reservation& reservation) const;
+  bool has_counters() const { return !counters_.empty(); }
+  bool is_counter(std::uint32_t column) const;
+  bool mentions_counter(const Expression& expression) const;
+
+  // Requires `conjunct` of the old row, or if `is_check` of the new one. Returns false if it is not
+  // a linear comparison.
+  [[nodiscard]] bool add_condition(const Expression& conjunct, bool is_check);
+  void visit_factors(absl::FunctionRef<void(const Expression&)> visitor) const;
+
+  // Returns nullopt if only the UPDATE itself can handle these values: a factor that is NULL, too
+  // large or fails, an amount that would be rounded, or bounds that exclude every value.
+  std::optional<kv::Reservation> compute_reservation(const EvaluationContext& context) const;
+  // Returns false if a proto::Reservation cannot express `reservation`, a result of this rule.
+  bool encode_reservation(const kv::Reservation& reservation, proto::Reservation& encoded) const;
 
  private:
-  // The counter, compared by `comparison` with `limit`.
-  struct Bound {
-    ExpressionKind comparison;
-    Expression limit;
-    bool is_after_change;
-  };
+  enum class Role : std::uint8_t { factor, term, counter, assigned };
 
+  // The product of `factors`, and of `column` if it is set.
   struct Term {
-    Expression amount;
-    bool is_subtracted;
+    std::optional<std::uint32_t> column;
+    bool is_negated = false;
+    std::vector<Expression> factors;
+  };
+  using Sum = std::vector<Term>;
+
+  struct Constraint {
+    Sum sum;
+    std::optional<std::int64_t> min;
+    std::optional<std::int64_t> max;
+    bool is_strict = false;  // The sum must not equal `min` or `max`.
+    bool is_after_change = false;
   };
 
   struct Counter {
-    std::uint32_t column;  // Or the result of make_difference_counter().
-    Type type;
-    std::vector<Term> terms;  // Their sum is the delta.
-    std::vector<Bound> bounds;
+    std::uint32_t column;
+    Sum amount;
+    std::int64_t min_units;
+    std::int64_t max_units;
   };
 
-  bool add_counter(const Table& table, const Assignment& assignment);
-  bool add_bound(const Expression& conjunct, bool is_check);
-  bool add_difference_bound(const Expression& comparison, bool is_check);
-  bool mentions_counter(const Expression& expression) const;
-  static bool compute_change(const Counter& counter, const EvaluationContext& context,
-                             proto::CounterChange& change);
+  // The columns from `min_role` on become terms. Adds a constraint to `ranges` for each integer
+  // result on the way, which must not overflow. Returns nullopt if `expression` is not linear.
+  std::optional<Sum> linearize(const Expression& expression, Role min_role,
+                               std::vector<Constraint>& ranges) const;
+  std::optional<Sum> linearize_operator(const Expression& expression, Role min_role,
+                                        std::vector<Constraint>& ranges) const;
+  std::optional<Counter> make_counter(const Assignment& assignment, Type type,
+                                      std::vector<Constraint>& ranges) const;
+  bool mentions_role(const Expression& expression, Role role) const;
+  bool add_bound(const Constraint& constraint, const EvaluationContext& context,
+                 kv::Reservation& reservation) const;
 
+  std::vector<Role> roles_;  // By column, like `scales_`.
+  std::vector<int> scales_;
   std::vector<Counter> counters_;
+  std::vector<Constraint> constraints_;
 };
 
 }  // namespace interlock::sql

@@ -62,6 +62,7 @@ RowCodec::RowCodec(const Table& table, const std::vector<bool>& is_needed)
     if (is_in_key_[column] && is_needed[column]) key_value_count_ = position + 1;
   }
   for (std::size_t column = 0; column < sources_.size(); ++column) {
+    if (!table.columns[column].missing_value.is_null()) missing_value_count_ = column + 1;
     if (!is_needed[column]) continue;
     sources_[column] = is_in_key_[column] ? Source::key : Source::row;
     if (is_in_key_[column] && table.columns[column].type == Type(TypeId::character)) {
@@ -104,15 +105,28 @@ void RowCodec::decode_row(std::string_view key, std::string_view encoded,
   }
 }
 
-std::optional<std::int64_t> get_row_counter(std::string_view row, std::uint32_t column) {
-  if (is_difference_counter(column)) {
-    const std::optional<std::int64_t> minuend = get_row_counter(row, column & 0xffff);
-    const std::optional<std::int64_t> subtrahend = get_row_counter(row, column >> 16);
-    std::int64_t difference = 0;
-    if (!minuend || !subtrahend || __builtin_sub_overflow(*minuend, *subtrahend, &difference))
-      return std::nullopt;
-    return difference;
+void RowCodec::append_missing_values(std::string_view encoded, std::string& update) const {
+  encoded = skip_stamps(encoded);
+  for (std::uint32_t column = 0; column < missing_value_count_; ++column) {
+    if (!encoded.empty()) {
+      skip_value(encoded);
+      continue;
+    }
+    std::string value;
+    append_value(value, table_.columns[column].missing_value);
+    kv::append_column_change(update, {kv::ColumnChange::Kind::fill, column, value});
   }
+}
+
+void RowCodec::append_assignment(std::uint32_t column, const Value& value,
+                                 std::string& update) const {
+  CHECK(!is_in_key_[column]);
+  std::string encoded;
+  append_value(encoded, value);
+  kv::append_column_change(update, {kv::ColumnChange::Kind::assign, column, encoded});
+}
+
+std::optional<std::int64_t> get_row_counter(std::string_view row, std::uint32_t column) {
   row = seek_column(row, column);
   if (row.empty()) return std::nullopt;
   const Value value = consume_value(row);

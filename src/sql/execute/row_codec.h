@@ -40,6 +40,11 @@ class RowCodec {
   // Sets the needed columns of `row`, which has an element for each column.
   void decode_row(std::string_view key, std::string_view encoded, std::span<Value> row) const;
 
+  // These append to `update` (kv/column_update.h). An assignment lengthens a row that lacks its
+  // column, so the values that the row `encoded` lacks must precede it.
+  void append_missing_values(std::string_view encoded, std::string& update) const;
+  void append_assignment(std::uint32_t column, const Value& value, std::string& update) const;
+
  private:
   enum class Source : std::uint8_t { none, key, row, row_or_key };
 
@@ -49,6 +54,7 @@ class RowCodec {
   // The numbers of leading values that decoding must pass over.
   std::size_t key_value_count_ = 0;
   std::size_t row_value_count_ = 0;
+  std::size_t missing_value_count_ = 0;  // No later column has a missing value other than NULL.
 };
 
 // Returns the number of a counter that is the column `minuend` minus the later column `subtrahend`.

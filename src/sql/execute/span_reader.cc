@@ -11,6 +11,7 @@ bool SpanReader::visit_rows(std::span<const KeySpan> spans) {
     return visit_entry(key, value);
   };
   const bool is_primary = method_.index_position == 0;
+  const kv::Access access = is_primary ? method_.access : method_.index_access;
   std::string value;
   for (std::size_t index = 0; index < spans.size() && !is_stopped_ && pause_key_.empty(); ++index) {
     const KeySpan& span = spans[method_.is_descending ? spans.size() - 1 - index : index];
@@ -22,11 +23,11 @@ bool SpanReader::visit_rows(std::span<const KeySpan> spans) {
     } else if (is_primary && !visit_chunk()) {
       break;
     } else if (span.is_point()) {
-      if (view_.read_row(span.begin, method_.access, value)) visit_entry(span.begin, value);
+      if (view_.read_row(span.begin, access, value)) visit_entry(span.begin, value);
     } else if (method_.locks_visited_keys_only) {
-      view_.scan_leading_rows({span.begin, span.end}, method_.access, order, visit);
+      view_.scan_leading_rows({span.begin, span.end}, access, order, visit);
     } else {
-      view_.scan_rows({span.begin, span.end}, method_.access, order, visit);
+      view_.scan_rows({span.begin, span.end}, access, order, visit);
     }
   }
   return visit_chunk();

@@ -18,6 +18,7 @@ struct ScanMethod {
   std::uint32_t index_position = 0;
   bool is_descending = false;
   kv::Access access = kv::Access::shared;
+  kv::Access index_access = kv::Access::shared;  // To the entries of a secondary index.
   bool locks_visited_keys_only = false;
   bool peeks = false;  // It takes no lock.
 };

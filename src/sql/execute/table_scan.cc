@@ -154,7 +154,7 @@ class GroupingScan final : public Operator {
   // Returns false if only a sequential scan can do it, which can end a page at a key.
   bool group_partitions(SiteFrame& frame, Partitions& partitions) const {
     const ScanMethod& method = scan_->get_plan().method;
-    if (method.index_position != 0 || method.access != kv::Access::shared ||
+    if (method.index_position != 0 || !method.access.is_read_only() ||
         std::ranges::any_of(frame.given_spans, &KeySpan::is_point)) {
       return false;
     }

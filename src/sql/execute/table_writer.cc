@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -25,30 +26,37 @@ void check_key_size(const Index& index, std::string_view key) {
 }  // namespace
 
 void TableWriter::check_row(std::span<const Value> row) {
+  for (std::size_t position = 0; position < row.size(); ++position) check_not_null(row, position);
+  for (const CheckConstraint& check : run_.table.checks)
+    check_condition(check, check.condition, row);
+}
+
+void TableWriter::check_not_null(std::span<const Value> row, std::size_t position) const {
   const Table& table = run_.table;
-  for (std::size_t position = 0; position < row.size(); ++position) {
-    const Column& column = table.columns[position];
-    if (!row[position].is_null() || !column.is_not_null) continue;
-    Error error(
-        error_code::not_null_violation,
-        fmt::format(R"(null value in column "{}" of relation "{}" violates not-null constraint)",
-                    column.name, table.name));
-    error.detail = describe_row(row);
-    error.table_name = table.name;
-    error.column_name = column.name;
-    throw std::move(error);
-  }
-  for (const CheckConstraint& check : table.checks) {
-    const Value outcome = evaluate_expression(check.condition, run_.make_context(row));
-    if (outcome.is_null() || outcome.is_true()) continue;
-    Error error(error_code::check_violation,
-                fmt::format(R"(new row for relation "{}" violates check constraint "{}")",
-                            table.name, check.name));
-    error.detail = describe_row(row);
-    error.table_name = table.name;
-    error.constraint_name = check.name;
-    throw std::move(error);
-  }
+  const Column& column = table.columns[position];
+  if (!row[position].is_null() || !column.is_not_null) return;
+  Error error(
+      error_code::not_null_violation,
+      fmt::format(R"(null value in column "{}" of relation "{}" violates not-null constraint)",
+                  column.name, table.name));
+  error.detail = describe_row(row);
+  error.table_name = table.name;
+  error.column_name = column.name;
+  throw std::move(error);
+}
+
+void TableWriter::check_condition(const CheckConstraint& check, const Expression& condition,
+                                  std::span<const Value> row) {
+  const Table& table = run_.table;
+  const Value outcome = evaluate_expression(condition, run_.make_context(row));
+  if (outcome.is_null() || outcome.is_true()) return;
+  Error error(error_code::check_violation,
+              fmt::format(R"(new row for relation "{}" violates check constraint "{}")", table.name,
+                          check.name));
+  error.detail = describe_row(row);
+  error.table_name = table.name;
+  error.constraint_name = check.name;
+  throw std::move(error);
 }
 
 void TableWriter::insert_row(std::string_view key, std::span<const Value> row) {
@@ -58,13 +66,75 @@ void TableWriter::insert_row(std::string_view key, std::span<const Value> row) {
   }
 }
 
-const std::string& TableWriter::update_row(std::string_view key, std::span<const Value> row) {
+void TableWriter::compute_new_row(std::span<const Value> row,
+                                  std::span<const Assignment> assignments,
+                                  std::span<const CheckedCondition> checks) {
   const std::span<const Value> old_row = row.first(run_.table.columns.size());
   new_row_.assign(old_row.begin(), old_row.end());
-  for (const Assignment& assignment : run_.definition.assignments) {
+  for (const Assignment& assignment : assignments) {
     new_row_[assignment.column] = evaluate_expression(assignment.value, run_.make_context(row));
   }
-  check_row(new_row_);
+  for (std::size_t position = 0; position < new_row_.size(); ++position)
+    check_not_null(new_row_, position);
+  for (const auto& [position, condition] : checks) {
+    check_condition(run_.table.checks[position], condition, new_row_);
+  }
+}
+
+void TableWriter::write_columns(std::string_view key, std::string_view encoded_row,
+                                std::span<const Assignment> assignments) {
+  if (assignments.empty()) return;
+  std::string update;
+  run_.codec.append_missing_values(encoded_row, update);
+  for (const Assignment& assignment : assignments) {
+    run_.codec.append_assignment(assignment.column, new_row_[assignment.column], update);
+  }
+  run_.view.update_row(key, encoded_row, update);
+}
+
+std::optional<bool> TableWriter::reserve_row(std::string_view key, std::string_view encoded_row,
+                                             std::span<const Value> row) {
+  const ReservingUpdate& update = *run_.update_plan->reserving;
+  const EvaluationContext context = run_.make_context(row);
+  try {
+    for (const Expression& condition : update.conditions) {
+      if (!evaluate_condition(condition, context)) return false;
+    }
+    compute_new_row(row, update.assignments, update.checks);
+  } catch (const Error& error) {
+    // A condition on a counter may avoid an error in the data, or one of a constraint.
+    if (error.code.starts_with("22") || error.code.starts_with("23")) return std::nullopt;
+    throw;
+  }
+  const std::optional<kv::Reservation> reservation = update.rule.compute_reservation(context);
+  if (!reservation || !run_.view.reserve_row(key, *reservation)) return std::nullopt;
+  write_columns(key, encoded_row, update.assignments);
+  run_.add_result_row(new_row_);
+  return true;
+}
+
+const std::string* TableWriter::filter_and_update_row(std::string_view key,
+                                                      std::string_view encoded_row,
+                                                      std::span<Value> row) {
+  std::string row_with_counters;
+  if (run_.update_plan->reserving) {
+    if (const std::optional<bool> is_match = reserve_row(key, encoded_row, row)) {
+      return *is_match ? &new_key_.assign(key) : nullptr;
+    }
+    // A refused reservation usually writes nothing. Such refusals must not exclude each other.
+    if (!run_.view.read_row(key, {run_.update_plan->access.reads}, row_with_counters))
+      return nullptr;
+    encoded_row = row_with_counters;
+    run_.codec.decode_row(key, encoded_row, row);
+  }
+  return run_.passes_filter(run_.make_context(row)) ? &update_row(key, encoded_row, row) : nullptr;
+}
+
+const std::string& TableWriter::update_row(std::string_view key, std::string_view encoded_row,
+                                           std::span<const Value> row) {
+  const std::span<const Value> old_row = row.first(run_.table.columns.size());
+  const UpdatePlan& plan = *run_.update_plan;
+  compute_new_row(row, run_.definition.assignments, plan.checks);
 
   const Index& primary_key = run_.table.get_primary_key();
   encode_key(primary_key, new_row_, new_key_);
@@ -75,9 +145,15 @@ const std::string& TableWriter::update_row(std::string_view key, std::span<const
     erase_row(key, old_row);
     insert_row(new_key_, new_row_);
   } else {
-    put_row(key, new_row_);
-    for (const Index& index : get_secondary_indexes()) {
-      if (make_index_entry_key(index, old_row, key) == make_index_entry_key(index, new_row_, key)) {
+    if (plan.changes_index.front()) {
+      put_row(key, new_row_);
+    } else {
+      write_columns(key, encoded_row, run_.definition.assignments);
+    }
+    for (std::size_t position = 1; position < run_.table.indexes.size(); ++position) {
+      const Index& index = run_.table.indexes[position];
+      if (!plan.changes_index[position] ||
+          make_index_entry_key(index, old_row, key) == make_index_entry_key(index, new_row_, key)) {
         continue;
       }
       remove_index_entry(index, key, old_row);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -18,10 +19,16 @@ class TableWriter {
 
   // The caller has checked `row`, and that `key` is absent.
   void insert_row(std::string_view key, std::span<const Value> row);
-  // Applies the program's assignments to `row`, which is stored at `key`, and adds the new row to
-  // the result. Returns its key, which is valid until the next call. The table's columns are the
-  // first of `row`; the assignments may use the others.
-  const std::string& update_row(std::string_view key, std::span<const Value> row);
+  // Applies the program's assignments to `row`, which is stored at `key` as `encoded_row`, and adds
+  // the new row to the result. Returns its key, which is valid until the next call. The table's
+  // columns are the first of `row`; the assignments may use the others. The row must have been read
+  // with UpdatePlan::access.
+  const std::string& update_row(std::string_view key, std::string_view encoded_row,
+                                std::span<const Value> row);
+  // As update_row(), for a row that was read with UpdatePlan::get_initial_access(). Returns null if
+  // it does not pass the program's filter.
+  const std::string* filter_and_update_row(std::string_view key, std::string_view encoded_row,
+                                           std::span<Value> row);
   void erase_row(std::string_view key, std::span<const Value> row);
 
   // Does nothing if the entry exists. Returns false if a unique index has it for another row.
@@ -34,6 +41,17 @@ class TableWriter {
 
  private:
   std::span<const Index> get_secondary_indexes() const;
+  void check_not_null(std::span<const Value> row, std::size_t position) const;
+  void check_condition(const CheckConstraint& check, const Expression& condition,
+                       std::span<const Value> row);
+  // Sets `new_row_`, and checks its constraints.
+  void compute_new_row(std::span<const Value> row, std::span<const Assignment> assignments,
+                       std::span<const CheckedCondition> checks);
+  void write_columns(std::string_view key, std::string_view encoded_row,
+                     std::span<const Assignment> assignments);
+  // Returns whether the row passes the filter, or nullopt if only its counters can tell.
+  std::optional<bool> reserve_row(std::string_view key, std::string_view encoded_row,
+                                  std::span<const Value> row);
   void put_row(std::string_view key, std::span<const Value> row);
   void remove_index_entry(const Index& index, std::string_view key, std::span<const Value> row);
   std::string describe_row(std::span<const Value> row) const;

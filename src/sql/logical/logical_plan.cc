@@ -58,7 +58,10 @@ void visit_expressions(LogicalNode& node, absl::FunctionRef<void(Expression&)> v
                    visit_values(insert.assignments);
                    visit_list(insert.conditions);
                  },
-                 [&](logical::Modify& modify) { visit_values(modify.assignments); },
+                 [&](logical::Modify& modify) {
+                   visit_values(modify.assignments);
+                   visit_list(modify.conditions);
+                 },
                  [&](logical::Call& call) {
                    visit_values(call.arguments);
                    if (!call.procedure) return;

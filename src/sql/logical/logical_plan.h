@@ -40,7 +40,12 @@ struct ComputedColumn {
 enum class ConflictAction : std::uint8_t { fail = 0, do_nothing = 1, do_update = 2 };
 
 // What a scan does about a row that another transaction has locked. The values are sent to sites.
-enum class LockWait : std::uint8_t { wait = 0, skip = 1, fail = 2 };
+enum class LockWait : std::uint8_t {
+  wait = 0,
+  skip = 1,
+  fail = 2,
+  peek = 3,  // As skip, but it locks nothing: the gateway claims the rows. Needs cluster version 3.
+};
 
 struct Assignment {
   std::uint32_t column = 0;  // A position in Table::columns.
@@ -64,6 +69,7 @@ inline constexpr double default_row_count = 1000;
 struct Scan : TableColumns {
   bool is_for_update = false;
   LockWait lock_wait = LockWait::wait;
+  bool is_for_share = false;
   double row_count = default_row_count;  // Of the table; estimated only where it orders a join.
 };
 
@@ -228,11 +234,14 @@ struct Insert : TableColumns {
   ColumnId first_excluded_column = 0;
 };
 
-// UPDATE, or DELETE if there are no `assignments`. The one input contains the Scan, with
+// UPDATE, or DELETE if there are no `assignments`. The one input contains the Scan, usually with
 // is_for_update, that has the same TableColumns. A row that occurs twice is written once. The
 // assignments see the input's row; the nodes above see it too, with the table's new values.
 struct Modify : TableColumns {
   std::vector<Assignment> assignments;
+  // Conditions on counters, which the write tests so that it can reserve them. Of the input rows
+  // for one row of the table, it writes the first that satisfies them.
+  std::vector<Expression> conditions;
 };
 
 struct RoutineStatement {

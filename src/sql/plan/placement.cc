@@ -1,6 +1,7 @@
 #include "sql/plan/placement.h"
 
 #include "sql/expression/expression_builder.h"
+#include "sql/logical/node_builder.h"
 #include "sql/operators/grouping.h"
 #include "sql/operators/row_operators.h"
 #include "sql/operators/row_sources.h"
@@ -8,6 +9,7 @@
 #include "sql/plan/colocation.h"
 #include "sql/plan/gateway_operators.h"
 #include "sql/plan/read_ahead.h"
+#include "sql/plan/remote_claim.h"
 #include "sql/rewrite/estimation.h"
 
 namespace interlock::sql {
@@ -104,6 +106,7 @@ OperatorPointer GatewayCompiler::compile(const LogicalNode& node, const Demand& 
 
 OperatorPointer GatewayCompiler::place_program(const LogicalNode& node, const Demand& demand) {
   if (OperatorPointer placed = place_select(node, demand)) return placed;
+  if (OperatorPointer placed = place_claim(node, demand)) return placed;
   if (OperatorPointer placed = place_partial_filter(node, demand)) return placed;
   if (OperatorPointer placed = place_group(node)) return placed;
   return place_write(node, demand);
@@ -253,7 +256,9 @@ OperatorPointer GatewayCompiler::place_select(const LogicalNode& node, const Dem
   ColumnIds columns = select_output_columns(input, needed);
   const bool is_result = arrange_as_result(node, columns);
 
-  ProgramDefinition definition{.is_for_update = scan->is_for_update, .lock_wait = scan->lock_wait};
+  ProgramDefinition definition{.is_for_update = scan->is_for_update,
+                               .is_for_share = scan->is_for_share,
+                               .lock_wait = scan->lock_wait};
   for (const ColumnId column : columns) {
     definition.outputs.push_back(pipeline.expand(refer_to_column(column, *scan)));
   }
@@ -293,6 +298,29 @@ OperatorPointer GatewayCompiler::place_select(const LogicalNode& node, const Dem
       make_sort(make_program_read(std::move(plan), std::move(definition)), std::move(sort_plan)));
 }
 
+// For SKIP LOCKED under a limit that cannot reach its site, which would otherwise lock every row.
+OperatorPointer GatewayCompiler::place_claim(const LogicalNode& node, const Demand& demand) {
+  const logical::Scan* scan = find_skipping_scan(node, [](const logical::Scan&) { return false; });
+  if (scan == nullptr || version_ < ClusterVersion::v3 ||
+      !(demand.may_stop_early || demand.row_bound)) {
+    return nullptr;
+  }
+  LogicalNode& input = peeking_nodes_.emplace_back(node);
+  visit_tree(input, [&](LogicalNode& descendant) {
+    auto* copy = descendant.get_if<logical::Scan>();
+    if (copy != nullptr && copy->first_column == scan->first_column)
+      copy->lock_wait = LockWait::peek;
+  });
+  Demand input_demand = demand;
+  input_demand.row_bound.reset();
+  input_demand.may_stop_early = true;
+  for (ColumnId column = scan->first_column; scan->contains(column); ++column) {
+    input_demand.columns.insert(column);
+  }
+  return make_remote_claim(compile(input, input_demand), *scan,
+                           select_output_columns(node, input_demand.columns), demand.row_bound);
+}
+
 // For a Filter above a Scan, with conditions that only the gateway can test.
 OperatorPointer GatewayCompiler::place_partial_filter(const LogicalNode& node,
                                                       const Demand& demand) {
@@ -319,7 +347,9 @@ OperatorPointer GatewayCompiler::place_partial_filter(const LogicalNode& node,
   SiteReadPlan plan =
       plan_read(*scan, std::move(site_conditions), input_demand, std::move(optional_conditions));
   plan.columns = select_output_columns(node, input_demand.columns);
-  ProgramDefinition definition{.is_for_update = scan->is_for_update, .lock_wait = scan->lock_wait};
+  ProgramDefinition definition{.is_for_update = scan->is_for_update,
+                               .is_for_share = scan->is_for_share,
+                               .lock_wait = scan->lock_wait};
   for (const ColumnId column : plan.columns) {
     localize_columns(definition.outputs.emplace_back(refer_to_column(column, *scan)), *scan);
   }
@@ -344,6 +374,7 @@ OperatorPointer GatewayCompiler::place_group(const LogicalNode& node) {
   FlatPipeline pipeline(node.inputs[0]);
   SubqueryExtractor subqueries(*this);
   ProgramDefinition definition{.is_for_update = scan->is_for_update,
+                               .is_for_share = scan->is_for_share,
                                .lock_wait = scan->lock_wait,
                                .is_aggregate = true,
                                .aggregates = group->aggregates};

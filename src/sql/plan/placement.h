@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "base/cluster_version.h"
 #include "sql/execute/plan_compiler.h"
 #include "sql/plan/program_builder.h"
@@ -33,6 +35,7 @@ class GatewayCompiler final : public PlanCompiler {
   OperatorPointer compile_in_parts(const LogicalNode& node, const Demand& demand);
   OperatorPointer place_program(const LogicalNode& node, const Demand& demand);
   OperatorPointer place_select(const LogicalNode& node, const Demand& demand);
+  OperatorPointer place_claim(const LogicalNode& node, const Demand& demand);
   OperatorPointer place_partial_filter(const LogicalNode& node, const Demand& demand);
   OperatorPointer place_group(const LogicalNode& node);
   OperatorPointer place_single_row(const LogicalNode& node, const Demand& demand);
@@ -74,6 +77,7 @@ class GatewayCompiler final : public PlanCompiler {
   // Set while the two plans of make_subquery_fallback() are compiled.
   enum class SubqueryTiming { undecided, eager, lazy };
   SubqueryTiming subquery_timing_ = SubqueryTiming::undecided;
+  std::deque<LogicalNode> peeking_nodes_;  // The inputs of place_claim().
 };
 
 // Such a subquery must not run before its statement, which may have no row that evaluates it.

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/execute/update_plan.h"
 #include "sql/logical/tree_summary.h"
 
 namespace interlock::sql {
@@ -47,21 +48,24 @@ PlanTrace::Step describe_program(const Program& program) {
       .action = is_insert ? "Insert into " + program.get_table().name
                           : describe_access(verb, program.get_table(), definition.index_position,
                                             definition.filter.has_value()),
-      .lock_mode = is_write || definition.is_for_update ? "exclusive" : "shared",
+      .lock_mode = kv::get_access_name(program.get_row_access()),
       .is_write = is_write,
       .can_use_mirrors = program.get_table().is_mirrored && definition.lock_wait == LockWait::wait};
 }
 
 PlanTrace::Step describe_write_fragment(const Fragment& fragment) {
   const auto& [target, definition] = *fragment.write;
+  kv::Access access = kv::Access::exclusive;
   std::vector<std::string_view> names;
   for (const logical::Scan* scan : summarize_tree(fragment.plan, fragment.plan.root).scans) {
     if (scan->first_column != target.first_column) names.emplace_back(scan->table->name);
+    if (scan->first_column != target.first_column || scan->is_for_update) continue;
+    access = UpdatePlan(*target.table, definition).get_initial_access();
   }
   return {.action = fmt::format("{} {}, reading at the same site {}",
                                 definition.kind == ProgramKind::update ? "Update" : "Delete from",
                                 target.table->name, fmt::join(names, ", ")),
-          .lock_mode = "exclusive",
+          .lock_mode = kv::get_access_name(access),
           .is_write = true,
           .can_use_mirrors = can_use_mirrors(fragment)};
 }

@@ -374,6 +374,8 @@ class KeyedWrite final : public ProgramWrite {
     SiteId site;
     KeySpan span;
     std::string input_row;
+    bool is_repeated =
+        false;  // It is written only if the earlier ones for its key fail the filter.
   };
 
   std::vector<Target> collect_targets(Execution& execution) const {
@@ -385,10 +387,9 @@ class KeyedWrite final : public ProgramWrite {
     input_->start_and_run(execution, [&] {
       Target target;
       // A key is NULL only in the dry run of EXPLAIN.
-      if (!encode_key(table_.get_primary_key(), row, target.span.begin) ||
-          !keys.insert_key(target.span.begin).is_new) {
-        return true;
-      }
+      if (!encode_key(table_.get_primary_key(), row, target.span.begin)) return true;
+      target.is_repeated = !keys.insert_key(target.span.begin).is_new;
+      if (target.is_repeated && !program_.get_definition().filter) return true;
       target.site = get_row_site(table_, row[get_site_column(table_)], execution.home_site,
                                  execution.site_count);
       execution.save_columns(input_columns_, target.input_row);
@@ -411,12 +412,20 @@ class KeyedWrite final : public ProgramWrite {
           {execution.submit(std::move(operations), std::move(step)), {}, std::move(input_row)});
     };
     absl::btree_map<SiteId, std::vector<KeySpan>> spans_by_site;
+    absl::btree_map<std::string, RequestPointer> last_requests;  // By key, if there is a filter.
     for (Target& target : collect_targets(execution)) {
+      if (target.is_repeated &&
+          (input_columns_.empty() ||
+           execution.wait_for(*last_requests.at(target.span.begin)).front().row_count() > 0)) {
+        continue;
+      }
       execution.load_columns(input_columns_, target.input_row);
       if (input_columns_.empty()) {
         spans_by_site[target.site].push_back(std::move(target.span));
       } else {
         submit(target.site, {&target.span, 1}, std::move(target.input_row));
+        if (program_.get_definition().filter)
+          last_requests[target.span.begin] = submissions.back().request;
       }
     }
     for (auto& [site, spans] : spans_by_site) {

@@ -1,6 +1,7 @@
 // The part of GatewayCompiler that places INSERT, UPDATE and DELETE.
 
-#include "sql/execute/reservation_rule.h"
+#include "sql/execute/update_plan.h"
+#include "sql/expression/builtin_function.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/operators/row_operators.h"
 #include "sql/parse/nodes.h"
@@ -30,8 +31,42 @@ void convert_conflict_expression(Expression& expression, const logical::Insert& 
 ProgramDefinition define_modification(const logical::Modify& modify,
                                       std::vector<Expression> outputs) {
   return {.kind = modify.assignments.empty() ? ProgramKind::erase : ProgramKind::update,
+          .filter =
+              modify.conditions.empty() ? std::nullopt : std::optional(make_and(modify.conditions)),
           .outputs = std::move(outputs),
           .assignments = modify.assignments};
+}
+
+// Visits the expressions of `definition` that define_modification() has not localized.
+void visit_inputs(ProgramDefinition& definition, absl::FunctionRef<void(Expression&)> visitor) {
+  if (definition.filter) visitor(*definition.filter);
+  for (Assignment& assignment : definition.assignments) visitor(assignment.value);
+}
+
+// Calls `extract` for `value`, an assigned expression, if it `needs_input`. In a sum with a column
+// of `table` only the operands are extracted, so that the site can still reserve that column.
+void extract_inputs(Expression& value, const TableColumns& table,
+                    absl::FunctionRef<bool(const Expression&)> needs_input,
+                    absl::FunctionRef<void(Expression&)> extract) {
+  if (!needs_input(value)) return;
+  const auto is_exact = [](const Expression& node) {
+    return node.type.is_integer() || node.type.id == TypeId::numeric;
+  };
+  const bool is_sum = value.kind == ExpressionKind::cast ||
+                      (value.kind == ExpressionKind::call &&
+                       (value.function->name == "+" || value.function->name == "-"));
+  if (!is_sum || !is_exact(value) || !std::ranges::all_of(value.arguments, is_exact) ||
+      std::ranges::none_of(find_columns(value), [&](ColumnId id) { return table.contains(id); })) {
+    return extract(value);
+  }
+  for (Expression& operand : value.arguments) extract_inputs(operand, table, needs_input, extract);
+}
+
+// True if `write`, a Modify above a pipeline of one scan, adds to counters that this scan locks.
+bool locks_counter_in_scan(const LogicalNode& write) {
+  const auto& modify = *write.get_if<logical::Modify>();
+  return find_pipeline_source(write.inputs[0], false).get_if<logical::Scan>()->is_for_update &&
+         !estimate_update_access(modify).adds.empty();
 }
 
 }  // namespace
@@ -83,8 +118,10 @@ OperatorPointer GatewayCompiler::place_write(const LogicalNode& node, const Dema
     placed = compile_insert(write, std::move(returning), subqueries);
   } else {
     placed = place_modify(write, returning);
+    // A second round costs less than an exclusive lock on a counter that could be reserved.
+    const bool keeps_reservation = placed && locks_counter_in_scan(write);
     if (!placed) placed = compile_keyed_modify(write, returning);
-    placed = add_write_fragment(write, returning, std::move(placed));
+    if (!keeps_reservation) placed = add_write_fragment(write, returning, std::move(placed));
   }
   return subqueries.add_subqueries(std::move(placed));
 }
@@ -167,18 +204,13 @@ OperatorPointer GatewayCompiler::add_write_fragment(const LogicalNode& node,
   const auto& modify = *node.get_if<logical::Modify>();
   ProgramDefinition definition = define_modification(modify, returning.outputs);
   logical::Project project;
-  for (Assignment& assignment : definition.assignments) {
-    Expression& value = assignment.value;
-    if (contains_kind(value, ExpressionKind::subquery)) {
+  visit_inputs(definition, [&](Expression& expression) {
+    extract_inputs(expression, modify, has_subquery, [&](Expression& value) {
       const ColumnId column = allocate_column();
       project.columns.push_back({column, std::exchange(value, make_column(column, value.type))});
-    }
-    localize_columns(value, modify);
-  }
-  // A second round costs less than an exclusive lock on a counter that could be reserved.
-  if (find_pipeline_source(node.inputs[0], false).get_if<logical::Scan>() != nullptr &&
-      project.columns.empty() && ReservationRule::derive_rule(*modify.table, definition))
-    return alternative;
+    });
+    localize_columns(expression, modify);
+  });
   LogicalNode root = node.inputs[0];
   if (!project.columns.empty()) root = make_logical_node(std::move(project), std::move(root));
   TreeSummary summary = summarize(root);
@@ -210,9 +242,11 @@ OperatorPointer GatewayCompiler::place_modify(const LogicalNode& node, const Ret
   FlatPipeline pipeline(node.inputs[0]);
   SubqueryExtractor subqueries(*this);
   Conditions conditions = pipeline.get_conditions();
-  if (!convert_list(conditions, *scan, subqueries)) return nullptr;
   ProgramDefinition definition =
       define_modification(*node.get_if<logical::Modify>(), returning.outputs);
+  if (definition.filter)
+    conditions.push_back(pipeline.expand(*std::exchange(definition.filter, {})));
+  if (!convert_list(conditions, *scan, subqueries)) return nullptr;
   for (Assignment& assignment : definition.assignments) {
     assignment.value = pipeline.expand(std::move(assignment.value));
     if (has_subquery_with_side_effects(get_plan(), assignment.value) ||
@@ -239,16 +273,23 @@ OperatorPointer GatewayCompiler::compile_keyed_modify(const LogicalNode& node,
   };
   logical::Project project;
   Demand demand{std::move(returning.input_columns)};
-  for (Assignment& assignment : definition.assignments) {
-    Expression& value = assignment.value;
-    if (contains_kind(value, ExpressionKind::subquery) ||
-        std::ranges::any_of(find_columns(value), is_other_input)) {
+  const auto needs_gateway = [&](const Expression& value) {
+    // An assignment must not fail for a row that the site's conditions reject.
+    return has_subquery(value) ||
+           (modify.conditions.empty() && std::ranges::any_of(find_columns(value), is_other_input));
+  };
+  visit_inputs(definition, [&](Expression& expression) {
+    extract_inputs(expression, modify, needs_gateway, [&](Expression& value) {
       const ColumnId column = input_columns.emplace_back(allocate_column());
       demand.columns.insert(column);
       project.columns.push_back({column, std::exchange(value, make_column(column, value.type))});
+    });
+    for (const ColumnId column : find_columns(expression)) {
+      if (is_other_input(column) && demand.columns.insert(column).second)
+        input_columns.push_back(column);
     }
-    localize_columns(value, modify);
-  }
+    localize_columns(expression, modify);
+  });
   visit_read_columns(node, [&](ColumnId column) { demand.columns.insert(column); });
   // The new columns are beyond the frame of a fragment, so the Project stays at the gateway.
   OperatorPointer input = add_projection(node.inputs[0], project.columns, demand);

@@ -244,6 +244,7 @@ std::uint64_t Coordinator::get_watermark() const {
 
 void Coordinator::start_round(Transaction& transaction) {
   transaction.phase = Phase::executing;
+  if (transaction.request.commit()) assigner_clocks_.begin_commit(transaction.required_clocks);
   update_rank(transaction);
   for (SiteState& site : transaction.sites) site.part_index = -1;
   transaction.is_preliminary_round = request_stalled_lock(transaction);
@@ -453,6 +454,7 @@ void Coordinator::receive_execute_reply(SiteId source, proto::ExecuteReply& repl
   site->lease = std::max<LogicalTime>(site->lease, reply.lease());
   site->lock_count = reply.lock_count();
   site->has_writes = reply.has_writes();
+  assigner_clocks_.record_vote(reply, transaction->required_clocks);
   transaction->timestamp = std::max<LogicalTime>(transaction->timestamp, reply.clock());
   transaction->has_failed = transaction->has_failed || reply.has_failed();
   if (site->part_index >= 0) {
@@ -497,6 +499,16 @@ void Coordinator::receive_lease_reply(SiteId source, const proto::LeaseReply& re
   try_finish_round(*transaction);
 }
 
+void Coordinator::receive_clock(SiteId source, const proto::SiteMessage& message) {
+  try_finish_rounds(assigner_clocks_.receive_message(source, message));
+}
+
+void Coordinator::try_finish_rounds(const std::vector<TransactionId>& ids) {
+  for (const TransactionId id : ids) {
+    if (Transaction* transaction = find_transaction(id)) try_finish_round(*transaction);
+  }
+}
+
 void Coordinator::try_finish_round(Transaction& transaction) {
   if (transaction.phase != Phase::executing ||
       std::ranges::any_of(transaction.sites, &SiteState::is_reply_pending)) {
@@ -507,6 +519,9 @@ void Coordinator::try_finish_round(Transaction& transaction) {
   const bool is_logged =
       round.commit() && !transaction.has_failed &&
       (round.record_outcome() || std::ranges::any_of(transaction.sites, &SiteState::has_writes));
+  if (is_logged &&
+      !assigner_clocks_.check_requirements(transaction.id, transaction.required_clocks))
+    return;
   // A commit takes its timestamp when it is proposed, so that it is above every closed timestamp
   // and every snapshot that has already read this site.
   transaction.timestamp = std::max<LogicalTime>(
@@ -553,7 +568,7 @@ void Coordinator::propose_commit(Transaction& transaction) {
   for (const SiteState& site : transaction.sites) {
     if (!site.has_writes) continue;
     if (site.site == context_.site) {
-      commit.set_writes(home_participant_.begin_home_commit(transaction.id));
+      commit.set_writes(home_participant_.begin_home_commit(transaction.id, transaction.timestamp));
     } else {
       prepared_sites |= get_site_bit(site.site);
     }
@@ -708,6 +723,7 @@ void Coordinator::sweep_timeouts() {
   admission_queue_.insert(admission_queue_.begin(), postponed_ids_.begin(), postponed_ids_.end());
   postponed_ids_.clear();
   retries_.remove_expired_transactions(context_.now);
+  try_finish_rounds(assigner_clocks_.sweep_timeouts());
   absl::erase_if(gateway_heard_times_, [&](const auto& entry) {
     return context_.now - entry.second >= progress_timeout;
   });

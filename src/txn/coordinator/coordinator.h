@@ -19,6 +19,7 @@
 #include "proto/gateway.pb.h"
 #include "proto/site.pb.h"
 #include "tuner/tuner.h"
+#include "txn/coordinator/assigner_clocks.h"
 #include "txn/coordinator/commit_delivery.h"
 #include "txn/coordinator/id_allocator.h"
 #include "txn/coordinator/latency_window.h"
@@ -57,6 +58,8 @@ class Coordinator {
   void receive_gateway_request(proto::GatewayRequest request);
   void receive_execute_reply(SiteId source, proto::ExecuteReply& reply);
   void receive_lease_reply(SiteId source, const proto::LeaseReply& reply);
+  // Call it for each message from another site, after its bodies.
+  void receive_clock(SiteId source, const proto::SiteMessage& message);
 
   // Reports the final or pending status of `id`, a transaction of this site, once this leadership
   // is confirmed and any commit record of `id` is applied. An id that has not started never will.
@@ -133,6 +136,7 @@ class Coordinator {
     EncodedResults results;
     bool has_failed = false;  // An operation of the round has an error.
     LogicalTime timestamp = 0;
+    AssignerClocks::Requirements required_clocks;
     std::uint32_t lock_count = 0;  // Held at, or requested in the current round from, any site.
     std::uint32_t remote_round_count = 0;
     absl::InlinedVector<SiteState, 4> sites;
@@ -165,6 +169,7 @@ class Coordinator {
   proto::LeaseRequest& add_lease_request(const Transaction& transaction, const SiteState& site);
   void send_lease_request(const Transaction& transaction, SiteState& site);
   void try_finish_round(Transaction& transaction);
+  void try_finish_rounds(const std::vector<TransactionId>& ids);
   bool check_leases(Transaction& transaction);
   void propose_commit(Transaction& transaction);
   void describe_locks(Transaction& transaction, proto::RoundReply& reply) const;
@@ -188,6 +193,7 @@ class Coordinator {
   GatewaySender send_to_gateway_;
 
   IdAllocator ids_;
+  AssignerClocks assigner_clocks_{context_};
   absl::btree_map<TransactionId, std::unique_ptr<Transaction>> transactions_;
   RetryTracker retries_;
   BackoffQueue backoff_queue_;

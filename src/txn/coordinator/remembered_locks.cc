@@ -5,6 +5,7 @@
 
 #include "base/serialization.h"
 #include "kv/key_range.h"
+#include "txn/reported_lock.h"
 
 namespace interlock::txn {
 namespace {
@@ -12,24 +13,30 @@ namespace {
 using proto::ReportedLock;
 
 // Returns the mode in which a transaction that needs all of `report` never has to upgrade `lock`.
-ReportedLock::Mode find_strongest_mode(const ReportedLock& lock, const proto::LockReport& report) {
-  if (lock.mode() == ReportedLock::VERSION) return lock.mode();
-  const bool is_upgraded = std::ranges::any_of(report.locks(), [&](const ReportedLock& other) {
-    return other.mode() != lock.mode() && other.mode() != ReportedLock::VERSION &&
-           kv::have_common_key(lock.key(), lock.end_key(), other.key(), other.end_key());
-  });
+kv::Access find_strongest_mode(const ReportedLock& lock, const proto::LockReport& report) {
+  const kv::Access own_mode = get_access(lock);
+  kv::Access mode = own_mode;
+  for (const ReportedLock& other : report.locks()) {
+    if (other.mode() != ReportedLock::VERSION && get_access(other).conflicts_with(own_mode) &&
+        kv::have_common_key(lock.key(), lock.end_key(), other.key(), other.end_key())) {
+      mode |= get_access(other);
+    }
+  }
   // A reservation cannot be requested without its deltas.
-  const bool is_stalled_reservation = lock.is_stalled() && lock.mode() == ReportedLock::RESERVATION;
-  return is_upgraded || is_stalled_reservation ? ReportedLock::EXCLUSIVE : lock.mode();
+  if (lock.is_stalled() || mode.conflicts_with_own_reservation()) mode = mode.replace_reservation();
+  // A site before cluster version 3 reports a reservation as one of all columns.
+  return (mode.assigns | kv::ColumnMask::existence) == kv::ColumnMask::all ? kv::Access::exclusive
+                                                                           : mode;
 }
 
-void add_lock(const ReportedLock& lock, ReportedLock::Mode mode, proto::Operation& operation) {
-  if (mode == ReportedLock::RESERVATION) return;
-  if (mode == ReportedLock::VERSION) return operation.add_version_checks()->set_key(lock.key());
+void add_lock(const ReportedLock& lock, const kv::Access& mode, proto::Operation& operation) {
+  if (lock.mode() == ReportedLock::VERSION)
+    return operation.add_version_checks()->set_key(lock.key());
+  if (!mode.adds.empty() && !mode.conflicts_with(mode)) return;
   proto::Lock& added = *operation.add_locks();
   added.set_key(lock.key());
   added.set_end_key(lock.end_key());
-  added.set_is_exclusive(mode == ReportedLock::EXCLUSIVE);
+  kv::set_access(added, mode.omit_reservation());
 }
 
 proto::EncodedPart encode_part(SiteId site, proto::Operation operation) {
@@ -50,7 +57,7 @@ void RememberedLocks::record_report(SiteId site, std::string_view encoded_report
   std::erase_if(parts_, [site](const proto::EncodedPart& part) { return part.site() == site; });
   proto::Operation operation;
   for (const ReportedLock& lock : report.locks()) {
-    const ReportedLock::Mode mode = find_strongest_mode(lock, report);
+    const kv::Access mode = find_strongest_mode(lock, report);
     add_lock(lock, mode, operation);
     if (!lock.is_stalled()) continue;
     proto::Operation stalled_operation;

@@ -29,6 +29,8 @@ namespace interlock::txn {
 struct LockStep {
   lock::LockRequest request;
   int operation_index = 0;
+  PlannedReservation* reservation = nullptr;  // If set, the step requests it.
+  bool is_exclusive_if_absent = false;        // As in proto::Lock.
 };
 
 struct LockWait {
@@ -41,14 +43,21 @@ struct LockWait {
   bool has_awaited_abort = false;  // It was extended for the announced aborts of its holders.
 };
 
-// A shared lock or a reservation that a later operation may upgrade.
+// A lock or a reservation that a later operation may upgrade.
 struct UpgradeCandidate {
   std::uint64_t program_hash = 0;
   std::string key;
   std::string end_key;
   lock::LockMode mode{};                 // As its operation requested it.
   std::pair<std::uint32_t, int> origin;  // The round number and the operation's index.
-  bool is_upgraded = false;
+  lock::LockMode upgrade;  // The union of the later requests that conflict with `mode`.
+};
+
+// The transactions whose commits an operation with SKIP LOCKED must not miss (lock_refusal.h).
+struct PendingWriters {
+  std::vector<TransactionId> ids;          // Their writes are in Workspace::pending_rows.
+  std::vector<TransactionId> awaited_ids;  // The operation waits for their decisions.
+  TimePoint deadline;
 };
 
 // What a round waits for. Exactly one event resumes it, unless its branch ends first.
@@ -73,7 +82,7 @@ struct RoundProgress {
   std::size_t part_byte_count = 0;
   TimePoint deadline;
   std::vector<proto::Lock> owned_locks;  // Those of `steps` that `part` does not declare.
-  absl::InlinedVector<LockStep, 8> steps;
+  absl::InlinedVector<LockStep, 4> steps;
   std::size_t next_step = 0;
   // For a part that may be declined: the rows in its ranges, and whether the next step's count.
   std::size_t counted_row_count = 0;
@@ -81,13 +90,16 @@ struct RoundProgress {
   std::optional<LockWait> wait;
   bool has_stalled = false;  // The wait has lasted max_priority_timeout_with_locks.
   bool is_deadlock_victim = false;
-  std::uint32_t differing_result_number = 0;  // As in proto::ExecuteReply.
-  absl::InlinedVector<bool, 16> is_reserved;  // By operation.
+  std::uint32_t differing_result_number = 0;                         // As in proto::ExecuteReply.
+  absl::InlinedVector<PlannedReservation, 2> declared_reservations;  // By operation.
   // A run of the next operation that waits for its missing locks.
   std::unique_ptr<OperationRun> unvalidated_run;
+  // A run of the next operation that has all its locks, and waits for its reservations.
+  std::unique_ptr<OperationRun> reserving_run;
   // As in OperationRun, while `steps` are the missing locks of a run.
   KeySet claimed_keys;
   bool refuses_waits = false;
+  std::unique_ptr<PendingWriters> pending_writers;
   proto::PartResult result;  // Its size is the index of the next operation.
   std::size_t result_byte_count = 0;
   std::string encoded_result;  // Once the round has finished; only the error of `result` remains.
@@ -124,6 +136,8 @@ struct Branch {
   LogicalTime lease = 0;  // The largest that was promised.
   bool has_lost_locks = false;
   bool has_downgraded_locks = false;
+  bool has_blind_assignments =
+      false;                     // It has voted, and may assign a column that it does not read.
   TimePoint reply_arrival_time;  // When the last reply has surely been transferred.
   TimePoint prepare_time;
   TimePoint next_inquiry_time;

@@ -18,27 +18,33 @@ bool CommittedRows::read_row(std::string_view key, std::string& row) const {
 void CommittedRows::add_writes(std::string_view batch, std::uint64_t record_number) {
   kv::visit_stored_writes(batch, [&](const kv::Write& write) {
     CHECK(write.kind != kv::WriteKind::erase_range);
-    UnappliedRow& entry =
-        unapplied_rows_[keys_by_record_.emplace_back(record_number, write.key).second];
-    entry.record_number = record_number;
-    entry.row.reset();
-    if (write.kind == kv::WriteKind::put) entry.row.emplace(write.value);
+    const bool is_put = write.kind == kv::WriteKind::put;
+    add_row(write.key, is_put ? std::optional(write.value) : std::nullopt, kv::ColumnMask::all,
+            record_number);
   });
 }
 
+void CommittedRows::add_row(std::string_view key, std::optional<std::string_view> row,
+                            kv::ColumnMask changed_columns, std::uint64_t record_number) {
+  writes_.push_back({record_number, std::string(key), changed_columns});
+  UnappliedRow& entry = unapplied_rows_[writes_.back().key];
+  entry.record_number = record_number;
+  entry.row = row;
+}
+
 void CommittedRows::remove_applied_writes(std::uint64_t record_number) {
-  while (!keys_by_record_.empty() && keys_by_record_.front().first <= record_number) {
-    const auto found = unapplied_rows_.find(keys_by_record_.front().second);
+  while (!writes_.empty() && writes_.front().record_number <= record_number) {
+    const auto found = unapplied_rows_.find(writes_.front().key);
     if (found != unapplied_rows_.end() && found->second.record_number <= record_number) {
       unapplied_rows_.erase(found);
     }
-    keys_by_record_.pop_front();
+    writes_.pop_front();
   }
 }
 
 bool CommittedRows::has_unapplied_writes(const HeldLocks& locks) const {
-  return std::ranges::any_of(keys_by_record_, [&](const auto& entry) {
-    return locks.covers_key(entry.second, kv::Access::shared);
+  return std::ranges::any_of(writes_, [&](const UnappliedWrite& write) {
+    return locks.get_access(write.key).reads.intersects(write.changed_columns);
   });
 }
 

@@ -35,20 +35,42 @@ void HeldLocks::add_lock(std::string_view key, std::string_view end_key, kv::Acc
     held |= access;
   } else {
     ++range_count_;
-    ranges_.add_range(key, end_key);
-    if (access == kv::Access::exclusive) exclusive_ranges_.add_range(key, end_key);
+    const auto found = std::ranges::find(ranges_, access, &Ranges::access);
+    (found == ranges_.end() ? ranges_.emplace_back(Ranges{access}) : *found)
+        .ranges.add_range(key, end_key);
   }
 }
 
-bool HeldLocks::covers_key(std::string_view key, kv::Access access) const {
+void HeldLocks::remove_assignments(std::string_view key, std::string_view end_key) {
+  if (const auto found = keys_.find(to_absl(key)); found != keys_.end()) found->second.assigns = {};
+  for (auto& [access, ranges] : ranges_) {
+    if (!access.covers(kv::Access::for_update) &&
+        (end_key.empty() ? ranges.contains_key(key) : ranges.contains_range(key, end_key))) {
+      access.assigns = {};
+    }
+  }
+}
+
+kv::Access HeldLocks::get_access(std::string_view key) const {
   const auto found = keys_.find(to_absl(key));
-  if (found != keys_.end() && found->second.covers(access)) return true;
-  return range_count_ > 0 && get_ranges(access).contains_key(key);
+  kv::Access held = found == keys_.end() ? kv::Access() : found->second;
+  for (const auto& [access, ranges] : ranges_) {
+    if (!held.covers(access) && ranges.contains_key(key)) held |= access;
+  }
+  return held;
 }
 
 bool HeldLocks::covers_range(std::string_view begin, std::string_view end,
                              kv::Access access) const {
-  return begin >= end || get_ranges(access).contains_range(begin, end);
+  // Ranges of several modes may each cover a part.
+  while (begin < end) {
+    const std::string_view previous = begin;
+    for (const Ranges& held : ranges_) {
+      if (held.access.covers(access)) begin = held.ranges.skip_range(begin);
+    }
+    if (begin == previous) return false;
+  }
+  return true;
 }
 
 void escalate_locks(std::vector<proto::Lock>& locks) {
@@ -62,7 +84,9 @@ void escalate_locks(std::vector<proto::Lock>& locks) {
     } else if (lock.end_key() > span.end_key()) {
       span.set_end_key(lock.end_key());
     }
-    span.set_is_exclusive(span.is_exclusive() || lock.is_exclusive());
+    kv::set_access(span, lock.is_exclusive_if_absent()
+                             ? kv::Access::exclusive
+                             : (kv::get_access(span) | kv::get_access(lock)).replace_reservation());
   }
   locks.clear();
   for (auto& [key_space, span] : spans) locks.push_back(std::move(span));
@@ -70,7 +94,7 @@ void escalate_locks(std::vector<proto::Lock>& locks) {
 
 void coarsen_locks(const HeldLocks& held, std::vector<proto::Lock>& locks) {
   std::erase_if(locks, [&](const proto::Lock& lock) {
-    const kv::Access access = lock.is_exclusive() ? kv::Access::exclusive : kv::Access::shared;
+    const kv::Access access = kv::get_access(lock).replace_reservation();
     return lock.end_key().empty() ? held.covers_key(lock.key(), access)
                                   : held.covers_range(lock.key(), lock.end_key(), access);
   });
@@ -95,7 +119,7 @@ void visit_write_locks(
     group_size = 0;
   };
   kv::visit_writes(writes, [&](const kv::Write& write) {
-    if (write.kind == kv::WriteKind::erase_range) return;
+    if (write.kind == kv::WriteKind::erase_range || write.kind == kv::WriteKind::update) return;
     if (group_size == max_group_size || write.key <= last_key ||
         write.key.substr(0, kv::key_space_size) != first_key.substr(0, kv::key_space_size)) {
       finish_group();

@@ -18,30 +18,36 @@ namespace interlock::txn {
 // A transaction that would hold more locks than this at one site takes range locks instead.
 inline constexpr std::size_t max_row_lock_count = 10000;
 
-// The shared and exclusive locks of one transaction at one site. Unlike the lock table, it can be
-// read on a worker thread.
+// The locks of one transaction at one site, without its reservations. Unlike the lock table, it can
+// be read on a worker thread.
 class HeldLocks {
  public:
   // An empty `end_key` means the single `key`.
   void add_lock(std::string_view key, std::string_view end_key, kv::Access access);
+  // Forgets the right to assign `key`, or any key of [key, end_key), and perhaps other keys.
+  void remove_assignments(std::string_view key, std::string_view end_key);
 
-  bool covers_key(std::string_view key, kv::Access access) const;
+  // Returns the union of the locks that cover `key`.
+  kv::Access get_access(std::string_view key) const;
+  bool covers_key(std::string_view key, kv::Access access) const {
+    return get_access(key).covers(access);
+  }
   bool covers_range(std::string_view begin, std::string_view end, kv::Access access) const;
 
   std::size_t size() const { return keys_.size() + range_count_; }
 
  private:
-  const RangeSet& get_ranges(kv::Access access) const {
-    return access == kv::Access::exclusive ? exclusive_ranges_ : ranges_;
-  }
+  struct Ranges {
+    kv::Access access;
+    RangeSet ranges;
+  };
 
   absl::flat_hash_map<std::string, kv::Access> keys_;
-  RangeSet ranges_;  // In either mode.
-  RangeSet exclusive_ranges_;
+  std::vector<Ranges> ranges_;  // One element for each kind of access, of which there are few.
   std::size_t range_count_ = 0;
 };
 
-// Replaces `locks` by one range for each key space, in the strongest mode requested there.
+// Replaces `locks` by one range for each key space, with the union of the modes requested there.
 void escalate_locks(std::vector<proto::Lock>& locks);
 
 // Prepares `locks` for a transaction that would exceed max_row_lock_count with them: drops those
@@ -50,9 +56,9 @@ void escalate_locks(std::vector<proto::Lock>& locks);
 // release.
 void coarsen_locks(const HeldLocks& held, std::vector<proto::Lock>& locks);
 
-// Visits locks that cover the rows of `writes`, a write batch in key order: one for each row or, if
-// there are more than `max_lock_count`, about that many ranges. `end_key` is empty for a single
-// key.
+// Visits locks that cover the puts and erases of `writes`, a write batch in key order: one for each
+// row or, if there are more than `max_lock_count`, about that many ranges. `end_key` is empty for a
+// single key.
 void visit_write_locks(
     std::string_view writes, std::size_t max_lock_count,
     absl::FunctionRef<void(std::string_view key, std::string_view end_key)> visitor);

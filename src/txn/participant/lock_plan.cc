@@ -9,11 +9,15 @@ namespace {
 
 using lock::LockMode;
 
-void add_step(RoundProgress& round, const proto::Lock& lock, int operation_index) {
-  if (!lock.end_key().empty() && lock.end_key() <= lock.key()) return;
-  round.steps.push_back(
-      {{lock.key(), lock.end_key(), lock.is_exclusive() ? LockMode::exclusive : LockMode::shared},
-       operation_index});
+void add_step(Branch& branch, const proto::Lock& lock, int operation_index) {
+  const bool is_range = !lock.end_key().empty();
+  if (is_range && lock.end_key() <= lock.key()) return;
+  const LockMode mode = branch.workspace->get_needed_lock(
+      is_range ? std::string_view() : lock.key(), kv::get_access(lock) | LockMode::existence);
+  branch.round->steps.push_back({{lock.key(), lock.end_key(), mode},
+                                 operation_index,
+                                 nullptr,
+                                 lock.is_exclusive_if_absent()});
 }
 
 void add_owned_steps(Branch& branch, std::vector<proto::Lock> locks) {
@@ -22,7 +26,7 @@ void add_owned_steps(Branch& branch, std::vector<proto::Lock> locks) {
   }
   branch.round->owned_locks = std::move(locks);
   for (const proto::Lock& lock : branch.round->owned_locks) {
-    add_step(*branch.round, lock, branch.round->result.results_size());
+    add_step(branch, lock, branch.round->result.results_size());
   }
 }
 
@@ -33,18 +37,26 @@ void order_steps(RoundProgress& round) {
   };
   auto& steps = round.steps;
   std::ranges::sort(steps, {}, [&](const LockStep& step) {
-    return std::tuple(get_target(step), step.request.mode, step.operation_index);
+    return std::tuple(get_target(step), step.reservation != nullptr, step.operation_index);
   });
   std::size_t kept_count = 0;
-  for (const LockStep& step : steps) {
-    if (kept_count > 0 && get_target(steps[kept_count - 1]) == get_target(step)) {
-      LockMode& mode = steps[kept_count - 1].request.mode;
-      if (mode != LockMode::reservation) {  // Reservations sort last.
-        if (mode != step.request.mode) mode = LockMode::exclusive;
-        continue;
-      }
+  for (std::size_t first = 0, end = 0; first < steps.size(); first = end) {
+    LockStep merged = steps[first];
+    for (end = first + 1; end < steps.size() && get_target(steps[end]) == get_target(merged);
+         ++end) {
+      merged.request.mode |= steps[end].request.mode;
+      merged.is_exclusive_if_absent |= steps[end].is_exclusive_if_absent;
     }
-    steps[kept_count++] = step;
+    LockMode& mode = merged.request.mode;
+    const bool reserves = !mode.conflicts_with_own_reservation();
+    if (merged.reservation == nullptr || !reserves) {
+      if (!reserves) mode = mode.replace_reservation();
+      merged.reservation = nullptr;
+      steps[kept_count++] = merged;
+    }
+    for (std::size_t index = first; reserves && index < end; ++index) {
+      if (steps[index].reservation != nullptr) steps[kept_count++] = steps[index];
+    }
   }
   steps.resize(kept_count);
   round.next_step = 0;
@@ -58,7 +70,8 @@ void plan_declared_locks(Branch& branch) {
   std::size_t lock_count = branch.workspace->locks.size();
   for (const proto::Operation& operation : operations) lock_count += operation.locks_size();
 
-  std::size_t reservation_count = branch.workspace->writes.get_reservations().size();
+  round.steps.reserve(2 * operations.size());
+  std::size_t reservation_count = branch.workspace->reservation_count;
   std::vector<proto::Lock> escalated_locks;
   for (int index = 0; index < operations.size(); ++index) {
     const proto::Operation& operation = operations[index];
@@ -68,15 +81,21 @@ void plan_declared_locks(Branch& branch) {
       round.steps.push_back({{check.key(), {}, LockMode::shared, true}});
     }
     if (operation.has_reservation() && reservation_count++ < max_reservation_count) {
-      round.steps.push_back({{operation.reservation().key(), {}, LockMode::reservation}, index});
+      round.declared_reservations.push_back(
+          {operation.reservation().key(), kv::decode_reservation(operation.reservation()), index});
     }
     for (const proto::Lock& lock : operation.locks()) {
       if (lock_count > max_row_lock_count) {
         escalated_locks.push_back(lock);
       } else {
-        add_step(round, lock, index);
+        add_step(branch, lock, index);
       }
     }
+  }
+  for (PlannedReservation& declared : round.declared_reservations) {
+    round.steps.push_back({{declared.key, {}, declared.reservation.get_access()},
+                           declared.operation_index,
+                           &declared});
   }
   if (!escalated_locks.empty()) add_owned_steps(branch, std::move(escalated_locks));
   order_steps(round);

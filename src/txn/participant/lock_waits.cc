@@ -23,11 +23,6 @@ const lock::LockRequest& get_request(const Branch& branch) {
   return branch.round->steps[branch.round->next_step].request;
 }
 
-std::string_view get_mode_name(lock::LockMode mode) {
-  if (mode == lock::LockMode::reservation) return "reservation";
-  return mode == lock::LockMode::shared ? "shared" : "exclusive";
-}
-
 // True if the client chose the timeout, which is then never extended.
 bool has_fixed_timeout(const Branch& branch) {
   return branch.round->request.timeouts_us_size() <= 1;
@@ -186,7 +181,7 @@ void LockWaits::expire_wait(Branch& branch) {
   error.detail = fmt::format(
       "Waited {:.1f} ms for a lock in {} mode behind transaction {} of site {}; timeout_ms={:.1f}, "
       "locks_held={}.",
-      to_milliseconds(waited), get_mode_name(request.mode), to_integer(holder),
+      to_milliseconds(waited), lock::get_mode_name(request.mode), to_integer(holder),
       get_home_site(holder), to_milliseconds(std::min(wait.timeout, waited)), wait.held_lock_count);
   error.hint = "Retry the transaction.";
   error.table_name = key.table_name;
@@ -220,7 +215,7 @@ bool LockWaits::break_local_deadlocks(TransactionId waiter) {
     error.detail = fmt::format(
         "Waited for a lock in {} mode behind transaction {} of site {}, in a cycle of {} "
         "transactions.",
-        get_mode_name(get_request(victim).mode), to_integer(blocker), get_home_site(blocker),
+        lock::get_mode_name(get_request(victim).mode), to_integer(blocker), get_home_site(blocker),
         cycle.size());
     error.hint = "Retry the transaction.";
     error.table_name = key.table_name;
@@ -259,7 +254,7 @@ bool LockWaits::prioritize_table_lock(Branch& branch, const lock::LockRequest& r
   // The key space names the table, and one more byte the site.
   const bool writes_table = request.key.size() <= kv::key_space_size + 1 &&
                             request.end_key.starts_with(request.key) &&
-                            request.mode == lock::LockMode::exclusive;
+                            !request.mode.is_read_only();
   if (!writes_table && get_rank_class(branch.rank) != RankClass::schema_change) return false;
   if (!context_.contention.is_priority_enabled) return false;
   branch.rank = add_priority(branch.rank);
@@ -313,7 +308,7 @@ proto::TextTable LockWaits::get_lock_wait_rows() const {
     const kv::KeyDescription key = describe_key_(request.key);
     const TransactionId holder = get_first_blocker(id);
     kv::add_text_row(table, context_.site, to_integer(id), get_home_site(id), key.table_name,
-                     key.key_text, get_mode_name(request.mode), to_integer(holder),
+                     key.key_text, lock::get_mode_name(request.mode), to_integer(holder),
                      get_home_site(holder), wait.held_lock_count,
                      to_milliseconds(context_.now - wait.start_time),
                      to_milliseconds(wait.timeout));
@@ -332,7 +327,7 @@ proto::TextTable LockWaits::get_lock_rows(bool includes_granted) const {
                              const auto& blockers) {
       const kv::KeyDescription key = describe_key_(request.key);
       kv::add_text_row(table, context_.site, to_integer(id), key.table_name, key.key_text,
-                       get_mode_name(request.mode), waited_us, blockers);
+                       lock::get_mode_name(request.mode), waited_us, blockers);
     };
     if (branch->round && branch->round->wait) {
       std::vector<std::uint64_t> blockers;

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "kv/transaction_service.h"
+#include "txn/protocol.h"
 
 namespace interlock::txn {
 namespace {
@@ -37,7 +38,7 @@ class View final : public kv::TransactionView {
   kv::Work get_charged_work() const { return charged_work_; }
 
   OperationRun run_operation(const proto::Operation& operation) {
-    reservation_key_ = operation.reservation().key();
+    is_bulk_ = operation.is_bulk();
     if (const auto* tracker = inline_rows_ == nullptr ? store_.get_write_tracker() : nullptr) {
       run_.initial_batch_count = tracker->get_batch_count();
     }
@@ -71,23 +72,7 @@ class View final : public kv::TransactionView {
   }
 
   bool read_row(std::string_view key, kv::Access access, std::string& row) override {
-    // A refused reservation usually writes nothing. Such refusals must not exclude each other.
-    const bool is_locked =
-        require_key_lock(key, key == reservation_key_ ? kv::Access::shared : access);
-    if (const auto* written = find_written_row(key)) {
-      if (!*written) return false;
-      charge_work(kv::Work((*written)->size()));
-      row = **written;
-      return true;
-    }
-    const bool is_present = read_committed_row(key, row);
-    if (!is_locked) {
-      note_unlocked_read(key, is_present ? std::optional<std::string_view>(row) : std::nullopt);
-    }
-    if (!is_present) return false;
-    auto [first, last] = workspace_.writes.get_reservations().equal_range(key);
-    for (; first != last; ++first) apply_reservation(first->second, executor_, row);
-    return true;
+    return read_own_row(key, !require_key_lock(key, access), row);
   }
 
   void read_rows(std::span<const std::string_view> keys, kv::Access access,
@@ -130,11 +115,11 @@ class View final : public kv::TransactionView {
     });
   }
 
-  void scan_partitions(const kv::KeyRange& range, kv::Access, std::size_t partition_count,
+  void scan_partitions(const kv::KeyRange& range, kv::Access access, std::size_t partition_count,
                        kv::PartitionVisitor visitor) override {
-    if (!begin_scan(range, kv::Access::shared)) return;
+    if (!begin_scan(range, access)) return;
     if (find_own_key(range, kv::ScanOrder::ascending)) {
-      return scan_rows(range, kv::Access::shared, kv::ScanOrder::ascending,
+      return scan_rows(range, access, kv::ScanOrder::ascending,
                        [&](std::string_view key, std::string_view row) {
                          visitor(0, key, row);
                          return true;
@@ -163,19 +148,37 @@ class View final : public kv::TransactionView {
 
   bool peek_row(std::string_view key, std::string& row) override {
     check_not_aborted();
-    if (workspace_.locks.covers_key(key, kv::Access::shared) || find_written_row(key) != nullptr) {
-      return read_row(key, kv::Access::shared, row);
+    const PendingRows& pending_rows = get_pending_rows();
+    if (!workspace_.locks.covers_key(key, kv::Access::shared) && find_written_row(key) == nullptr) {
+      if (const auto pending = pending_rows.find(key); pending != pending_rows.end()) {
+        if (!pending->second.row) return false;
+        row = *pending->second.row;
+        apply_own_updates(key, row);
+        return true;
+      }
+      if (workspace_.skipped_keys.contains(key)) return false;
     }
-    return !workspace_.skipped_keys.contains(key) && read_committed_row(key, row);
+    return read_own_row(key, /*must_validate=*/false, row);
   }
 
   void peek_rows(const kv::KeyRange& range, kv::ScanOrder order, kv::RowVisitor visitor) override {
+    const PendingRows& pending_rows = get_pending_rows();
     if (inline_rows_ != nullptr) return request_worker();
-    if (range.begin < range.end) merge_scan(range, order, visitor);
+    const auto visit_unlocked_row = [&](std::string_view key, std::string_view row) {
+      return (workspace_.skipped_keys.contains(key) && !pending_rows.contains(key)) ||
+             visitor(key, row);
+    };
+    if (range.begin < range.end) merge_scan(range, order, visit_unlocked_row, &pending_rows);
   }
 
   bool claim_row(std::string_view key, kv::Access access, std::string& row) override {
-    if (!workspace_.locks.covers_key(key, access)) {
+    const kv::Access held = workspace_.locks.get_access(key);
+    if (!held.covers(workspace_.get_needed_lock(key, access))) {
+      const auto pending = get_pending_rows().find(key);
+      if (pending != get_pending_rows().end() && !held.covers(kv::Access::shared)) {
+        run_.awaited_writer = pending->second.writer;
+        request_pending_rows();
+      }
       if (workspace_.skipped_keys.contains(key)) return false;
       run_.claimed_keys.emplace(key);
     }
@@ -184,25 +187,100 @@ class View final : public kv::TransactionView {
 
   void refuse_waits() override { run_.refuses_waits = true; }
 
-  bool reserve_row(std::string_view, const kv::Reservation&) override { return false; }
+  bool reserve_row(std::string_view key, const kv::Reservation& reservation) override {
+    // The lock table knows only the committed counters.
+    if (!can_update_columns(key) || workspace_.refused_keys.contains(key) ||
+        workspace_.reservation_count + run_.reservations.size() >= max_reservation_count ||
+        (workspace_.locks.get_access(key).assigns | run_.writes.get_assigned_columns(key))
+            .intersects(reservation.get_access().get_reserved_columns())) {
+      return false;
+    }
+    run_.reservations.push_back({std::string(key), reservation});
+    run_.writes.add_update(key, reservation.encode_update());
+    return true;
+  }
+
   void update_row(std::string_view key, std::string_view old_row,
                   std::string_view update) override {
+    const kv::Access assignment{kv::ColumnMask::existence,
+                                kv::get_changed_columns(update).assigned};
+    // A record of the whole row would undo any concurrent write, so it must exclude them all.
+    const kv::Access replacement =
+        workspace_.get_needed_lock({}, assignment | kv::Access::for_update);
+    const kv::Access held = workspace_.locks.get_access(key);
+    // Whole rows cost the replica thread less.
+    if (!(is_bulk_ && held.covers(replacement)) && can_update_columns(key) &&
+        old_row.size() + update.size() <= max_updated_row_bytes) {
+      if (!held.covers(assignment)) require_key_lock(key, assignment);
+      return run_.writes.add_update(key, std::string(update));
+    }
     std::string row(old_row);
+    const bool is_current = held.covers(replacement) && !run_.writes.get_updates().contains(key);
+    // The row can be absent only in a run that lacks a lock, and is discarded.
+    if (!is_current && !read_row(key, replacement, row)) return;
     executor_.apply_uncommitted_update(row, update);
-    put_row(key, row);
+    write_row(key, std::move(row));
   }
+
   void put_row(std::string_view key, std::string_view row) override {
+    require_key_lock(key, kv::Access::exclusive);
     write_row(key, std::string(row));
   }
-  void erase_row(std::string_view key) override { write_row(key, std::nullopt); }
+  void erase_row(std::string_view key) override {
+    require_key_lock(key, kv::Access::exclusive);
+    write_row(key, std::nullopt);
+  }
   void drop_range(const kv::KeyRange& range) override { run_.writes.drop_range(range); }
 
  private:
-  // Visits the store's rows under the transaction's writes. Returns true if the store has none.
-  bool merge_scan(const kv::KeyRange& range, kv::ScanOrder order, kv::RowVisitor visitor) {
+  // Reads the committed row under the transaction's writes.
+  bool read_own_row(std::string_view key, bool must_validate, std::string& row) {
+    if (const auto* written = find_written_row(key)) {
+      if (!*written) return false;
+      charge_work(kv::Work((*written)->size()));
+      row = **written;
+      return true;
+    }
+    const bool is_present = read_committed_row(key, row);
+    if (must_validate) {
+      note_unlocked_read(key, is_present ? std::optional<std::string_view>(row) : std::nullopt);
+    }
+    if (is_present) apply_own_updates(key, row);
+    return is_present;
+  }
+
+  void apply_own_updates(std::string_view key, std::string& row) const {
+    for (const auto* updates : {&workspace_.writes.get_updates(), &run_.writes.get_updates()}) {
+      const auto found = updates->find(key);
+      if (found != updates->end()) executor_.apply_uncommitted_update(row, found->second);
+    }
+  }
+
+  bool can_update_columns(std::string_view key) const {
+    const WriteBuffer::UpdateMap& updates = workspace_.writes.get_updates();
+    return workspace_.locks_columns &&
+           (updates.size() + run_.writes.get_updates().size() < max_updated_row_count ||
+            updates.contains(key)) &&
+           find_written_row(key) == nullptr;
+  }
+
+  const PendingRows& get_pending_rows() {
+    if (!workspace_.pending_rows) request_pending_rows();
+    return *workspace_.pending_rows;
+  }
+
+  [[noreturn]] void request_pending_rows() {
+    run_.needs_pending_rows = true;
+    throw Error(error_code::internal_error, "the operation must wait for prepared transactions");
+  }
+
+  // Visits the store's rows under the transaction's writes, and under `pending_rows` if that is not
+  // null. Returns true if the store has none.
+  bool merge_scan(const kv::KeyRange& range, kv::ScanOrder order, kv::RowVisitor visitor,
+                  const PendingRows* pending_rows = nullptr) {
     const bool is_ascending = order == kv::ScanOrder::ascending;
     kv::KeyRange unvisited = range;  // As far as the transaction's own keys are concerned.
-    std::optional<std::string_view> own_key = find_own_key(unvisited, order);
+    std::optional<std::string_view> own_key = find_own_key(unvisited, order, pending_rows);
     std::string own_row;
     const auto visit_own_key = [&] {
       const std::string_view key = *own_key;
@@ -211,8 +289,11 @@ class View final : public kv::TransactionView {
       } else {
         unvisited.end = key;
       }
-      own_key = find_own_key(unvisited, order);
-      return !read_row(key, kv::Access::shared, own_row) || visitor(key, own_row);
+      own_key = find_own_key(unvisited, order, pending_rows);
+      const bool is_present = pending_rows != nullptr
+                                  ? peek_row(key, own_row)
+                                  : read_own_row(key, /*must_validate=*/false, own_row);
+      return !is_present || visitor(key, own_row);
     };
 
     bool is_range_empty = true;
@@ -257,7 +338,7 @@ class View final : public kv::TransactionView {
   }
 
   void write_row(std::string_view key, std::optional<std::string> row) {
-    require_key_lock(key, kv::Access::exclusive);
+    check_not_aborted();
     run_.writes.set_row(key, std::move(row));
     if (workspace_.writes.get_byte_count() + run_.writes.get_byte_count() >
         kv::max_transaction_bytes) {
@@ -278,8 +359,8 @@ class View final : public kv::TransactionView {
   }
 
   // Returns the first key of `range`, in `order`, that the transaction has changed.
-  std::optional<std::string_view> find_own_key(const kv::KeyRange& range,
-                                               kv::ScanOrder order) const {
+  std::optional<std::string_view> find_own_key(const kv::KeyRange& range, kv::ScanOrder order,
+                                               const PendingRows* pending_rows = nullptr) const {
     const bool is_ascending = order == kv::ScanOrder::ascending;
     std::optional<std::string_view> first_key;
     const auto search_map = [&](const auto& map) {
@@ -291,17 +372,23 @@ class View final : public kv::TransactionView {
     };
     search_map(run_.writes.get_rows());
     search_map(workspace_.writes.get_rows());
-    search_map(workspace_.writes.get_reservations());
+    search_map(run_.writes.get_updates());
+    search_map(workspace_.writes.get_updates());
+    if (pending_rows != nullptr) search_map(*pending_rows);
     return first_key;
   }
 
   // Returns false if the lock is missing.
   bool require_key_lock(std::string_view key, kv::Access access) {
     check_not_aborted();
-    if (workspace_.locks.covers_key(key, access)) return true;
+    access = access.omit_reservation();
+    const kv::Access held = workspace_.locks.get_access(key);
+    if (held.covers(access)) return true;
+    access = workspace_.get_needed_lock(key, access);
+    if (held.covers(access)) return true;
     proto::Lock& lock = run_.missing_locks.emplace_back();
     lock.set_key(key.data(), key.size());
-    lock.set_is_exclusive(access == kv::Access::exclusive);
+    kv::set_access(lock, access);
     if (run_.missing_locks.size() > 2 * max_row_lock_count) escalate_locks(run_.missing_locks);
     return false;
   }
@@ -318,11 +405,12 @@ class View final : public kv::TransactionView {
 
   // Returns false if the lock is missing.
   bool require_range_lock(const kv::KeyRange& range, kv::Access access) {
+    access = workspace_.get_needed_lock({}, access.omit_reservation());
     if (workspace_.locks.covers_range(range.begin, range.end, access)) return true;
     proto::Lock& lock = run_.missing_locks.emplace_back();
     lock.set_key(range.begin);
     lock.set_end_key(range.end);
-    lock.set_is_exclusive(access == kv::Access::exclusive);
+    kv::set_access(lock, access);
     if (run_.missing_locks.size() > 2 * max_row_lock_count) escalate_locks(run_.missing_locks);
     return false;
   }
@@ -341,11 +429,21 @@ class View final : public kv::TransactionView {
   kv::Work charged_work_{};
   std::size_t unlocked_read_bytes_ = 0;
   kv::KeyRange empty_store_range_;  // Locked, and without committed rows.
-  std::string_view reservation_key_;
+  bool is_bulk_ = false;
   OperationRun run_;
 };
 
 }  // namespace
+
+kv::Access Workspace::get_needed_lock(std::string_view key, kv::Access access) const {
+  if (!locks_columns) return access.widen_to_row();
+  // The transaction's own assignment hides the committed value, so reading it locks nothing more.
+  if (!key.empty() && !writes.get_updates().empty() && !access.covers(kv::Access::shared)) {
+    access.reads =
+        access.reads - (writes.get_assigned_columns(key) & kv::ColumnMask::unshared_columns);
+  }
+  return access;
+}
 
 bool are_reads_current(const OperationRun& run, const HeldLocks& locks, const CommittedRows& rows) {
   if (run.unlocked_key_spaces == 0) return true;
@@ -371,11 +469,6 @@ OperationRun run_operation_inline(const proto::Operation& operation, const Works
 OperationRun run_operation_on_store(const proto::Operation& operation, const Workspace& workspace,
                                     const kv::RowReader& store, kv::OperationExecutor& executor) {
   return View(workspace, store, nullptr, executor).run_operation(operation);
-}
-
-void apply_reservation(const proto::Reservation& reservation, const kv::OperationExecutor& executor,
-                       std::string& row) {
-  executor.apply_uncommitted_update(row, kv::decode_reservation(reservation).encode_update());
 }
 
 }  // namespace interlock::txn

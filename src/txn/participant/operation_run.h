@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
 
 #include <atomic>
 #include <optional>
@@ -12,6 +13,7 @@
 #include "kv/operation_executor.h"
 #include "txn/participant/committed_rows.h"
 #include "txn/participant/held_locks.h"
+#include "txn/participant/pending_rows.h"
 #include "txn/participant/undo_log.h"
 #include "txn/participant/write_buffer.h"
 
@@ -26,18 +28,40 @@ struct Workspace {
     undo_log.record_merge(writes, later);
     writes.merge_buffer(std::move(later));
   }
+  // A granted reservation on `key` takes effect.
+  void record_reservation(const std::string& key) {
+    undo_log.record_reservation(key);
+    ++reservation_count;
+  }
+  // Returns the lock that `access` to `key` needs, or to a range if `key` is empty.
+  kv::Access get_needed_lock(std::string_view key, kv::Access access) const;
 
+  // False if the transaction began here before cluster version 3. It then locks and writes whole
+  // rows, except for declared reservations, which its prepare record lists.
+  bool locks_columns = true;
+  std::vector<proto::Reservation> logged_reservations;
+  std::size_t reservation_count = 0;
   HeldLocks locks;
   WriteBuffer writes;
   UndoLog undo_log;
   KeySet skipped_keys;  // The running operation cannot claim these rows (lock_refusal.h).
-  std::atomic<bool> is_aborted = false;  // The transaction, or only its running round.
+  std::optional<PendingRows> pending_rows;  // What it sees when it looks for rows to claim.
+  KeySet refused_keys;                      // It cannot reserve these rows (reservations.h).
+  std::atomic<bool> is_aborted = false;     // The transaction, or only its running round.
 };
 
 // A committed row that an operation read without its lock.
 struct UnlockedRead {
   std::string key;
   std::optional<std::string> row;
+};
+
+// A reservation that a round requests from the lock table.
+struct PlannedReservation {
+  std::string key;
+  kv::Reservation reservation;
+  int operation_index = 0;
+  bool is_granted = false;  // And it has neither taken effect nor been revoked.
 };
 
 // One try of an operation. It stands only if no lock is missing and it needs no worker.
@@ -52,6 +76,11 @@ struct OperationRun {
   std::optional<std::uint64_t> initial_batch_count;    // Of the store's WriteTracker, on a worker.
   KeySet claimed_keys;  // Those of `missing_locks` that it would rather omit than wait for.
   bool refuses_waits = false;
+  // It has stopped for lack of Workspace::pending_rows, or to claim the row of `awaited_writer`.
+  bool needs_pending_rows = false;
+  std::optional<TransactionId> awaited_writer;
+  // It stands only once these are granted. `writes` has their deltas.
+  absl::InlinedVector<PlannedReservation, 1> reservations;
   std::optional<Error> error;
   proto::OperationResult result;
   WriteBuffer writes;
@@ -73,9 +102,5 @@ OperationRun run_operation_inline(const proto::Operation& operation, const Works
 // Runs `operation` on any thread. `store` must be up to date for the workspace's locks.
 OperationRun run_operation_on_store(const proto::Operation& operation, const Workspace& workspace,
                                     const kv::RowReader& store, kv::OperationExecutor& executor);
-
-// Adds the deltas of `reservation` to `row`.
-void apply_reservation(const proto::Reservation& reservation, const kv::OperationExecutor& executor,
-                       std::string& row);
 
 }  // namespace interlock::txn

@@ -49,13 +49,14 @@ Participant::Participant(LeaderContext& context, const kv::RowReader& store,
       rows_(store),
       lock_table_(std::bind_front(&Participant::read_counter, this)),
       rounds_(context, branches_, lock_table_, rows_, executor, *this),
+      assigners_(context),
       duplicate_filters_(context.get_site_count() + 1),
       recent_decisions_(context.get_site_count() + 1) {}
 
 // Reading a large row takes milliseconds. So a turn reads one, and its waiters share that read.
 std::optional<std::int64_t> Participant::read_counter(std::string_view key, std::uint32_t column) {
   if (key == oversized_row_key_ || !rows_.read_row(key, scratch_row_)) return std::nullopt;
-  if (scratch_row_.size() <= max_reserved_row_bytes)
+  if (scratch_row_.size() <= max_updated_row_bytes)
     return executor_.get_counter(scratch_row_, column);
   if (scratch_row_.size() > max_cheap_row_bytes) {
     oversized_row_key_ = key;
@@ -83,14 +84,19 @@ void Participant::restore_branch(TransactionId id, std::size_t max_lock_count) {
   rounds_.restore_sealed_bytes(branch, sealed.writes.size() + sealed.locks.size());
   for (const std::string& key : locks.version_keys()) {
     lock_table_.restore_lock(id, {key, {}, lock::LockMode::shared, true});
+    branch.version_keys.push_back(key);
   }
   visit_write_locks(sealed.writes, max_lock_count,
                     [&](std::string_view key, std::string_view end_key) {
                       lock_table_.restore_lock(id, {key, end_key, lock::LockMode::exclusive});
                     });
-  for (const proto::Reservation& reservation : locks.reservations()) {
-    lock_table_.restore_reservation(id, reservation);
-  }
+  const auto restore_update = [&](const kv::Write& update) {
+    const kv::ColumnMask assigned = kv::get_changed_columns(update.value).assigned;
+    lock_table_.restore_lock(id, {update.key, {}, {kv::ColumnMask::existence, assigned}});
+    lock_table_.restore_deltas(id, update.key, kv::list_deltas(update.value));
+  };
+  kv::visit_writes(kv::convert_reservations(sealed.locks), restore_update);
+  kv::visit_writes(kv::get_leading_updates(sealed.writes), restore_update);
 }
 
 void Participant::receive_watermark(SiteId source, Term term, std::uint64_t watermark) {
@@ -115,6 +121,7 @@ void Participant::receive_execute(proto::Execute request) {
     branch->id = id;
     branch->serial = request.serial();
     branch->workspace = std::make_shared<Workspace>();
+    branch->workspace->locks_columns = context_.is_version_active(ClusterVersion::v3);
   } else if (branch->state != State::idle || round_number != branch->round_number + 1) {
     return;  // A duplicate.
   }
@@ -147,7 +154,7 @@ void Participant::on_round_aborted(Branch& branch, const Error& error) {
     reply.set_is_deadlock_victim(branch.round->is_deadlock_victim);
     send_abort_to_participants(branch);
   }
-  end_branch(branch, false);
+  end_branch(branch);
 }
 
 // The transaction cannot commit without the reply to this round, so its abort is certain. Telling
@@ -169,11 +176,20 @@ void Participant::send_abort_to_participants(const Branch& branch) {
 kv::SealedWrites Participant::seal_writes(Branch& branch) {
   const std::shared_ptr<Workspace> workspace = std::move(branch.workspace);
   scratch_locks_.Clear();
-  for (const auto& [key, reservation] : workspace->writes.get_reservations()) {
-    *scratch_locks_.add_reservations() = reservation;
+  std::string writes = workspace->writes.take_write_batch();
+  if (!context_.is_version_active(ClusterVersion::v3)) {
+    // Its updates are exactly the deltas of its reservations on the rows that it has not replaced.
+    const std::string_view updates = kv::get_leading_updates(writes);
+    KeySet keys;
+    kv::visit_writes(updates, [&](const kv::Write& update) { keys.emplace(update.key); });
+    writes.erase(0, updates.size());
+    for (proto::Reservation& reservation : workspace->logged_reservations) {
+      if (keys.contains(reservation.key()))
+        *scratch_locks_.add_reservations() = std::move(reservation);
+    }
   }
   for (const std::string& key : branch.version_keys) scratch_locks_.add_version_keys(key);
-  return {workspace->writes.take_write_batch(), serialize_message(scratch_locks_)};
+  return {std::move(writes), serialize_message(scratch_locks_)};
 }
 
 void Participant::prepare_branch(Branch& branch) {
@@ -208,9 +224,11 @@ void Participant::send_round_reply(TransactionId id) {
   reply.set_lease(extend_lease(*branch));
   reply.set_vote_time(branch->round->vote_time);
   context_.record_vote(context_.site, branch->round->vote_time);
+  if (!branch->workspace) assigners_.describe_vote(*branch, lock_table_, reply);
   if (!branch->round->request.prepare()) {
     const bool has_rows = get_home_site(id) != context_.site && context_.contention.caches_rows;
-    reply.set_lock_report(report_held_locks(*branch, lock_table_, has_rows ? &rows_ : nullptr));
+    reply.set_lock_report(
+        report_held_locks(*branch, lock_table_, has_rows ? &rows_ : nullptr, executor_));
   }
   reply.set_lock_count(rounds_.get_row_lock_count(*branch));
   reply.set_has_writes(!branch->workspace || !branch->workspace->writes.empty());
@@ -232,6 +250,7 @@ proto::ExecuteReply& Participant::send_abort_reply(TransactionId id, std::uint32
 // The next leader's clock starts above the bound, so the lease outlives a failover.
 LogicalTime Participant::extend_lease(Branch& branch) {
   branch.lease = context_.log.get_clock_bound();
+  assigners_.record_lease(branch);
   return branch.lease;
 }
 
@@ -280,10 +299,10 @@ void Participant::receive_decision(const proto::Decision& decision) {
     decide_prepared(*branch, is_commit, decision.timestamp());
   } else if (branch->state == State::committing) {
     CHECK(is_commit);
-    end_branch(*branch, true);
+    end_branch(*branch);
   } else if (branch->state != State::decided) {
     // It has not voted, so it has no writes in any commit.
-    end_branch(*branch, false);
+    end_branch(*branch);
   }
 }
 
@@ -304,7 +323,6 @@ void Participant::abort_earlier_terms(SiteId home_site, Term term) {
 void Participant::decide_prepared(Branch& branch, bool is_committed, LogicalTime timestamp) {
   const TransactionId id = branch.id;
   branch.state = State::decided;
-  branch.has_lost_locks = true;
   auto& decisions = recent_decisions_[get_home_site(id)];
   if (decisions.size() == recent_decision_count) decisions.pop_front();
   decisions.push_back({id, is_committed, timestamp});
@@ -317,17 +335,18 @@ void Participant::decide_prepared(Branch& branch, bool is_committed, LogicalTime
   if (is_committed) {
     const kv::SealedWrites* sealed = context_.log.find_prepared_writes(id);
     CHECK(sealed != nullptr);
-    record.mutable_decision()->set_counter_writes(commit_reservations(*sealed));
+    record.mutable_decision()->set_counter_writes(commit_updates(branch, *sealed, timestamp));
     releases_early = allows_early_release(sealed->writes);
     if (releases_early) rows_.add_writes(sealed->writes, context_.log.get_next_record_number());
   }
+  branch.has_lost_locks = true;
   context_.log.append_record(std::move(record), [this, id, is_committed] {
-    end_branch(*find_branch(branches_, id), is_committed);
+    end_branch(*find_branch(branches_, id));
     if (is_committed) acknowledge_commit(id);
   });
   // If this record is lost, the next leader restores the locks and learns the same decision, and
   // every record that depends on this one is lost with it.
-  if (releases_early) rounds_.add_wakeups(lock_table_.release_locks(id, is_committed));
+  if (releases_early) rounds_.add_wakeups(lock_table_.release_locks(id));
 }
 
 void Participant::acknowledge_commit(TransactionId id) {
@@ -336,33 +355,52 @@ void Participant::acknowledge_commit(TransactionId id) {
       .add_acknowledged_ids(to_integer(id));
 }
 
-// Returns the reserved rows after their deltas, as a write batch for the next record.
-std::string Participant::commit_reservations(const kv::SealedWrites& sealed) {
+// Applies the updates of `sealed` to the leader's rows, and returns the results as a write batch
+// for the next record. Only the leader decides which assignment wins: other replicas store its
+// rows.
+std::string Participant::commit_updates(const Branch& branch, const kv::SealedWrites& sealed,
+                                        LogicalTime timestamp) {
+  // Otherwise it has always excluded the other assigners of its columns.
+  const bool may_share_columns = branch.has_blind_assignments || branch.has_lost_locks;
+  const std::string converted = kv::convert_reservations(sealed.locks);
   std::string batch;
-  std::string row;
-  for (const proto::Reservation& reservation : parse_locks(sealed, scratch_locks_).reservations()) {
-    CHECK(rows_.read_row(reservation.key(), row));
-    apply_reservation(reservation, executor_, row);
-    const std::size_t offset = batch.size();
-    kv::append_write(batch, {kv::WriteKind::put, reservation.key(), row});
-    rows_.add_writes(std::string_view(batch).substr(offset), context_.log.get_next_record_number());
-  }
+  std::string& row = scratch_updated_row_;
+  const auto commit_update = [&](const kv::Write& update) {
+    const kv::ChangedColumns changed = kv::get_changed_columns(update.value);
+    // A transaction that has yet to take its lock gets a higher timestamp than every commit so far.
+    // So a column needs its stamp only while another holder may assign it.
+    const kv::ColumnMask stamped_columns =
+        may_share_columns && !changed.assigned.empty()
+            ? lock_table_.get_columns_assigned_by_others(branch.id, update.key)
+            : kv::ColumnMask::all - (changed.assigned & kv::ColumnMask::unshared_columns);
+    CHECK(rows_.read_row(update.key, scratch_row_));
+    row = scratch_row_;
+    executor_.apply_update(row, update.value, {timestamp, branch.id}, stamped_columns);
+    rows_.add_row(update.key, row, changed.get_all(), context_.log.get_next_record_number());
+    if (converted.empty()) return kv::append_updated_row(batch, update.key, scratch_row_, row);
+    kv::append_write(batch, {kv::WriteKind::put, update.key, row});
+  };
+  kv::visit_writes(converted.empty() ? kv::get_leading_updates(sealed.writes) : converted,
+                   commit_update);
   return batch;
 }
 
-std::string Participant::begin_home_commit(TransactionId id) {
+std::string Participant::begin_home_commit(TransactionId id, LogicalTime timestamp) {
   Branch* branch = find_branch(branches_, id);
   CHECK(branch != nullptr && branch->state == State::idle && !branch->workspace);
   branch->state = State::committing;
   kv::SealedWrites sealed = std::move(branch->home_writes);
-  sealed.writes.insert(0, commit_reservations(sealed));
+  if (const std::string rows = commit_updates(*branch, sealed, timestamp); !rows.empty()) {
+    sealed.writes.insert(kv::get_leading_updates(sealed.writes).size(), rows);
+    lock_table_.begin_commit(id);
+  }
   return std::move(sealed.writes);
 }
 
-void Participant::end_branch(Branch& branch, bool is_committed) {
+void Participant::end_branch(Branch& branch) {
   const TransactionId id = branch.id;
   rounds_.release_branch(branch);
-  rounds_.add_wakeups(lock_table_.release_locks(id, is_committed));
+  rounds_.add_wakeups(lock_table_.release_locks(id));
   duplicate_filters_[get_home_site(id)].record_end(id, branch.serial);
   branches_.erase(id);
 }
@@ -462,9 +500,8 @@ proto::TextTable Participant::get_in_doubt_rows() const {
       rows += (rows.empty() ? "" : ", ") + description.table_name + description.key_text;
     };
     kv::visit_writes(sealed->writes, [&](const kv::Write& write) { add_row(write.key); });
-    proto::LoggedLocks locks;
-    for (const auto& reservation : parse_locks(*sealed, locks).reservations())
-      add_row(reservation.key());
+    kv::visit_writes(kv::convert_reservations(sealed->locks),
+                     [&](const kv::Write& write) { add_row(write.key); });
     kv::add_text_row(table, context_.site, to_integer(id), get_home_site(id), to_milliseconds(age),
                      row_count, rows);
   }

@@ -13,6 +13,7 @@
 #include "proto/records.pb.h"
 #include "proto/site.pb.h"
 #include "txn/leader_context.h"
+#include "txn/participant/assigner_tracker.h"
 #include "txn/participant/branch.h"
 #include "txn/participant/committed_rows.h"
 #include "txn/participant/duplicate_filter.h"
@@ -44,7 +45,7 @@ class Participant final : private RoundExecutor::Listener {
   std::optional<proto::Decision> find_decision(TransactionId id) const;
 
   // Returns the writes of a transaction of this site, which must go into the next record.
-  std::string begin_home_commit(TransactionId id);
+  std::string begin_home_commit(TransactionId id, LogicalTime timestamp);
   // The row store now holds the writes of the records through `record_number`.
   void on_records_applied(std::uint64_t record_number) {
     rows_.remove_applied_writes(record_number);
@@ -85,8 +86,9 @@ class Participant final : private RoundExecutor::Listener {
 
   void decide_prepared(Branch& branch, bool is_committed, LogicalTime timestamp);
   void acknowledge_commit(TransactionId id);
-  std::string commit_reservations(const kv::SealedWrites& sealed);
-  void end_branch(Branch& branch, bool is_committed);
+  std::string commit_updates(const Branch& branch, const kv::SealedWrites& sealed,
+                             LogicalTime timestamp);
+  void end_branch(Branch& branch);
 
   void downgrade_additive_locks(Branch& branch);
   void expire_lease(Branch& branch);
@@ -98,7 +100,9 @@ class Participant final : private RoundExecutor::Listener {
   lock::LockTable lock_table_;
   BranchMap branches_;
   RoundExecutor rounds_;
+  AssignerTracker assigners_;
   std::string scratch_row_;
+  std::string scratch_updated_row_;
   // Until the next sweep it takes no reservation, which only costs an exclusive lock.
   std::optional<std::string> oversized_row_key_;
   proto::LoggedLocks scratch_locks_;                // Reused, with its allocations.

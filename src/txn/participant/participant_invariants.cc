@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "kv/write_batch.h"
 #include "txn/participant/participant.h"
 
 namespace interlock::txn {
@@ -13,11 +14,20 @@ using State = Branch::State;
 constexpr std::size_t max_compared_write_bytes = 1024;
 
 void check_writes_are_locked(std::string_view writes, const std::vector<lock::LockRequest>& locks) {
-  visit_write_locks(writes, max_row_lock_count, [&](std::string_view key, std::string_view) {
-    CHECK(std::ranges::any_of(locks, [&](const lock::LockRequest& held) {
-      return held.mode == lock::LockMode::exclusive &&
-             (held.key == key || (held.key < key && key < held.end_key));
-    }));
+  kv::visit_writes(writes, [&](const kv::Write& write) {
+    if (write.kind == kv::WriteKind::erase_range) return;
+    lock::LockMode mode;
+    for (const lock::LockRequest& held : locks) {
+      if (held.key == write.key || (held.key < write.key && write.key < held.end_key))
+        mode |= held.mode;
+    }
+    if (write.kind == kv::WriteKind::update) {
+      const auto [assigned, added] = kv::get_changed_columns(write.value);
+      CHECK(mode.covers({kv::ColumnMask::existence, assigned, added}));
+    } else {
+      CHECK(mode.covers(write.kind == kv::WriteKind::put ? lock::LockMode::for_update
+                                                         : lock::LockMode::exclusive));
+    }
   });
 }
 

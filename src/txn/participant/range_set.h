@@ -29,6 +29,12 @@ class RangeSet {
     return range != begins_by_end_.end() && range->second <= key;
   }
 
+  // Returns the end of the range that contains `key`, or `key` if there is none.
+  std::string_view skip_range(std::string_view key) const {
+    const auto range = begins_by_end_.upper_bound(key);
+    return range != begins_by_end_.end() && range->second <= key ? range->first : key;
+  }
+
   // Requires begin < end.
   bool contains_range(std::string_view begin, std::string_view end) const {
     const auto range = begins_by_end_.lower_bound(end);

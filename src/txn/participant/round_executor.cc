@@ -12,6 +12,7 @@
 #include "txn/errors.h"
 #include "txn/participant/lock_plan.h"
 #include "txn/participant/lock_refusal.h"
+#include "txn/participant/reservations.h"
 
 namespace interlock::txn {
 namespace {
@@ -40,14 +41,7 @@ void suspend_round(Branch& branch, Suspension reason) {
 
 // Returns false if `encoded_part` is malformed.
 bool parse_part(Branch& branch, std::string_view encoded_part) {
-  RoundProgress& round = *branch.round;
-  if (!parse_message(encoded_part, *round.part)) return false;
-  round.is_reserved.resize(round.part->operations_size());
-  if (round.part->savepoint() != 0) {
-    for (proto::Operation& operation : *round.part->mutable_operations()) {
-      if (operation.has_reservation()) operation.mutable_reservation()->set_is_revocable(true);
-    }
-  }
+  if (!parse_message(encoded_part, *branch.round->part)) return false;
   plan_declared_locks(branch);
   return true;
 }
@@ -94,7 +88,7 @@ RoundExecutor::RoundExecutor(LeaderContext& context, const BranchMap& branches,
 
 void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
   branch.workspace->is_aborted = false;
-  branch.workspace->skipped_keys.clear();
+  branch.workspace->refused_keys.clear();
   branch.rank = std::min(branch.rank, decode_rank(request.rank()));
   if (has_priority(branch.rank))
     lock_table_.set_priority(branch.id, get_lock_priority(branch.rank));
@@ -102,6 +96,7 @@ void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
   branch.round->deadline = context_.now + Duration(request.remaining_us());
   branch.round->parts = PartQueue(request);
   branch.round->request = std::move(request);
+  end_claims(branch);
   start_next_part(branch);
 }
 
@@ -186,7 +181,7 @@ void RoundExecutor::apply_savepoints(Branch& branch) {
                         workspace.undo_log.begin_part(*branch.round->part, workspace.writes));
     return continue_round(branch);
   }
-  const auto revoked = std::make_shared<std::vector<proto::Reservation>>();
+  const auto revoked = std::make_shared<std::vector<std::string>>();
   run_in_background(
       branch, WorkKind::serialization,
       [revoked, workspace = branch.workspace, part = branch.round->part] {
@@ -198,11 +193,10 @@ void RoundExecutor::apply_savepoints(Branch& branch) {
       });
 }
 
-void RoundExecutor::revoke_reservations(Branch& branch,
-                                        const std::vector<proto::Reservation>& reservations) {
-  for (const proto::Reservation& reservation : reservations) {
-    add_wakeups(lock_table_.revoke_reservation(branch.id, reservation));
-  }
+void RoundExecutor::revoke_reservations(Branch& branch, const std::vector<std::string>& keys) {
+  Wakeups wakeups;
+  for (const std::string& key : keys) revoke_reservation(branch, key, lock_table_, wakeups);
+  add_wakeups(wakeups);
 }
 
 // Every other suspension ends by itself, and continue_round() then sees the flag.
@@ -266,6 +260,11 @@ void RoundExecutor::finish_part(Branch& branch) {
 // Encodes the result and, in the last round, the writes.
 void RoundExecutor::finish_round(Branch& branch) {
   RoundProgress& round = *branch.round;
+  if (round.result.has_error()) {
+    Wakeups wakeups;
+    revoke_unused_reservations(branch, lock_table_, wakeups);
+    add_wakeups(wakeups);
+  }
   const bool is_sealing = has_final_writes(branch);
   if (is_sealing && !charge_sealed_writes(branch)) return;
   if (round.part_byte_count <= max_inline_part_bytes &&
@@ -330,8 +329,7 @@ bool RoundExecutor::acquire_locks(Branch& branch) {
   RoundProgress& round = *branch.round;
   while (round.next_step < round.steps.size()) {
     if (round.steps.size() > max_bulk_lock_count_per_turn ||
-        (has_lock_turn_ended_ &&
-         round.steps[round.next_step].request.mode == LockMode::reservation)) {
+        (has_lock_turn_ended_ && round.steps[round.next_step].reservation != nullptr)) {
       if (turn_lock_budget_ == 0) {
         suspend_round(branch, Suspension::next_turn);
         yielded_ids_.insert(branch.id);
@@ -339,16 +337,12 @@ bool RoundExecutor::acquire_locks(Branch& branch) {
       }
       --turn_lock_budget_;
     }
-    const LockStep& step = round.steps[round.next_step];
+    LockStep& step = round.steps[round.next_step];
     if (waits_.prioritize_table_lock(branch, step.request)) {
       lock_table_.set_priority(branch.id, get_lock_priority(branch.rank));
     }
     if (round.part->may_decline() && !check_small_read(branch)) return false;
-    const LockStatus status =
-        step.request.mode == LockMode::reservation
-            ? lock_table_.acquire_reservation(
-                  branch.id, round.part->operations(step.operation_index).reservation())
-            : lock_table_.acquire_lock(branch.id, step.request);
+    const LockStatus status = request_lock(branch, step);
     if (status == LockStatus::waiting && round.part->may_decline()) {
       add_wakeups(lock_table_.cancel_wait(branch.id));
       decline_round(branch);
@@ -357,7 +351,7 @@ bool RoundExecutor::acquire_locks(Branch& branch) {
     if (is_claim_step(round)) {
       if (status == LockStatus::waiting) {
         add_wakeups(lock_table_.cancel_wait(branch.id));
-        skip_claim(branch, branches_);
+        skip_claim(branch);
         continue;
       }
       record_claim(branch);
@@ -379,6 +373,41 @@ bool RoundExecutor::acquire_locks(Branch& branch) {
     finish_lock_step(branch, status);
   }
   return true;
+}
+
+LockStatus RoundExecutor::request_lock(const Branch& branch, LockStep& step) {
+  lock::LockRequest& request = step.request;
+  if (step.reservation != nullptr) {
+    return lock_table_.acquire_reservation(branch.id, request.key, step.reservation->reservation);
+  }
+  // The counters of a program's reservation are locked only once it is granted. Refused ones go on
+  // to read them, and would otherwise deadlock with each other.
+  request.mode = request.mode.omit_reservation();
+  if (std::string row; step.is_exclusive_if_absent && !rows_.read_row(request.key, row)) {
+    request.mode = LockMode::exclusive;
+  }
+  return lock_table_.acquire_lock(branch.id, request);
+}
+
+// An UPDATE that turns out to be large needs whole rows. Two such statements may both hold the lock
+// to assign their columns, so each gives that up first, or they would deadlock.
+void RoundExecutor::release_unused_assignments(Branch& branch, OperationRun& run) {
+  Workspace& workspace = *branch.workspace;
+  const auto release_lock = [&](const lock::LockRequest& held) {
+    if (held.mode.covers(LockMode::for_update) ||
+        workspace.writes.has_write(held.key, held.end_key))
+      return false;
+    workspace.locks.remove_assignments(held.key, held.end_key);
+    run.can_be_validated = false;  // It may have relied on that lock.
+    return true;
+  };
+  for (const LockStep& step : branch.round->steps) {
+    const lock::LockRequest& request = step.request;
+    if (request.mode.covers(LockMode::for_update) && request.mode != LockMode::exclusive &&
+        !workspace.locks.get_access(request.key).assigns.empty()) {
+      add_wakeups(lock_table_.release_assignments(branch.id, request, release_lock));
+    }
+  }
 }
 
 // Counts the rows of a range before it is locked, so that a large read never holds up a writer.
@@ -415,25 +444,19 @@ void RoundExecutor::decline_round(Branch& branch) {
 
 void RoundExecutor::finish_lock_step(Branch& branch, LockStatus status) {
   RoundProgress& round = *branch.round;
-  const auto& [request, operation_index] = round.steps[round.next_step++];
-  if (request.mode == LockMode::reservation) {
-    round.is_reserved[operation_index] = status == LockStatus::granted;
-    if (status == LockStatus::granted) {
-      branch.workspace->undo_log.record_granted_reservation(
-          round.part->operations(operation_index).reservation());
-    }
+  const LockStep& step = round.steps[round.next_step++];
+  const lock::LockRequest& request = step.request;
+  if (step.reservation != nullptr) {
+    step.reservation->is_granted = status == LockStatus::granted;
     return;
   }
   CHECK(status == LockStatus::granted);
   if (request.is_logged) branch.version_keys.emplace_back(request.key);
-  branch.workspace->locks.add_lock(
-      request.key, request.end_key,
-      request.mode == LockMode::exclusive ? kv::Access::exclusive : kv::Access::shared);
+  branch.workspace->locks.add_lock(request.key, request.end_key, request.mode);
 }
 
 bool RoundExecutor::run_next_operation(Branch& branch) {
   RoundProgress& round = *branch.round;
-  WriteBuffer& writes = branch.workspace->writes;
   const proto::Operation& operation = get_next_operation(round);
   if (operation.program().empty() && round.parts.has_expected_results()) {
     round.result.add_results();
@@ -444,13 +467,19 @@ bool RoundExecutor::run_next_operation(Branch& branch) {
         Error(error_code::stale_catalog, "a table changed after the statement was planned"));
     return true;
   }
-  // A reservation was checked against the committed row, so it is void if the row was rewritten.
-  if (round.is_reserved[round.result.results_size()] &&
-      !writes.get_rows().contains(operation.reservation().key())) {
-    branch.workspace->undo_log.record_added_reservation(operation.reservation());
-    writes.add_reservation(operation.reservation());
-    round.result.add_results()->set_row_count(1);
-    return true;
+  if (round.reserving_run) {
+    Wakeups wakeups;
+    const bool is_confirmed = confirm_run_reservations(branch, lock_table_, wakeups);
+    add_wakeups(wakeups);
+    const auto run = std::move(round.reserving_run);
+    if (is_confirmed) return accept_run(branch, std::move(*run));
+  } else if (operation.has_reservation()) {
+    Wakeups wakeups;
+    if (apply_declared_reservation(branch, lock_table_, wakeups)) {
+      round.result.add_results()->set_row_count(1);
+      return true;
+    }
+    add_wakeups(wakeups);
   }
   if (const auto run = std::move(round.unvalidated_run);
       run && are_reads_current(*run, branch.workspace->locks, rows_)) {
@@ -506,6 +535,13 @@ void RoundExecutor::run_on_worker(Branch& branch) {
       });
 }
 
+void RoundExecutor::wait_for_pending_rows(Branch& branch) {
+  if (collect_pending_rows(branch, branches_, context_, rows_.get_store(), executor_)) {
+    return continue_round(branch);
+  }
+  apply_backpressure(branch, &RoundExecutor::wait_for_pending_rows);
+}
+
 void RoundExecutor::apply_backpressure(Branch& branch, RoundStep retry) {
   suspend_round(branch, Suspension::backpressure);
   delayed_rounds_.push_back({branch.id, retry});
@@ -521,17 +557,36 @@ void RoundExecutor::resume_delayed_rounds() {
 
 bool RoundExecutor::accept_run(Branch& branch, OperationRun run) {
   RoundProgress& round = *branch.round;
+  if (run.needs_pending_rows) {
+    await_writers(branch, run, branches_, context_);
+    if (collect_pending_rows(branch, branches_, context_, rows_.get_store(), executor_))
+      return true;
+    apply_backpressure(branch, &RoundExecutor::wait_for_pending_rows);
+    return false;
+  }
   if (!run.missing_locks.empty()) {
     begin_claims(round, run);
     plan_missing_locks(branch, std::exchange(run.missing_locks, {}));
+    release_unused_assignments(branch, run);
     upgrades_.revise_steps(branch);
     if (run.can_be_validated)
       round.unvalidated_run = std::make_unique<OperationRun>(std::move(run));
     return true;
   }
+  if (round.result_byte_count + run.result.data().size() > kv::max_transaction_bytes) {
+    run.error = make_result_size_error();
+  }
+  if (!run.reservations.empty()) {
+    round.reserving_run = std::make_unique<OperationRun>(std::move(run));
+    Wakeups wakeups;
+    plan_run_reservations(branch, lock_table_, wakeups);
+    add_wakeups(wakeups);
+    upgrades_.revise_steps(branch);
+    return true;
+  }
   end_claims(branch);
+  branch.workspace->refused_keys.clear();
   round.result_byte_count += run.result.data().size();
-  if (round.result_byte_count > kv::max_transaction_bytes) run.error = make_result_size_error();
   if (run.error) {
     *round.result.mutable_error() = kv::encode_error(*run.error);
     return true;

@@ -94,7 +94,7 @@ class RoundExecutor {
   void start_large_part(Branch& branch, std::string encoded_part);
   void abort_malformed_round(Branch& branch);
   void apply_savepoints(Branch& branch);
-  void revoke_reservations(Branch& branch, const std::vector<proto::Reservation>& reservations);
+  void revoke_reservations(Branch& branch, const std::vector<std::string>& keys);
   void continue_round(Branch& branch);
   void finish_round(Branch& branch);
   void start_next_part(Branch& branch);
@@ -109,8 +109,11 @@ class RoundExecutor {
   // Returns false if the round has been declined, or is suspended.
   bool check_small_read(Branch& branch);
   void decline_round(Branch& branch);
+  lock::LockStatus request_lock(const Branch& branch, LockStep& step);
+  void release_unused_assignments(Branch& branch, OperationRun& run);
   void finish_lock_step(Branch& branch, lock::LockStatus status);
   bool has_current_versions(const Branch& branch, const proto::Operation& operation) const;
+  void wait_for_pending_rows(Branch& branch);
   void run_on_worker(Branch& branch);
   void apply_backpressure(Branch& branch, RoundStep retry);
   void resume_delayed_rounds();

@@ -31,15 +31,15 @@ bool UndoLog::is_expensive(const proto::Part& part, const WriteBuffer& writes) c
                                   writes.byte_count_ - mark->byte_count > max_inline_byte_count);
 }
 
-std::vector<proto::Reservation> UndoLog::begin_part(const proto::Part& part, WriteBuffer& writes) {
-  std::vector<proto::Reservation> revoked;
+std::vector<std::string> UndoLog::begin_part(const proto::Part& part, WriteBuffer& writes) {
+  std::vector<std::string> revoked;
   if (const auto mark = find_mark(part.rollback_savepoint()); mark != marks_.end()) {
     for (; entries_.size() > mark->entry_count; entries_.pop_back()) {
       undo_entry(entries_.back(), writes);
     }
-    while (granted_reservations_.size() > mark->granted_reservation_count) {
-      revoked.push_back(std::move(granted_reservations_.back()));
-      granted_reservations_.pop_back();
+    while (reserved_keys_.size() > mark->reservation_count) {
+      revoked.push_back(std::move(reserved_keys_.back()));
+      reserved_keys_.pop_back();
     }
     writes.dropped_ranges_.resize(mark->dropped_range_count);
     writes.byte_count_ = mark->byte_count;
@@ -49,52 +49,40 @@ std::vector<proto::Reservation> UndoLog::begin_part(const proto::Part& part, Wri
     if (has_only_predicted_locks(part)) return revoked;
     marks_.clear();
     entries_.clear();
-    granted_reservations_.clear();
+    reserved_keys_.clear();
   } else if (marks_.empty() || marks_.back().savepoint < part.savepoint()) {
-    marks_.push_back({part.savepoint(), entries_.size(), granted_reservations_.size(),
+    marks_.push_back({part.savepoint(), entries_.size(), reserved_keys_.size(),
                       writes.dropped_ranges_.size(), writes.byte_count_});
   }
   return revoked;
 }
 
 void UndoLog::undo_entry(Entry& entry, WriteBuffer& writes) {
-  switch (entry.kind) {
-    case Entry::Kind::added_row:
-      writes.rows_.erase(entry.key);
-      for (proto::Reservation& reservation : entry.previous_reservations) {
-        writes.reservations_.emplace(entry.key, std::move(reservation));
-      }
-      break;
-    case Entry::Kind::replaced_row:
-      writes.rows_.at(entry.key) = std::move(entry.previous_row);
-      break;
-    case Entry::Kind::added_reservation:
-      writes.reservations_.erase(std::prev(writes.reservations_.upper_bound(entry.key)));
-      break;
-  }
+  writes.rows_.erase(entry.key);
+  writes.updates_.erase(entry.key);
+  if (entry.has_row) writes.rows_.emplace(entry.key, std::move(entry.row));
+  if (!entry.update.empty()) writes.updates_.emplace(entry.key, std::move(entry.update));
 }
 
 void UndoLog::record_merge(const WriteBuffer& writes, const WriteBuffer& later) {
   if (marks_.empty()) return;
-  for (const auto& [key, row] : later.rows_) {
-    Entry& entry = entries_.emplace_back(Entry{Entry::Kind::added_row, key});
-    if (const auto previous = writes.rows_.find(key); previous != writes.rows_.end()) {
-      entry.kind = Entry::Kind::replaced_row;
-      entry.previous_row = previous->second;
-      continue;
-    }
-    for (auto [next, end] = writes.reservations_.equal_range(key); next != end; ++next) {
-      entry.previous_reservations.push_back(next->second);
-    }
+  for (const auto& [key, row] : later.rows_) record_write(writes, key);
+  for (const auto& [key, update] : later.updates_) record_write(writes, key);
+}
+
+void UndoLog::record_write(const WriteBuffer& writes, const std::string& key) {
+  if (marks_.empty()) return;
+  Entry& entry = entries_.emplace_back(Entry{key});
+  if (const auto row = writes.rows_.find(key); row != writes.rows_.end()) {
+    entry.has_row = true;
+    entry.row = row->second;
+  } else if (const auto update = writes.updates_.find(key); update != writes.updates_.end()) {
+    entry.update = update->second;
   }
 }
 
-void UndoLog::record_added_reservation(const proto::Reservation& reservation) {
-  if (!marks_.empty()) entries_.push_back({Entry::Kind::added_reservation, reservation.key()});
-}
-
-void UndoLog::record_granted_reservation(const proto::Reservation& reservation) {
-  if (!marks_.empty()) granted_reservations_.push_back(reservation);
+void UndoLog::record_reservation(const std::string& key) {
+  if (!marks_.empty()) reserved_keys_.push_back(key);
 }
 
 }  // namespace interlock::txn

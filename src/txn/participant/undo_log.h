@@ -18,35 +18,30 @@ namespace interlock::txn {
 class UndoLog {
  public:
   // Undoes the writes that `part` rolls back, and prepares to record those of its operations.
-  // Returns the reservations that the lock table must revoke, newest first.
-  [[nodiscard]] std::vector<proto::Reservation> begin_part(const proto::Part& part,
-                                                           WriteBuffer& writes);
+  // Returns the keys of the reservations that the lock table must revoke, newest first.
+  [[nodiscard]] std::vector<std::string> begin_part(const proto::Part& part, WriteBuffer& writes);
   // True if begin_part() may take too long for the replica thread.
   bool is_expensive(const proto::Part& part, const WriteBuffer& writes) const;
 
   // Call these before the corresponding changes to `writes`.
   void record_merge(const WriteBuffer& writes, const WriteBuffer& later);
-  void record_added_reservation(const proto::Reservation& reservation);
-  // A round takes its reservations before it runs any operation, so after an error the lock table
-  // has some that the buffer lacks.
-  void record_granted_reservation(const proto::Reservation& reservation);
+  void record_write(const WriteBuffer& writes, const std::string& key);
+  void record_reservation(const std::string& key);
 
  private:
+  // What the buffer had for `key` before a write: a row, an update or nothing.
   struct Entry {
-    enum class Kind { added_row, replaced_row, added_reservation };
-
-    Kind kind;
     std::string key;
-    std::optional<std::string> previous_row;  // For replaced_row.
-    // For added_row, which replaces the key's reservations.
-    std::vector<proto::Reservation> previous_reservations;
+    bool has_row = false;
+    std::optional<std::string> row;
+    std::string update;
   };
 
   // The state before the first part with `savepoint`.
   struct Mark {
     std::uint64_t savepoint;
     std::size_t entry_count;
-    std::size_t granted_reservation_count;
+    std::size_t reservation_count;
     std::size_t dropped_range_count;
     std::size_t byte_count;
   };
@@ -56,7 +51,7 @@ class UndoLog {
 
   std::vector<Mark> marks_;  // In ascending order. Nothing is recorded while it is empty.
   std::vector<Entry> entries_;
-  std::vector<proto::Reservation> granted_reservations_;
+  std::vector<std::string> reserved_keys_;
 };
 
 }  // namespace interlock::txn

@@ -28,9 +28,11 @@ void UpgradePredictor::revise_steps(Branch& branch) const {
     if (request.is_logged || program.empty()) continue;
     const std::pair origin(branch.round_number, step.operation_index);
     for (UpgradeCandidate& candidate : candidates) {
-      candidate.is_upgraded |=
-          candidate.mode != request.mode && candidate.origin != origin &&
-          kv::have_common_key(candidate.key, candidate.end_key, request.key, request.end_key);
+      if (candidate.origin != origin && candidate.mode.conflicts_with(request.mode) &&
+          !candidate.mode.covers(request.mode) &&
+          kv::have_common_key(candidate.key, candidate.end_key, request.key, request.end_key)) {
+        candidate.upgrade |= request.mode;
+      }
     }
     if (is_last_round || request.mode == lock::LockMode::exclusive ||
         candidates.size() == max_candidate_count) {
@@ -39,22 +41,24 @@ void UpgradePredictor::revise_steps(Branch& branch) const {
     const std::uint64_t program_hash = hash_bytes(program);
     candidates.push_back({program_hash, std::string(request.key), std::string(request.end_key),
                           request.mode, origin});
-    const auto ratio = upgrade_ratios_.find(program_hash);
-    if (ratio != upgrade_ratios_.end() && ratio->second > min_upgrade_ratio) {
-      request.mode = lock::LockMode::exclusive;
+    const auto prediction = predictions_.find(program_hash);
+    if (prediction != predictions_.end() && prediction->second.ratio > min_upgrade_ratio) {
+      request.mode = (request.mode | prediction->second.upgrade).replace_reservation();
+      step.reservation = nullptr;
     }
   }
 }
 
 void UpgradePredictor::record_upgrades(const Branch& branch) {
   for (const UpgradeCandidate& candidate : branch.upgrade_candidates) {
-    if (candidate.is_upgraded) {
-      if (upgrade_ratios_.size() > max_program_count) upgrade_ratios_.clear();
-      double& ratio = upgrade_ratios_[candidate.program_hash];
+    if (!candidate.upgrade.empty()) {
+      if (predictions_.size() > max_program_count) predictions_.clear();
+      auto& [ratio, upgrade] = predictions_[candidate.program_hash];
       ratio += sample_weight * (1 - ratio);
-    } else if (const auto ratio = upgrade_ratios_.find(candidate.program_hash);
-               ratio != upgrade_ratios_.end()) {
-      ratio->second *= 1 - (branch.has_committed ? sample_weight : aborted_sample_weight);
+      upgrade |= candidate.upgrade;
+    } else if (const auto found = predictions_.find(candidate.program_hash);
+               found != predictions_.end()) {
+      found->second.ratio *= 1 - (branch.has_committed ? sample_weight : aborted_sample_weight);
     }
   }
 }

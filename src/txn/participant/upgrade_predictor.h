@@ -8,9 +8,9 @@
 
 namespace interlock::txn {
 
-// Learns which programs' shared locks and reservations are usually upgraded later in their
-// transaction, and makes those exclusive at once. Two transactions that both hold a lock and both
-// upgrade it would deadlock. Not thread-safe.
+// Learns which programs' locks and reservations are usually upgraded later in their transaction,
+// and takes the upgraded mode at once. Two transactions that both hold a lock and both upgrade it
+// would deadlock. Adding columns that do not conflict with a lock is no upgrade. Not thread-safe.
 class UpgradePredictor {
  public:
   // Call it whenever the steps of `branch.round` have been planned. Notes the upgrades among them,
@@ -20,8 +20,12 @@ class UpgradePredictor {
   void record_upgrades(const Branch& branch);
 
  private:
-  // By hash of the program: the moving average of whether its lock was upgraded.
-  absl::flat_hash_map<std::uint64_t, double> upgrade_ratios_;
+  struct Prediction {
+    double ratio = 0;        // The moving average of whether the lock was upgraded.
+    lock::LockMode upgrade;  // The union of those upgrades.
+  };
+
+  absl::flat_hash_map<std::uint64_t, Prediction> predictions_;  // By hash of the program.
 };
 
 }  // namespace interlock::txn

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "kv/column_update.h"
 #include "kv/write_batch.h"
 
 namespace interlock::txn {
@@ -9,17 +10,37 @@ namespace interlock::txn {
 void WriteBuffer::set_row(std::string_view key, std::optional<std::string> row) {
   byte_count_ += key.size() + (row ? row->size() : 0);
   rows_.insert_or_assign(rows_.end(), std::string(key), std::move(row));
+  if (!updates_.empty()) updates_.erase(key);
 }
 
-void WriteBuffer::add_reservation(const proto::Reservation& reservation) {
-  byte_count_ += reservation.key().size();
-  reservations_.emplace(reservation.key(), reservation);
+void WriteBuffer::add_update(std::string_view key, std::string update) {
+  byte_count_ += key.size() + update.size();
+  std::string& merged = updates_[std::string(key)];
+  merged = merged.empty() ? std::move(update) : kv::merge_updates(merged, update);
+}
+
+kv::ColumnMask WriteBuffer::get_assigned_columns(std::string_view key) const {
+  if (rows_.contains(key)) return kv::ColumnMask::all;
+  const auto update = updates_.find(key);
+  return update == updates_.end() ? kv::ColumnMask()
+                                  : kv::get_changed_columns(update->second).assigned;
+}
+
+bool WriteBuffer::has_write(std::string_view key, std::string_view end_key) const {
+  const auto has_key = [&](const auto& map) {
+    const auto next = map.lower_bound(key);
+    return next != map.end() && (next->first == key || next->first < end_key);
+  };
+  return has_key(rows_) || has_key(updates_);
 }
 
 void WriteBuffer::merge_buffer(WriteBuffer later) {
-  // A written row was computed from a read that included this buffer's deltas.
-  if (!reservations_.empty()) {
-    for (const auto& [key, row] : later.rows_) reservations_.erase(key);
+  const std::size_t byte_count = byte_count_ + later.byte_count_;
+  if (!updates_.empty()) {
+    for (const auto& [key, row] : later.rows_) updates_.erase(key);
+    for (auto& [key, update] : later.updates_) add_update(key, std::move(update));
+  } else {
+    updates_ = std::move(later.updates_);
   }
   if (rows_.empty()) {
     rows_ = std::move(later.rows_);
@@ -28,11 +49,15 @@ void WriteBuffer::merge_buffer(WriteBuffer later) {
   }
   dropped_ranges_.insert(dropped_ranges_.end(), later.dropped_ranges_.begin(),
                          later.dropped_ranges_.end());
-  byte_count_ += later.byte_count_;
+  byte_count_ = byte_count;
 }
 
 void WriteBuffer::encode_writes() {
-  if (encoded_writes_.empty()) encoded_writes_.reserve(byte_count_ + 4 * rows_.size());
+  if (encoded_writes_.empty())
+    encoded_writes_.reserve(byte_count_ + 4 * (rows_.size() + updates_.size()));
+  for (const auto& [key, update] : std::exchange(updates_, {})) {
+    kv::append_write(encoded_writes_, {kv::WriteKind::update, key, update});
+  }
   for (const auto& [key, row] : std::exchange(rows_, {})) {
     kv::append_write(encoded_writes_, row ? kv::Write{kv::WriteKind::put, key, *row}
                                           : kv::Write{kv::WriteKind::erase, key, {}});

@@ -9,34 +9,41 @@
 #include <string_view>
 #include <vector>
 
+#include "kv/column_mask.h"
 #include "kv/key_range.h"
-#include "proto/operation.pb.h"
 
 namespace interlock::txn {
 
 // Uncommitted writes at one site.
 class WriteBuffer {
  public:
-  // nullopt is an erased row.
+  // Whole rows. nullopt is an erased row.
   using RowMap = absl::btree_map<std::string, std::optional<std::string>, std::less<>>;
-  // Changes to committed rows that are known only as deltas. No key is also in the RowMap.
-  using ReservationMap = absl::btree_multimap<std::string, proto::Reservation, std::less<>>;
+  // Changes to some columns of committed rows (kv/column_update.h). No key is also in the RowMap.
+  using UpdateMap = absl::btree_map<std::string, std::string, std::less<>>;
 
+  // `row` must include the effect of the key's update, which it replaces.
   void set_row(std::string_view key, std::optional<std::string> row);
+  void add_update(std::string_view key, std::string update);
   void drop_range(const kv::KeyRange& range) { dropped_ranges_.push_back(range); }
-  void add_reservation(const proto::Reservation& reservation);
 
-  // Applies `later`, which has no reservations, on top of this buffer.
+  // Applies `later` on top of this buffer.
   void merge_buffer(WriteBuffer later);
 
   const RowMap& get_rows() const { return rows_; }
-  const ReservationMap& get_reservations() const { return reservations_; }
+  const UpdateMap& get_updates() const { return updates_; }
+  // Returns all columns if the whole row of `key` is written.
+  kv::ColumnMask get_assigned_columns(std::string_view key) const;
+  // True if `key`, or a key in [key, end_key) unless `end_key` is empty, has a row or an update.
+  bool has_write(std::string_view key, std::string_view end_key) const;
+
   std::size_t get_byte_count() const { return byte_count_; }
   // An estimate that includes the overhead of each row's allocations.
-  std::size_t get_memory_bytes() const { return byte_count_ + 128 * rows_.size(); }
+  std::size_t get_memory_bytes() const {
+    return byte_count_ + 128 * (rows_.size() + updates_.size());
+  }
   bool empty() const {
-    return rows_.empty() && encoded_writes_.empty() && reservations_.empty() &&
-           dropped_ranges_.empty();
+    return rows_.empty() && encoded_writes_.empty() && updates_.empty() && dropped_ranges_.empty();
   }
 
   // True if encoding, merging or freeing the rows takes too long for the replica thread.
@@ -44,8 +51,8 @@ class WriteBuffer {
     return rows_.size() > 4096 || (!rows_.empty() && byte_count_ > (1 << 20));
   }
 
-  // Converts the rows and dropped ranges to a write batch. No row may be read or written
-  // afterwards.
+  // Converts everything to a write batch, in which the updates come first. No row may be read or
+  // written afterwards.
   void encode_writes();
   // Calls encode_writes(), and removes the batch.
   std::string take_write_batch();
@@ -54,7 +61,7 @@ class WriteBuffer {
   friend class UndoLog;
 
   RowMap rows_;
-  ReservationMap reservations_;
+  UpdateMap updates_;
   std::vector<kv::KeyRange> dropped_ranges_;
   std::string encoded_writes_;
   std::size_t byte_count_ = 0;  // Counts replaced rows too.

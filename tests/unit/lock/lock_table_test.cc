@@ -9,12 +9,20 @@
 namespace interlock::lock {
 namespace {
 
-using enum LockMode;
 using enum LockStatus;
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 
 constexpr TransactionId t1{1}, t2{2}, t3{3}, t4{4};
+constexpr LockMode shared = LockMode::shared;
+constexpr LockMode exclusive = LockMode::exclusive;
+
+LockMode read_column(std::uint32_t column) {
+  return LockMode::read_columns(kv::ColumnMask::from_column(column));
+}
+LockMode assign_column(std::uint32_t column) {
+  return {kv::ColumnMask::existence, kv::ColumnMask::from_column(column)};
+}
 
 std::string make_key(std::string_view suffix) { return "table001" + std::string(suffix); }
 
@@ -31,35 +39,22 @@ class LockTableTest : public ::testing::Test {
   }
 
   // Defaults to the bounds of CHECK (value >= 0) on a bigint.
-  static proto::Reservation make_reservation(std::int64_t delta,
-                                             std::optional<std::int64_t> min_value = {}) {
-    proto::Reservation reservation;
-    reservation.set_key(make_key("slot"));
-    proto::CounterChange& change = *reservation.add_changes();
-    change.set_delta(delta);
-    change.set_min_value(min_value.value_or(-delta));
-    change.set_max_value(INT64_MAX - std::max<std::int64_t>(delta, 0));
-    return reservation;
-  }
-
   LockStatus reserve_delta(TransactionId id, std::int64_t delta,
                            std::optional<std::int64_t> min_value = {}) {
-    return table.acquire_reservation(id, make_reservation(delta, min_value));
+    const kv::CounterBound bound{
+        {{0}}, min_value.value_or(-delta), INT64_MAX - std::max<std::int64_t>(delta, 0)};
+    return table.acquire_reservation(id, make_key("slot"), {{{0, delta}}, {bound}});
   }
 
-  std::vector<Wakeup> abort_transaction(TransactionId id) { return table.release_locks(id, false); }
+  std::vector<Wakeup> abort_transaction(TransactionId id) { return table.release_locks(id); }
 
   std::vector<Wakeup> commit_delta(TransactionId id, std::int64_t delta) {
     *counter += delta;
-    return table.release_locks(id, true);
+    return table.release_locks(id);
   }
 
   std::optional<std::int64_t> counter = 10;
-  int read_count = 0;
-  LockTable table{[this](std::string_view, std::uint32_t) {
-    ++read_count;
-    return counter;
-  }};
+  LockTable table{[this](std::string_view, std::uint32_t) { return counter; }};
 };
 
 TEST_F(LockTableTest, DowngradedLockAdmitsReadersAndOutlastsTheLease) {
@@ -216,20 +211,19 @@ TEST_F(LockTableTest, ReservationsCannotOverflow) {
   EXPECT_EQ(reserve_delta(t3, INT64_MAX), refused);
 }
 
-TEST_F(LockTableTest, CounterIsCachedOnlyWhileReservationsAreOutstanding) {
+TEST_F(LockTableTest, WaitingReservationSeesTheWriteBeforeIt) {
   EXPECT_EQ(reserve_delta(t1, -1), granted);
   EXPECT_EQ(reserve_delta(t2, -1), granted);
-  EXPECT_EQ(read_count, 1);
   EXPECT_EQ(lock_key(t3, "slot", exclusive), waiting);
   EXPECT_EQ(reserve_delta(t4, -1), waiting);
   EXPECT_THAT(commit_delta(t1, -1), IsEmpty());
   EXPECT_THAT(commit_delta(t2, -1), ElementsAre(Wakeup{t3, granted}));
   counter.reset();
-  EXPECT_THAT(table.release_locks(t3, true), ElementsAre(Wakeup{t4, refused}));
+  EXPECT_THAT(table.release_locks(t3), ElementsAre(Wakeup{t4, refused}));
 }
 
 TEST_F(LockTableTest, RestoredReservationBlocksOnlyItsAmount) {
-  table.restore_reservation(t1, make_reservation(-7));
+  table.restore_deltas(t1, make_key("slot"), {{0, -7}});
   table.restore_lock(t1, {make_key("wagon"), {}, exclusive});
   EXPECT_EQ(reserve_delta(t2, -3), granted);
   EXPECT_EQ(reserve_delta(t3, -1), waiting);
@@ -239,9 +233,54 @@ TEST_F(LockTableTest, RestoredReservationBlocksOnlyItsAmount) {
 
 TEST_F(LockTableTest, RestoredCounterThatCannotBeReadGrantsNothing) {
   counter.reset();
-  table.restore_reservation(t1, make_reservation(1));
+  table.restore_deltas(t1, make_key("slot"), {{0, 1}});
   EXPECT_EQ(reserve_delta(t2, 900), refused);
   EXPECT_EQ(lock_key(t2, "slot", exclusive), waiting);
+}
+
+TEST_F(LockTableTest, LocksConflictOnlyOnCommonColumns) {
+  EXPECT_EQ(reserve_delta(t1, -1), granted);
+  EXPECT_EQ(lock_key(t1, "slot", assign_column(1)), granted);
+  EXPECT_EQ(lock_key(t2, "slot", assign_column(1)), granted);
+  EXPECT_EQ(lock_range(t3, "a", "z", read_column(2)), granted);
+  EXPECT_EQ(table.get_columns_assigned_by_others(t1, make_key("slot")), assign_column(1).assigns);
+  EXPECT_EQ(lock_key(t3, "slot", read_column(1)), waiting);
+  EXPECT_EQ(lock_key(t4, "slot", assign_column(0)), waiting);
+  EXPECT_THAT(abort_transaction(t1), ElementsAre(Wakeup{t4, granted}));
+  EXPECT_THAT(abort_transaction(t2), ElementsAre(Wakeup{t3, granted}));
+}
+
+TEST_F(LockTableTest, ForUpdateExcludesWritersAndLockersButNoReader) {
+  EXPECT_EQ(lock_key(t1, "slot", LockMode::for_update), granted);
+  EXPECT_EQ(lock_key(t2, "slot", read_column(0)), granted);
+  EXPECT_EQ(lock_key(t2, "slot", shared), waiting);
+  EXPECT_EQ(lock_key(t3, "slot", assign_column(1)), waiting);
+  EXPECT_EQ(lock_key(t4, "slot", LockMode::for_update), waiting);
+}
+
+TEST_F(LockTableTest, HolderOfOtherColumnsDoesNotOvertakeAReader) {
+  EXPECT_EQ(reserve_delta(t1, -1), granted);
+  EXPECT_EQ(lock_key(t2, "slot", read_column(0)), waiting);
+  EXPECT_EQ(lock_key(t3, "slot", read_column(1)), granted);
+  EXPECT_EQ(reserve_delta(t3, -1), waiting);
+  EXPECT_THAT(abort_transaction(t1), ElementsAre(Wakeup{t2, granted}));
+}
+
+TEST_F(LockTableTest, LeaseExpiryKeepsOnlyTheReadsThatWritesDependOn) {
+  EXPECT_EQ(lock_key(t1, "a", read_column(0) | assign_column(1)), granted);
+  EXPECT_EQ(lock_key(t1, "b", LockMode::for_update | assign_column(1)), granted);
+  EXPECT_EQ(lock_key(t2, "a", assign_column(0)), waiting);
+  EXPECT_EQ(lock_key(t3, "b", assign_column(0)), waiting);
+  EXPECT_THAT(table.release_unlogged_locks(t1), ElementsAre(Wakeup{t2, granted}));
+}
+
+TEST_F(LockTableTest, DeltaOfACommitThatIsNotDurableIsUncertain) {
+  EXPECT_EQ(reserve_delta(t1, 5), granted);
+  counter = 15;
+  table.begin_commit(t1);
+  EXPECT_EQ(reserve_delta(t2, -16), refused);
+  EXPECT_EQ(reserve_delta(t2, -15), waiting);
+  EXPECT_THAT(table.release_locks(t1), ElementsAre(Wakeup{t2, granted}));
 }
 
 }  // namespace

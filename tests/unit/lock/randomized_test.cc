@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <ranges>
 #include <set>
 #include <string>
 
@@ -20,20 +21,36 @@ constexpr std::int64_t max_counter_value = 12;
 
 std::string make_key(int index) { return "table001" + std::to_string(index); }
 
+// Each row has two counters.
+using Counters = std::array<std::int64_t, 2>;
+
+Counters add_counters(const Counters& first, const Counters& second) {
+  return {first[0] + second[0], first[1] + second[1]};
+}
+
 struct Request {
   int begin = 0;
   int end = 0;
   bool is_range = false;
   LockMode mode = LockMode::shared;
-  std::int64_t delta = 0;
-  std::int64_t min_value = 0;
+  kv::Reservation reservation;
+  Counters deltas{};          // Zero once the reservation is revoked.
+  Counters earlier_deltas{};  // Those of its transaction when it was made.
+  bool is_revoked = false;
 
-  bool allows_value(std::int64_t value) const {
-    return min_value <= value && value + delta <= max_counter_value;
+  bool is_reservation() const { return !reservation.deltas.empty(); }
+  bool allows_values(const Counters& committed) const {
+    const Counters values = add_counters(committed, earlier_deltas);
+    return std::ranges::all_of(reservation.bounds, [&](const kv::CounterBound& bound) {
+      std::int64_t sum = 0;
+      for (const auto& [column, coefficient] : bound.expression)
+        sum += coefficient * values[column];
+      return bound.min_value <= sum && sum <= bound.max_value;
+    });
   }
+  bool overlaps(const Request& other) const { return begin < other.end && other.begin < end; }
   bool conflicts_with(const Request& other) const {
-    return begin < other.end && other.begin < end &&
-           (mode != other.mode || mode == LockMode::exclusive);
+    return overlaps(other) && mode.conflicts_with(other.mode);
   }
 };
 
@@ -46,13 +63,15 @@ struct ModelTransaction {
 class Model {
  public:
   explicit Model(std::uint64_t seed) : random_(seed), range_share_(seed % 3 * 0.1) {
-    counters_.fill(6);
+    counters_.fill({6, 6});
   }
 
   void run_step() {
     const int index = static_cast<int>(random_.draw_below(transaction_count));
     if (random_.draw_chance(0.2)) {
       end_transaction(index, !transactions_[index].waiting && random_.draw_chance(0.7));
+    } else if (!transactions_[index].waiting && random_.draw_chance(0.1)) {
+      revoke_newest_reservation(index);
     } else if (!transactions_[index].waiting) {
       submit_request(index, draw_request());
     } else if (random_.draw_chance(0.2)) {
@@ -76,33 +95,51 @@ class Model {
     Request request{.begin = static_cast<int>(random_.draw_below(key_count))};
     request.is_range = random_.draw_chance(range_share_);
     request.end = request.begin + 1;
-    request.mode = random_.draw_chance(0.6) ? LockMode::shared : LockMode::exclusive;
+    const auto draw_column = [&] { return kv::ColumnMask::from_column(random_.draw_below(4)); };
+    const std::array modes = {LockMode::shared,
+                              LockMode::for_update,
+                              LockMode::exclusive,
+                              LockMode::read_columns(draw_column()),
+                              LockMode{kv::ColumnMask::existence, draw_column()},
+                              LockMode{kv::ColumnMask::existence | draw_column(), draw_column()}};
+    request.mode = modes[random_.draw_below(modes.size())];
     if (request.is_range) {
       request.end += static_cast<int>(random_.draw_below(3));
     } else if (random_.draw_chance(0.6)) {
       request = {.begin = request.begin % 2, .end = request.begin % 2 + 1};
-      request.mode = LockMode::reservation;
-      request.delta = static_cast<std::int64_t>(random_.draw_below(9)) - 4;
-      request.min_value = -request.delta + (random_.draw_chance(0.2) ? 3 : 0);
+      const auto column = static_cast<std::uint32_t>(random_.draw_below(2));
+      const std::int64_t delta = request.deltas[column] =
+          static_cast<std::int64_t>(random_.draw_below(9)) - 4;
+      const kv::CounterBound bound{
+          {{column}}, -delta + (random_.draw_chance(0.2) ? 3 : 0), max_counter_value - delta};
+      request.reservation = {{{column, delta}}, {bound}};
+      if (random_.draw_chance(0.2)) request.reservation.bounds.push_back({{{0, 1}, {1, 2}}, 14});
+      if (random_.draw_chance(0.2))
+        request.reservation.bounds.push_back({{{0, 1}, {1, -1}}, -4, 4});
+      request.mode = request.reservation.get_access();
     }
     return request;
   }
 
-  void submit_request(int index, const Request& request) {
+  void revoke_newest_reservation(int index) {
+    for (Request& held : std::views::reverse(transactions_[index].granted)) {
+      if (!held.is_reservation() || std::exchange(held.is_revoked, true)) continue;
+      held.deltas = {};
+      return apply_wakeups(table_.revoke_reservation(get_id(index), make_key(held.begin)));
+    }
+  }
+
+  void submit_request(int index, Request request) {
+    request.earlier_deltas = get_deltas(index, request.begin);
     ModelTransaction& transaction = transactions_[index];
     if (transaction.granted.empty() && random_.draw_chance(0.3)) {
       transaction.priority = Priority{random_.draw_below(1000)};
       table_.set_priority(get_id(index), transaction.priority);
     }
     LockStatus status{};
-    if (request.mode == LockMode::reservation) {
-      proto::Reservation reservation;
-      reservation.set_key(make_key(request.begin));
-      proto::CounterChange& change = *reservation.add_changes();
-      change.set_delta(request.delta);
-      change.set_min_value(request.min_value);
-      change.set_max_value(max_counter_value - request.delta);
-      status = table_.acquire_reservation(get_id(index), reservation);
+    if (request.is_reservation()) {
+      status =
+          table_.acquire_reservation(get_id(index), make_key(request.begin), request.reservation);
     } else {
       const std::string end_key = request.is_range ? make_key(request.end) : "";
       status = table_.acquire_lock(get_id(index), {make_key(request.begin), end_key, request.mode});
@@ -117,8 +154,7 @@ class Model {
       if (!other.waiting || other.priority >= transaction.priority) continue;
       const auto blocks_other = [&](const Request& lock) {
         return lock.conflicts_with(*other.waiting) ||
-               (lock.mode == LockMode::reservation && other.waiting->mode == lock.mode &&
-                other.waiting->begin == lock.begin);
+               (lock.overlaps(*other.waiting) && lock.mode.competes_with(other.waiting->mode));
       };
       EXPECT_TRUE(!blocks_other(request) || std::ranges::any_of(transaction.granted, blocks_other));
     }
@@ -132,14 +168,13 @@ class Model {
     const Request request = *std::exchange(transaction.waiting, std::nullopt);
     if (status == LockStatus::granted) transaction.granted.push_back(request);
     if (status != LockStatus::refused) return;
-    Request read = request;
-    read.mode = LockMode::shared;
-    const bool holds_exclusive_lock = std::ranges::any_of(transaction.granted, [&](auto& held) {
-      return held.mode == LockMode::exclusive && held.conflicts_with(read);
+    const bool may_assign_counter = std::ranges::any_of(transaction.granted, [&](auto& held) {
+      return held.overlaps(request) &&
+             held.mode.assigns.intersects(request.mode.get_reserved_columns());
     });
-    if (holds_exclusive_lock) return;
-    for (const std::int64_t value : get_possible_values(index, request.begin)) {
-      EXPECT_FALSE(request.allows_value(value + get_delta(index, request.begin)));
+    if (may_assign_counter) return;
+    for (const Counters& values : get_possible_values(index, request.begin)) {
+      EXPECT_FALSE(request.allows_values(values));
     }
   }
 
@@ -151,34 +186,43 @@ class Model {
 
   void end_transaction(int index, bool is_committed) {
     for (int key = 0; is_committed && key < key_count; ++key) {
-      counters_[key] += get_delta(index, key);
+      counters_[key] = add_counters(counters_[key], get_deltas(index, key));
     }
     for (const Request& held : transactions_[index].granted) {
-      if (is_committed && held.mode == LockMode::exclusive) {
-        counters_[held.begin] = static_cast<std::int64_t>(random_.draw_below(max_counter_value));
+      for (const std::uint32_t column : {0, 1}) {
+        if (!is_committed || !held.mode.assigns.contains(kv::ColumnMask::from_column(column)))
+          continue;
+        counters_[held.begin][column] =
+            static_cast<std::int64_t>(random_.draw_below(max_counter_value));
       }
     }
     transactions_[index] = {};
-    apply_wakeups(table_.release_locks(get_id(index), is_committed));
+    apply_wakeups(table_.release_locks(get_id(index)));
   }
 
-  std::int64_t get_delta(int index, int key) const {
-    std::int64_t delta = 0;
+  Counters get_deltas(int index, int key) const {
+    Counters deltas{};
     for (const Request& held : transactions_[index].granted) {
-      if (held.begin == key) delta += held.delta;
+      if (held.begin == key) deltas = add_counters(deltas, held.deltas);
     }
-    return delta;
+    return deltas;
   }
 
-  // Returns the counter's value under every outcome of the transactions other than `index`.
-  std::set<std::int64_t> get_possible_values(int index, int key) const {
-    std::set<std::int64_t> values = {counters_[key]};
+  // Returns the counters under every outcome of the transactions other than `index`. Each may still
+  // revoke its newest reservations.
+  std::set<Counters> get_possible_values(int index, int key) const {
+    std::set<Counters> outcomes = {counters_[key]};
     for (int other = 0; other < transaction_count; ++other) {
-      if (other == index) continue;
-      for (const std::int64_t value : std::set(values))
-        values.insert(value + get_delta(other, key));
+      const std::vector<Counters> earlier_outcomes(outcomes.begin(), outcomes.end());
+      Counters deltas{};
+      for (const Request& held : transactions_[other].granted) {
+        if (other == index || held.begin != key || !held.is_reservation()) continue;
+        deltas = add_counters(deltas, held.deltas);
+        for (const Counters& values : earlier_outcomes)
+          outcomes.insert(add_counters(values, deltas));
+      }
     }
-    return values;
+    return outcomes;
   }
 
   bool has_conflicting_holder(int index, const Request& request) const {
@@ -192,14 +236,12 @@ class Model {
 
   void check_state() {
     for (int index = 0; index < transaction_count; ++index) {
-      std::array<std::int64_t, key_count> own_deltas{};
       for (const Request& held : transactions_[index].granted) {
         ASSERT_FALSE(has_conflicting_holder(index, held));
-        if (held.mode != LockMode::reservation) continue;
-        for (const std::int64_t value : get_possible_values(index, held.begin)) {
-          ASSERT_TRUE(held.allows_value(value + own_deltas[held.begin]));
+        if (!held.is_reservation()) continue;
+        for (const Counters& values : get_possible_values(index, held.begin)) {
+          ASSERT_TRUE(held.allows_values(values));
         }
-        own_deltas[held.begin] += held.delta;
       }
       const std::optional<Request>& waiting = transactions_[index].waiting;
       ASSERT_EQ(table_.get_waiting_request(get_id(index)).has_value(), waiting.has_value());
@@ -207,7 +249,7 @@ class Model {
       // No wakeup was lost: something is in the way of every waiter.
       const bool has_holders = !table_.get_blocking_holders(get_id(index)).empty();
       ASSERT_TRUE(has_holders || !table_.get_blocking_waiters(get_id(index)).empty());
-      if (waiting->mode != LockMode::reservation) {
+      if (!waiting->is_reservation()) {
         ASSERT_EQ(has_holders, has_conflicting_holder(index, *waiting));
       }
     }
@@ -215,10 +257,10 @@ class Model {
 
   Random random_;
   double range_share_;
-  std::array<std::int64_t, key_count> counters_{};
+  std::array<Counters, key_count> counters_{};
   std::array<ModelTransaction, transaction_count> transactions_;
-  LockTable table_{[this](std::string_view key, std::uint32_t) {
-    return std::optional(counters_[key.back() - '0']);
+  LockTable table_{[this](std::string_view key, std::uint32_t column) {
+    return std::optional(counters_[key.back() - '0'][column]);
   }};
 };
 

@@ -12,8 +12,10 @@ using testing::HasSubstr;
 
 constexpr Duration max_local_latency = 20ms;  // The shortest round trip between sites is 80 ms.
 
+// It reads the column that it assigns, so that two such updates conflict.
 std::string make_update(int site, int id = 1, int amount = 1) {
-  return fmt::format("UPDATE items SET amount = {} WHERE site = {} AND id = {}", amount, site, id);
+  return fmt::format("UPDATE items SET amount = {} WHERE site = {} AND id = {} AND amount >= 0",
+                     amount, site, id);
 }
 
 std::string make_read(int site, int id = 1) {
@@ -79,7 +81,8 @@ class ContentionTest : public testing::Test {
   std::string try_shared_lock(SqlClient& client) {
     run_query(client, "BEGIN;" + make_update(2, 3));
     std::string code =
-        cluster.run_query(client, "SELECT code FROM items WHERE site = 2 AND id = 1").error_code;
+        cluster.run_query(client, "SELECT code FROM items WHERE site = 2 AND id = 1 FOR SHARE")
+            .error_code;
     run_query(client, "ROLLBACK");
     return code;
   }

@@ -189,7 +189,7 @@ TEST_F(PartialFailureTest, SiteThatCannotHearIsTreatedAsFastAsASilentOne) {
   cluster.add_link_fault(1, 3, cut, 1h);
   cluster.add_link_fault(2, 3, cut, 1h);
   const auto& stalled =
-      cluster.start_query(holder, "UPDATE items SET note = 'a' WHERE site IN (2, 3)");
+      cluster.start_query(holder, "UPDATE items SET note = concat(note, 'a') WHERE site IN (2, 3)");
   run_for(200ms);
   const auto& blocked = cluster.start_query(waiter, update);
   run_for(700ms);
@@ -197,7 +197,8 @@ TEST_F(PartialFailureTest, SiteThatCannotHearIsTreatedAsFastAsASilentOne) {
   EXPECT_THAT(stalled->error_message, HasSubstr("site 3 does not answer"));
   EXPECT_EQ(blocked->error_message, "");
   run_for(1300ms);
-  const auto& refused = cluster.start_query(waiter, "UPDATE items SET note = 'a' WHERE site = 3");
+  const auto& refused =
+      cluster.start_query(waiter, "UPDATE items SET note = concat(note, 'a') WHERE site = 3");
   run_for(10ms);
   ASSERT_TRUE(refused);
   EXPECT_THAT(refused->error_message, HasSubstr("site 3 is unreachable"));

@@ -10,8 +10,12 @@ namespace {
 
 using testing::HasSubstr;
 
+// It reads the column that it assigns, so that two such updates conflict.
 std::string make_update(std::string_view sites, int id = 1) {
-  return fmt::format("UPDATE items SET note = 'changed' WHERE site IN ({}) AND id = {}", sites, id);
+  return fmt::format(
+      "UPDATE items SET note = 'changed' WHERE site IN ({}) AND id = {} AND note IS DISTINCT FROM "
+      "'other'",
+      sites, id);
 }
 
 class SilentSiteTest : public testing::Test {

@@ -17,6 +17,13 @@ proto::Lock make_lock(const std::string& key, bool is_exclusive) {
   return lock;
 }
 
+proto::Reservation make_reservation(const std::string& key) {
+  proto::Reservation reservation;
+  reservation.set_key(key);
+  reservation.add_changes()->set_delta(1);
+  return reservation;
+}
+
 Branch make_branch(const proto::Part& part) {
   Branch branch;
   branch.workspace = std::make_shared<Workspace>();
@@ -29,7 +36,8 @@ Branch make_branch(const proto::Part& part) {
 std::vector<std::string> describe_steps(const Branch& branch) {
   std::vector<std::string> steps;
   for (const LockStep& step : branch.round->steps) {
-    steps.push_back(std::string(step.request.key) + "SXR"[static_cast<int>(step.request.mode)]);
+    const char* mode = step.request.mode.conflicts_with(step.request.mode) ? "X" : "S";
+    steps.push_back(std::string(step.request.key) + (step.reservation != nullptr ? "R" : mode));
   }
   return steps;
 }
@@ -41,10 +49,10 @@ TEST(LockPlan, OrdersKeysAndAvoidsUpgrades) {
     operation->add_version_checks()->set_key("v");
     return operation;
   };
-  add_operation()->mutable_reservation()->set_key("d");
+  *add_operation()->mutable_reservation() = make_reservation("d");
   *add_operation()->add_locks() = make_lock("c", false);
-  add_operation()->mutable_reservation()->set_key("c");
-  add_operation()->mutable_reservation()->set_key("d");
+  *add_operation()->mutable_reservation() = make_reservation("c");
+  *add_operation()->mutable_reservation() = make_reservation("d");
   *add_operation()->add_locks() = make_lock("b", false);
   *add_operation()->add_locks() = make_lock("a", false);
   *add_operation()->add_locks() = make_lock("b", true);
