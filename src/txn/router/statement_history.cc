@@ -26,8 +26,9 @@ void limit_size(auto& entries) {
 
 bool StatementHistory::precede_write(std::span<const Fingerprint> reads) const {
   const std::lock_guard lock(mutex_);
-  return std::ranges::all_of(
-      reads, [this](const Fingerprint& read) { return write_scores_.contains(read.program_hash); });
+  return !reads.empty() && std::ranges::all_of(reads, [this](const Fingerprint& read) {
+    return write_scores_.contains(read.program_hash);
+  });
 }
 
 void StatementHistory::record_write(std::span<const Fingerprint> reads) {

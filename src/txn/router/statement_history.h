@@ -46,8 +46,8 @@ class ValidationFailures {
 // costs time, never isolation. Thread-safe. Reads no clock.
 class StatementHistory {
  public:
-  // True if each of `reads` has recently preceded a write. Such reads speculate, or wait for their
-  // locks, because a snapshot would only delay their transaction's abort.
+  // True if there are `reads`, and each has recently preceded a write. Such reads speculate, or
+  // wait for their locks, because a snapshot would only delay their transaction's abort.
   bool precede_write(std::span<const Fingerprint> reads) const;
   // Each takes the reads of one transaction, with no program twice.
   void record_write(std::span<const Fingerprint> reads);

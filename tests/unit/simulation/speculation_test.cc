@@ -155,6 +155,17 @@ TEST_F(SpeculationTest, EmptyUpdateWithGatewayJoinNeedsItsSites) {
               response.results.at(0).command_tag == "UPDATE 1");
 }
 
+TEST_F(SpeculationTest, CallOfFunctionDoesNotMakeReaderSpeculate) {
+  run_query(home_client,
+            "CREATE FUNCTION add_one(n integer) RETURNS integer IMMUTABLE RETURN n + 1");
+  cluster.get_context().loop.run_for(1s);
+  run_query(client, "ROLLBACK");
+  run_query(remote_client, "UPDATE items SET amount = 7 WHERE site = 2 AND id = 1");
+  for (const char* text : {"BEGIN", "SELECT add_one(1)"}) run_query(client, text);
+  EXPECT_THAT(run_query(client, "SELECT amount FROM items WHERE site = 2 AND id = 1").rows,
+              ElementsAre(Row{"7"}));
+}
+
 TEST_F(SpeculationTest, ThousandsOfRowsAndLongPauseCostNoRoundTrip) {
   run_at_home("INSERT INTO items SELECT 2, id, id, 'new' FROM generate_series(10, 3009) id");
   cluster.get_context().loop.run_for(15s);
