@@ -262,3 +262,16 @@ choose no such staleness, and 31 more starts gave none.
 - *The tuner's tests are weaker than those of 0.2.0.* Selfish sites must fall below 0.7 of the rate, with priority off, instead of 0.5.
   The partition lasts 20 s instead of 95 s, and the rate is measured 43 s after it instead of 15 s, so learning during a partition is not tested.
   The old scenario now reaches 76% of the best table, where 85% was required. Almost nothing commits during its partition, so there is nothing to learn from.
+
+## The two liveness defects
+
+Both now have scripted tests, because the seeds give other runs after any change.
+
+- **The late 40003.** Every node keeps the replies to the last 30 s of other nodes' commits, and the leader answers a probe
+  with the reply. Giving up earlier would have been simpler, but turns a known commit into an unknown one. A reply above
+  256 KiB, or one from before the leader's own last checkpoint and restart, is still lost.
+- **The disk that stayed empty.** A follower reported "caught up" before the record of that was durable. It now waits for the sync.
+
+The simulation now bounds the age of stale and speculative reads in every seed, from the last time without a fault. The far
+site of a cut link is excused only if its leader really hands over. `checkpoint_entries=100` in the sanitizers' test was no
+weakening by choice: it is the setting's minimum.
