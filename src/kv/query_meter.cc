@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <exception>
+#include <mutex>
 
 #include "base/error.h"
 
@@ -16,6 +17,19 @@ constexpr std::int64_t min_value_bytes = 256;
 // Reservations are rounded down to this, so a small statement never fails or touches the budget.
 constexpr std::size_t reservation_unit_bytes = std::size_t{1} << 20;
 constexpr Work cpu_sample_interval = std::chrono::milliseconds(1);
+
+// Once a third of the budget is used, only one statement at a time may grow beyond this. Otherwise
+// many that would each fit could all fail.
+constexpr std::size_t max_unleased_bytes = std::size_t{16} << 20;
+// Growing renews the lease. A statement takes it over after `growth_timeout`.
+constexpr Work growth_lease_duration = std::chrono::milliseconds(500);
+constexpr Work growth_timeout = std::chrono::seconds(5);
+
+struct GrowthLease {
+  std::mutex mutex;
+  const QueryMeter* owner = nullptr;
+  Work expiry{};
+} growth_lease;
 
 const ThreadMonitor* thread_monitor = nullptr;
 
@@ -57,9 +71,8 @@ void QueryMeter::check_limits(Work estimated_work) {
 void QueryMeter::reserve_memory() {
   byte_count_ = std::max<std::int64_t>(byte_count_, 0);
   const std::size_t size = get_byte_count() / reservation_unit_bytes * reservation_unit_bytes;
-  // A statement must leave half of its own size free, so the largest one fails first.
-  if (size > reservation_.get_size() && may_fail_ &&
-      budget_.get_used_bytes() - reservation_.get_size() + size + size / 2 > budget_.get_limit()) {
+  if (had_growth_lease_ && size <= max_unleased_bytes) release_growth_lease();
+  if (size > reservation_.get_size() && may_fail_ && !wait_for_growth(size)) {
     Error error(error_code::out_of_memory,
                 fmt::format("out of memory: the statement needs more than {} MiB, and all "
                             "statements of the node share {} MiB",
@@ -70,6 +83,38 @@ void QueryMeter::reserve_memory() {
   reservation_.resize(size);
 }
 
+// Returns false if the statement cannot have `size` bytes, which it has already allocated.
+bool QueryMeter::wait_for_growth(std::size_t size) {
+  const std::size_t allowed_size = reservation_.get_size();
+  MemoryReservation excess(budget_);
+  excess.resize(size - allowed_size);
+  const Work deadline = thread_monitor->read_wall_time() + growth_timeout;
+  while (size > max_unleased_bytes && budget_.get_used_bytes() > budget_.get_limit() / 3 &&
+         !std::current_exception() && !renew_growth_lease(deadline)) {
+    // This leaves a gateway's or the replica's thread, and notices a cancel.
+    work_meter_.charge_work(std::chrono::milliseconds(10));
+    thread_monitor->pause_worker();
+  }
+  // A statement must leave its own size free, so the largest one fails first.
+  return budget_.get_used_bytes() + size <= budget_.get_limit();
+}
+
+// Returns false if another statement has it.
+bool QueryMeter::renew_growth_lease(Work deadline) {
+  const Work now = thread_monitor->read_wall_time();
+  const std::lock_guard lock(growth_lease.mutex);
+  if (growth_lease.owner != this && now < std::min(growth_lease.expiry, deadline)) return false;
+  growth_lease.owner = this;
+  growth_lease.expiry = now + growth_lease_duration;
+  return had_growth_lease_ = true;
+}
+
+void QueryMeter::release_growth_lease() {
+  had_growth_lease_ = false;
+  const std::lock_guard lock(growth_lease.mutex);
+  if (growth_lease.owner == this) growth_lease.expiry = {};
+}
+
 Work QueryMeter::measure_uncharged_work(Work estimated_work) {
   const Work wall_time = thread_monitor->read_wall_time();
   if (sample_) sample_->estimated_work += estimated_work;
@@ -78,7 +123,7 @@ Work QueryMeter::measure_uncharged_work(Work estimated_work) {
       std::exchange(sample_, TimeSample{wall_time, thread_monitor->read_cpu_time()});
   if (!previous) return {};
   // While memory is short, a query that holds some finishes before further ones start.
-  if (reservation_.get_size() == 0 || budget_.get_used_bytes() < budget_.get_limit() / 2) {
+  if (reservation_.get_size() == 0 || budget_.get_used_bytes() < budget_.get_limit() / 3) {
     thread_monitor->yield_worker();
   }
   return std::min(sample_->cpu_time - previous->cpu_time, wall_time - previous->wall_time) -
@@ -93,6 +138,9 @@ void QueryMeter::adopt_bytes(std::size_t byte_count) {
 
 void QueryMeter::disown_bytes(std::size_t byte_count) {
   byte_count_ -= static_cast<std::int64_t>(byte_count);
+  // A wait follows, during which other statements should have the memory.
+  activate_meter(this);
+  if (get_byte_count() < reservation_.get_size()) reserve_memory();
 }
 
 std::size_t QueryMeter::get_allocated_bytes(const std::string& text) {

@@ -27,6 +27,8 @@ class ThreadMonitor {
   virtual Work read_cpu_time() const = 0;  // May cost a system call.
   // Blocks while other tasks take their turn, if this is a worker that has used up its time slice.
   virtual void yield_worker() const = 0;
+  // As yield_worker(), after sleeping for a moment if this is a worker.
+  virtual void pause_worker() const = 0;
 };
 
 // Call it before any query runs. `monitor` outlives them all.
@@ -59,6 +61,9 @@ class QueryMeter {
   // Both arguments outlive the meter.
   QueryMeter(MemoryBudget& budget, WorkMeter& work_meter)
       : budget_(budget), reservation_(budget), work_meter_(work_meter) {}
+  ~QueryMeter() {
+    if (had_growth_lease_) release_growth_lease();
+  }
 
   // The checkpoints, for the calling thread's active meter. They throw Error, and call
   // WorkMeter::charge_work(), which may move a fiber to another thread.
@@ -105,6 +110,9 @@ class QueryMeter {
 
   void check_limits(Work estimated_work);
   void reserve_memory();
+  bool wait_for_growth(std::size_t size);
+  bool renew_growth_lease(Work deadline);
+  void release_growth_lease();
   Work measure_uncharged_work(Work estimated_work);
 
   static constinit thread_local ThreadState thread_state;
@@ -115,6 +123,7 @@ class QueryMeter {
   std::int64_t byte_count_ = 0;
   std::optional<TimeSample> sample_;
   bool may_fail_ = true;
+  bool had_growth_lease_ = false;  // It may have expired.
 };
 
 }  // namespace interlock::kv

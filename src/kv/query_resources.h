@@ -28,7 +28,7 @@ class QueryResources {
   QueryResources() = default;
   explicit QueryResources(std::size_t memory_limit)
       : memory_(memory_limit),
-        measured_memory_(2 * std::max(memory_limit, min_hard_limit)),
+        measured_memory_(3 * std::max(memory_limit, min_hard_limit)),
         cursor_memory_(std::max(memory_limit, min_hard_limit)) {}
   virtual ~QueryResources() = default;
 

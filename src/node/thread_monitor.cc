@@ -35,6 +35,7 @@ class ProcessThreadMonitor final : public kv::ThreadMonitor {
   kv::Work read_wall_time() const override { return read_time(CLOCK_MONOTONIC); }
   kv::Work read_cpu_time() const override { return read_time(CLOCK_THREAD_CPUTIME_ID); }
   void yield_worker() const override { WorkerPool::yield_slot(); }
+  void pause_worker() const override { WorkerPool::pause_task(); }
 };
 
 }  // namespace

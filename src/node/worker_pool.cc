@@ -114,6 +114,11 @@ void WorkerPool::yield_slot() {
   worker->slice_end = Clock::now() + time_slice;
 }
 
+void WorkerPool::pause_task() {
+  if (current_worker != nullptr) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  yield_slot();
+}
+
 void WorkerPool::wait_for_turn(Worker& worker) {
   std::unique_lock lock(mutex_);
   if (yielded_workers_.size() >= max_yielded_count) return;

@@ -32,6 +32,7 @@ class WorkerPool {
 
   // For a task, which must hold no mutex. Does nothing on a thread that belongs to no pool.
   static void yield_slot();
+  static void pause_task();  // Sleeps for a millisecond first.
 
  private:
   struct Worker;

@@ -1,6 +1,7 @@
 """No statement or cursor exhausts a node's memory, outlives its cancel, or blocks other clients."""
 import contextlib
 import re
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
@@ -54,13 +55,21 @@ def test_growing_variable_gets_an_error(node, step):
 
 
 def test_memory_that_has_left_a_statement_does_not_count(node):
-    """Each statement passes on more than the limit of 341 MiB."""
+    """Each statement passes on more than the limit of 384 MiB."""
     with node.connect() as connection, connection.transaction():
         connection.execute("DECLARE texts CURSOR FOR SELECT repeat(repeat('x', 1000), 1000) || n "
-                           "FROM generate_series(1, 400) n")
-        assert connection.execute("MOVE ALL texts").rowcount == 400
-    node.execute("DO $$ DECLARE text text := repeat('x', 1000000); BEGIN FOR n IN 1..400 LOOP "
+                           "FROM generate_series(1, 450) n")
+        assert connection.execute("MOVE ALL texts").rowcount == 450
+    node.execute("DO $$ DECLARE text text := repeat('x', 1000000); BEGIN FOR n IN 1..450 LOOP "
                  "PERFORM FROM items WHERE id = n AND body = text; END LOOP; END $$")
+
+
+def test_large_statements_wait_for_each_others_memory(node):
+    """Together they need more than the limit."""
+    block = ("DO $$ DECLARE texts text[]; BEGIN FOR n IN 1..60 LOOP "
+             "texts[n] := repeat(repeat('x', 1000), 1000); END LOOP; END $$")
+    with ThreadPoolExecutor(16) as executor:
+        assert list(executor.map(node.execute, [block] * 16)) == [None] * 16
 
 
 def test_unread_notices_make_their_statement_wait(node):
