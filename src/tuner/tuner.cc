@@ -101,14 +101,13 @@ Tuner::Tuner(const TunerOptions& options, SiteId site, SiteId site_count,
   update_active_table();
 }
 
-void Tuner::record_attempt_start(TimePoint now, const Attempt& attempt) {
+void Tuner::record_attempt_start(TimePoint now, Duration retry_delay) {
   // A longer delay belongs mostly to windows that have been reported.
-  meter_.record_start(now,
-                      std::min(now - attempt.previous_end_time.value_or(now), window_duration));
+  meter_.record_start(now, std::min(retry_delay, window_duration));
 }
 
-void Tuner::record_attempt_end(TimePoint now, const Attempt& /*attempt*/, AttemptOutcome outcome,
-                               std::uint32_t round_count, std::uint32_t lock_count) {
+void Tuner::record_attempt_end(TimePoint now, AttemptOutcome outcome, std::uint32_t round_count,
+                               std::uint32_t lock_count) {
   meter_.record_end(now, outcome, round_count, lock_count);
 }
 

@@ -25,11 +25,6 @@
 
 namespace interlock::tuner {
 
-struct Attempt {
-  TimePoint first_start_time;                  // Of the transaction's first attempt.
-  std::optional<TimePoint> previous_end_time;  // Of the attempt that this one retries.
-};
-
 struct TunerOutput {
   // To send to the leader of every other site, best effort.
   std::optional<proto::TunerMessage> broadcast;
@@ -50,12 +45,13 @@ class Tuner {
   Tuner(const TunerOptions& options, SiteId site, SiteId site_count, const proto::TunerState& state,
         std::uint64_t seed, TimePoint now);
 
-  // Call when an attempt's first round reaches the coordinator, before any backoff.
-  void record_attempt_start(TimePoint now, const Attempt& attempt);
+  // Call when an attempt's first round reaches the coordinator, before any backoff. `retry_delay`
+  // is the time since the abort of the attempt that it retries, or zero.
+  void record_attempt_start(TimePoint now, Duration retry_delay);
   // Call exactly once for each record_attempt_start(). `round_count` is the number of its rounds
   // that involved another site, and `lock_count` the number of row locks that it requested.
-  void record_attempt_end(TimePoint now, const Attempt& attempt, AttemptOutcome outcome,
-                          std::uint32_t round_count, std::uint32_t lock_count);
+  void record_attempt_end(TimePoint now, AttemptOutcome outcome, std::uint32_t round_count,
+                          std::uint32_t lock_count);
 
   void receive_message(TimePoint now, SiteId source, const proto::TunerMessage& message);
   // Every site starts as reachable. Repeating the current value is harmless.

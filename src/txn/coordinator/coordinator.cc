@@ -119,11 +119,9 @@ void Coordinator::receive_round(const proto::GatewayAddress& gateway, proto::Rou
   const Attempt& attempt = transaction.attempt =
       retries_.begin_attempt(gateway, transaction.request, context_.now, context_.read_clock());
   // An attempt with other keys may be the next transaction of a client that never retries.
-  transaction.tuner_attempt =
-      attempt.retry_count > 0 && !attempt.has_diverged
-          ? tuner::Attempt{attempt.first_start_time, attempt.previous_end_time}
-          : tuner::Attempt{context_.now};
-  tuner_.record_attempt_start(context_.now, transaction.tuner_attempt);
+  const bool is_retry = attempt.retry_count > 0 && !attempt.has_diverged;
+  tuner_.record_attempt_start(context_.now,
+                              is_retry ? context_.now - attempt.previous_end_time : 0us);
   if (const Backoff backoff = retries_.get_backoff(attempt); backoff.delay > 0us) {
     backoff_queue_.add_retry(id, attempt.first_start_time, backoff, context_.now);
   } else {
@@ -690,8 +688,8 @@ void Coordinator::end_transaction(Transaction& transaction, AttemptOutcome outco
   } else {
     ++statistics_.other_abort_count;
   }
-  tuner_.record_attempt_end(context_.now, transaction.tuner_attempt, outcome,
-                            transaction.remote_round_count, transaction.lock_count);
+  tuner_.record_attempt_end(context_.now, outcome, transaction.remote_round_count,
+                            transaction.lock_count);
   retries_.record_completion(transaction.attempt);
   backoff_queue_.record_end(transaction.id);
   running_serials_.erase(transaction.serial);

@@ -127,7 +127,6 @@ class Coordinator {
     proto::GatewayAddress gateway;
     Phase phase = Phase::queued;
     Attempt attempt;
-    tuner::Attempt tuner_attempt;  // As it was known at the start.
     Rank rank = lowest_rank;
     // The running round is not `request`, but one that must precede it and has no results.
     bool is_preliminary_round = false;

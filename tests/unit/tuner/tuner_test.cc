@@ -33,7 +33,7 @@ class TunerTest : public ::testing::Test {
   void start_site(int site, const TunerOptions& options) {
     tuners[site] = std::make_unique<Tuner>(options, site + 1, site_count, states[site], site, now);
     tuners[site]->set_cluster_version(cluster_version);
-    for (int client = 0; client < 100; ++client) tuners[site]->record_attempt_start(now, {now});
+    for (int client = 0; client < 100; ++client) tuners[site]->record_attempt_start(now, 0s);
   }
 
   void run_for(Duration duration) {
@@ -54,8 +54,8 @@ class TunerTest : public ::testing::Test {
   }
 
   void run_attempt(int site, AttemptOutcome outcome) {
-    tuners[site]->record_attempt_start(now, {now});
-    tuners[site]->record_attempt_end(now, {now}, outcome, 1, 10);
+    tuners[site]->record_attempt_start(now, 0s);
+    tuners[site]->record_attempt_end(now, outcome, 1, 10);
     total_commit_count += outcome == AttemptOutcome::committed;
   }
 
