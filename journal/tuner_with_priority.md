@@ -1,7 +1,7 @@
 # The tuner beside priority
 
 **Problem.** On `corridor`, `sale` and `trains` the tuner of 0.2.0 lost to its own default table, and its
-simulation had not shown it. [learner.md](learner.md) describes that tuner; current figures are in `docs/tuning.md`.
+simulation had not shown it. [learner.md](learner.md) describes that tuner, and [tuner_trials.md](tuner_trials.md) the one that replaced this.
 Figures here are from `simulate_tuning` with one seed unless stated, as commits/s at full size.
 
 ## Making the failure visible
