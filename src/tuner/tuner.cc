@@ -28,6 +28,11 @@ constexpr double min_in_flight_count = 5;
 // With fewer, no table that was measured beats the default one, so trials could only cost.
 constexpr double congested_timeouts_per_commit = 0.03;
 
+// A trial may cost commits, which a cluster that is catching up after a fault cannot spare, unless
+// timeouts are what holds it back.
+constexpr Duration fault_recovery_duration = 30s;
+constexpr double urgent_timeouts_per_commit = 0.5;
+
 constexpr Duration min_steady_duration = 4s;
 constexpr Duration max_baseline_duration = 10s;
 // The table runs at least this long after a candidate has lost.
@@ -249,7 +254,11 @@ void Tuner::record_report(SiteId source, const proto::TunerReport& report) {
   history_.add_window(now_, source, report.counts());
   reports_[source] = report;
   last_trial_number_ = std::max(last_trial_number_, report.last_applied_trial());
-  if (report.is_disturbed()) restart_measurement();
+  if (!report.is_disturbed()) return;
+  restart_measurement();
+  if (count_in_flight(sum_recent_loads()) >= min_in_flight_count) {
+    fault_recovery_end_time_ = now_ + fault_recovery_duration;
+  }
 }
 
 void Tuner::follow_trial(SiteId proposer, const Trial& state) {
@@ -289,6 +298,10 @@ void Tuner::propose_trial() {
   }
   const Baseline baseline = measure_table();
   if (!baseline.is_steady || !baseline.loads.contains(site_)) return;
+  if (now_ < fault_recovery_end_time_ &&
+      sum_loads(baseline.loads).get_timeouts_per_commit() < urgent_timeouts_per_commit) {
+    return;
+  }
   const auto complete_change = [this](Change change) {
     change.set_last_entry(meter_.get_last_used_entry());
     return change;

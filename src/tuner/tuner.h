@@ -144,6 +144,7 @@ class Tuner {
   LocalSearch search_;
   TimePoint steady_start_time_;  // Since then, the tables have run under load without a fault.
   TimePoint next_trial_time_;
+  TimePoint fault_recovery_end_time_;
   double score_before_trial_ = 0;  // The last one that this site took part in.
   std::uint64_t last_trial_number_;
   std::optional<RunningTrial> trial_;
