@@ -14,6 +14,7 @@ RESERVATIONS = {
     "returning": BOOK + " RETURNING price, note",
     "other_condition": BOOK + " AND price IS NOT NULL",
     "linear_condition": BOOK + " AND 3 * (booked + 1) - held <= 2.5 * capacity",
+    "product_condition": BOOK + " AND booked <= 2 * capacity + 1",
     "own_column": f"UPDATE {{t}} SET booked = booked + price - 6 {ROW}",
     "unique_index": "UPDATE {t} SET booked = booked + 1 WHERE site = 2 AND code = 'c1'",
     "several_keys": "UPDATE {t} SET booked = booked + 1 WHERE site = 2 AND id IN (1, 2)",

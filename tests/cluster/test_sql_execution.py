@@ -79,7 +79,7 @@ def test_function_runs_in_one_round_and_follows_its_replacement(cluster, table):
     assert explain(cluster, table, "SELECT {t}_take(2, 3)") == [
         "Round 1 (WAN)",
         "  Update t using t_pkey: site 2; 1 key; reservation lock",
-        "  Update t using t_pkey: site 3; 1 key; exclusive lock",
+        "  Update t using t_pkey: site 3; 1 key; assignment lock",
         "WAN rounds from site 1, commit included: 1"]
     with cluster.connect(site=2) as connection:
         call = f"SELECT {table}_take(%s, %s)"

@@ -316,6 +316,7 @@ bool ReservationRule::add_bound(const Constraint& constraint, const EvaluationCo
     const Decimal limit = Decimal{*constraint.max} + -constant;
     max = (constraint.is_strict ? limit.round_up(scale) - 1 : limit.round_down(scale)) - change;
   }
+  if (expression.empty()) return min <= 0 && max >= 0;
   if (expression.front().coefficient >= 0) return narrow_bound(expression, min, max, reservation);
   for (kv::LinearTerm& term : expression) term.coefficient = -term.coefficient;
   return narrow_bound(expression, -max, -min, reservation);

@@ -135,21 +135,4 @@ std::optional<std::int64_t> get_row_counter(std::string_view row, std::uint32_t 
   return std::nullopt;
 }
 
-void add_to_row_counter(std::string& row, std::uint32_t column, std::int64_t delta) {
-  if (is_difference_counter(column)) return;
-  std::string_view rest = seek_column(row, column);
-  const std::size_t begin = row.size() - rest.size();
-  const Value value = consume_value(rest);
-  std::string encoded;
-  if (value.get_kind() == ValueKind::numeric) {
-    const Numeric& number = value.get_numeric();
-    append_value(encoded, Value(number + Numeric(delta, number.get_scale())));
-  } else {
-    std::int64_t sum = 0;
-    CHECK(!__builtin_add_overflow(value.get_integer(), delta, &sum));
-    append_value(encoded, Value(sum));
-  }
-  row.replace(begin, row.size() - rest.size() - begin, encoded);
-}
-
 }  // namespace interlock::sql

@@ -57,15 +57,7 @@ class RowCodec {
   std::size_t missing_value_count_ = 0;  // No later column has a missing value other than NULL.
 };
 
-// Returns the number of a counter that is the column `minuend` minus the later column `subtrahend`.
-// Adding to it changes nothing, because the same reservation also changes those columns.
-constexpr std::uint32_t make_difference_counter(std::uint32_t minuend, std::uint32_t subtrahend) {
-  return subtrahend << 16 | minuend;
-}
-constexpr bool is_difference_counter(std::uint32_t counter) { return counter >> 16 != 0; }
-
 // As in kv::OperationExecutor. The counter of a numeric is its coefficient.
 std::optional<std::int64_t> get_row_counter(std::string_view row, std::uint32_t column);
-void add_to_row_counter(std::string& row, std::uint32_t column, std::int64_t delta);
 
 }  // namespace interlock::sql

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "kv/error_conversion.h"
+#include "mvcc/change.h"
 #include "txn/errors.h"
 
 namespace interlock::txn {
@@ -50,7 +51,7 @@ class SnapshotView final : public kv::TransactionView {
     require_shared(access);
     charge_work(row_read_work);
     require_coverage({key});
-    note_conflicts({key});
+    note_conflicts({key}, access);
     if (!snapshot_.read_row(key, row)) return false;
     charge_work(kv::Work(row.size()));
     return true;
@@ -63,7 +64,7 @@ class SnapshotView final : public kv::TransactionView {
     check_not_canceled();
     snapshot_.read_rows(keys, [&](std::string_view key, std::optional<std::string_view> row) {
       require_coverage({key});
-      note_conflicts({key});
+      note_conflicts({key}, access);
       return !row || visitor(key, *row);
     });
   }
@@ -71,7 +72,7 @@ class SnapshotView final : public kv::TransactionView {
   void scan_rows(const kv::KeyRange& range, kv::Access access, kv::ScanOrder order,
                  kv::RowVisitor visitor) override {
     if (!begin_scan(range, access)) return;
-    note_conflicts({range.begin, range.end});
+    note_conflicts({range.begin, range.end}, access);
     if (has_conflict()) return;
     snapshot_.scan_rows(range, order, [&](std::string_view key, std::string_view row) {
       charge_work(scanned_row_work + kv::Work(row.size()));
@@ -85,7 +86,9 @@ class SnapshotView final : public kv::TransactionView {
     if (!begin_scan(range, access)) return;
     kv::KeyRange visited = range;
     // An error depends on the visited rows too.
-    const absl::Cleanup note_visited = [&] { note_conflicts({visited.begin, visited.end}); };
+    const absl::Cleanup note_visited = [&] {
+      note_conflicts({visited.begin, visited.end}, access);
+    };
     snapshot_.scan_rows(range, order, [&](std::string_view key, std::string_view row) {
       charge_work(scanned_row_work + kv::Work(row.size()));
       if (visitor(key, row)) return true;
@@ -102,7 +105,7 @@ class SnapshotView final : public kv::TransactionView {
                        kv::PartitionVisitor visitor) override {
     if (is_inline()) return scan_one_partition(range, access, visitor);
     if (!begin_scan(range, access)) return;
-    note_conflicts({range.begin, range.end});
+    note_conflicts({range.begin, range.end}, access);
     if (has_conflict()) return;
     snapshot_.scan_partitions(
         range, partition_count,
@@ -153,7 +156,8 @@ class SnapshotView final : public kv::TransactionView {
       if (!operation.is_bulk()) continue;
       if (snapshot_.is_live()) request_worker();
       for (const proto::Lock& lock : operation.locks()) {
-        if (lock.key() < lock.end_key()) note_conflicts({lock.key(), lock.end_key()});
+        if (lock.key() < lock.end_key())
+          note_conflicts({lock.key(), lock.end_key()}, kv::get_access(lock));
       }
     }
     std::size_t result_bytes = 0;
@@ -193,8 +197,11 @@ class SnapshotView final : public kv::TransactionView {
     });
   }
 
-  void note_conflicts(mvcc::KeySpan span) {
-    snapshot_.visit_conflicts(span, [this](const mvcc::Version& version, std::string_view key) {
+  void note_conflicts(mvcc::KeySpan span, const kv::Access& access) {
+    for (const mvcc::Change* change : snapshot_.find_conflicts(span)) {
+      if (!mvcc::get_changed_columns(*change).intersects(access.reads)) continue;
+      const mvcc::Version& version = *change->version;
+      const std::string_view key = change->write.key;
       if (version.timestamp == 0) {
         if (!is_additive_change(version, key)) blockers_.try_emplace(version.id, key);
       } else if (snapshot_.get_read_point().is_uncertain(version)) {
@@ -202,7 +209,7 @@ class SnapshotView final : public kv::TransactionView {
       } else {
         run_.needs_worker = true;
       }
-    });
+    }
   }
 
   // The old definition of a table still reads all of its rows here, whatever the decision is.

@@ -165,6 +165,12 @@ TEST_F(SnapshotTest, LongReadOutlastsFailoversAndSchemaChanges) {
   }
 }
 
+TEST_F(SnapshotTest, ReadPassesAnUpdateInDoubtOfOtherColumns) {
+  leave_in_doubt("UPDATE items SET amount = 0 WHERE site = 2", 1min);
+  EXPECT_EQ(fetch_value(reader, "SELECT count(*) FROM items WHERE site = 2"), "1");
+  EXPECT_THAT(fetch_value(reader, sum_query + " WHERE site = 2"), HasSubstr("40001"));
+}
+
 TEST_F(SnapshotTest, StaleReadsPassRowsInDoubtForAsLongAsTheirAgeAllows) {
   const std::string query = sum_query + " WHERE site IN (1, 2)";
   leave_in_doubt("UPDATE items SET amount = 0 WHERE site = 2", 5min);

@@ -72,6 +72,7 @@ TEST_P(TableLockTest, FirstAttemptSucceeds) {
 INSTANTIATE_TEST_SUITE_P(
     Statements, TableLockTest,
     testing::Combine(testing::Values("ALTER TABLE wagons ALTER note SET DEFAULT ''",
+                                     "UPDATE wagons SET note = ''",
                                      "DELETE FROM wagons WHERE note = 'scrapped'"),
                      testing::Values(50, 400, 5000)));
 

@@ -2,6 +2,8 @@
 
 #include <array>
 #include <limits>
+#include <map>
+#include <optional>
 
 #include "base/random.h"
 #include "unit/sql_site/test_site.h"
@@ -127,6 +129,118 @@ TEST_F(ReservationTest, GrantIsEquivalentToTheUpdate) {
     ASSERT_NO_FATAL_FAILURE(compare_with_update(operation)) << "trial=" << trial;
   }
   EXPECT_GT(compared_count, 1500);
+}
+
+// Grants a reservation exactly if its bounds hold.
+class ReservingView final : public support::MapView {
+ public:
+  explicit ReservingView(const kv::OperationExecutor& executor) : executor_(executor) {}
+
+  bool reserve_row(std::string_view key, const kv::Reservation& reservation) override {
+    std::string& row = rows.at(key);
+    outcome = kv::evaluate_reservation(reservation, row, {}, executor_);
+    if (outcome != kv::ReservationOutcome::granted) return false;
+    executor_.apply_uncommitted_update(row, reservation.encode_update());
+    return true;
+  }
+
+  std::optional<kv::ReservationOutcome> outcome;
+
+ private:
+  const kv::OperationExecutor& executor_;
+};
+
+// Columns 1 to 3 have random exact types, and values near zero or near an overflow of smallint.
+class LinearReservationTest : public ReservationTest {
+ protected:
+  Expression draw_constant(Type type) {
+    const std::int64_t units = (static_cast<std::int64_t>(random.draw_below(13)) - 6) *
+                               (random.draw_chance(0.15) ? 5000 : 1);
+    if (type.is_integer()) return make_constant(Value(units), type);
+    return make_constant(Value(Numeric(units, type.get_scale())), TypeId::numeric);
+  }
+
+  Type draw_type() {
+    const std::array<Type, 5> types = {TypeId::smallint, TypeId::smallint, TypeId::integer,
+                                       make_type(TypeId::numeric, std::array{5, 1}),
+                                       make_type(TypeId::numeric, std::array{5, 2})};
+    return types[random.draw_below(types.size())];
+  }
+
+  Expression draw_operator(std::initializer_list<const char*> names, Expression left,
+                           Expression right) {
+    return make_call(names.begin()[random.draw_below(names.size())], std::move(left),
+                     std::move(right));
+  }
+
+  Expression draw_expression(int depth) {
+    if (depth == 0 || random.draw_chance(0.3)) {
+      return random.draw_chance(0.5) ? draw_constant(draw_type())
+                                     : get_column(1 + random.draw_below(3));
+    }
+    Expression left = draw_expression(depth - 1);
+    if (random.draw_chance(0.1)) return make_call("-", std::vector{left});
+    return draw_operator({"+", "-", "*"}, std::move(left), draw_expression(depth - 1));
+  }
+
+  Expression draw_comparison() {
+    Expression left = draw_expression(2);
+    return draw_operator({"<", "<=", "=", ">=", ">"}, std::move(left), draw_expression(1));
+  }
+
+  // Also replaces the table and its row.
+  proto::Operation draw_update() {
+    table.columns.resize(1);
+    table.checks.clear();
+    Row row = {Value(1)};
+    for (const char* name : {"x", "y", "z"}) {
+      table.columns.push_back({name, draw_type()});
+      row.push_back(draw_constant(table.columns.back().type).value);
+    }
+    publish_table();
+    view.erase_row(make_point(1).begin);
+    do {
+      table.checks = {{"linear", draw_comparison()}};
+      publish_table();
+    } while (get_error_code([&] {
+               run_program({.kind = ProgramKind::insert}, {.rows = {&row, 1}});
+             }) != "none");
+
+    ProgramDefinition definition{.kind = ProgramKind::update};
+    for (std::uint32_t column = 1; column == 1 || (column == 2 && random.draw_chance(0.3));
+         ++column) {
+      definition.assignments.push_back(make_assignment(
+          column, draw_operator({"+", "-"}, get_column(column), draw_expression(1))));
+    }
+    if (random.draw_chance(0.5)) definition.filter = draw_comparison();
+    return build_reservation(definition);
+  }
+
+  Random random{1};
+};
+
+TEST_F(LinearReservationTest, GrantIsEquivalentToTheUpdate) {
+  std::map<kv::ReservationOutcome, int> outcome_counts;
+  for (int trial = 0; trial < 20000; ++trial) {
+    const proto::Operation operation = draw_update();
+    ReservingView reserving_view(*executor);
+    reserving_view.rows = view.rows;
+    const auto run_update = [&](kv::TransactionView& target) {
+      std::uint64_t row_count = 0;
+      std::string code = get_error_code(
+          [&] { row_count = executor->execute_operation(operation, target).row_count(); });
+      return std::pair(row_count, code);
+    };
+    const auto expected = run_update(view);
+    ASSERT_EQ(run_update(reserving_view), expected) << "trial=" << trial;
+    ASSERT_EQ(reserving_view.rows, view.rows) << "trial=" << trial;
+    if (!reserving_view.outcome) continue;
+    ++outcome_counts[*reserving_view.outcome];
+    ASSERT_EQ(reserving_view.outcome == kv::ReservationOutcome::granted, expected.first == 1)
+        << "trial=" << trial;
+  }
+  EXPECT_GT(outcome_counts[kv::ReservationOutcome::granted], 3000);
+  EXPECT_GT(outcome_counts[kv::ReservationOutcome::refused], 1000);
 }
 
 }  // namespace
