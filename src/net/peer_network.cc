@@ -90,7 +90,8 @@ class PeerNetwork::InboundConnection final : public StreamHandler {
                              preamble_.source.site, preamble_.source.node,
                              preamble_.destination.site, preamble_.destination.node));
     }
-    if (PeerNetwork* receiver = network_.options_.receivers.at(preamble_.stream_index)) {
+    const auto& find_receiver = network_.options_.find_receiver;
+    if (PeerNetwork* receiver = find_receiver ? find_receiver(preamble_) : nullptr) {
       socket_.descriptor = stream_.release_descriptor();
       std::string received(encoded_preamble_.begin(), encoded_preamble_.end());
       received += bytes.substr(part.size());

@@ -3,7 +3,6 @@
 #include <absl/container/btree_map.h>
 #include <google/protobuf/message_lite.h>
 
-#include <array>
 #include <cstdint>
 #include <functional>
 #include <list>
@@ -27,8 +26,8 @@ struct PeerNetworkOptions {
   std::optional<Endpoint> listen_endpoint;
   absl::btree_map<NodeAddress, Endpoint> peers;  // Where this node connects to each other node.
   std::string wan_congestion_control;            // For connections to other sites.
-  // By stream index: if set, the network on another loop that takes those inbound connections.
-  std::array<PeerNetwork*, stream_count> receivers{};
+  // If set, it may return a network on another loop, which then takes that inbound connection.
+  std::function<PeerNetwork*(const Preamble&)> find_receiver;
 };
 
 // Totals since the start.

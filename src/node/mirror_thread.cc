@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/serialization.h"
 #include "node/threads.h"
 #include "proto/peer.pb.h"
 
@@ -47,12 +46,9 @@ void MirrorThread::start() {
 }
 
 void MirrorThread::receive_message(NodeAddress source, std::string_view payload) {
-  proto::PeerMessage message;
-  if (!parse_message(payload, message) || !message.has_stream()) {
-    return spdlog::error("dropped a malformed stream message of {} bytes from site {} node {}",
-                         payload.size(), source.site, source.node);
+  if (auto message = parse_peer_message(source, payload)) {
+    service_->receive_message(source, std::move(*message->mutable_stream()));
   }
-  service_->receive_message(source, std::move(*message.mutable_stream()));
 }
 
 void MirrorThread::log_event(std::string_view message) { spdlog::info("{}", message); }

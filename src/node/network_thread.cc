@@ -1,8 +1,19 @@
 #include "node/network_thread.h"
 
+#include <spdlog/spdlog.h>
+
+#include "base/serialization.h"
 #include "node/threads.h"
 
 namespace interlock::node {
+
+std::optional<proto::PeerMessage> parse_peer_message(NodeAddress source, std::string_view payload) {
+  proto::PeerMessage message;
+  if (parse_message(payload, message)) return message;
+  spdlog::error("dropped a malformed message of {} bytes from site {} node {}", payload.size(),
+                source.site, source.node);
+  return std::nullopt;
+}
 
 net::PeerCounters NetworkThread::get_counters() const {
   const std::lock_guard lock(counters_mutex_);

@@ -2,12 +2,18 @@
 
 #include <functional>
 #include <mutex>
+#include <optional>
+#include <string_view>
 #include <thread>
 #include <utility>
 
 #include "net/peer_network.h"
+#include "proto/peer.pb.h"
 
 namespace interlock::node {
+
+// Logs and returns nullopt if `payload` is malformed.
+std::optional<proto::PeerMessage> parse_peer_message(NodeAddress source, std::string_view payload);
 
 // A thread with an event loop and peer connections of its own.
 class NetworkThread {

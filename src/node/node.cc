@@ -47,6 +47,7 @@ Settings adapt_to_machine(Settings settings, const NodeOptions& options) {
   if (settings.worker_thread_count == 0) {
     settings.worker_thread_count = std::clamp<std::size_t>(core_count / 2, 8, 64);
   }
+  if (!settings.has_wan_thread) settings.has_wan_thread = core_count > 4;
   // Prefetching costs CPU time, and saves that of the replica thread (journal/replica_thread.md).
   if (core_count > 4) settings.row_store.prefetch_threshold_percent = 15;
   return settings;

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/serialization.h"
 #include "sql/execute/operation_executor.h"
 #include "storage/log/segmented_log_store.h"
 #include "storage/rows/rocksdb_row_store.h"
@@ -30,14 +29,13 @@ net::PeerNetworkOptions make_network_options(const NodeOptions& options, const S
   return result;
 }
 
-net::PeerNetworkOptions make_listening_options(const NodeOptions& options, const Settings& settings,
-                                               net::PeerNetwork& mirror_network) {
+net::PeerNetworkOptions make_listening_options(
+    const NodeOptions& options, const Settings& settings,
+    std::function<net::PeerNetwork*(const net::Preamble&)> find_receiver) {
   const NodeConfig& self = options.config.get_node(options.address);
   net::PeerNetworkOptions result = make_network_options(options, settings);
   result.listen_endpoint = {self.get_listen_host(), self.peer_port};
-  for (const site::StreamKind kind : {site::StreamKind::changes, site::StreamKind::copies}) {
-    result.receivers.at(static_cast<std::size_t>(kind)) = &mirror_network;
-  }
+  result.find_receiver = std::move(find_receiver);
   return result;
 }
 
@@ -85,9 +83,18 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
            std::bind_front(&ReplicaThread::post_stream_message, this)},
           settings),
       publisher_thread_(tls, make_network_options(options, settings), nullptr),
+      wan_thread_(
+          *settings.has_wan_thread
+              ? std::make_unique<WanThread>(tls, make_network_options(options, settings), loop_,
+                                            std::bind_front(&ReplicaThread::receive_message, this))
+              : nullptr),
       network_(loop_, tls,
-               make_listening_options(options, settings, mirror_thread_.get_thread().get_network()),
-               std::bind_front(&ReplicaThread::receive_message, this)),
+               make_listening_options(options, settings,
+                                      std::bind_front(&ReplicaThread::find_receiver, this)),
+               [this](NodeAddress source, std::string_view payload) {
+                 if (auto message = parse_peer_message(source, payload))
+                   receive_message({source, std::move(*message)});
+               }),
       workers_(settings.worker_thread_count),
       snapshot_workers_(settings.worker_thread_count),
       prefetch_workers_(prefetch_thread_count),
@@ -122,6 +129,7 @@ void ReplicaThread::post_message(NodeAddress destination, site::StreamKind strea
 void ReplicaThread::start() {
   mirror_thread_.start();
   publisher_thread_.start("publisher");
+  if (wan_thread_) wan_thread_->start();
   thread_ = start_thread("replica", [this] { loop_.run([this] { return finish_turn(); }); });
 }
 
@@ -137,6 +145,7 @@ void ReplicaThread::stop() {
   if (thread_.joinable()) thread_.join();
   mirror_thread_.get_thread().stop();
   publisher_thread_.stop();
+  if (wan_thread_) wan_thread_->get_thread().stop();
   snapshot_workers_.stop();  // They post to the gateways' loops.
 }
 
@@ -149,11 +158,16 @@ ReplicaReport ReplicaThread::get_report() const {
   ReplicaReport report = report_;
   report.peer_counters += mirror_thread_.get_thread().get_counters();
   report.peer_counters += publisher_thread_.get_counters();
+  if (wan_thread_) report.peer_counters += wan_thread_->get_thread().get_counters();
   return report;
 }
 
 void ReplicaThread::send_message(NodeAddress destination, site::StreamKind stream_kind,
                                  proto::PeerMessage message) {
+  if (stream_kind == site::StreamKind::control && wan_thread_ &&
+      destination.site != address_.site) {
+    return wan_thread_->send_message(destination, std::move(message));
+  }
   if (stream_kind == site::StreamKind::control)
     return network_.send_message(destination, control_stream, message);
   network_.queue_message(destination, static_cast<std::uint8_t>(stream_kind),
@@ -184,6 +198,8 @@ std::size_t ReplicaThread::get_bulk_backlog_bytes(NodeAddress destination) const
 }
 
 LinkCounters ReplicaThread::read_link_counters(NodeAddress destination) {
+  if (wan_thread_ && destination.site != address_.site)
+    return wan_thread_->read_link_counters(destination);
   return network_.read_link_counters(destination, control_stream);
 }
 
@@ -211,14 +227,17 @@ void ReplicaThread::run_in_background(txn::WorkKind kind, std::function<void()> 
 
 void ReplicaThread::log_event(std::string_view message) { spdlog::info("{}", message); }
 
-void ReplicaThread::receive_message(NodeAddress source, std::string_view payload) {
+net::PeerNetwork* ReplicaThread::find_receiver(const net::Preamble& preamble) {
+  if (preamble.stream_index == bulk_stream) return nullptr;
+  if (preamble.stream_index != control_stream) return &mirror_thread_.get_thread().get_network();
+  return wan_thread_ && preamble.source.site != address_.site
+             ? &wan_thread_->get_thread().get_network()
+             : nullptr;
+}
+
+void ReplicaThread::receive_message(WanThread::Envelope envelope) {
+  auto& [source, message] = envelope;
   if (is_link_cut_ && is_link_cut_(source)) return;
-  proto::PeerMessage message;
-  if (!parse_message(payload, message)) {
-    spdlog::error("dropped a malformed message of {} bytes from site {} node {}", payload.size(),
-                  source.site, source.node);
-    return;
-  }
   if (message.has_session()) return session_handler_(source, std::move(*message.mutable_session()));
   if (!message.has_node_report() && !message.has_stream())
     pacer_.record_event(source.site != address_.site);
@@ -236,6 +255,7 @@ TimePoint ReplicaThread::finish_turn() {
   const TimePoint network_deadline = network_.run_timers(now);
   const Duration turn_interval = pacer_.update_interval(now);
   loop_.set_turn_interval(turn_interval);
+  if (wan_thread_) wan_thread_->finish_turn(turn_interval);
   replica_->set_log_flush_interval(turn_interval > 0us ? settings_.loaded_log_flush_interval
                                                        : settings_.raft.flush_interval);
   {

@@ -13,6 +13,7 @@
 #include "node/query_resources.h"
 #include "node/threads.h"
 #include "node/turn_pacer.h"
+#include "node/wan_thread.h"
 #include "node/worker_pool.h"
 #include "site/replica.h"
 #include "storage/data_directory.h"
@@ -80,7 +81,8 @@ class ReplicaThread final : private site::ReplicaEnvironment {
                          std::function<void()> on_done) override;
   void log_event(std::string_view message) override;
 
-  void receive_message(NodeAddress source, std::string_view payload);
+  net::PeerNetwork* find_receiver(const net::Preamble& preamble);
+  void receive_message(WanThread::Envelope envelope);
   // Thread-safe.
   void post_stream_message(NodeAddress destination, proto::StreamMessage message);
   WorkerPool& get_pool(txn::WorkKind kind);
@@ -103,6 +105,7 @@ class ReplicaThread final : private site::ReplicaEnvironment {
       std::make_shared<txn::StatementHistory>();
   MirrorThread mirror_thread_;
   NetworkThread publisher_thread_;
+  const std::unique_ptr<WanThread> wan_thread_;  // Null without spare cores.
   net::PeerNetwork network_;
   std::unique_ptr<site::Replica> replica_;
   WorkerPool workers_;  // Destroyed before the replica, whose state its work may use.

@@ -129,6 +129,10 @@ constexpr auto definitions = std::to_array<Definition>({
      [](Settings& settings, Value value) {
        settings.mirror_memory_bytes = value.parse_integer(32, 1 << 20) << 20;
      }},
+    {"node.wan_thread",
+     [](Settings& settings, Value value) {
+       settings.has_wan_thread = value.parse_boolean();
+     }},
     {"mirror.on_followers",
      [](Settings& settings, Value value) {
        settings.has_mirrors_on_followers = value.parse_boolean();
