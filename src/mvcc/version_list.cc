@@ -51,10 +51,9 @@ std::size_t VersionList::get_unindexed_bytes(
 }
 
 void VersionList::find_versions(KeySpan span, Matches& matches) const {
-  const bool is_closed = is_closed_;  // If so, the next load gives the final count.
-  const std::size_t batch_count = batch_count_;
-  if (batch_count == 0) return;
-  if (indexed_batch_count_ < batch_count) update_index();
+  const bool is_closed = is_closed_;  // If so, the index is final after its update.
+  if (batch_count_ == 0) return;
+  update_index();
   if (!span.end.empty()) return find_range(span, matches);
   if (is_closed) return find_key(span.begin, matches);
   const std::shared_lock lock(index_mutex_);
@@ -62,6 +61,7 @@ void VersionList::find_versions(KeySpan span, Matches& matches) const {
 }
 
 void VersionList::update_index() const {
+  if (indexed_batch_count_ == batch_count_) return;
   const kv::QueryMeter::Scope unmetered(nullptr);  // The index outlives the statement.
   const std::lock_guard lock(index_mutex_);
   const Batches batches = list_batches(indexed_batch_count_);

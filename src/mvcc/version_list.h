@@ -20,7 +20,7 @@ namespace interlock::mvcc {
 
 // An append-only list of batches with an index by key. The writer only appends a pointer. Readers
 // extend the index, and share it, so a list that nobody reads is never decoded. Thread-safe, with
-// one writer, which never waits for a reader's indexing.
+// one writer. Appending never waits for a reader's indexing.
 class VersionList {
  public:
   using Batches = std::vector<std::shared_ptr<const VersionBatch>>;
@@ -35,6 +35,8 @@ class VersionList {
   // Appends, in log order, the versions that change `span`, and possibly others. They are valid as
   // long as this object.
   void find_versions(KeySpan span, Matches& matches) const;
+  // Does ahead what the next search would do.
+  void update_index() const;
   // Returns the size of the versions that the next search must index, and of the large ones
   // that are not decoded although `is_read` accepts them.
   std::size_t get_unindexed_bytes(absl::FunctionRef<bool(const Version&)> is_read) const;
@@ -61,7 +63,6 @@ class VersionList {
     Ordinals wide_versions;
   };
 
-  void update_index() const;
   void index_version(const Version& version) const;
   void find_key(std::string_view key, Matches& matches) const;
   void find_range(KeySpan span, Matches& matches) const;

@@ -89,6 +89,23 @@ def test_stale_reads_of_all_sites_outlast_the_retention_of_versions(create_clust
             time.sleep(0.5)
 
 
+def test_new_leader_copies_no_rows(create_cluster):
+    def read_copied_bytes():
+        (copied_bytes,), = execute_with_retries(
+            cluster, "SELECT max(copied_bytes) FROM interlock_mirrors WHERE site = 1")
+        return int(copied_bytes)
+
+    cluster = create_cluster()
+    create_slots(cluster, ", mirrored = true")
+    check_mirror(cluster, 10 * ROW_COUNT)
+    # The stream delivers these values, which are much larger than all that was copied so far.
+    execute_with_retries(cluster, "UPDATE slots SET holder = repeat('x', 500) "
+                                  "WHERE site = 2 AND id <> 77")
+    cluster.run_command("kill", site=1, node=cluster.wait_for_leader(1)["node"])
+    check_mirror(cluster, 10 * ROW_COUNT)
+    assert read_copied_bytes() < 400 * ROW_COUNT
+
+
 @pytest.mark.parametrize("on_followers", ["true", "false"])
 def test_mirror_survives_failovers_and_a_damaged_copy(create_cluster, on_followers):
     cluster = create_cluster(settings=[f"mirror.on_followers={on_followers}"])

@@ -34,6 +34,28 @@ std::optional<support::RowMap> read_key_space(const mvcc::VersionView& versions,
   return rows;
 }
 
+// A crash may keep the current rows with the durable checkpoint. So rows that it counts as copied
+// must stay, unless the source erased them, which it never does with its whole catalog.
+void check_durable_copy(const Node& node, SiteId source) {
+  const auto disk = node.machine.disk.mirrors.find(source);
+  if (!node.process || disk == node.machine.disk.mirrors.end()) return;
+  const support::MemoryRowStore* store = node.process->find_mirror_store(source);
+  const kv::KeyRange catalog = sql::get_catalog_range();
+  const auto has_catalog = [&](const support::RowMap& rows) {
+    return rows.lower_bound(catalog.begin) != rows.lower_bound(catalog.end);
+  };
+  if (store == nullptr || has_catalog(store->get_rows()) || !has_catalog(disk->second.rows)) return;
+  proto::MirrorState state;
+  state.ParseFromString(disk->second.checkpoint.state);
+  for (const proto::MirrorState::Copy& copy : state.copies()) {
+    if (copy.key_space() == kv::get_key_space(catalog.begin) && copy.next_key().empty()) {
+      throw Violation(
+          "wrong mirror: {} has erased rows of site {} that its checkpoint counts as copied",
+          node.machine.address, source);
+    }
+  }
+}
+
 }  // namespace
 
 MirrorChecker::MirrorChecker(Context& context, const Scenario& scenario, Cluster& cluster)
@@ -73,7 +95,10 @@ Task<> MirrorChecker::compare_snapshots(TimePoint end_time) {
     };
     const std::vector<Node*> nodes = cluster_.get_site_nodes(draw_site());
     const SiteId source = draw_site();
-    for (const Node* node : nodes) take_samples(*node, source);
+    for (const Node* node : nodes) {
+      check_durable_copy(*node, source);
+      take_samples(*node, source);
+    }
     std::erase_if(samples_, [this](const Sample& sample) {
       if (check_sample(sample)) return true;
       const bool is_expired = context_.get_time() > sample.expiry;

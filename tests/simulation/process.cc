@@ -196,9 +196,14 @@ void Process::delete_discarded_store(SiteId source) {
   });
 }
 
-support::RowMap Process::get_mirror_rows(SiteId source) const {
+const support::MemoryRowStore* Process::find_mirror_store(SiteId source) const {
   const auto store = mirror_stores_.find(source);
-  return store == mirror_stores_.end() ? support::RowMap() : store->second.get_rows();
+  return store == mirror_stores_.end() ? nullptr : &store->second;
+}
+
+support::RowMap Process::get_mirror_rows(SiteId source) const {
+  const support::MemoryRowStore* store = find_mirror_store(source);
+  return store == nullptr ? support::RowMap() : store->get_rows();
 }
 
 void Process::send_gateway_reply(proto::GatewayReply reply) {

@@ -56,6 +56,7 @@ class Process final : site::ReplicaEnvironment,
   const kv::RowReader& get_row_store() const { return row_store_; }
   const mvcc::VersionStore& get_versions() const { return replica_->get_versions(); }
   const mirror::MirrorSet& get_mirrors() const { return views_; }
+  const support::MemoryRowStore* find_mirror_store(SiteId source) const;
   support::RowMap get_mirror_rows(SiteId source) const;
 
  private:

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <thread>
 
 #include "base/random.h"
 #include "base/serialization.h"
@@ -245,6 +246,27 @@ TEST_F(VersionStoreTest, ViewIgnoresLaterEntries) {
   EXPECT_TRUE(view->create_snapshot({12}, executor)->read_row("a", row));
   EXPECT_EQ(row, "1");
   EXPECT_EQ(view->get_log_index(), 7);
+}
+
+TEST_F(VersionStoreTest, ConcurrentReadersFindExactlyTheCommitsOfTheirViews) {
+  constexpr std::uint64_t commit_count = 600;
+  const auto read_views = [&] {
+    for (std::uint64_t seen_count = 0; seen_count < commit_count;) {
+      const auto view = versions.get_view();
+      seen_count = view->get_max_timestamp();
+      const auto snapshot = view->create_snapshot({0, UINT64_MAX}, executor);
+      ASSERT_EQ(snapshot->find_conflicts({"a"}).size(), seen_count / 2);
+      ASSERT_EQ(snapshot->find_conflicts({"a", "z"}).size(), seen_count);
+    }
+  };
+  const std::jthread first_reader(read_views);
+  const std::jthread second_reader(read_views);
+  for (std::uint64_t timestamp = 1; timestamp <= commit_count; ++timestamp) {
+    versions.commit_writes(make_id(1), timestamp,
+                           make_write(kv::WriteKind::put, timestamp % 2 == 0 ? "a" : "b", "1"));
+    finish_entry(10ms);
+    std::this_thread::yield();
+  }
 }
 
 TEST_F(VersionStoreTest, ClosedTimeIsNeverTooLate) {
