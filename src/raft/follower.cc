@@ -26,6 +26,7 @@ bool Follower::receive_leader_state(NodeId leader, const proto::RaftLeaderState&
   session_.leader = leader;
   if (state.sequence() < session_.sequence) return true;
   session_.sequence = state.sequence();
+  node_.site_retained_index = state.first_retained_index() - 1;  // Modulo 2^64.
   session_.forced_recovery_term = state.forced_recovery_term();
   node_.admitted_incarnations.assign(state.incarnations().begin(), state.incarnations().end());
   const bool is_named = node_.admitted_incarnations[node_.membership.node - 1] == node_.incarnation;

@@ -57,8 +57,9 @@ struct NodeState {
   std::vector<Incarnation> admitted_incarnations;
   Incarnation incarnation = 0;
   bool is_recovering = true;
-  bool has_readers = false;  // See ReplicatedLog::set_has_readers().
-  TimePoint now;             // Excludes the time for which this process was stalled.
+  bool has_readers = false;                   // See ReplicatedLog::set_has_readers().
+  LogIndex site_retained_index = UINT64_MAX;  // See ReplicatedLog::set_site_retained_index().
+  TimePoint now;  // Excludes the time for which this process was stalled.
 };
 
 }  // namespace interlock::raft

@@ -103,6 +103,8 @@ class Driver final : public ReplicatedLog {
   bool record_stop() override { return consensus_.request_stop(); }
 
   const Log& get_log() const override { return node_.log; }
+  void set_site_retained_index(LogIndex index) override { node_.site_retained_index = index; }
+  LogIndex get_site_retained_index() const override { return node_.site_retained_index; }
   void retain_entries(LogIndex index, LogIndex required_index) override {
     reader_index_ = index;
     required_index_ = required_index;
@@ -180,8 +182,9 @@ class Driver final : public ReplicatedLog {
     Log& log = node_.log;
     const Leader* leader = consensus_.get_leader();
     if (applier_.get_checkpoint_index() <= required_index_) {
-      applier_.compact_log(leader ? std::min(leader->get_retained_index(), reader_index_)
-                                  : log.get_last_index());
+      const LogIndex own_index =
+          leader ? std::min(leader->get_retained_index(), reader_index_) : log.get_last_index();
+      applier_.compact_log(std::min(own_index, node_.site_retained_index));
     }
     log.shrink_cache(applier_.get_applied_index(), node_.options.max_cache_bytes);
     if (leader == nullptr) log.shrink_cache(log.get_last_index(), get_max_log_memory_bytes());

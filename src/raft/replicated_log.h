@@ -80,6 +80,10 @@ class ReplicatedLog {
   // Keeps the entries after `index` as for a follower that is catching up, and those after
   // `required_index` whatever their size. Both last until the next call or the end of the term.
   virtual void retain_entries(LogIndex index, LogIndex required_index) = 0;
+  // Makes the followers too keep the entries after `index`, for readers that outlast a failover.
+  virtual void set_site_retained_index(LogIndex index) = 0;
+  // Returns what the last leader has set, or UINT64_MAX.
+  virtual LogIndex get_site_retained_index() const = 0;
 };
 
 // Does not call `state_machine`. The references must outlive the log; store callbacks that run

@@ -205,6 +205,7 @@ void Replicator::send_message(proto::RaftMessage message, bool is_bulk) {
   state.set_admission_index(get_confirmed_admission_index());
   state.set_requires_recovery(is_recovering_ && !admission_.requires_commit);
   state.set_commit_index(node_.commit_index);
+  state.set_first_retained_index(node_.site_retained_index + 1);  // Modulo 2^64.
   state.set_forced_recovery_term(node_.log.get_hard_state().forced_recovery_term);
   if (!is_bulk) {
     sent_sequence_ = state.sequence();

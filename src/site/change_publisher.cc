@@ -22,6 +22,9 @@ constexpr int max_queued_batch_count = 4;
 constexpr Duration subscription_timeout = 3s;
 constexpr Duration retention_interval = 100ms;
 constexpr Duration retention_timeout = 15min;
+// Only the leader keeps its log for a reader that has been silent for longer.
+constexpr Duration site_retention_timeout = 10s;
+constexpr std::uint64_t inherited_reader_id = 0;
 constexpr Duration max_required_age = 1s;
 constexpr std::size_t max_batch_bytes = std::size_t{2} << 20;  // A larger entry travels alone.
 constexpr std::size_t max_unconsumed_bytes = std::size_t{24} << 20;
@@ -46,6 +49,13 @@ void set_position(proto::ChangeBatch& batch, raft::LogPosition position) {
 }
 
 }  // namespace
+
+ChangePublisher::ChangePublisher(Resources resources)
+    : resources_(std::move(resources)), context_(resources_.context) {
+  // This stands for the previous leader's readers, until they have subscribed again.
+  const LogIndex index = resources_.raft_log.get_site_retained_index();
+  if (index != UINT64_MAX) record_position(inherited_reader_id, index);
+}
 
 void ChangePublisher::receive_message(NodeAddress source, proto::StreamMessage message) {
   if (message.has_subscription()) return receive_subscription(source, message.subscription());
@@ -159,12 +169,18 @@ void ChangePublisher::publish_changes() {
 
 void ChangePublisher::retain_unread_entries() {
   absl::erase_if(positions_, [&](const auto& entry) {
-    return context_.now - entry.second.second > retention_timeout;
+    return context_.now - entry.second.second >
+           (entry.first == inherited_reader_id ? site_retention_timeout : retention_timeout);
   });
   LogIndex retained_index = UINT64_MAX;
+  LogIndex site_retained_index = UINT64_MAX;
   for (const auto& [reader, position] : positions_) {
     retained_index = std::min(retained_index, position.first);
+    if (context_.now - position.second <= site_retention_timeout) {
+      site_retained_index = std::min(site_retained_index, position.first);
+    }
   }
+  resources_.raft_log.set_site_retained_index(site_retained_index);
   // One large entry can exceed any limit, and must not cut off a reader that keeps up.
   LogIndex required_index = UINT64_MAX;
   for (const auto& [reader, stream] : streams_) {

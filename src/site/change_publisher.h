@@ -41,8 +41,7 @@ class ChangePublisher {
     std::size_t min_unversioned_bytes_per_second;  // As in ReplicaOptions.
   };
 
-  explicit ChangePublisher(Resources resources)
-      : resources_(std::move(resources)), context_(resources_.context) {}
+  explicit ChangePublisher(Resources resources);
 
   void receive_message(NodeAddress source, proto::StreamMessage message);
   // Keeps the entries after `index` for some minutes, or until the next call for `reader_id`.

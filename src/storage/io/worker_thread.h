@@ -14,8 +14,12 @@ namespace interlock::storage {
 // later task runs. The destructor waits for the running task and drops the others. Thread-safe.
 class WorkerThread {
  public:
+  // Background threads yield the processor, and at most two of a process run tasks at a time.
+  enum class Priority { normal, background };
+
   // `name` has at most 15 characters.
-  explicit WorkerThread(const char* name, FailureHandler on_failure = stop_process);
+  explicit WorkerThread(const char* name, FailureHandler on_failure = stop_process,
+                        Priority priority = Priority::normal);
 
   void add_task(std::function<void()> task);
 
@@ -23,6 +27,7 @@ class WorkerThread {
   void run_tasks(const std::stop_token& stop_token);
 
   const FailureHandler on_failure_;
+  const Priority priority_;
   std::mutex mutex_;
   std::condition_variable_any has_task_;
   std::deque<std::function<void()>> tasks_;  // Guarded by mutex_.

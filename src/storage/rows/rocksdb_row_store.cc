@@ -268,8 +268,11 @@ class RocksdbRowStore final : public kv::RowStore {
   std::uint64_t installed_number_ = database_number_;
 
   mutable LayerStack layers_;
-  WorkerThread flush_thread_{options_.on_derived_failure ? "mirror-flush" : "row-flush",
-                             on_failure_};  // Stops before what its tasks use.
+  WorkerThread flush_thread_{
+      options_.on_derived_failure ? "mirror-flush" : "row-flush", on_failure_,
+      options_.on_derived_failure
+          ? WorkerThread::Priority::background
+          : WorkerThread::Priority::normal};  // Stops before what its tasks use.
   // Reads snapshots, which thus neither wait for later flushes nor delay them. It stops first.
   WorkerThread transfer_thread_{"row-transfer"};
   // The flush starts on the replica thread, so that it cannot overtake a snapshot's.
