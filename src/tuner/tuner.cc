@@ -140,7 +140,13 @@ TunerOutput Tuner::advance_time(TimePoint now) {
     else if (is_learning())
       propose_trial();
     describe_table(report);
-    if (proposed_trial_) *report.mutable_trial() = *proposed_trial_;
+    if (proposed_trial_) {
+      *report.mutable_trial() = *proposed_trial_;
+    } else if (!trial_ && is_cooperating()) {
+      // The last proposer may have lost its leader, whose successor must not use the number again.
+      report.mutable_trial()->set_number(last_trial_number_);
+      report.mutable_trial()->set_outcome(Trial::DISCARDED);
+    }
     if (cluster_version_ >= ClusterVersion::v3) {
       *output.broadcast.emplace().mutable_report() = std::move(report);
     }

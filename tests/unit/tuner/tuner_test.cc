@@ -320,6 +320,22 @@ TEST_F(TunerTest, NewLeaderContinuesFromTheLoggedTable) {
   EXPECT_THAT(tuners[2]->get_timeouts(), Each(7ms));
 }
 
+TEST_F(TunerTest, PeersFollowTheSuccessorOfTheLastProposer) {
+  start_sites({});
+  run_for(400s);
+  const auto get_last_trial = [this](int site) {
+    return *tuners[site]->get_trial_rows(now).rows().rbegin();
+  };
+  const std::string earlier_number = get_last_trial(0).values(1);
+  while (get_last_trial(0).values(1) == earlier_number) run_for(1s);
+  const proto::TextRow last_trial = get_last_trial(0);
+  const int proposer = std::stoi(last_trial.values(3)) - 1;
+  start_site(proposer, {});
+  run_for(60s);
+  EXPECT_GT(std::stoi(tuners[proposer]->get_trial_rows(now).rows().at(1).values(1)),
+            std::stoi(last_trial.values(1)));
+}
+
 TEST_F(TunerTest, IsolatedSiteKeepsItsTableAndRejoins) {
   start_sites({.initial_timeout_ms = 1});
   isolate_site(0);
