@@ -1,5 +1,7 @@
 #include "txn/participant/upgrade_predictor.h"
 
+#include <algorithm>
+
 #include "base/hash.h"
 #include "kv/key_range.h"
 
@@ -15,6 +17,14 @@ constexpr double sample_weight = 1.0 / 8;
 constexpr double aborted_sample_weight = sample_weight / 4;
 constexpr double min_upgrade_ratio = 0.5;
 
+// A request omits the columns that its transaction has assigned. After a predicted upgrade, those
+// include the read that shows the prediction to be right.
+lock::LockMode get_declared_mode(const proto::Operation& operation,
+                                 const lock::LockRequest& request) {
+  const auto lock = std::ranges::find(operation.locks(), request.key, &proto::Lock::key);
+  return lock == operation.locks().end() ? request.mode : request.mode | kv::get_access(*lock);
+}
+
 }  // namespace
 
 void UpgradePredictor::revise_steps(Branch& branch) const {
@@ -24,14 +34,18 @@ void UpgradePredictor::revise_steps(Branch& branch) const {
   if ((is_last_round && candidates.empty()) || round.steps.size() > max_step_count) return;
   for (LockStep& step : round.steps) {
     lock::LockRequest& request = step.request;
-    const std::string& program = round.part->operations(step.operation_index).program();
+    const proto::Operation& operation = round.part->operations(step.operation_index);
+    const std::string& program = operation.program();
     if (request.is_logged || program.empty()) continue;
     const std::pair origin(branch.round_number, step.operation_index);
     for (UpgradeCandidate& candidate : candidates) {
-      if (candidate.origin != origin && candidate.mode.conflicts_with(request.mode) &&
-          !candidate.mode.covers(request.mode) &&
-          kv::have_common_key(candidate.key, candidate.end_key, request.key, request.end_key)) {
-        candidate.upgrade |= request.mode;
+      if (candidate.origin == origin ||
+          !kv::have_common_key(candidate.key, candidate.end_key, request.key, request.end_key)) {
+        continue;
+      }
+      const lock::LockMode mode = get_declared_mode(operation, request);
+      if (candidate.mode.conflicts_with(mode) && !candidate.mode.covers(mode)) {
+        candidate.upgrade |= mode;
       }
     }
     if (is_last_round || request.mode == lock::LockMode::exclusive ||

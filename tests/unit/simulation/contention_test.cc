@@ -255,6 +255,20 @@ TEST_F(ContentionTest, ForUpdateOfARowThatIsHeldSharedTakesItsLockAtOnce) {
   EXPECT_EQ(try_shared_lock(other), "40P01");
 }
 
+TEST_F(ContentionTest, ReservationThatIsUsuallyReadAfterwardsKeepsExcludingOthers) {
+  SqlClient& client = connect_client(1);
+  SqlClient& other = connect_client(1);
+  run_query(other, "SET lock_timeout = '10ms'");
+  for (int count = 0; count < 40; ++count) {
+    run_query(client, "BEGIN; UPDATE items SET amount = amount + 1 WHERE site = 1 AND id = 1");
+    const Response response =
+        cluster.run_query(other, "UPDATE items SET amount = amount + 1 WHERE id = 1 AND site = 1");
+    EXPECT_TRUE(count < 10 || response.error_code == "40P01") << count;
+    run_query(client, make_read(1));
+    run_query(client, "COMMIT");
+  }
+}
+
 TEST_F(ContentionTest, ReadThatIsUsuallyUpgradedLocksExclusivelyUntilItIsNot) {
   SqlClient& client = connect_client(1);
   SqlClient& reader = connect_client(2);
