@@ -149,7 +149,6 @@ void SiteMirror::apply_changes(const proto::ChangeBatch& batch, proto::EntryPayl
   const auto& held = entry.held_timestamps();
   versions_->finish_entry(entry.closed_timestamp(),
                           {held.data(), static_cast<std::size_t>(held.size())}, now);
-  if (urgency_ == proto::Subscription::ACTIVE) versions_->index_last_entry();
   versions_->take_garbage();
   position_ = batch.position();
   unsaved_bytes_ += batch.log_bytes();

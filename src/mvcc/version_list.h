@@ -35,8 +35,6 @@ class VersionList {
   // Appends, in log order, the versions that change `span`, and possibly others. They are valid as
   // long as this object.
   void find_versions(KeySpan span, Matches& matches) const;
-  // Does ahead what the next search would do.
-  void update_index() const;
   // Returns the size of the versions that the next search must index, and of the large ones
   // that are not decoded although `is_read` accepts them.
   std::size_t get_unindexed_bytes(absl::FunctionRef<bool(const Version&)> is_read) const;
@@ -63,6 +61,7 @@ class VersionList {
     Ordinals wide_versions;
   };
 
+  void update_index() const;
   void index_version(const Version& version) const;
   void find_key(std::string_view key, Matches& matches) const;
   void find_range(KeySpan span, Matches& matches) const;

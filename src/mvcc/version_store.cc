@@ -108,12 +108,6 @@ void VersionStore::finish_entry(LogicalTime closed_timestamp,
   publish_view();
 }
 
-void VersionStore::index_last_entry() const {
-  if (epochs_.empty()) return;
-  prepare_list_->update_index();
-  epochs_.back().epoch->commits.update_index();
-}
-
 void VersionStore::seal_entry() {
   const auto prepared = prepare_batches_.find(++entry_count_);
   if (prepared == prepare_batches_.end()) return;

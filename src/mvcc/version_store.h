@@ -68,9 +68,6 @@ class VersionStore {
   void finish_entry(LogicalTime closed_timestamp, std::span<const std::uint64_t> held_timestamps,
                     TimePoint now);
 
-  // Spares readers the indexing of the last entry, which is cheaper while it is in the CPU caches.
-  void index_last_entry() const;
-
   // Makes every timestamp below `timestamp` unreadable. Call it with an upper bound after a commit
   // whose timestamp is unknown.
   void discard_history(LogicalTime timestamp);
