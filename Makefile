@@ -26,8 +26,7 @@ planted-defects: packages-test configure
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) tests/simulation/check_planted_defects --jobs $(JOBS)
 
 sanitize: packages-lint packages-test
-	tests/sanitizers/run address $(JOBS)
-	tests/sanitizers/run thread $(JOBS)
+	printf '%s\n' address thread | xargs -P 2 -I {} tests/sanitizers/run {} $$(( ($(JOBS) + 1) / 2 ))
 
 lint: packages-lint configure
 	clang-format-19 --dry-run --Werror $(CXX_FILES)

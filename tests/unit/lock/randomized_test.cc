@@ -87,6 +87,7 @@ class Model {
   }
 
   std::map<LockStatus, int> status_counts;
+  int cycle_count = 0;
 
  private:
   static TransactionId get_id(int index) { return TransactionId(index); }
@@ -234,6 +235,32 @@ class Model {
     return false;
   }
 
+  std::set<TransactionId> list_blockers(TransactionId waiter) const {
+    std::set<TransactionId> blockers;
+    for (const auto& ids :
+         {table_.get_blocking_holders(waiter), table_.get_blocking_waiters(waiter)}) {
+      blockers.insert(ids.begin(), ids.end());
+    }
+    return blockers;
+  }
+
+  // find_cycle() returns a real cycle, and returns one whenever `waiter` waits for itself.
+  void check_cycle(TransactionId waiter) {
+    std::set<TransactionId> reachable = list_blockers(waiter);
+    for (std::size_t known_count = 0; known_count != reachable.size();) {
+      known_count = reachable.size();
+      for (const TransactionId id : std::set(reachable)) reachable.merge(list_blockers(id));
+    }
+    const std::vector<TransactionId> cycle = table_.find_cycle(waiter);
+    ASSERT_EQ(!cycle.empty(), reachable.contains(waiter));
+    if (cycle.empty()) return;
+    ++cycle_count;
+    EXPECT_EQ(cycle.front(), waiter);
+    for (std::size_t index = 0; index < cycle.size(); ++index) {
+      EXPECT_TRUE(list_blockers(cycle[index]).contains(cycle[(index + 1) % cycle.size()]));
+    }
+  }
+
   void check_state() {
     for (int index = 0; index < transaction_count; ++index) {
       for (const Request& held : transactions_[index].granted) {
@@ -246,6 +273,7 @@ class Model {
       const std::optional<Request>& waiting = transactions_[index].waiting;
       ASSERT_EQ(table_.get_waiting_request(get_id(index)).has_value(), waiting.has_value());
       if (!waiting) continue;
+      check_cycle(get_id(index));
       // No wakeup was lost: something is in the way of every waiter.
       const bool has_holders = !table_.get_blocking_holders(get_id(index)).empty();
       ASSERT_TRUE(has_holders || !table_.get_blocking_waiters(get_id(index)).empty());
@@ -266,6 +294,7 @@ class Model {
 
 TEST(RandomizedLockTableTest, MatchesTheModel) {
   std::map<LockStatus, int> status_counts;
+  int cycle_count = 0;
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
     Model model(seed);
     for (int step = 0; step < 1000; ++step) {
@@ -274,7 +303,9 @@ TEST(RandomizedLockTableTest, MatchesTheModel) {
     }
     model.end_all_transactions();
     status_counts.merge(model.status_counts);
+    cycle_count += model.cycle_count;
   }
+  EXPECT_GT(cycle_count, 1000);
   EXPECT_EQ(status_counts.size(), 3) << "every LockStatus must occur";
 }
 
