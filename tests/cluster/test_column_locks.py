@@ -129,7 +129,8 @@ def test_last_commit_wins_and_each_transaction_reads_its_own_assignment(cluster,
 def test_concurrent_updates_of_added_columns(cluster, table):
     """The row lacks all these columns, and c50 and c58 share a bit of the lock's masks."""
     cluster.execute(f"ALTER TABLE {table} " + ", ".join(
-        f"ADD c{index} integer DEFAULT {index if index % 2 == 0 else 'NULL'}" for index in range(62)))
+        f"ADD c{index} integer DEFAULT {index if index % 2 == 0 else 'NULL'}"
+        for index in range(62)))
     assert not has_conflict(cluster, table, f"UPDATE {{t}} SET c61 = 1, c50 = 2 {ROW}",
                             f"UPDATE {{t}} SET c2 = c2 + 1, c58 = 4 {ROW}")
     assert cluster.execute(f"SELECT c0, c1, c2, c50, c58, c60, c61 FROM {table} {ROW}") == [

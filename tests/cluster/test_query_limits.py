@@ -90,7 +90,8 @@ def test_unread_notices_make_their_statement_wait(node):
 
 
 @pytest.mark.parametrize("declaration", [
-    "CURSOR FOR SELECT * FROM items", "CURSOR FOR SELECT * FROM items WHERE id < 10000 ORDER BY body",
+    "CURSOR FOR SELECT * FROM items",
+    "CURSOR FOR SELECT * FROM items WHERE id < 10000 ORDER BY body",
     "CURSOR WITH HOLD FOR SELECT repeat(repeat('x', 1000), 10000)"], ids=["scan", "sort", "held"])
 def test_idle_cursors_leave_memory_for_other_sessions(node, declaration):
     with contextlib.closing(node.connect()) as connection:

@@ -99,7 +99,8 @@ def test_function_runs_in_one_round_and_follows_its_replacement(cluster, table):
     ("SELECT * FROM {t} WHERE site = 2 AND id > 90", "DELETE FROM {t} WHERE id = 90",
      "INSERT INTO {t} VALUES (2, 500)"),
     ("WITH c AS (SELECT id FROM {t} WHERE site = 2 AND id < 9 FOR SHARE) "
-     "SELECT * FROM c WHERE id = 1", "DELETE FROM {t} WHERE id = 9", "DELETE FROM {t} WHERE id = 8"),
+     "SELECT * FROM c WHERE id = 1", "DELETE FROM {t} WHERE id = 9",
+     "DELETE FROM {t} WHERE id = 8"),
     ("SELECT * FROM {t} WHERE code < 30", "INSERT INTO {t} VALUES (2, 500, 30)",
      "UPDATE {t} SET code = 5 WHERE site = 3 AND id = 50"),
     ("SELECT * FROM {t} WHERE site = 2 ORDER BY id LIMIT 3", "DELETE FROM {t} WHERE id = 4",

@@ -67,6 +67,16 @@ void scan_map_partitions(const RowMap& rows, const kv::KeyRange& range, std::siz
   });
 }
 
+void apply_write(RowMap& rows, const kv::Write& write) {
+  if (write.kind == kv::WriteKind::put) {
+    rows.insert_or_assign(std::string(write.key), write.value);
+  } else if (write.kind == kv::WriteKind::erase) {
+    rows.erase(std::string(write.key));
+  } else if (write.key < write.value) {
+    rows.erase(rows.lower_bound(write.key), rows.lower_bound(write.value));
+  }
+}
+
 }  // namespace
 
 // The rows at one moment, as the differences from the next pin, or from the store if it is the
@@ -170,6 +180,7 @@ class MemoryRowStore::Writer final : public kv::SnapshotWriter {
           store.write_tracker_.record_write_to_all_key_spaces();
           store.detach_pins();
           store.current_ = store.disk_ = contents;
+          store.unsaved_batches_.clear();
           store.write_tracker_.finish_batch();
           ++store.installed_snapshot_count_;
         },
@@ -216,30 +227,30 @@ void MemoryRowStore::apply_writes(std::string batch) {
   kv::visit_stored_writes(batch, [&](const kv::Write& write) {
     write_tracker_.record_write(write.key);
     if (pin) pin->save_row(write.key);
-    if (write.kind == kv::WriteKind::put) {
-      rows.insert_or_assign(std::string(write.key), write.value);
-    } else if (write.kind == kv::WriteKind::erase) {
-      rows.erase(std::string(write.key));
-    } else if (write.key < write.value) {
+    if (write.kind == kv::WriteKind::erase_range && write.key < write.value) {
       for (auto entry = rows.lower_bound(write.key);
            pin && entry != rows.end() && entry->first < write.value; ++entry) {
         pin->save_row(entry->first);
       }
-      rows.erase(rows.lower_bound(write.key), rows.lower_bound(write.value));
       write_tracker_.record_write_to_all_key_spaces();
     }
+    apply_write(rows, write);
   });
   write_tracker_.finish_batch();
+  unsaved_batches_.push_back(std::move(batch));
 }
 
 void MemoryRowStore::save_checkpoint(kv::Checkpoint checkpoint, std::function<void()> on_durable) {
   checkpoint.encode_state();
   queue_.add_operation(
-      [this, contents = RowContents{std::move(checkpoint), current_.rows},
+      [this, checkpoint = std::move(checkpoint), batches = std::exchange(unsaved_batches_, {}),
        snapshot_count = installed_snapshot_count_]() mutable {
         if (snapshot_count != installed_snapshot_count_) return;
-        current_.checkpoint = contents.checkpoint;
-        disk_ = std::move(contents);
+        disk_.checkpoint = current_.checkpoint = std::move(checkpoint);
+        for (const std::string& batch : batches) {
+          kv::visit_stored_writes(batch,
+                                  [&](const kv::Write& write) { apply_write(disk_.rows, write); });
+        }
       },
       std::move(on_durable));
 }

@@ -60,6 +60,7 @@ class MemoryRowStore final : public kv::RowStore {
   const DiskEnvironment& environment_;
   DiskQueue queue_;
   RowContents current_;
+  std::vector<std::string> unsaved_batches_;  // Since the last save_checkpoint().
   std::weak_ptr<Pin> newest_pin_;
   kv::WriteTracker write_tracker_;
   std::size_t installed_snapshot_count_ = 0;
