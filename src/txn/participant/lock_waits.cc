@@ -286,7 +286,13 @@ void LockWaits::expire_waits_for_table_lockers() {
              ((locker->round && locker->round->wait) ||
               std::ranges::count(blockers, locker_id) != 0);
     };
-    if (std::ranges::any_of(table_lockers_, may_be_held_up)) expire_wait(*branch);
+    if (std::ranges::none_of(table_lockers_, may_be_held_up)) {
+      if (std::ranges::find_first_of(blockers, table_lockers_) == blockers.end()) continue;
+      // An older retry would outlast the locker in a deadlock. Its next attempt waits for this lock
+      // without holding others, and keeps its rank, so it does not starve.
+      branch->round->has_stalled = true;
+    }
+    expire_wait(*branch);
   }
 }
 
