@@ -47,6 +47,8 @@ fails for an expression that is first bounded later: -5 on x and a revocable +5 
 - Locking a program's counters in advance would deadlock every sold-out row: all refused transactions hold the counter, and then need to read it.
 - A large row or statement needs the whole row after it has locked only its columns. Two such statements deadlocked. Each now gives up its
   unused right to assign first. The first version did so only for a lock with the same bounds, and still deadlocked on a large row within a range.
+- An UPDATE of a whole table waited twice, first for its columns and then for whole rows, and sometimes timed out under load. A site now
+  counts up to 1,024 rows of a range before it chooses the mode.
 - Whether a holder may pass the queue first depended on waiters that arrived later, and nothing re-examined the queue for them. The randomized test found the lost wakeup.
 - `x <= 2 * y + 1` produced an overflow bound without any column, which stopped the node. The comparison of random reservations with their UPDATE found it.
 - `SKIP LOCKED` could wait for every prepare on its table to see acknowledged rows, but then each consumer of a queue would wait for the others.

@@ -342,6 +342,7 @@ bool RoundExecutor::acquire_locks(Branch& branch) {
       lock_table_.set_priority(branch.id, get_lock_priority(branch.rank));
     }
     if (round.part->may_decline() && !check_small_read(branch)) return false;
+    if (!choose_range_mode(branch)) return false;
     const LockStatus status = request_lock(branch, step);
     if (status == LockStatus::waiting && round.part->may_decline()) {
       add_wakeups(lock_table_.cancel_wait(branch.id));
@@ -419,13 +420,36 @@ bool RoundExecutor::check_small_read(Branch& branch) {
     return false;
   }
   if (request.end_key.empty() || std::exchange(round.is_step_counted, false)) return true;
-  const auto row_count = std::make_shared<std::size_t>(round.counted_row_count + 1);
+  count_step_rows(branch, round.counted_row_count + 1, max_locked_read_row_count);
+  return false;
+}
+
+// An UPDATE of many rows will need them whole. To lock their columns first would make it wait
+// twice. Returns false if the round is suspended.
+bool RoundExecutor::choose_range_mode(Branch& branch) {
+  RoundProgress& round = *branch.round;
+  auto& [key, end_key, mode, is_logged] = round.steps[round.next_step].request;
+  if (end_key.empty() || mode.is_read_only() || mode.covers(LockMode::for_update)) return true;
+  if (!std::exchange(round.is_step_counted, false)) {
+    count_step_rows(branch, 0, max_updated_row_count);
+    return false;
+  }
+  if (round.counted_row_count > max_updated_row_count) {
+    mode = mode.replace_reservation() | LockMode::for_update;
+  }
+  return true;
+}
+
+void RoundExecutor::count_step_rows(Branch& branch, std::size_t initial_count,
+                                    std::size_t max_count) {
+  const lock::LockRequest& request = branch.round->steps[branch.round->next_step].request;
+  const auto row_count = std::make_shared<std::size_t>(initial_count);
   run_in_background(
       branch, WorkKind::prefetch,
-      [row_count, &store = rows_.get_store(),
+      [row_count, max_count, &store = rows_.get_store(),
        range = kv::KeyRange{std::string(request.key), std::string(request.end_key)}] {
         store.scan_rows(range, kv::ScanOrder::ascending, [&](std::string_view, std::string_view) {
-          return ++*row_count <= max_locked_read_row_count;
+          return ++*row_count <= max_count;
         });
       },
       [this, row_count](Branch& waiting) {
@@ -433,7 +457,6 @@ bool RoundExecutor::check_small_read(Branch& branch) {
         waiting.round->is_step_counted = true;
         continue_round(waiting);
       });
-  return false;
 }
 
 void RoundExecutor::decline_round(Branch& branch) {

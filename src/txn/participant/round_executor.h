@@ -108,6 +108,10 @@ class RoundExecutor {
 
   // Returns false if the round has been declined, or is suspended.
   bool check_small_read(Branch& branch);
+  bool choose_range_mode(Branch& branch);
+  // Suspends the round to set `counted_row_count` to `initial_count` plus the rows in the range of
+  // its next step. Counting stops above `max_count`.
+  void count_step_rows(Branch& branch, std::size_t initial_count, std::size_t max_count);
   void decline_round(Branch& branch);
   lock::LockStatus request_lock(const Branch& branch, LockStep& step);
   void release_unused_assignments(Branch& branch, OperationRun& run);
