@@ -51,6 +51,7 @@ fails for an expression that is first bounded later: -5 on x and a revocable +5 
   counts up to 1,024 rows of a range before it chooses the mode.
 - Whether a holder may pass the queue first depended on waiters that arrived later, and nothing re-examined the queue for them. The randomized test found the lost wakeup.
 - `x <= 2 * y + 1` produced an overflow bound without any column, which stopped the node. The comparison of random reservations with their UPDATE found it.
+- The replay of commits found a lost `ROLLBACK TO` in about 2% of the seeds: the empty part after a retry's remembered locks cleared the undo log.
 - `SKIP LOCKED` could wait for every prepare on its table to see acknowledged rows, but then each consumer of a queue would wait for the others.
   It now looks at rows as they will be after those commits, and waits only if it wants one.
 

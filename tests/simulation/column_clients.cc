@@ -249,6 +249,8 @@ ColumnClients::Replay ColumnClients::replay_commits() const {
   }
   std::ranges::sort(replay.commits, {}, &Transaction::stamp);
   for (const Transaction* commit : replay.commits) {
+    context_.trace_event("replay at timestamp={}: {}", commit->stamp->timestamp,
+                         describe_transaction(*commit));
     columns::State state = replay.states.back();
     const auto expected = run_operations(commit->operations, state, replay.writes.emplace_back());
     if (!starts_with(expected, commit->results) || expected.back() == error_code::check_violation) {

@@ -10,12 +10,12 @@ namespace {
 constexpr std::size_t max_inline_entry_count = 4096;
 constexpr std::size_t max_inline_byte_count = std::size_t{1} << 20;
 
-// The coordinator makes such a part by itself, so it says nothing about the session's savepoints.
+// The coordinator makes such a part, or an empty one, by itself, so it says nothing about the
+// session's savepoints.
 bool has_only_predicted_locks(const proto::Part& part) {
-  return !part.operations().empty() &&
-         std::ranges::all_of(part.operations(), [](const proto::Operation& operation) {
-           return operation.program().empty();
-         });
+  return std::ranges::all_of(part.operations(), [](const proto::Operation& operation) {
+    return operation.program().empty();
+  });
 }
 
 }  // namespace

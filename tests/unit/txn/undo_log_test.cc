@@ -23,6 +23,7 @@ TEST(UndoLogTest, RollsBackAcrossAPartWithPredictedLocks) {
   proto::Part predicted_locks;
   predicted_locks.add_operations()->add_locks()->set_key("other key");
   EXPECT_TRUE(undo_log.begin_part(predicted_locks, writes).empty());
+  EXPECT_TRUE(undo_log.begin_part(proto::Part(), writes).empty());
   EXPECT_FALSE(writes.empty());
 
   proto::Part rollback_part;
