@@ -4,6 +4,7 @@
     replicate.py "dbname=copy" interlock changes --url "host=db1.example port=6400 ..."
 
 The copy has the columns, types and keys of the source, and none of its other constraints.
+Enums become text.
 """
 import json
 import subprocess
@@ -23,6 +24,12 @@ def join_names(names):
 def join_equalities(separator, values):
     return SQL(separator).join(SQL("{} = {}").format(Identifier(name), Literal(value))
                                for name, value in values.items())
+
+
+def get_type(column):
+    if "labels" not in column:
+        return column["type"]
+    return "text[]" if column["type"].endswith("[]") else "text"
 
 
 class Replica:
@@ -48,6 +55,8 @@ class Replica:
             if change.get("previous_name"):
                 self.execute("ALTER TABLE {} RENAME TO {}", Identifier(change["previous_name"]),
                              Identifier(change["table_id"]))
+            if change["operation"] == "truncate":  # The old rows may not fit a column's new type.
+                self.execute("TRUNCATE {}", Identifier(change["table_id"]))
         for change in changes:
             getattr(self, f"apply_{change['operation']}")(Identifier(change["table"]), change)
         if any("table_id" in change for change in changes):
@@ -89,16 +98,28 @@ class Replica:
             self.execute("ALTER TABLE {} RENAME {} TO {}" if is_kept else "ALTER TABLE {} DROP {}",
                          table, Identifier(previous["name"]), Identifier(f"column {column_id}"))
         for column in columns:
-            name, column_type = Identifier(column["name"]), SQL(column["type"])
+            name, column_type = Identifier(column["name"]), SQL(get_type(column))
             if column["id"] not in previous_by_id:
                 self.execute("ALTER TABLE {} ADD {} {} DEFAULT {}", table, name, column_type,
                              column.get("initial_value"))
                 continue
             self.execute("ALTER TABLE {} RENAME {} TO {}", table,
                          Identifier(f"column {column['id']}"), name)
-            if column["type"] != previous_by_id[column["id"]]["type"]:
+            previous = previous_by_id[column["id"]]
+            if get_type(column) == get_type(previous):
+                self.rename_labels(table, previous, column)
+            else:
                 self.execute("ALTER TABLE {0} ALTER {1} TYPE {2} USING {1}::{2}", table, name,
                              column_type)
+
+    def rename_labels(self, table, previous, column):
+        new_labels = {label: column.get("labels", {}).get(label_id, label)
+                      for label_id, label in previous.get("labels", {}).items()}
+        if any(old != new for old, new in new_labels.items()):
+            value = ("{2} ->> {1}" if get_type(column) == "text"
+                     else "ARRAY(SELECT {2} ->> label FROM unnest({1}) label)")
+            self.execute("UPDATE {0} SET {1} = " + value + " WHERE {1} IS NOT NULL", table,
+                         Identifier(column["name"]), Jsonb(new_labels))
 
     @staticmethod
     def get_key(change):

@@ -76,6 +76,8 @@ std::shared_ptr<const sql::Statement> CommandProcessor::describe_client_command(
         session_.get_plan(*statement.get_cursor_query())->get_description().parameter_types;
   } else if (node.node_case == PG_QUERY__NODE__NODE_EXECUTE_STMT) {
     if (const auto& prepared = statements_.find(node.execute_stmt->name)) {
+      if (prepared->statement->get_kind() == sql::StatementKind::planned)
+        revalidate_statement(*prepared);
       source = &prepared->get_description();
     }
   } else if (node.node_case == PG_QUERY__NODE__NODE_FETCH_STMT && !node.fetch_stmt->ismove) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <tuple>
 #include <utility>
 
 #include "pgwire/command_processor.h"
@@ -38,7 +39,8 @@ void check_new_name(std::string_view name, std::string_view noun, std::size_t co
 
 sql::Type read_parameter_type(MessageReader& reader) {
   const std::uint32_t oid = reader.read_uint32();
-  if (oid == 0) return sql::TypeId::unknown;
+  // The statement determines which enum or domain a parameter is, and its current definition.
+  if (oid == 0 || sql::TypeId{oid} >= sql::TypeId::first_user_type) return sql::TypeId::unknown;
   if (const std::optional<sql::TypeId> id = sql::find_type_by_oid(oid)) return *id;
   throw_error(error_code::feature_not_supported,
               "parameters of the type with OID {} are not supported", oid);
@@ -208,7 +210,12 @@ void CommandProcessor::revalidate_statement(PreparedStatement& prepared) {
                                                                 known.parameter_types);
   }
   const std::shared_ptr<const sql::Statement>& plan = session_.get_plan(*prepared.statement);
-  if (plan->get_description().columns != known.columns) {
+  // An enum that has gained a label is the same type to the client.
+  const auto describe_column = [](const sql::ResultColumn& column) {
+    return std::tuple(column.name, column.type.get_oid(), column.type.modifier);
+  };
+  if (!std::ranges::equal(plan->get_description().columns, known.columns, {}, describe_column,
+                          describe_column)) {
     throw Error(error_code::feature_not_supported, std::string(changed_result_type_message));
   }
   prepared.plan = plan;
@@ -393,7 +400,7 @@ Task<> CommandProcessor::continue_portal(Portal& portal, std::string_view name,
 void CommandProcessor::write_portal_rows(const Portal& portal, sql::RowPage rows) {
   if (rows.empty()) return;
   write_data_rows(stream_, std::move(rows), portal.prepared->get_description().columns,
-                  portal.result_formats, session_.get_settings().get_time_zone());
+                  portal.result_formats, session_.get_settings());
 }
 
 void CommandProcessor::end_portal_execution(const Portal& portal,

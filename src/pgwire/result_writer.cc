@@ -8,6 +8,7 @@
 #include "pgwire/message_writer.h"
 #include "sql/parse/nodes.h"
 #include "sql/types/binary_format.h"
+#include "sql/types/interval_text.h"
 #include "sql/types/text_format.h"
 
 namespace interlock::pgwire {
@@ -18,7 +19,7 @@ constexpr std::size_t min_streamed_page_bytes = 4096;
 
 void format_data_rows(std::string& output, RowSlice slice,
                       std::span<const sql::ResultColumn> columns, const Formats& formats,
-                      const sql::TimeZone& time_zone) {
+                      const sql::TimeZone& time_zone, bool has_iso_intervals) {
   slice.visit_rows(output, [&](const sql::Row& row) {
     MessageWriter writer(output, Backend::data_row);
     writer.write_int16(std::ssize(columns));
@@ -30,6 +31,12 @@ void format_data_rows(std::string& output, RowSlice slice,
       writer.write_sized_field([&](std::string& field) {
         if (formats.is_binary(index)) {
           sql::append_binary(field, row[index], columns[index].type);
+        } else if (const sql::Type type = columns[index].type;
+                   has_iso_intervals &&
+                   (type.id == sql::TypeId::interval || type.id == sql::TypeId::interval_array)) {
+          sql::append_text(field, sql::convert_to_iso_8601(row[index]),
+                           type.is_array() ? sql::TypeId::text_array : sql::TypeId::text,
+                           time_zone);
         } else {
           sql::append_text(field, row[index], columns[index].type, time_zone);
         }
@@ -72,12 +79,15 @@ void write_row_description(std::string& output, const sql::StatementDescription&
 
 void write_data_rows(ClientStream& stream, sql::RowPage rows,
                      const std::vector<sql::ResultColumn>& columns, const Formats& formats,
-                     const sql::TimeZone& time_zone) {
+                     const sql::Settings& settings) {
+  const sql::TimeZone& time_zone = settings.get_time_zone();
+  const bool has_iso_intervals = settings.has_iso_intervals();
   if (std::string_view unread = rows.get_bytes(); unread.size() < min_streamed_page_bytes) {
     const std::size_t initial_size = stream.get_output().size();
     try {
       while (!unread.empty()) {
-        format_data_rows(stream.get_output(), {unread, false}, columns, formats, time_zone);
+        format_data_rows(stream.get_output(), {unread, false}, columns, formats, time_zone,
+                         has_iso_intervals);
       }
       return;
     } catch (const Error&) {
@@ -85,7 +95,7 @@ void write_data_rows(ClientStream& stream, sql::RowPage rows,
     }
   }
   stream_rows(stream, std::move(rows), [=](std::string& output, RowSlice slice) {
-    format_data_rows(output, slice, columns, formats, time_zone);
+    format_data_rows(output, slice, columns, formats, time_zone, has_iso_intervals);
   });
 }
 

@@ -12,6 +12,7 @@
 #include "pgwire/client_stream.h"
 #include "pgwire/message_reader.h"
 #include "sql/plan/statement.h"
+#include "sql/session/settings.h"
 #include "sql/types/environment.h"
 
 namespace interlock::pgwire {
@@ -41,7 +42,7 @@ void write_row_description(std::string& output, const sql::StatementDescription&
                            const Formats& formats);
 void write_data_rows(ClientStream& stream, sql::RowPage rows,
                      const std::vector<sql::ResultColumn>& columns, const Formats& formats,
-                     const sql::TimeZone& time_zone);
+                     const sql::Settings& settings);
 void write_command_complete(std::string& output, const sql::StatementDescription& description,
                             std::uint64_t row_count);
 

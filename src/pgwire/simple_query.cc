@@ -57,7 +57,7 @@ Task<> CommandProcessor::run_query() {
         const Formats formats = get_simple_query_formats(statement);
         if (page.is_first) write_row_description(output, page.description, formats);
         write_data_rows(stream_, std::move(page.result.rows), page.description.columns, formats,
-                        session_.get_settings().get_time_zone());
+                        session_.get_settings());
       }
       if (page.is_last) write_command_complete(output, page.description, page.result.row_count);
     };

@@ -110,6 +110,44 @@ def test_keys_are_the_declared_ones_and_deletes_come_first(small_cluster):
                     for change in feed.read_changes()] == expected
 
 
+def test_copy_follows_constraints_types_and_rewrites(small_cluster, postgresql, table_name):
+    small_cluster.execute("""
+        CREATE TYPE state AS ENUM ('held', 'booked');
+        CREATE TABLE owners (id int PRIMARY KEY, site int, name text UNIQUE);
+        INSERT INTO owners VALUES (1, 1, 'a'), (2, 2, 'b');
+        ALTER TABLE owners SET (site_column = 'site')""")
+    postgresql.execute(f"CREATE SCHEMA {table_name}")
+    with (postgresql.connect(autocommit=False, options=f"-c search_path={table_name}") as copy,
+          follow_changes(small_cluster, "--initial-scan") as feed):
+        replica = Replica(copy)
+        while not replica.cursor:
+            replica.apply_line(feed.read_line())
+        for sql in [
+                """CREATE TABLE loads (
+                       site int, owner int REFERENCES owners ON DELETE CASCADE, state state,
+                       states state[], code text, twice int GENERATED ALWAYS AS (owner * 2) STORED);
+                   CREATE UNIQUE INDEX by_code ON loads (lower(code)) WHERE owner > 0""",
+                "INSERT INTO loads VALUES (1, 1, 'held', '{booked,held}', 'x'), "
+                "(2, 2, 'held', NULL, 'yy'), (2, 1, 'booked', '{}', 'zzz')",
+                "ALTER TYPE state RENAME VALUE 'held' TO 'open'",
+                "ALTER TABLE loads SET (site_column = 'site')",
+                "UPDATE loads SET site = 3 - site; UPDATE owners SET site = 3 - site",
+                "DELETE FROM owners WHERE id = 2",
+                "ALTER TABLE owners ALTER name TYPE int USING length(name)"]:
+            small_cluster.execute(sql)
+            replica.apply_line(feed.read_transaction())
+            for query in ("SELECT id, site, name FROM owners ORDER BY 1",
+                          "SELECT code, site, state, states::text, twice FROM loads ORDER BY 1"):
+                assert copy.execute(query, prepare=False).fetchall() == small_cluster.execute(query)
+    loads, owners = sorted(replica.tables.values(), key=lambda table: table["table"])
+    assert loads["foreign_keys"] == [{
+        "name": "loads_owner_fkey", "columns": ["owner"], "parent_table_id": owners["table_id"],
+        "parent_column_ids": [1]}]
+    index, = loads["indexes"]
+    assert index["columns"] == [{"expression": "lower(code)"}] and "owner > 0" in index["predicate"]
+    assert "owner * 2" in loads["columns"][-1]["generated"]
+
+
 def generate_write(generator, client):
     source, target = generator.sample([1, 2, 3], 2)
     number, other_number = generator.randint(1, 12), generator.randint(1, 12)

@@ -38,8 +38,8 @@ def test_description_matches_postgresql(servers, command):
 @pytest.mark.parametrize("command, pattern", [
     (r"\d", r"public\|wagon_log\|table"),
     (r"\dt+", r"public\|wagons\|table"),
-    (r"\d+ wagons", "Options: site_column=site"),
-    (r"\du", r"\|Superuser\|"),
+    ("TABLE interlock_tables", r"public\|wagons\|site\|"),
+    (r"\du", r"\|Superuser, Create role"),
     (r"\dn", r"public\|"),
     (r"\l", r"\|UTF8\|"),
     (r"\df", "List of functions"),

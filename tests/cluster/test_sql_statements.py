@@ -13,6 +13,7 @@ from local_cluster import wait_until
 from servers import PLACEMENT, run_cluster
 
 SCRIPT_DIRECTORY = Path(__file__).with_name("statements")
+FIRST_USER_OID = 16384  # The servers number their enums differently.
 
 
 def read_statements(path):
@@ -36,7 +37,8 @@ def describe_result(result, is_ordered):
     columns = range(result.nfields)
     rows = [[result.get_value(row, column) for column in columns] for row in range(result.ntuples)]
     return (result.command_status,
-            [(result.fname(column), result.ftype(column)) for column in columns],
+            [(result.fname(column), min(result.ftype(column), FIRST_USER_OID))
+             for column in columns],
             rows if is_ordered else sorted(rows, key=repr))
 
 
@@ -114,7 +116,8 @@ def test_script_has_the_results_of_postgresql(comparison, name, is_simple, is_ca
 
 
 @pytest.mark.parametrize("is_simple", [True, False], ids=["simple", "extended"])
-@pytest.mark.parametrize("name", ["savepoint", "cursor", "sequence"])
+@pytest.mark.parametrize("name", ["savepoint", "cursor", "sequence", "foreign_key", "global_key",
+                                  "schema_object", "trigger"])
 def test_session_script_has_the_results_of_postgresql(comparison, name, is_simple):
     comparison.run_script(f"{name}.sql", is_simple)
     comparison.assert_no_differences()

@@ -22,7 +22,7 @@ Json describe_differences(const ChangeEncoder::TablesById& previous_tables,
                           const ChangeEncoder::TablesById& tables) {
   Json changes = Json::array();
   for (const auto& [id, encoder] : previous_tables) {
-    if (!tables.contains(id))
+    if (!tables.contains(id) && !encoder->get_table().is_internal())
       changes.push_back(describe_table_operation("drop", encoder->get_table()));
   }
   for (const auto& [id, encoder] : tables) {
@@ -30,7 +30,7 @@ Json describe_differences(const ChangeEncoder::TablesById& previous_tables,
     const sql::Table* previous =
         found == previous_tables.end() ? nullptr : &found->second->get_table();
     const sql::Table& table = encoder->get_table();
-    if (previous == &table) continue;
+    if (previous == &table || table.is_internal()) continue;
     changes.push_back(describe_table(table, previous));
     if (previous != nullptr &&
         previous->get_primary_key().key_space != table.get_primary_key().key_space) {
@@ -84,7 +84,8 @@ void ChangeEncoder::map_key_spaces(const TablesById& previous_tables) {
     }
     for (const sql::Index& index : table.indexes) {
       key_spaces_[static_cast<std::uint64_t>(index.key_space)] = {
-          encoder.get(), key_index, &index == &table.get_primary_key(), &index == key_index};
+          encoder.get(), key_index, !table.is_internal() && &index == &table.get_primary_key(),
+          !table.is_internal() && &index == key_index};
     }
   }
 }

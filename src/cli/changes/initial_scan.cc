@@ -51,6 +51,7 @@ void scan_tables(const FollowerFactory& create_follower, SiteId site_count,
     const SiteId site = index + 1;
     LogFollower follower = create_follower(site, stop_token);
     for (const auto& [id, encoder] : tables) {
+      if (encoder->get_table().is_internal()) continue;
       const sql::Table& table = encoder->get_table();
       if (table.fixed_site != 0 && table.fixed_site != site) continue;
       try {

@@ -6,6 +6,7 @@
 #include "base/big_endian.h"
 #include "sql/catalog/keys.h"
 #include "sql/catalog/sequence.h"
+#include "sql/types/enum_type.h"
 #include "sql/types/text_format.h"
 
 namespace interlock::cli {
@@ -19,6 +20,15 @@ Json list_column_names(const sql::Table& table, const std::vector<std::uint32_t>
   return names;
 }
 
+Json describe_labels(sql::Type type) {
+  const sql::EnumType& definition = sql::get_enum_type(type.id);
+  Json labels = Json::object();
+  for (std::size_t index = 0; index < definition.labels.size(); ++index) {
+    labels[std::to_string(definition.values[index])] = definition.labels[index];
+  }
+  return labels;
+}
+
 Json describe_column(const sql::Column& column, std::size_t position, bool is_added) {
   Json result = {{"id", position + 1},
                  {"name", column.name},
@@ -28,6 +38,12 @@ Json describe_column(const sql::Column& column, std::size_t position, bool is_ad
   if (column.identity != sql::Identity::none && column.default_text.empty()) {
     result["identity"] = column.identity == sql::Identity::always ? "always" : "by default";
   }
+  if (column.generated_value) {
+    result["default"] = nullptr;
+    result["generated"] = column.default_text;
+  }
+  if (!column.domain_name.empty()) result["domain"] = column.domain_name;
+  if (column.type.is_user_defined()) result["labels"] = describe_labels(column.type);
   if (is_added) {
     const sql::Value& value = column.missing_value;
     result["initial_value"] = value.is_null() ? Json() : Json(sql::format_text(value, column.type));
@@ -37,14 +53,31 @@ Json describe_column(const sql::Column& column, std::size_t position, bool is_ad
 
 Json describe_index(const sql::Table& table, const sql::Index& index) {
   Json result = {{"name", index.name},
-                 {"columns", list_column_names(table, index.columns)},
+                 {"columns", Json::array()},
                  {"unique", index.is_unique},
                  {"primary", index.is_primary}};
+  for (const std::uint32_t column : index.columns) {
+    result["columns"].push_back(
+        column < sql::first_expression_column
+            ? Json(table.columns[column].name)
+            : Json{{"expression", index.expressions[column - sql::first_expression_column].text}});
+  }
+  if (index.predicate) result["predicate"] = index.predicate->text;
   for (std::size_t position = 0;
        index.order != sql::IndexOrder() && position < index.columns.size(); ++position) {
     result["order"].push_back(
         std::string(index.order.is_descending(position) ? "DESC" : "ASC") +
         (index.order.is_nulls_first(position) ? " NULLS FIRST" : " NULLS LAST"));
+  }
+  return result;
+}
+
+Json describe_foreign_key(const sql::Table& table, const sql::ForeignKey& key) {
+  Json result = {{"name", key.name},
+                 {"columns", list_column_names(table, key.columns)},
+                 {"parent_table_id", std::to_string(key.parent_id)}};
+  for (const std::uint32_t position : key.parent_columns) {
+    result["parent_column_ids"].push_back(position + 1);
   }
   return result;
 }
@@ -85,7 +118,7 @@ Json describe_table(const sql::Table& table, const sql::Table* previous) {
     result["columns"].push_back(describe_column(table.columns[position], position, is_added));
   }
   const sql::Index& key = get_feed_key(table);
-  result["key_columns"] = table.columns[key.columns.front()].is_hidden
+  result["key_columns"] = table.columns[key.columns.back()].is_hidden
                               ? Json::array()
                               : list_column_names(table, key.columns);
   result["has_row_id"] = table.has_hidden_key();
@@ -99,6 +132,10 @@ Json describe_table(const sql::Table& table, const sql::Table* previous) {
   result["checks"] = Json::array();
   for (const sql::CheckConstraint& check : table.checks) {
     result["checks"].push_back({{"name", check.name}, {"condition", check.text}});
+  }
+  result["foreign_keys"] = Json::array();
+  for (const sql::ForeignKey& foreign_key : table.foreign_keys) {
+    result["foreign_keys"].push_back(describe_foreign_key(table, foreign_key));
   }
   if (table.fixed_site != 0) {
     result["site"] = table.fixed_site;

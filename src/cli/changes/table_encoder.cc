@@ -74,7 +74,7 @@ void TableEncoder::append_header(std::string& output, std::string_view operation
   output.append(R"(,"site":)").append(fmt::format_int(site.get_value()).c_str());
   output += R"(,"key":)";
   append_columns(output, key_index.columns, row, true);
-  const std::uint32_t position = table_.get_primary_key().columns.front();
+  const std::uint32_t position = table_.get_primary_key().columns.back();
   if (table_.has_hidden_key() && !row[position].is_null()) {
     output += R"(,"row_id":)";
     append_value(output, row[position], table_.columns[position].type);

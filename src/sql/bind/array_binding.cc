@@ -95,8 +95,17 @@ Expression ExpressionBinder::bind_subscript(const Node& node) {
 Expression ExpressionBinder::bind_subscripts(const PgQuery__AIndirection& indirection) {
   const NodeList subscripts(indirection.indirection, indirection.n_indirection);
   if (subscripts.size() == 1 && subscripts[0]->node_case == PG_QUERY__NODE__NODE_STRING &&
-      indirection.arg->node_case == PG_QUERY__NODE__NODE_FUNC_CALL) {
+      indirection.arg->node_case == PG_QUERY__NODE__NODE_FUNC_CALL &&
+      get_column_name(*indirection.arg) != "_pg_expandarray") {
     return bind_result_field(*indirection.arg->func_call, get_string(*subscripts[0]));
+  }
+  if (subscripts.size() == 1 && subscripts[0]->node_case == PG_QUERY__NODE__NODE_STRING &&
+      (get_string(*subscripts[0]) == "x" || get_string(*subscripts[0]) == "n")) {
+    Expression record = bind_expression(*indirection.arg);
+    refuse_if(record.type.id != TypeId::numbered_element, "a field of a composite value");
+    return make_call(
+        array_subscript_name, std::move(record),
+        make_constant(Value(get_string(*subscripts[0]) == "x" ? 1 : 2), TypeId::integer));
   }
   const bool is_slice = std::ranges::any_of(
       subscripts, [](const Node* node) { return get_indices(*node).is_slice != 0; });
@@ -107,6 +116,12 @@ Expression ExpressionBinder::bind_subscripts(const PgQuery__AIndirection& indire
       path.push_back(cast_expression(bind_expression(*node->a_indices->uidx), TypeId::text,
                                      CastContext::assignment));
     return make_call("#>", std::move(container), make_array_constructor(std::move(path)));
+  }
+  if (container.type.id == TypeId::name && !is_slice && subscripts.size() == 1) {
+    const Expression one = make_constant(Value(1), TypeId::integer);
+    Expression position = make_call("+", bind_subscript(*subscripts[0]->a_indices->uidx), one);
+    return make_cast(make_call("substring", {std::move(container), std::move(position), one}),
+                     TypeId::single_byte_char, CastContext::explicit_cast);
   }
   check_subscriptable(container.type);
   check_array_size(0, subscripts.size());

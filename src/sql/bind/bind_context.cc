@@ -9,19 +9,9 @@
 namespace interlock::sql {
 namespace {
 
-constexpr auto unsupported_type_names =
-    std::to_array<std::string_view>({"bit", "cidr", "inet", "money", "point", "record", "regclass",
-                                     "regtype", "timetz", "tsvector", "varbit", "xml"});
-
-// Returns the name that `relation` has in the catalog.
-std::string resolve_relation_name(const BindContext& context, const PgQuery__RangeVar& relation) {
-  std::string name(get_relation_name(relation));
-  if (context.recorded_bindings != nullptr) {
-    context.recorded_bindings->relations[name].current_name = name;
-  }
-  if (context.stored_bindings == nullptr) return name;
-  return context.stored_bindings->relations.at(name).current_name;
-}
+constexpr auto unsupported_type_names = std::to_array<std::string_view>(
+    {"bit", "cidr", "inet", "money", "point", "record", "daterange", "int4range", "int8range",
+     "numrange", "tsrange", "tstzrange", "timetz", "tsvector", "varbit", "xml"});
 
 }  // namespace
 
@@ -88,13 +78,62 @@ const VirtualTable* BindContext::find_virtual_table(const PgQuery__RangeVar& rel
   return system_objects.find_table(relation.schemaname, relation.relname);
 }
 
+const SearchPath& BindContext::get_search_path() const {
+  return stored_bindings != nullptr ? stored_bindings->search_path : catalog.get_search_path();
+}
+
+std::string BindContext::resolve_relation(const PgQuery__RangeVar& relation) const {
+  const std::string key = get_binding_key(relation, get_search_path());
+  if (stored_bindings != nullptr) return stored_bindings->relations.at(key).current_name;
+  std::string name = catalog.resolve_name(NameKind::relation, get_qualified_name(relation));
+  if (recorded_bindings != nullptr) recorded_bindings->relations[key].current_name = name;
+  return name;
+}
+
+std::shared_ptr<const Routine> BindContext::find_routine(NodeList name) const {
+  const QualifiedName qualified = get_qualified_name(name);
+  // A routine that was created later must not hide the one that stored text uses.
+  for (std::size_t index = 0;
+       stored_bindings != nullptr && qualified.schema.empty() && index < get_search_path().size();
+       ++index) {
+    const std::string candidate =
+        catalog.resolve_name(NameKind::routine, {get_search_path()[index], qualified.name});
+    if (stored_bindings->routines.contains(candidate)) return catalog.find_routine(candidate);
+  }
+  return catalog.find_routine(
+      catalog.resolve_name(NameKind::routine, qualified, get_search_path()));
+}
+
+std::shared_ptr<const UserType> BindContext::find_user_type(
+    const PgQuery__TypeName& type_name) const {
+  if (type_name.pct_type != 0) return nullptr;
+  const QualifiedName name = get_qualified_name({type_name.names, type_name.n_names});
+  if (name.schema.empty() && find_type_by_name(name.name)) return nullptr;
+  auto type = catalog.find_type(catalog.resolve_name(NameKind::type, name, get_search_path()));
+  if (type == nullptr) return nullptr;
+  if (type_name.n_typmods != 0)
+    throw_error(error_code::syntax_error, "type modifier is not allowed for type \"{}\"",
+                name.name);
+  refuse_if(type->is_domain && type_name.n_array_bounds != 0, "an array of a domain");
+  if (recorded_bindings != nullptr) recorded_bindings->types.insert(type->name);
+  return type;
+}
+
+Type BindContext::resolve_type(const PgQuery__TypeName& type_name) const {
+  const std::shared_ptr<const UserType> type = find_user_type(type_name);
+  if (type == nullptr) return bind_type(type_name);
+  refuse_if(!type->checks.empty() || type->column.is_not_null,
+            "a domain with constraints outside a table's column");
+  return type_name.n_array_bounds == 0 ? type->column.type : get_array_type(type->column.type.id);
+}
+
 std::shared_ptr<const Table> BindContext::get_table(const PgQuery__RangeVar& relation) const {
   try {
     if (find_virtual_table(relation) != nullptr) {
       throw_error(error_code::wrong_object_type, "\"{}\" is a read-only system view",
                   relation.relname);
     }
-    if (auto table = catalog.find_table(resolve_relation_name(*this, relation))) return table;
+    if (auto table = catalog.find_table(resolve_relation(relation))) return table;
     if (find_view(relation) != nullptr) {
       throw_error(error_code::wrong_object_type, "\"{}\" is a read-only view", relation.relname);
     }
@@ -106,14 +145,15 @@ std::shared_ptr<const Table> BindContext::get_table(const PgQuery__RangeVar& rel
 }
 
 std::shared_ptr<const View> BindContext::find_view(const PgQuery__RangeVar& relation) const {
-  return catalog.find_view(resolve_relation_name(*this, relation));
+  return catalog.find_view(resolve_relation(relation));
 }
 
 ScopeRange BindContext::make_range(const PgQuery__RangeVar& relation,
                                    std::vector<ScopeColumn> columns) const {
+  const std::string key = get_binding_key(relation, get_search_path());
   ScopeRange range{relation.alias != nullptr ? relation.alias->aliasname : relation.relname};
   if (stored_bindings != nullptr) {
-    for (const auto& [position, name] : stored_bindings->relations.at(relation.relname).columns) {
+    for (const auto& [position, name] : stored_bindings->relations.at(key).columns) {
       range.columns.push_back({name, std::move(columns[position].value), nullptr, position});
     }
     return range;
@@ -123,8 +163,8 @@ ScopeRange BindContext::make_range(const PgQuery__RangeVar& relation,
     ScopeColumn& column = range.columns.emplace_back(std::move(columns[position]));
     column.position = position;
     if (recorded_bindings == nullptr) continue;
-    column.record_use = [bindings = recorded_bindings, &relation, name = column.name, position] {
-      bindings->relations[relation.relname].columns[position] = name;
+    column.record_use = [bindings = recorded_bindings, key, name = column.name, position] {
+      bindings->relations[key].columns[position] = name;
     };
   }
   return range;
@@ -202,6 +242,13 @@ bool BindContext::are_equivalent(const Expression& left, const Expression& right
   }
   return std::ranges::equal(left.arguments, right.arguments,
                             std::bind_front(&BindContext::are_equivalent, this));
+}
+
+std::string get_binding_key(const PgQuery__RangeVar& relation, const SearchPath& path) {
+  const auto [schema, name] = get_qualified_name(relation);
+  if (schema.empty() || (schema == public_schema && is_default_search_path(path)))
+    return std::string(name);
+  return fmt::format("{}.{}", schema, name);
 }
 
 Type bind_type(const PgQuery__TypeName& type_name) {

@@ -103,6 +103,16 @@ struct BindContext {
 
   // Sets the position of `error` to the byte offset `location`, unless it has one.
   void set_position(Error& error, int location) const;
+  // That of the session, or the one with which stored text was defined.
+  const SearchPath& get_search_path() const;
+  // Returns the stored name.
+  std::string resolve_relation(const PgQuery__RangeVar& relation) const;
+  // These two return nullptr if there is none.
+  std::shared_ptr<const Routine> find_routine(NodeList name) const;
+  std::shared_ptr<const UserType> find_user_type(const PgQuery__TypeName& type_name) const;
+  // As bind_type(), with enums and domains. It refuses a domain that has constraints.
+  Type resolve_type(const PgQuery__TypeName& type_name) const;
+
   // Throws Error if there is no such table.
   std::shared_ptr<const Table> get_table(const PgQuery__RangeVar& relation) const;
   // These return nullptr unless `relation` names such an object.
@@ -159,7 +169,10 @@ struct BindContext {
   std::optional<std::string> relation_role;
 };
 
-// Throws Error for an unknown or unsupported type.
+// Returns the key of `relation` in NameBindings::relations.
+std::string get_binding_key(const PgQuery__RangeVar& relation, const SearchPath& path);
+
+// Returns a built-in type. Throws Error for an unknown or unsupported one.
 Type bind_type(const PgQuery__TypeName& type_name);
 
 }  // namespace interlock::sql

@@ -17,7 +17,7 @@ namespace interlock::sql {
 namespace {
 
 std::string_view get_function_name(const PgQuery__FuncCall& call) {
-  return get_object_name({call.funcname, call.n_funcname});
+  return get_qualified_name({call.funcname, call.n_funcname}).name;
 }
 
 // Refuses the syntax that only aggregates and window functions have.
@@ -33,16 +33,20 @@ void check_plain_call(const PgQuery__FuncCall& call) {
 
 Expression ExpressionBinder::bind_call(const PgQuery__FuncCall& call) {
   const std::string_view name = get_function_name(call);
+  if (const std::string_view schema = get_qualified_name({call.funcname, call.n_funcname}).schema;
+      !schema.empty() && !is_system_schema(schema) && !context_.catalog.has_schema(schema)) {
+    throw_undefined_schema(schema);
+  }
   if (call.over != nullptr) return bind_window_call(name, call);
   if (is_aggregate_function(name)) return bind_aggregate(name, call);
   refuse_if(call.agg_within_group != 0, "WITHIN GROUP");
-  if (is_window_function(name) && context_.catalog.find_routine(name) == nullptr) {
+  if (is_window_function(name) &&
+      context_.find_routine({call.funcname, call.n_funcname}) == nullptr) {
     throw_error(error_code::wrong_object_type, "window function {} requires an OVER clause", name);
   }
   check_plain_call(call);
   if (const SessionFunction* function = context_.system_objects.find_function(name, call.n_args)) {
-    return add_session_call(*function, bind_arguments(call, {call.args, call.n_args}, "function",
-                                                      &function->argument_types));
+    return add_session_call(*function, bind_session_arguments(*function, call));
   }
   std::optional<BoundQuery> source = bind_row_source(call);
   if (!source) {
@@ -80,6 +84,39 @@ Expression ExpressionBinder::use_row_source(BoundQuery source) {
   compute_outputs(context_, source);
   clause_.set_returning_calls->push_back(std::move(source.node));
   return source.outputs.front();
+}
+
+std::vector<Expression> ExpressionBinder::bind_session_arguments(const SessionFunction& function,
+                                                                 const PgQuery__FuncCall& call) {
+  std::vector<Expression> arguments;
+  std::vector<TypeId> types;
+  for (const Node* node : NodeList(call.args, call.n_args)) {
+    // The functions for sequences take names, so nextval('name'::regclass) needs no look-up.
+    if (function.argument_types[arguments.size()].id == TypeId::text &&
+        node->node_case == PG_QUERY__NODE__NODE_TYPE_CAST &&
+        context_.resolve_type(*node->type_cast->type_name).id == TypeId::regclass &&
+        (node->type_cast->arg->node_case == PG_QUERY__NODE__NODE_A_CONST ||
+         node->type_cast->arg->node_case == PG_QUERY__NODE__NODE_PARAM_REF)) {
+      node = node->type_cast->arg;
+    }
+    types.push_back(arguments.emplace_back(bind_expression(*node)).type.id);
+  }
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    Expression& argument = arguments[index];
+    const Type type = function.argument_types[index];
+    if (type.id == TypeId::any) {
+      argument = argument.type.is_object_reference()
+                     ? make_cast(std::move(argument), TypeId::oid, CastContext::implicit)
+                     : resolve_unknown(std::move(argument));
+      continue;
+    }
+    const bool is_name = type.is_object_reference() ||
+                         (argument.type.is_object_reference() && type.id == TypeId::text);
+    if (!is_name && !can_cast(types[index], type.id, CastContext::implicit))
+      throw_undefined_function(function.name, types);
+    argument = cast_expression(std::move(argument), type, CastContext::assignment);
+  }
+  return arguments;
 }
 
 std::vector<Expression> ExpressionBinder::bind_call_arguments(std::string_view name,
@@ -174,7 +211,8 @@ std::optional<BoundQuery> ExpressionBinder::bind_row_source(const PgQuery__FuncC
       context_.system_objects.find_function(name, call.n_args) != nullptr) {
     return std::nullopt;
   }
-  if (context_.catalog.find_routine(name) != nullptr) return bind_routine_call(call, false);
+  if (context_.find_routine({call.funcname, call.n_funcname}) != nullptr)
+    return bind_routine_call(call, false);
   return std::nullopt;
 }
 
@@ -205,7 +243,7 @@ BoundQuery ExpressionBinder::bind_series(const PgQuery__FuncCall& call) {
 BoundQuery ExpressionBinder::bind_routine_call(const PgQuery__FuncCall& call, bool is_procedure) {
   const std::string_view kind = is_procedure ? "procedure" : "function";
   const std::shared_ptr<const Routine> routine =
-      context_.catalog.find_routine(get_function_name(call));
+      context_.find_routine({call.funcname, call.n_funcname});
   if (routine != nullptr && routine->is_procedure != is_procedure) {
     throw_error(error_code::wrong_object_type, "{} is not a {}", routine->name, kind);
   }

@@ -129,7 +129,7 @@ const std::vector<ScopeColumn>* ExpressionBinder::find_star_columns(const Node& 
     if (!scope_.ranges.empty()) return &scope_.columns;
     throw_error(error_code::syntax_error, "SELECT * with no tables specified is not valid");
   }
-  const std::string_view name = get_object_name(fields.first(fields.size() - 1));
+  const std::string_view name = get_qualified_name(fields.first(fields.size() - 1)).name;
   for (const Scope* scope : list_scopes()) {
     if (const ScopeRange* range = scope->find_range(name)) return &range->columns;
   }
@@ -182,6 +182,17 @@ Expression ExpressionBinder::resolve_unknown(Expression value) {
 
 Expression ExpressionBinder::cast_expression(Expression operand, Type type,
                                              CastContext cast_context) {
+  if (type.is_object_reference() && operand.type != type) {
+    // The function that has the type's name takes an object's name, or the digits of its OID.
+    if (operand.type.id != TypeId::unknown &&
+        get_type_info(operand.type.id).category != TypeCategory::string) {
+      operand = make_cast(std::move(operand), TypeId::oid, cast_context);
+    }
+    const SessionFunction* lookup = context_.system_objects.find_function(format_type(type), 1);
+    refuse_if(lookup == nullptr, format_type(type));
+    return add_session_call(*lookup, make_list(cast_expression(std::move(operand), TypeId::text,
+                                                               CastContext::assignment)));
+  }
   return infer_parameters(make_cast(std::move(operand), type, cast_context));
 }
 
@@ -213,10 +224,7 @@ Expression ExpressionBinder::bind_node(const Node& node) {
     case PG_QUERY__NODE__NODE_A_INDIRECTION:
       return bind_subscripts(*node.a_indirection);
     case PG_QUERY__NODE__NODE_COLLATE_CLAUSE: {
-      const std::string_view name =
-          get_object_name({node.collate_clause->collname, node.collate_clause->n_collname});
-      refuse_if(name != "C" && name != "POSIX" && name != "default" && name != "ucs_basic",
-                fmt::format("collation \"{}\"", name));
+      check_collation({node.collate_clause->collname, node.collate_clause->n_collname});
       return bind_expression(*node.collate_clause->arg);
     }
     case PG_QUERY__NODE__NODE_A_EXPR:
@@ -254,15 +262,19 @@ Expression ExpressionBinder::bind_node(const Node& node) {
 }
 
 Expression ExpressionBinder::bind_cast(const PgQuery__TypeCast& cast) {
-  const PgQuery__TypeName& name = *cast.type_name;
-  // The functions for sequences take their names as text.
-  const bool is_relation_name = get_string(*name.names[name.n_names - 1]) == "regclass";
-  const Type type = is_relation_name ? TypeId::text : bind_type(name);
+  const Type type = context_.resolve_type(*cast.type_name);
   Expression operand = cast.arg->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR
                            ? bind_array_constructor(*cast.arg, type)
                            : bind_expression(*cast.arg);
-  refuse_if(is_relation_name && operand.type.id != TypeId::unknown && operand.type != type,
-            "type regclass");
+  if (type.is_object_reference())
+    return cast_expression(std::move(operand), type, CastContext::explicit_cast);
+  if (type.is_array() && type.get_element().is_object_reference() && operand.type != type) {
+    const SessionFunction* lookup = context_.system_objects.find_function(format_type(type), 1);
+    refuse_if(lookup == nullptr, format_type(type));
+    return add_session_call(*lookup,
+                            make_list(cast_expression(std::move(operand), TypeId::text_array,
+                                                      CastContext::explicit_cast)));
+  }
   return make_cast(std::move(operand), type, CastContext::explicit_cast);
 }
 
@@ -281,10 +293,16 @@ Expression ExpressionBinder::bind_column(const PgQuery__ColumnRef& reference) {
   if (std::optional<Expression> variable = bind_variable(fields)) return std::move(*variable);
   const std::string_view name = get_string(*fields.back());
   const std::string_view range_name =
-      fields.size() == 1 ? "" : get_object_name(fields.first(fields.size() - 1));
+      fields.size() == 1 ? "" : get_qualified_name(fields.first(fields.size() - 1)).name;
   for (const Scope* scope : list_scopes()) {
     if (const ScopeColumn* column = scope->find_column(range_name, name))
       return use_column(*column);
+    for (const ScopeRange& range : scope->ranges) {
+      if (name == "tableoid" && range.system_table_oid != 0 &&
+          (range_name.empty() || range_name == range.name)) {
+        return make_constant(Value(range.system_table_oid), TypeId::oid);
+      }
+    }
     if (!range_name.empty() && scope->find_range(range_name) != nullptr &&
         range_name != context_.routine_name) {
       throw_error(error_code::undefined_column, "column {}.{} does not exist", range_name, name);
@@ -415,6 +433,12 @@ Expression ExpressionBinder::infer_parameters(Expression expression) {
     }
   });
   return expression;
+}
+
+void check_collation(NodeList qualified_name) {
+  const std::string_view name = get_object_name(qualified_name);
+  refuse_if(name != "C" && name != "POSIX" && name != "default" && name != "ucs_basic",
+            fmt::format("collation \"{}\"", name));
 }
 
 }  // namespace interlock::sql

@@ -110,6 +110,8 @@ class ExpressionBinder {
   Expression use_row_source(BoundQuery source);
   // Binds the arguments of the built-in function or aggregate `name`.
   std::vector<Expression> bind_call_arguments(std::string_view name, const PgQuery__FuncCall& call);
+  std::vector<Expression> bind_session_arguments(const SessionFunction& function,
+                                                 const PgQuery__FuncCall& call);
   std::vector<Expression> bind_interval_fields(NodeList arguments);
   // Returns nullopt unless `node` is ROW(...) or refers to a whole row.
   std::optional<Expression> bind_row_as_json(const Node& node);
@@ -167,5 +169,8 @@ std::string get_column_name(const Node& node);
 
 // Returns the direction of `item`, for `column`. Throws Error.
 SortKey bind_sort_direction(const PgQuery__SortBy& item, std::uint32_t column);
+
+// Throws Error unless the collation compares bytes.
+void check_collation(NodeList qualified_name);
 
 }  // namespace interlock::sql

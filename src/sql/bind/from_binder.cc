@@ -8,6 +8,7 @@
 #include "sql/bind/view_binder.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/window_frame.h"
+#include "sql/parse/quoting.h"
 
 namespace interlock::sql {
 namespace {
@@ -174,7 +175,12 @@ class FromBinder {
       return add_query(std::move(*query), relation.relname, relation.alias);
     }
     if (const VirtualTable* table = context_.find_virtual_table(relation)) {
+      if (!table->query.empty()) {
+        return add_query(bind_system_query(context_, table->name, table->query), relation.relname,
+                         relation.alias);
+      }
       ScopeRange range{relation.relname};
+      range.system_table_oid = table->oid;
       if (context_.definer_role)
         table = context_.system_objects.bind_role(*table, *context_.definer_role);
       logical::ExternalScan scan{table};
@@ -183,6 +189,15 @@ class FromBinder {
         scan.columns.push_back(range.columns.back().value.index);
       }
       return add_range(make_logical_node(std::move(scan)), std::move(range), relation.alias);
+    }
+    if (const auto sequence =
+            context_.catalog.get_sequences().find_by_name(context_.resolve_relation(relation))) {
+      const std::string text = fmt::format(
+          "SELECT state[1] AS last_value, 0::bigint AS log_cnt, state[2] = 1 AS is_called FROM "
+          "interlock_sequence_state({}) state",
+          quote_literal(context_.catalog.format_qualified_name(sequence->name)));
+      return add_query(bind_system_query(context_, sequence->name, text), relation.relname,
+                       relation.alias);
     }
     if (const auto view = context_.find_view(relation)) {
       const ColumnId first_column = context_.get_plan().frame_size;

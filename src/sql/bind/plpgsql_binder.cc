@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "sql/bind/expression_binder.h"
 #include "sql/bind/plpgsql_expressions.h"
 #include "sql/bind/query_binder.h"
 #include "sql/bind/routine_binder.h"
@@ -71,7 +72,52 @@ class ProcedureBinder {
     return !signature_.results.empty() && signature_.output_parameters.empty();
   }
 
+  void declare_trigger_variables() {
+    const std::size_t column_count = signature_.trigger_column_count;
+    std::array<std::vector<Variable>, 2> records;
+    for (std::size_t index = 0; index < signature_.parameters.size(); ++index) {
+      const auto& [name, type] = signature_.parameters[index];
+      const Expression value = make_parameter(context_.first_parameter + index, type);
+      if (index < 2 * column_count) {
+        records.at(index / column_count).push_back({name, value});
+      } else {
+        builder_.declare_variable(name, value);
+      }
+    }
+    for (std::size_t index = 0; index < records.size(); ++index) {
+      Variable& record = builder_.declare_variable(index == 0 ? "old" : "new", {});
+      record.kind = Variable::Kind::row;
+      record.fields = std::move(records.at(index));
+    }
+    for (const auto& [name, type] : signature_.results)
+      results_.push_back({name, builder_.allocate_variable(type)});
+  }
+
+  // A trigger function returns one row, or none for NULL.
+  void bind_trigger_return(const Statement& statement, Steps& steps) {
+    if (!statement.word.empty() || !statement.sql[0])
+      throw_error(error_code::syntax_error, "RETURN in a trigger function needs one expression");
+    const Node* node = statement.sql[0]->node->select_stmt->target_list[0]->res_target->val;
+    const auto is_null_record = [&](const Node* value) {
+      return value->node_case == PG_QUERY__NODE__NODE_COLUMN_REF &&
+             get_column_name(*value) == signature_.null_record;
+    };
+    plpgsql::Sql sql = statement.sql[0];
+    if (node->node_case == PG_QUERY__NODE__NODE_COALESCE_EXPR && node->coalesce_expr->n_args == 2) {
+      node = node->coalesce_expr->args[is_null_record(node->coalesce_expr->args[0]) ? 1 : 0];
+      sql = parse_query("SELECT " + deparse_expression(*node)).front();
+    }
+    if (BoundQuery row = builder_.bind_row(sql); !row.outputs.empty() && !is_null_record(node)) {
+      check_result_types(row);
+      builder_.assign_row(results_, std::move(row), steps);
+      Step& step = steps.emplace_back(Step{StepKind::return_row});
+      for (const Variable& result : results_) step.values.push_back(result.value);
+    }
+    steps.push_back({StepKind::finish});
+  }
+
   void declare_parameters(Steps& steps) {
+    if (signature_.returns_trigger) return declare_trigger_variables();
     std::vector<Expression> arguments;
     std::vector<Expression> null_tests;
     for (const auto& [name, type] : signature_.parameters) {
@@ -472,6 +518,7 @@ class ProcedureBinder {
   }
 
   void bind_return(const Statement& statement, Steps& steps) {
+    if (signature_.returns_trigger) return bind_trigger_return(statement, steps);
     const bool is_row = !statement.word.empty();
     if (is_row && !signature_.returns_set) {
       throw_error(error_code::datatype_mismatch,

@@ -63,7 +63,8 @@ Variable& ProcedureBuilder::declare_variable(std::string name, Expression value,
 std::vector<ResultColumn> ProcedureBuilder::resolve_row_type(
     const plpgsql::Statement& statement) const {
   if (statement.word == "rowtype") {
-    std::vector<ResultColumn> columns = find_row_type(context_, statement.words.back());
+    std::vector<ResultColumn> columns =
+        find_row_type(context_, {statement.words.begin(), statement.words.end()});
     if (!columns.empty()) return columns;
     throw_error(error_code::undefined_table, "relation \"{}\" does not exist",
                 statement.words.back());
@@ -72,15 +73,16 @@ std::vector<ResultColumn> ProcedureBuilder::resolve_row_type(
   const PgQuery__TypeName& type = *get_only_target(statement.sql[0]).type_cast->type_name;
   const std::string_view name = get_string(*type.names[type.n_names - 1]);
   if (type.n_array_bounds != 0 || find_type_by_name(name)) return {};
-  return find_row_type(context_, name);
+  return find_row_type(context_, {name});
 }
 
 Type ProcedureBuilder::resolve_declared_type(const plpgsql::Statement& statement) {
-  if (statement.sql[0]) return bind_type(*get_only_target(statement.sql[0]).type_cast->type_name);
+  if (statement.sql[0])
+    return context_.resolve_type(*get_only_target(statement.sql[0]).type_cast->type_name);
   const std::span<const std::string> name = statement.words;
   if (name.size() == 1 || scope.find_variable(name) != nullptr)
     return get_target(statement.words).value.type;
-  for (const ResultColumn& column : find_row_type(context_, name[name.size() - 2])) {
+  for (const ResultColumn& column : find_row_type(context_, {name.begin(), name.end() - 1})) {
     if (column.name == name.back()) return column.type;
   }
   throw_error(error_code::undefined_column, "column {} does not exist", fmt::join(name, "."));

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <utility>
 
+#include "sql/catalog/catalog.h"
+
 namespace interlock::sql {
 
 void PrivilegeCollector::add_privilege(RequiredPrivilege required) {
@@ -47,11 +49,17 @@ std::optional<Error> PrivilegeCollector::refuse_statement(const Catalog& catalog
   }
 }
 
-std::shared_ptr<PlanPrivileges> PrivilegeCollector::take_privileges() {
+std::shared_ptr<PlanPrivileges> PrivilegeCollector::take_privileges(const Catalog& catalog) {
   if (required_.empty()) return nullptr;
   auto privileges = std::make_shared<PlanPrivileges>();
+  for (const RequiredPrivilege& required : required_) {
+    const RequiredPrivilege usage{identify_schema(catalog.split_name(required.object.name).schema),
+                                  privilege::usage,
+                                  {},
+                                  required.role};
+    if (std::ranges::count(privileges->required, usage) == 0) privileges->required.push_back(usage);
+  }
   privileges->has_procedure = has_procedure_;
-  privileges->required.push_back({identify_public_schema(), privilege::usage});
   for (RequiredPrivilege& required : required_) {
     // The target of a write needs no SELECT unless one of its columns was used.
     if (required.privileges != 0) privileges->required.push_back(std::move(required));

@@ -47,7 +47,7 @@ class PrivilegeCollector {
   std::optional<Error> refuse_statement(const Catalog& catalog, std::size_t first_index);
 
   // Returns null if the statement needs no privilege.
-  std::shared_ptr<PlanPrivileges> take_privileges();
+  std::shared_ptr<PlanPrivileges> take_privileges(const Catalog& catalog);
 
  private:
   struct Relation {

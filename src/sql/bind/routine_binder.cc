@@ -41,9 +41,9 @@ void bind_options(NodeList options, Signature& signature) {
 
 // A parameter or result has no type modifier.
 Type bind_parameter_type(const BindContext& context, const PgQuery__TypeName& name) {
-  if (name.pct_type == 0) return bind_type(name).id;
+  if (name.pct_type == 0) return context.resolve_type(name).id;
   const std::vector<std::string_view> parts = get_strings({name.names, name.n_names});
-  for (const ResultColumn& column : find_row_type(context, parts[parts.size() - 2])) {
+  for (const ResultColumn& column : find_row_type(context, {parts.begin(), parts.end() - 1})) {
     if (column.name == parts.back()) return column.type.id;
   }
   throw_error(error_code::undefined_column, "column {} does not exist", fmt::join(parts, "."));
@@ -60,7 +60,8 @@ bool is_output(const PgQuery__FunctionParameter& parameter) {
 }
 
 Signature bind_signature(const BindContext& context, const PgQuery__CreateFunctionStmt& node) {
-  Signature signature{.name = std::string(get_object_name({node.funcname, node.n_funcname}))};
+  Signature signature{.name =
+                          std::string(get_qualified_name({node.funcname, node.n_funcname}).name)};
   bind_options({node.options, node.n_options}, signature);
   for (std::size_t number = 1; number <= node.n_parameters; ++number) {
     const PgQuery__FunctionParameter& parameter = *node.parameters[number - 1]->function_parameter;
@@ -105,9 +106,18 @@ Signature bind_signature(const BindContext& context, const PgQuery__CreateFuncti
     throw_error(error_code::invalid_function_definition, "function result type must be specified");
   }
   const std::string_view type_name = get_string(*return_type->names[return_type->n_names - 1]);
+  if (type_name == "trigger") {
+    if (!signature.is_plpgsql || node.n_parameters != 0) {
+      throw_error(error_code::invalid_function_definition,
+                  "a trigger function must be in PL/pgSQL, and have no declared arguments");
+    }
+    signature.returns_trigger = true;
+    return signature;
+  }
   if (return_type->pct_type == 0 && return_type->n_array_bounds == 0 &&
       !find_type_by_name(type_name)) {
-    signature.results = find_row_type(context, type_name);
+    signature.results =
+        find_row_type(context, get_strings({return_type->names, return_type->n_names}));
     signature.returns_row = !signature.results.empty();
   }
   if (!signature.returns_row && type_name != "void") {
@@ -232,8 +242,12 @@ BoundQuery bind_body(BindContext& context, const PgQuery__CreateFunctionStmt& no
 
 }  // namespace
 
-std::vector<ResultColumn> find_row_type(const BindContext& context, std::string_view name) {
+std::vector<ResultColumn> find_row_type(const BindContext& context,
+                                        const std::vector<std::string_view>& names) {
   std::vector<ResultColumn> columns;
+  const std::string name = context.catalog.resolve_name(
+      NameKind::relation, {names.size() > 1 ? names.front() : "", names.back()},
+      context.get_search_path());
   if (const auto table = context.catalog.find_table(name)) {
     for (const Column& column : table->columns) {
       if (!column.is_hidden) columns.push_back({column.name, column.type});
@@ -297,7 +311,8 @@ std::optional<MatchedArguments> match_arguments(const Routine& routine,
 }
 
 BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const Routine>& routine,
-                             std::vector<std::optional<Expression>> arguments) {
+                             std::vector<std::optional<Expression>> arguments,
+                             const Signature* trigger) {
   context.require_definition(make_routine_key(routine->name), encode_routine(*routine));
   if (context.recorded_bindings != nullptr)
     context.recorded_bindings->routines.insert(routine->name);
@@ -305,7 +320,19 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
   const PgQuery__CreateFunctionStmt& node = *parsed.node->create_function_stmt;
   BindContext nested = context.make_nested("routine " + routine->name,
                                            routine->bindings ? &*routine->bindings : nullptr);
-  const Signature signature = bind_signature(context, node);
+  Signature signature = bind_signature(nested, node);
+  if (signature.returns_trigger != (trigger != nullptr)) {
+    throw_error(error_code::feature_not_supported,
+                "trigger functions can only be called as triggers");
+  }
+  if (trigger != nullptr) {
+    signature.parameters = trigger->parameters;
+    signature.results = trigger->results;
+    signature.trigger_column_count = trigger->results.size();
+    signature.null_record = trigger->null_record;
+    signature.returns_set = true;
+    signature.is_strict = false;
+  }
   std::vector<Expression> values;
   values.reserve(arguments.size());
   for (std::optional<Expression>& argument : arguments) {
@@ -356,7 +383,7 @@ Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunct
     throw_error(error_code::duplicate_function, "\"{}\" is the name of a built-in function", name);
   }
   std::optional<NameBindings> bindings;
-  if (node.sql_body != nullptr) bindings.emplace();
+  if (node.sql_body != nullptr) bindings.emplace().search_path = context.get_search_path();
   BindContext nested = context.make_nested("routine " + name, nullptr);
   nested.recorded_bindings = bindings ? &*bindings : nullptr;
   for (std::size_t index = 0; index < signature.defaults.size(); ++index) {
@@ -368,7 +395,8 @@ Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunct
   } else {
     bind_body(nested, node, signature);
   }
-  return {name, node.is_procedure != 0, std::move(signature.parameters), std::string(text),
+  return {context.catalog.make_new_name(get_qualified_name({node.funcname, node.n_funcname})),
+          node.is_procedure != 0, std::move(signature.parameters), std::string(text),
           std::move(bindings)};
 }
 

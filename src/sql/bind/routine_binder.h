@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "sql/bind/bind_context.h"
+#include "sql/bind/routine_signature.h"
 
 // The definitions and bodies of routines. Every function throws Error.
 namespace interlock::sql {
@@ -12,7 +13,8 @@ namespace interlock::sql {
 // Returns a logical::Call. `arguments` have the types of the parameters, and an absent one takes
 // its default. A function has at least one output.
 BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const Routine>& routine,
-                             std::vector<std::optional<Expression>> arguments);
+                             std::vector<std::optional<Expression>> arguments,
+                             const Signature* trigger = nullptr);
 
 // The arguments of a call, in the order of the parameters.
 struct MatchedArguments {
@@ -25,7 +27,8 @@ std::optional<MatchedArguments> match_arguments(const Routine& routine,
                                                 const PgQuery__FuncCall& call);
 
 // Returns the columns of the table or view `name`, or none if there is no such relation.
-std::vector<ResultColumn> find_row_type(const BindContext& context, std::string_view name);
+std::vector<ResultColumn> find_row_type(const BindContext& context,
+                                        const std::vector<std::string_view>& names);
 
 // Makes `statement`, which was bound last, the next input of the logical::Call `call`. Returns the
 // columns of its outputs.

@@ -40,6 +40,7 @@ struct ScopeRange {
   ColumnId end_column = 0;
   bool is_scalar = false;  // A function with one column, which `name` also refers to.
   RequiredPrivilege* relation_read = nullptr;  // As in its columns.
+  std::uint32_t system_table_oid = 0;          // The value of its hidden column tableoid.
   // Set if an outer join can replace its row with NULLs. This column is NULL exactly then.
   std::optional<Expression> row_marker;
 };

@@ -3,6 +3,7 @@
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/query_binder.h"
 #include "sql/bind/routine_binder.h"
+#include "sql/bind/trigger_binder.h"
 #include "sql/bind/write_binder.h"
 #include "sql/expression/expression_builder.h"
 
@@ -13,6 +14,13 @@ std::vector<std::uint32_t> resolve_copied_columns(const Table& table,
                                                   const PgQuery__CopyStmt& copy) {
   std::vector<std::uint32_t> positions =
       resolve_columns(table, get_strings({copy.attlist, copy.n_attlist}));
+  if (std::erase_if(positions,
+                    [&](std::uint32_t position) {
+                      return table.columns[position].generated_value.has_value();
+                    }) != 0 &&
+      copy.n_attlist != 0) {
+    throw_error(error_code::invalid_column_reference, "generated columns cannot be used in COPY");
+  }
   refuse_if(positions.empty(), "COPY of a table without columns");
   return positions;
 }
@@ -65,7 +73,8 @@ BoundQuery bind_copy_from(BindContext& context, const PgQuery__CopyStmt& copy) {
   }
   insert.templates.push_back(make_row_template(context, *insert.table, targets, std::move(values)));
   context.shared->is_write = true;
-  query.node = make_logical_node(std::move(insert), make_logical_node(std::move(source)));
+  query.node = add_triggers(
+      context, make_logical_node(std::move(insert), make_logical_node(std::move(source))));
   return query;
 }
 

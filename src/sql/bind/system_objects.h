@@ -29,6 +29,8 @@ struct SessionFunction {
 struct VirtualTable {
   std::string name;
   std::vector<ResultColumn> columns;
+  std::uint32_t oid = 0;  // Set for a table of the catalog, whose rows are constant in a statement.
+  std::string_view query;  // If not empty, it is a view with this definition, and has no `columns`.
 };
 
 // The objects that the session layer defines. They outlive every statement.

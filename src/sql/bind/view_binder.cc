@@ -24,9 +24,11 @@ View bind_view_definition(BindContext& context, const PgQuery__ViewStmt& node,
   refuse_if(node.with_check_option != PG_QUERY__VIEW_CHECK_OPTION__NO_CHECK_OPTION,
             "WITH CHECK OPTION");
   refuse_if(node.n_options != 0, "an option of a view");
-  View view{.name = node.view->relname, .definition = std::string(text)};
+  View view{.name = context.catalog.make_new_name(get_qualified_name(*node.view)),
+            .definition = std::string(text)};
   BindContext nested = context.make_nested("view " + view.name, nullptr);
   nested.query = context.query;
+  view.bindings.search_path = context.get_search_path();
   nested.recorded_bindings = &view.bindings;
   BoundQuery query = bind_query(nested, *node.query->select_stmt);
   compute_outputs(nested, query);
@@ -41,6 +43,14 @@ View bind_view_definition(BindContext& context, const PgQuery__ViewStmt& node,
     view.columns.push_back({name, type});
   }
   return view;
+}
+
+BoundQuery bind_system_query(BindContext& context, std::string_view name, std::string_view text) {
+  const ParsedStatement parsed = parse_query(text).front();
+  BindContext nested = context.make_nested(fmt::format("system view {}", name), nullptr);
+  BoundQuery query = bind_query(nested, *parsed.node->select_stmt);
+  compute_outputs(nested, query);
+  return query;
 }
 
 }  // namespace interlock::sql

@@ -14,4 +14,7 @@ BoundQuery bind_view(BindContext& context, const View& view);
 View bind_view_definition(BindContext& context, const PgQuery__ViewStmt& node,
                           std::string_view text);
 
+// Binds `text`, the query of the system view `name`.
+BoundQuery bind_system_query(BindContext& context, std::string_view name, std::string_view text);
+
 }  // namespace interlock::sql

@@ -8,6 +8,7 @@
 #include "sql/bind/select_binder.h"
 #include "sql/bind/system_objects.h"
 #include "sql/bind/target_lock.h"
+#include "sql/bind/trigger_binder.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/parser.h"
 #include "sql/parse/quoting.h"
@@ -29,7 +30,7 @@ Expression bind_default(const BindContext& context, const Column& column, const 
 // A default that calls a session function or a routine is stored only as text.
 Expression get_default(const BindContext& context, const Column& column) {
   if (column.default_value) return *column.default_value;
-  if (column.default_text.empty() || column.identity != Identity::none) {
+  if (column.default_text.empty() || column.generated_value || column.identity != Identity::none) {
     return make_constant({}, column.type);
   }
   return bind_default(context, column, column.default_text);
@@ -101,7 +102,8 @@ class WriteBinder {
     BoundQuery query = bind_returning(returning);
     query.node = make_logical_node(logical::Modify{target_, bind_assignments(scope_, assignments)},
                                    std::move(input));
-    relax_target_lock(query.node);
+    query.node = add_triggers(context_, std::move(query.node));
+    if (query.node.get_if<logical::Modify>() != nullptr) relax_target_lock(query.node);
     return query;
   }
 
@@ -135,7 +137,7 @@ class WriteBinder {
     context_.require_columns(*table_, privilege::insert, std::span(targets_).first(value_count_));
     if (node.on_conflict_clause != nullptr) bind_conflict_clause(*node.on_conflict_clause, insert);
     BoundQuery query = bind_returning({node.returning_list, node.n_returning_list});
-    query.node = {std::move(insert), std::move(inputs)};
+    query.node = add_triggers(context_, {std::move(insert), std::move(inputs)});
     return query;
   }
 
@@ -207,6 +209,10 @@ class WriteBinder {
       }
       std::optional<Expression> source =
           bind_assigned_value(context_, binder, *node->res_target->val);
+      if (column.generated_value) {
+        if (source) throw_generated_always(column);
+        source = make_column(target_.first_column + position, column.type);
+      }
       refuse_if(!source && column.identity != Identity::none,
                 "updating an identity column to DEFAULT");
       if (column.identity == Identity::always) throw_generated_always(column);
@@ -218,19 +224,24 @@ class WriteBinder {
     return assignments;
   }
 
-  // A row and the row that it conflicts with are at one site, so excluded.site is allowed too.
+  // ON CONFLICT cannot move a row. The two rows are at one site, so excluded.site is allowed too.
   void check_site_unchanged(std::uint32_t position, const Expression& value) const {
-    if (table_->fixed_site != 0 || position != table_->get_primary_key().columns.front()) return;
+    if (excluded_.table == nullptr || table_->fixed_site != 0 ||
+        position != table_->get_primary_key().columns.front())
+      return;
     if (value.kind == ExpressionKind::column &&
         (value.index == target_.first_column + position ||
-         (excluded_.table != nullptr && value.index == excluded_.first_column + position))) {
+         value.index == excluded_.first_column + position)) {
       return;
     }
-    throw_unsupported(
-        fmt::format("updating the site column \"{}\"", table_->columns[position].name));
+    throw_unsupported(fmt::format("updating the site column \"{}\" in ON CONFLICT",
+                                  table_->columns[position].name));
   }
 
   [[noreturn]] static void throw_generated_always(const Column& column) {
+    if (column.generated_value)
+      throw_error(error_code::generated_always,
+                  "column \"{}\" is a generated column, and takes only DEFAULT", column.name);
     throw_error(error_code::generated_always,
                 "column \"{}\" is an identity column defined as GENERATED ALWAYS", column.name);
   }
@@ -250,7 +261,8 @@ class WriteBinder {
 
   Expression cast_inserted_value(ExpressionBinder& binder, Expression value, std::size_t index) {
     const Column& column = table_->columns[targets_[index]];
-    if (column.identity == Identity::always && !overrides_identity_) throw_generated_always(column);
+    if (column.generated_value || (column.identity == Identity::always && !overrides_identity_))
+      throw_generated_always(column);
     return binder.cast_for_column(std::move(value), column);
   }
 
@@ -315,19 +327,33 @@ class WriteBinder {
   }
 
   // Returns the position of the unique index that `clause` names.
-  std::uint32_t find_arbiter(const PgQuery__InferClause& clause) const {
-    refuse_if(clause.where_clause != nullptr, "an index predicate in ON CONFLICT");
-    std::vector<std::uint32_t> columns;
+  std::uint32_t find_arbiter(const PgQuery__InferClause& clause) {
+    const auto localize = [&](Expression expression) {
+      move_columns(expression, target_, 0);
+      return expression;
+    };
+    std::vector<Expression> keys;
     for (const Node* node : NodeList(clause.index_elems, clause.n_index_elems)) {
       const PgQuery__IndexElem& element = *node->index_elem;
-      refuse_if(element.expr != nullptr || element.n_collation != 0 || element.n_opclass != 0,
-                "an expression, collation or operator class in ON CONFLICT");
-      columns.push_back(resolve_name(element.name));
+      refuse_if(element.n_collation != 0 || element.n_opclass != 0,
+                "a collation or operator class in ON CONFLICT");
+      keys.push_back(
+          element.expr != nullptr
+              ? localize(make_binder(scope_, "ON CONFLICT").bind_expression(*element.expr))
+              : make_column(resolve_name(element.name),
+                            table_->columns[resolve_name(element.name)].type));
+      if (std::ranges::count(keys, keys.back()) > 1) keys.pop_back();
     }
+    Conditions conditions = bind_conditions(scope_, clause.where_clause);
+    std::ranges::transform(conditions, conditions.begin(), localize);
+    const auto is_inferred = [&](const Index& index) {
+      return std::ranges::is_permutation(index.list_keys(*table_), keys) &&
+             index.covers_rows(conditions);
+    };
     for (std::uint32_t position = 0; position < table_->indexes.size(); ++position) {
       const Index& index = table_->indexes[position];
       if (index.is_unique && index.state == IndexState::ready &&
-          (index.name == clause.conname || std::ranges::is_permutation(index.columns, columns))) {
+          (index.name == clause.conname || is_inferred(index))) {
         return position;
       }
     }
@@ -407,6 +433,20 @@ logical::RowTemplate make_row_template(const BindContext& context, const Table& 
     const bool is_given = sources[position] != nullptr;
     row.columns.push_back(is_given ? std::move(**sources[position]) : get_default(context, column));
     if (is_given || column.identity == Identity::none) continue;
+    // The executor assigns identity values too late for a trigger.
+    if (std::ranges::any_of(table.triggers, [](const Trigger& trigger) {
+          return (~trigger.type & (Trigger::before | Trigger::on_insert)) == 0;
+        })) {
+      const std::string& name =
+          context.catalog.get_sequences().find_by_id(get_sequence_id(table, position))->name;
+      row.columns.back() = get_default(
+          context,
+          {.name = column.name,
+           .type = column.type,
+           .default_text = fmt::format(
+               "nextval({})", quote_literal(context.catalog.format_qualified_name(name)))});
+      continue;
+    }
     row.identity_columns.push_back(position);
     require_sequence_usage(context, table, position);
   }

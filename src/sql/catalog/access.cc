@@ -121,8 +121,10 @@ OwnedObject identify_object(const Routine& routine) {
           make_access_key(make_routine_key(routine.name))};
 }
 
-OwnedObject identify_public_schema() {
-  return {ObjectKind::schema, "public", make_fixed_access_key("schema")};
+OwnedObject identify_schema(std::string_view name) {
+  return {ObjectKind::schema, std::string(name),
+          name == public_schema ? make_fixed_access_key("schema")
+                                : make_access_key(make_schema_key(name))};
 }
 
 OwnedObject identify_database(std::string name) {
@@ -143,7 +145,10 @@ std::vector<OwnedObject> list_owned_objects(const Catalog& catalog) {
     for (const auto& [key, descriptor] : descriptors)
       objects.push_back(identify_object(*descriptor));
   };
-  add_objects(catalog.get_tables());
+  for (const auto& [name, table] : catalog.get_tables()) {
+    if (!table->is_internal()) objects.push_back(identify_object(*table));
+  }
+  for (const std::string& name : catalog.get_schemas()) objects.push_back(identify_schema(name));
   add_objects(catalog.get_views());
   add_objects(catalog.get_sequences().get_all());
   add_objects(catalog.get_routines());
@@ -216,6 +221,14 @@ Access make_initial_access(ObjectKind kind, std::string_view owner) {
   return access;
 }
 
+Access make_initial_access(const OwnedObject& object, std::string_view owner) {
+  Access access = make_initial_access(object.kind, owner);
+  if (object.kind == ObjectKind::schema && object.name != public_schema) {
+    std::erase_if(access.grants, [](const Grant& grant) { return grant.grantee == public_role; });
+  }
+  return access;
+}
+
 const Access& get_access(const Catalog& catalog, const OwnedObject& object) {
   static const auto initial_accesses = [] {
     absl::btree_map<ObjectKind, Access> accesses;
@@ -245,11 +258,15 @@ std::vector<DefaultAccessScope> list_default_access_scopes(const std::string& ow
   return scopes;
 }
 
-Access make_default_access(const Catalog& catalog, ObjectKind kind, const std::string& owner) {
+Access make_default_access(const Catalog& catalog, const OwnedObject& object,
+                           const std::string& owner) {
+  ObjectKind kind = object.kind;
+  if (kind == ObjectKind::schema) return make_initial_access(object, owner);
   if (kind == ObjectKind::view) kind = ObjectKind::table;
   if (kind == ObjectKind::procedure) kind = ObjectKind::function;
   const Access* global = catalog.find_access(DefaultAccessScope{owner, kind, false}.make_key());
   Access access = global != nullptr ? *global : make_initial_access(kind, owner);
+  if (catalog.split_name(object.name).schema != public_schema) return access;
   if (const Access* added = catalog.find_access(DefaultAccessScope{owner, kind, true}.make_key())) {
     for (const Grant& grant : added->grants) access.add_grant(grant);
   }

@@ -80,11 +80,11 @@ OwnedObject identify_object(const Table& table);
 OwnedObject identify_object(const View& view);
 OwnedObject identify_object(const Sequence& sequence);
 OwnedObject identify_object(const Routine& routine);
-OwnedObject identify_public_schema();
+OwnedObject identify_schema(std::string_view name);
 OwnedObject identify_database(std::string name);
 // Returns the table, view or sequence `name`.
 std::optional<OwnedObject> find_owned_relation(const Catalog& catalog, std::string_view name);
-// Omits the schema and the database.
+// Omits the schema public and the database.
 std::vector<OwnedObject> list_owned_objects(const Catalog& catalog);
 // By position. A hidden column has an empty name. Only tables and views have columns.
 std::vector<std::string> list_column_names(const Catalog& catalog, const OwnedObject& object);
@@ -119,6 +119,8 @@ struct Access {
 
 // The owner has every privilege, and PUBLIC has those that PostgreSQL 15 gives it.
 Access make_initial_access(ObjectKind kind, std::string_view owner);
+// PUBLIC can use no schema but public, so the others always have a row.
+Access make_initial_access(const OwnedObject& object, std::string_view owner);
 // The result lives as long as `catalog`.
 const Access& get_access(const Catalog& catalog, const OwnedObject& object);
 
@@ -135,7 +137,8 @@ struct DefaultAccessScope {
 
 std::vector<DefaultAccessScope> list_default_access_scopes(const std::string& owner);
 // Returns the access of an object that `owner` creates now.
-Access make_default_access(const Catalog& catalog, ObjectKind kind, const std::string& owner);
+Access make_default_access(const Catalog& catalog, const OwnedObject& object,
+                           const std::string& owner);
 
 std::string encode_access(const Access& access);
 Access decode_access(std::string_view row);  // Throws Error.

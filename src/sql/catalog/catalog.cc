@@ -1,11 +1,15 @@
 #include "sql/catalog/catalog.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/ascii.h"
 #include "base/big_endian.h"
+#include "base/error.h"
 #include "sql/catalog/access.h"
 #include "sql/catalog/keys.h"
+#include "sql/parse/quoting.h"
 
 namespace interlock::sql {
 namespace {
@@ -21,6 +25,10 @@ template <typename T>
 void add_descriptor(Catalog::ByName<T>& descriptors, T descriptor) {
   auto shared = std::make_shared<const T>(std::move(descriptor));
   descriptors[shared->name] = shared;
+}
+
+std::string make_stored_name(std::string_view schema, std::string_view name) {
+  return schema == public_schema ? std::string(name) : fmt::format("{}.{}", schema, name);
 }
 
 }  // namespace
@@ -54,6 +62,12 @@ void CatalogChange::put_routine(const Routine& routine) {
 void CatalogChange::drop_routine(std::string_view name) {
   writes[make_routine_key(name)] = std::nullopt;
 }
+
+void CatalogChange::put_type(const UserType& type) {
+  writes[make_type_key(type.name)] = encode_user_type(type);
+}
+
+void CatalogChange::drop_type(std::string_view name) { writes[make_type_key(name)] = std::nullopt; }
 
 void CatalogChange::put_view(const View& view) {
   writes[make_view_key(view.name)] = encode_view(view);
@@ -92,13 +106,93 @@ bool Catalog::is_later_version(std::uint64_t version, std::uint64_t other) {
   return distance > 0 && distance < max_distance;
 }
 
+bool Catalog::has_schema(std::string_view name) const {
+  return name == public_schema || schemas_.contains(to_absl(name));
+}
+
+QualifiedName Catalog::split_name(std::string_view stored_name) const {
+  const std::size_t dot = stored_name.find('.');
+  if (dot == std::string_view::npos || !schemas_.contains(to_absl(stored_name.substr(0, dot))))
+    return {public_schema, stored_name};
+  return {stored_name.substr(0, dot), stored_name.substr(dot + 1)};
+}
+
+std::string Catalog::resolve_name(NameKind kind, QualifiedName name, const SearchPath& path) const {
+  const std::string own_schema(name.schema);
+  for (const std::string& schema :
+       own_schema.empty() ? std::span(path) : std::span(&own_schema, 1)) {
+    std::string stored_name = make_stored_name(schema, name.name);
+    if (split_name(stored_name).schema == schema && has_object(kind, stored_name))
+      return stored_name;
+  }
+  // Messages show it, so it stays close to what the statement has.
+  std::string unused_name =
+      make_stored_name(own_schema.empty() ? public_schema : name.schema, name.name);
+  while (has_object(kind, unused_name)) unused_name += ' ';
+  return unused_name;
+}
+
+std::string Catalog::resolve_text(NameKind kind, std::string_view text) const {
+  const auto [schema, name] = parse_qualified_name(text);
+  if (!schema.empty() && !has_schema(schema) && !is_system_schema(schema))
+    throw_undefined_schema(schema);
+  return resolve_name(kind, {schema, name});
+}
+
+std::string Catalog::make_new_name(QualifiedName name) const {
+  if (name.schema.empty() && search_path_.empty())
+    throw Error(error_code::invalid_schema_name, "no schema has been selected to create in");
+  const std::string_view schema = name.schema.empty() ? search_path_.front() : name.schema;
+  if (is_system_schema(schema)) {
+    throw_error(error_code::insufficient_privilege, "permission denied to create \"{}.{}\"", schema,
+                name.name);
+  }
+  if (!has_schema(schema)) throw_undefined_schema(schema);
+  std::string stored_name = make_stored_name(schema, name.name);
+  if (split_name(stored_name).schema == schema) return stored_name;
+  throw_error(error_code::feature_not_supported,
+              "the name \"{}\", which starts with that of a schema, is not supported", name.name);
+}
+
+std::string Catalog::format_name(NameKind kind, std::string_view stored_name) const {
+  const std::string_view name = split_name(stored_name).name;
+  return resolve_name(kind, {"", name}) == stored_name ? quote_identifier(name)
+                                                       : format_qualified_name(stored_name);
+}
+
+std::string Catalog::format_qualified_name(std::string_view stored_name) const {
+  const auto [schema, name] = split_name(stored_name);
+  return quote_identifier(schema) + '.' + quote_identifier(name);
+}
+
+bool Catalog::has_object(NameKind kind, std::string_view stored_name) const {
+  if (kind == NameKind::routine) return find_routine(stored_name) != nullptr;
+  if (kind == NameKind::type) return find_type(stored_name) != nullptr;
+  return find_table(stored_name) || find_view(stored_name) ||
+         sequences_.find_by_name(stored_name) || find_indexed_table(stored_name);
+}
+
+std::shared_ptr<const UserType> Catalog::find_type(std::string_view name) const {
+  return find_by_name(types_, name);
+}
+
 std::shared_ptr<const Table> Catalog::find_table(std::string_view name) const {
   return find_by_name(tables_, name);
 }
 
-std::shared_ptr<const Table> Catalog::find_indexed_table(std::string_view index_name) const {
+std::shared_ptr<const Table> Catalog::find_table_by_id(std::uint64_t id) const {
   for (const auto& [name, table] : tables_) {
-    if (std::ranges::count(table->indexes, index_name, &Index::name) > 0) return table;
+    if (table->id == id) return table;
+  }
+  return nullptr;
+}
+
+std::shared_ptr<const Table> Catalog::find_indexed_table(std::string_view index_name) const {
+  const QualifiedName index = split_name(index_name);
+  for (const auto& [name, table] : tables_) {
+    if (std::ranges::count(table->indexes, index.name, &Index::name) > 0 &&
+        split_name(name).schema == index.schema && !table->is_internal())
+      return table;
   }
   return nullptr;
 }
@@ -130,6 +224,12 @@ void Catalog::add_row(std::string_view key, std::string_view row) {
   }
   if (kind == CatalogRowKind::routine) add_descriptor(routines_, decode_routine(row));
   if (kind == CatalogRowKind::view) add_descriptor(views_, decode_view(row));
+  if (kind == CatalogRowKind::type) add_descriptor(types_, decode_user_type(row));
+  if (kind == CatalogRowKind::schema) schemas_.emplace(get_catalog_key_suffix(key));
+  if (kind == CatalogRowKind::object_record) {
+    object_records_[std::string(get_catalog_key_suffix(key))] =
+        std::make_shared<const ObjectRecord>(decode_object_record(row));
+  }
   if (kind == CatalogRowKind::user) add_descriptor(users_, decode_user(row));
   if (kind == CatalogRowKind::access)
     accesses_[std::string(key)] = std::make_shared<Access>(decode_access(row));
@@ -146,6 +246,10 @@ void Catalog::remove_row(std::string_view key) {
   }
   if (kind == CatalogRowKind::routine) routines_.erase(to_absl(get_catalog_key_suffix(key)));
   if (kind == CatalogRowKind::view) views_.erase(to_absl(get_catalog_key_suffix(key)));
+  if (kind == CatalogRowKind::type) types_.erase(to_absl(get_catalog_key_suffix(key)));
+  if (kind == CatalogRowKind::schema) schemas_.erase(to_absl(get_catalog_key_suffix(key)));
+  if (kind == CatalogRowKind::object_record)
+    object_records_.erase(to_absl(get_catalog_key_suffix(key)));
   if (kind == CatalogRowKind::user) users_.erase(to_absl(get_catalog_key_suffix(key)));
   if (kind == CatalogRowKind::access) accesses_.erase(to_absl(key));
 }

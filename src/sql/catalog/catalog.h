@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <cstdint>
 #include <memory>
@@ -13,6 +14,7 @@
 #include "kv/key_range.h"
 #include "sql/catalog/descriptors.h"
 #include "sql/catalog/sequence.h"
+#include "sql/parse/relation_name.h"
 
 namespace interlock::sql {
 
@@ -36,6 +38,8 @@ struct CatalogChange {
   void drop_routine(std::string_view name);
   void put_view(const View& view);
   void drop_view(std::string_view name);
+  void put_type(const UserType& type);
+  void drop_type(std::string_view name);
   void put_user(const User& user);
   void drop_user(std::string_view name);
 
@@ -45,7 +49,15 @@ struct CatalogChange {
   std::vector<kv::KeyRange> dropped_ranges;
 };
 
+// Tables, indexes, views and sequences are relations.
+enum class NameKind { relation, routine, type };
+
 // An immutable snapshot of the schema. Thread-safe. Look-ups return null for an unknown name.
+//
+// An object's *stored name* is "schema.name", or only its name in the schema public. Descriptors
+// and look-ups use stored names, but Index::name lacks the schema, which is that of its table. No
+// schema has a dot in its name, and no object of public starts with another schema's name and a
+// dot.
 class Catalog {
  public:
   template <typename T>
@@ -67,7 +79,39 @@ class Catalog {
   // False if the versions are unordered, as those of release 0.2.0 are.
   static bool is_later_version(std::uint64_t version, std::uint64_t other);
 
+  // A session's copy has that session's path, so that plans are cached by catalog alone.
+  const SearchPath& get_search_path() const { return search_path_; }
+  void set_search_path(SearchPath path) { search_path_ = std::move(path); }
+  bool has_schema(std::string_view name) const;
+  const absl::btree_set<std::string>& get_schemas() const { return schemas_; }  // Without public.
+  // The result points into `stored_name`.
+  QualifiedName split_name(std::string_view stored_name) const;
+  // Returns the stored name of the object that `name` refers to, or one that no object has.
+  std::string resolve_name(NameKind kind, QualifiedName name, const SearchPath& path) const;
+  std::string resolve_name(NameKind kind, QualifiedName name) const {
+    return resolve_name(kind, name, search_path_);
+  }
+  // As resolve_name(), for a function's argument such as 'public."Orders"'. Throws Error.
+  std::string resolve_text(NameKind kind, std::string_view text) const;
+  // Returns the stored name for an object that is being created. Throws Error.
+  std::string make_new_name(QualifiedName name) const;
+  // As make_new_name(), for `name` in the schema of the object `stored_name`.
+  std::string make_sibling_name(std::string_view stored_name, std::string_view name) const {
+    return make_new_name({split_name(stored_name).schema, name});
+  }
+  // Returns the SQL text for an object, with its schema unless the search path finds it.
+  std::string format_name(NameKind kind, std::string_view stored_name) const;
+  std::string format_qualified_name(std::string_view stored_name) const;
+  bool has_object(NameKind kind, std::string_view stored_name) const;
+
+  std::shared_ptr<const UserType> find_type(std::string_view name) const;
+  const ByName<UserType>& get_types() const { return types_; }
+  const ByName<ObjectRecord>& get_object_records() const {
+    return object_records_;
+  }  // By identity.
+
   std::shared_ptr<const Table> find_table(std::string_view name) const;
+  std::shared_ptr<const Table> find_table_by_id(std::uint64_t id) const;
   // Returns the table that has an index named `index_name`.
   std::shared_ptr<const Table> find_indexed_table(std::string_view index_name) const;
   std::shared_ptr<const Routine> find_routine(std::string_view name) const;
@@ -91,6 +135,10 @@ class Catalog {
   ByName<Table> tables_;
   ByName<Routine> routines_;
   ByName<View> views_;
+  ByName<UserType> types_;
+  ByName<ObjectRecord> object_records_;
+  absl::btree_set<std::string> schemas_;
+  SearchPath search_path_ = {std::string(public_schema)};
   ByName<User> users_;
   ByName<Access> accesses_;  // By key.
 };

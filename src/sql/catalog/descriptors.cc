@@ -1,5 +1,7 @@
 #include "sql/catalog/descriptors.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "base/serialization.h"
 #include "proto/catalog.pb.h"
@@ -30,6 +32,89 @@ Message parse_descriptor(std::string_view row) {
   return message;
 }
 
+template <typename Encoded, typename Element>
+void encode_list(const std::vector<Element>& list, Encoded& encoded) {
+  encoded.Add(list.begin(), list.end());
+}
+
+template <typename Encoded>
+std::vector<typename Encoded::value_type> decode_list(const Encoded& encoded) {
+  return {encoded.begin(), encoded.end()};
+}
+
+void encode_stored_expression(const StoredExpression& expression,
+                              proto::StoredExpression& encoded) {
+  encode_expression(expression.value, *encoded.mutable_value());
+  encoded.set_text(expression.text);
+}
+
+StoredExpression decode_stored_expression(const proto::StoredExpression& encoded) {
+  return {decode_expression(encoded.value()), encoded.text()};
+}
+
+void encode_check(const CheckConstraint& check, proto::CheckConstraint& encoded) {
+  encoded.set_name(check.name);
+  encode_expression(check.condition, *encoded.mutable_condition());
+  encoded.set_text(check.text);
+  encoded.set_is_not_valid(check.is_not_valid);
+  encoded.set_domain_name(check.domain_name);
+}
+
+CheckConstraint decode_check(const proto::CheckConstraint& encoded) {
+  return {encoded.name(), decode_expression(encoded.condition()), encoded.text(),
+          encoded.is_not_valid(), encoded.domain_name()};
+}
+
+void encode_foreign_key(const ForeignKey& key, proto::ForeignKey& encoded) {
+  encoded.set_id(key.id);
+  encoded.set_name(key.name);
+  encode_list(key.columns, *encoded.mutable_columns());
+  encoded.set_parent_id(key.parent_id);
+  encode_list(key.parent_columns, *encoded.mutable_parent_columns());
+  encoded.set_delete_action(static_cast<std::uint32_t>(key.delete_action));
+  encoded.set_update_action(static_cast<std::uint32_t>(key.update_action));
+  encode_list(key.cleared_columns, *encoded.mutable_cleared_columns());
+  encoded.set_is_match_full(key.is_match_full);
+  encoded.set_is_deferrable(key.is_deferrable);
+  encoded.set_is_initially_deferred(key.is_initially_deferred);
+  encoded.set_is_not_valid(key.is_not_valid);
+}
+
+ForeignKey decode_foreign_key(const proto::ForeignKey& encoded) {
+  return {.id = encoded.id(),
+          .name = encoded.name(),
+          .columns = decode_list(encoded.columns()),
+          .parent_id = encoded.parent_id(),
+          .parent_columns = decode_list(encoded.parent_columns()),
+          .delete_action = static_cast<ReferentialAction>(encoded.delete_action()),
+          .update_action = static_cast<ReferentialAction>(encoded.update_action()),
+          .cleared_columns = decode_list(encoded.cleared_columns()),
+          .is_match_full = encoded.is_match_full(),
+          .is_deferrable = encoded.is_deferrable(),
+          .is_initially_deferred = encoded.is_initially_deferred(),
+          .is_not_valid = encoded.is_not_valid()};
+}
+
+void encode_trigger(const Trigger& trigger, proto::Trigger& encoded) {
+  encoded.set_name(trigger.name);
+  encoded.set_function_name(trigger.function_name);
+  encoded.set_type(trigger.type);
+  encode_list(trigger.columns, *encoded.mutable_columns());
+  if (trigger.condition) encode_stored_expression(*trigger.condition, *encoded.mutable_condition());
+  encode_list(trigger.arguments, *encoded.mutable_arguments());
+}
+
+Trigger decode_trigger(const proto::Trigger& encoded) {
+  Trigger trigger{encoded.name(),
+                  encoded.function_name(),
+                  encoded.type(),
+                  decode_list(encoded.columns()),
+                  {},
+                  decode_list(encoded.arguments())};
+  if (encoded.has_condition()) trigger.condition = decode_stored_expression(encoded.condition());
+  return trigger;
+}
+
 void encode_column(const Column& column, proto::Column& encoded) {
   encoded.set_name(column.name);
   encode_type(column.type, *encoded.mutable_type());
@@ -41,6 +126,10 @@ void encode_column(const Column& column, proto::Column& encoded) {
   encoded.set_identity(static_cast<std::uint32_t>(column.identity));
   encoded.set_sequence_id(column.sequence_id);
   encoded.set_is_hidden(column.is_hidden);
+  if (column.generated_value) {
+    encode_expression(*column.generated_value, *encoded.mutable_generated_value());
+  }
+  encoded.set_domain_name(column.domain_name);
   append_value(*encoded.mutable_missing_value(), column.missing_value);
 }
 
@@ -53,7 +142,10 @@ Column decode_column(const proto::Column& encoded) {
                 .identity = static_cast<Identity>(encoded.identity()),
                 .is_hidden = encoded.is_hidden(),
                 .missing_value = consume_value(missing_value),
-                .sequence_id = encoded.sequence_id()};
+                .sequence_id = encoded.sequence_id(),
+                .domain_name = encoded.domain_name()};
+  if (encoded.has_generated_value())
+    column.generated_value = decode_expression(encoded.generated_value());
   if (encoded.has_default_value())
     column.default_value = decode_expression(encoded.default_value());
   return column;
@@ -69,17 +161,30 @@ void encode_index(const Index& index, proto::Index& encoded) {
   encoded.set_descending_mask(index.order.descending_mask);
   encoded.set_nulls_first_mask(index.order.nulls_first_mask);
   encoded.set_state(static_cast<std::uint32_t>(index.state));
+  for (const StoredExpression& expression : index.expressions) {
+    encode_stored_expression(expression, *encoded.add_expressions());
+  }
+  if (index.predicate) encode_stored_expression(*index.predicate, *encoded.mutable_predicate());
+  encode_list(index.included_columns, *encoded.mutable_included_columns());
+  encoded.set_global_site_count(index.global_site_count);
 }
 
 Index decode_index(const proto::Index& encoded) {
-  return {.name = encoded.name(),
-          .key_space = KeySpace{encoded.key_space()},
-          .columns = {encoded.columns().begin(), encoded.columns().end()},
-          .is_unique = encoded.is_unique(),
-          .is_constraint = encoded.is_constraint(),
-          .state = static_cast<IndexState>(encoded.state()),
-          .is_primary = encoded.is_primary(),
-          .order = {encoded.descending_mask(), encoded.nulls_first_mask()}};
+  Index index{.name = encoded.name(),
+              .key_space = KeySpace{encoded.key_space()},
+              .columns = {encoded.columns().begin(), encoded.columns().end()},
+              .is_unique = encoded.is_unique(),
+              .is_constraint = encoded.is_constraint(),
+              .state = static_cast<IndexState>(encoded.state()),
+              .is_primary = encoded.is_primary(),
+              .order = {encoded.descending_mask(), encoded.nulls_first_mask()},
+              .included_columns = decode_list(encoded.included_columns()),
+              .global_site_count = encoded.global_site_count()};
+  for (const auto& expression : encoded.expressions()) {
+    index.expressions.push_back(decode_stored_expression(expression));
+  }
+  if (encoded.has_predicate()) index.predicate = decode_stored_expression(encoded.predicate());
+  return index;
 }
 
 }  // namespace
@@ -89,6 +194,102 @@ std::optional<std::uint32_t> Table::find_column(std::string_view column_name) co
     if (!columns[position].is_hidden && columns[position].name == column_name) return position;
   }
   return std::nullopt;
+}
+
+std::vector<std::uint32_t> get_used_columns(const Expression& expression) {
+  std::vector<std::uint32_t> columns;
+  visit_nodes(expression, [&](const Expression& node) {
+    if (node.kind == ExpressionKind::column && std::ranges::count(columns, node.index) == 0) {
+      columns.push_back(node.index);
+    }
+  });
+  return columns;
+}
+
+std::optional<std::uint32_t> Table::find_unique_index(
+    std::span<const std::uint32_t> key_columns) const {
+  for (std::uint32_t position = 0; position < indexes.size(); ++position) {
+    const Index& index = indexes[position];
+    if (index.is_unique && index.is_plain() && index.state == IndexState::ready &&
+        std::ranges::is_permutation(index.columns, key_columns)) {
+      return position;
+    }
+  }
+  return std::nullopt;
+}
+
+bool Table::has_constraint(std::string_view constraint_name) const {
+  return std::ranges::count(foreign_keys, constraint_name, &ForeignKey::name) != 0 ||
+         std::ranges::any_of(checks,
+                             [&](const CheckConstraint& check) {
+                               return check.name == constraint_name && check.domain_name.empty();
+                             }) ||
+         std::ranges::any_of(indexes, [&](const Index& index) {
+           return index.name == constraint_name && index.is_constraint;
+         });
+}
+
+bool Trigger::uses_column(std::uint32_t column) const {
+  return std::ranges::count(columns, column) != 0 ||
+         (condition &&
+          std::ranges::any_of(get_used_columns(condition->value), [&](std::uint32_t used) {
+            return used % first_expression_column == column;
+          }));
+}
+
+void visit_expressions(Table& table, absl::FunctionRef<void(Expression&, std::string&)> visitor) {
+  for (Column& column : table.columns) {
+    if (column.default_value) visitor(*column.default_value, column.default_text);
+    if (column.generated_value) visitor(*column.generated_value, column.default_text);
+  }
+  for (CheckConstraint& check : table.checks) visitor(check.condition, check.text);
+  for (Index& index : table.indexes) {
+    for (auto& [value, text] : index.expressions) visitor(value, text);
+    if (index.predicate) visitor(index.predicate->value, index.predicate->text);
+  }
+  for (Trigger& trigger : table.triggers) {
+    if (trigger.condition) visitor(trigger.condition->value, trigger.condition->text);
+  }
+}
+
+std::vector<Expression> Index::list_keys(const Table& table) const {
+  std::vector<Expression> keys;
+  keys.reserve(columns.size());
+  for (const std::uint32_t column : columns) {
+    keys.push_back(column < first_expression_column
+                       ? make_column(column, table.columns[column].type)
+                       : expressions[column - first_expression_column].value);
+  }
+  return keys;
+}
+
+bool Index::covers_rows(std::span<const Expression> conditions) const {
+  return !predicate ||
+         std::ranges::all_of(split_conjuncts(predicate->value), [&](const Expression* required) {
+           const bool is_not_null_test = required->kind == ExpressionKind::logical_not &&
+                                         required->arguments[0].kind == ExpressionKind::is_null;
+           return std::ranges::any_of(conditions, [&](const Expression& condition) {
+             const bool is_comparison = condition.kind >= ExpressionKind::equal &&
+                                        condition.kind <= ExpressionKind::greater_or_equal;
+             return condition == *required ||
+                    (is_not_null_test && is_comparison &&
+                     std::ranges::count(condition.arguments, required->arguments[0].arguments[0]) !=
+                         0);
+           });
+         });
+}
+
+std::vector<std::uint32_t> Index::list_used_columns() const {
+  std::vector<std::uint32_t> used = columns;
+  std::erase_if(used, [](std::uint32_t column) { return column >= first_expression_column; });
+  for (const StoredExpression& key : expressions)
+    std::ranges::copy(get_used_columns(key.value), std::back_inserter(used));
+  if (predicate) std::ranges::copy(get_used_columns(predicate->value), std::back_inserter(used));
+  return used;
+}
+
+bool Index::uses_column(std::uint32_t column) const {
+  return std::ranges::count(list_used_columns(), column) != 0;
 }
 
 Column make_hidden_key_column() {
@@ -106,13 +307,14 @@ std::string encode_table(const Table& table) {
   encoded.set_name(table.name);
   for (const Column& column : table.columns) encode_column(column, *encoded.add_columns());
   for (const Index& index : table.indexes) encode_index(index, *encoded.add_indexes());
-  for (const CheckConstraint& check : table.checks) {
-    proto::CheckConstraint& encoded_check = *encoded.add_checks();
-    encoded_check.set_name(check.name);
-    encode_expression(check.condition, *encoded_check.mutable_condition());
-    encoded_check.set_text(check.text);
-  }
+  for (const CheckConstraint& check : table.checks) encode_check(check, *encoded.add_checks());
+  for (const ForeignKey& key : table.foreign_keys)
+    encode_foreign_key(key, *encoded.add_foreign_keys());
+  encode_list(table.referencing_key_ids, *encoded.mutable_referencing_key_ids());
+  encode_list(table.referenced_columns, *encoded.mutable_referenced_columns());
+  for (const Trigger& trigger : table.triggers) encode_trigger(trigger, *encoded.add_triggers());
   encoded.set_fixed_site(table.fixed_site);
+  encoded.set_indexed_table_name(table.indexed_table_name);
   encoded.set_is_mirrored(table.is_mirrored);
   encoded.set_is_replicated(table.is_replicated);
   return serialize_descriptor(encoded);
@@ -130,9 +332,13 @@ Table decode_table(std::string_view row) {
   for (const auto& index : encoded.indexes()) table.indexes.push_back(decode_index(index));
   // A descriptor may lack is_primary on the index that holds the rows.
   if (!table.indexes.empty()) table.indexes[0].is_primary = table.indexes[0].is_constraint;
-  for (const auto& check : encoded.checks()) {
-    table.checks.push_back({check.name(), decode_expression(check.condition()), check.text()});
-  }
+  for (const auto& check : encoded.checks()) table.checks.push_back(decode_check(check));
+  for (const auto& key : encoded.foreign_keys())
+    table.foreign_keys.push_back(decode_foreign_key(key));
+  table.referencing_key_ids = decode_list(encoded.referencing_key_ids());
+  table.referenced_columns = decode_list(encoded.referenced_columns());
+  table.indexed_table_name = encoded.indexed_table_name();
+  for (const auto& trigger : encoded.triggers()) table.triggers.push_back(decode_trigger(trigger));
   return table;
 }
 
@@ -260,6 +466,35 @@ Access decode_access(std::string_view row) {
                              grant.has_column() ? std::optional(grant.column()) : std::nullopt});
   }
   return access;
+}
+
+std::string encode_user_type(const UserType& type) {
+  proto::UserType encoded;
+  encoded.set_name(type.name);
+  encoded.set_is_domain(type.is_domain);
+  encode_column(type.column, *encoded.mutable_column());
+  for (const CheckConstraint& check : type.checks) encode_check(check, *encoded.add_checks());
+  return serialize_descriptor(encoded);
+}
+
+UserType decode_user_type(std::string_view row) {
+  const auto encoded = parse_descriptor<proto::UserType>(row);
+  UserType type{encoded.name(), encoded.is_domain(), decode_column(encoded.column())};
+  for (const auto& check : encoded.checks()) type.checks.push_back(decode_check(check));
+  return type;
+}
+
+std::string encode_object_record(const ObjectRecord& record) {
+  proto::ObjectRecord encoded;
+  encoded.set_oid(record.oid);
+  encoded.set_comment(record.comment);
+  encode_list(record.column_comments, *encoded.mutable_column_comments());
+  return serialize_descriptor(encoded);
+}
+
+ObjectRecord decode_object_record(std::string_view row) {
+  const auto encoded = parse_descriptor<proto::ObjectRecord>(row);
+  return {encoded.oid(), encoded.comment(), decode_list(encoded.column_comments())};
 }
 
 }  // namespace interlock::sql

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -30,12 +31,22 @@ struct Column {
   bool is_hidden = false;  // Not visible to SQL: a hidden key or a dropped column.
   Value missing_value;     // The value in rows written before ADD COLUMN.
   std::uint64_t sequence_id = 0;
+  // Of a generated column, over the table's other columns. `default_text` is its SQL.
+  std::optional<Expression> generated_value;
+  std::string domain_name;  // If not empty, `type` is the base type of this domain.
 };
 
 struct CheckConstraint {
   std::string name;
-  Expression condition;  // Over the table's columns.
-  std::string text;      // Its SQL, for display.
+  Expression condition;       // Over the table's columns.
+  std::string text;           // Its SQL, for display.
+  bool is_not_valid = false;  // Rows that are older than the constraint may violate it.
+  std::string domain_name;    // If not empty, it is a copy of a constraint of this domain.
+};
+
+struct StoredExpression {
+  Expression value;
+  std::string text;  // Its SQL, for display.
 };
 
 enum class IndexState : std::uint8_t {
@@ -53,7 +64,23 @@ struct IndexOrder {
   std::uint32_t nulls_first_mask = 0;
 };
 
+struct Table;
+
+// In Index::columns, this number plus i stands for Index::expressions[i].
+inline constexpr std::uint32_t first_expression_column = 1 << 16;
+
 struct Index {
+  // True if it has an entry for every row, and its keys are columns.
+  bool is_plain() const { return expressions.empty() && !predicate; }
+  bool is_global() const { return global_site_count != 0; }
+  // Returns `columns` as expressions over `table`.
+  std::vector<Expression> list_keys(const Table& table) const;
+  // True if it has an entry for every row that satisfies all of `conditions`.
+  bool covers_rows(std::span<const Expression> conditions) const;
+  // The columns of the table on which its entries depend. One may occur twice.
+  std::vector<std::uint32_t> list_used_columns() const;
+  bool uses_column(std::uint32_t column) const;
+
   std::string name;
   KeySpace key_space{};
   std::vector<std::uint32_t> columns;
@@ -62,14 +89,69 @@ struct Index {
   IndexState state = IndexState::ready;
   bool is_primary = false;  // Declared as PRIMARY KEY. If added later, it does not hold the rows.
   IndexOrder order;         // The index that holds the rows ascends.
+  std::vector<StoredExpression> expressions;    // Immutable, over the table's columns.
+  std::optional<StoredExpression> predicate;    // Only the rows that satisfy it have an entry.
+  std::vector<std::uint32_t> included_columns;  // Only for display: a read visits the row.
+  // Not 0 for a unique key without the site column: the number of sites that have its entries. See
+  // global_keys.h.
+  SiteId global_site_count = 0;
+};
+
+// The values are those of pg_constraint.confdeltype.
+enum class ReferentialAction : char {
+  no_action = 'a',
+  restrict = 'r',
+  cascade = 'c',
+  set_null = 'n',
+  set_default = 'd',
+};
+
+// It belongs to the referencing table, the *child*.
+struct ForeignKey {
+  std::uint64_t id = 0;  // Random.
+  std::string name;
+  std::vector<std::uint32_t> columns;
+  std::uint64_t parent_id = 0;
+  std::vector<std::uint32_t> parent_columns;  // One for each of `columns`. They are a unique key.
+  ReferentialAction delete_action = ReferentialAction::no_action;
+  ReferentialAction update_action = ReferentialAction::no_action;
+  std::vector<std::uint32_t> cleared_columns;  // Of ON DELETE SET NULL (...). Empty for all.
+  bool is_match_full = false;
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
+  bool is_not_valid = false;
+};
+
+struct Trigger {
+  // The bits of `type`, as in pg_trigger.tgtype.
+  static constexpr std::uint32_t for_each_row = 1;
+  static constexpr std::uint32_t before = 2;
+  static constexpr std::uint32_t on_insert = 4;
+  static constexpr std::uint32_t on_delete = 8;
+  static constexpr std::uint32_t on_update = 16;
+
+  bool uses_column(std::uint32_t column) const;
+
+  std::string name;
+  std::string function_name;
+  std::uint32_t type = 0;
+  std::vector<std::uint32_t> columns;  // Of UPDATE OF.
+  // WHEN, over the columns of the old row and then those of the new one, from
+  // first_expression_column.
+  std::optional<StoredExpression> condition;
+  std::vector<std::string> arguments;
 };
 
 // Columns are only ever appended, so their positions are stable.
 struct Table {
   // Skips hidden columns.
   std::optional<std::uint32_t> find_column(std::string_view column_name) const;
+  // Returns the position of a unique index that a foreign key to `key_columns` can use.
+  std::optional<std::uint32_t> find_unique_index(std::span<const std::uint32_t> key_columns) const;
+  bool has_constraint(std::string_view constraint_name) const;
+  bool is_internal() const { return !indexed_table_name.empty(); }
   const Index& get_primary_key() const { return indexes.front(); }
-  bool has_hidden_key() const { return columns[get_primary_key().columns.front()].is_hidden; }
+  bool has_hidden_key() const { return columns[get_primary_key().columns.back()].is_hidden; }
 
   std::uint64_t id = 0;  // Random; survives TRUNCATE and renaming.
   // Random, and drawn again for every attempt of every change: sites cache by version, so that of
@@ -85,7 +167,21 @@ struct Table {
   bool is_mirrored = false;  // Every site keeps an asynchronous copy of the other sites' rows.
   // Every site has a synchronous copy of all rows. `fixed_site` then only has its sequences.
   bool is_replicated = false;
+  std::vector<ForeignKey> foreign_keys;
+  // The foreign keys whose parent this table is, and the union of their parent_columns, both
+  // sorted. So adding one changes this table's version, and no plan can overlook it.
+  std::vector<std::uint64_t> referencing_key_ids;
+  std::vector<std::uint32_t> referenced_columns;
+  std::vector<Trigger> triggers;  // Sorted by name, which is the order in which they fire.
+  std::string
+      indexed_table_name;  // Set for the entry table of a global key, which clients do not see.
 };
+
+// Visits each expression that `table` stores, with its SQL.
+void visit_expressions(Table& table, absl::FunctionRef<void(Expression&, std::string&)> visitor);
+
+// Returns the columns that `expression` uses, each once.
+std::vector<std::uint32_t> get_used_columns(const Expression& expression);
 
 // Returns the key column of a table without a primary key. Its default generates unique values.
 Column make_hidden_key_column();
@@ -110,6 +206,21 @@ struct ViewColumn {
 
   std::string name;
   Type type;
+};
+
+// An enum, or a domain. A column of a domain has its base type, and copies of its constraints.
+struct UserType {
+  std::string name;
+  bool is_domain = false;
+  Column column;  // Has the enum, or the domain's base type, default and NOT NULL.
+  std::vector<CheckConstraint> checks;  // Over column 0.
+};
+
+// What clients see of an object, and no plan depends on. See objects.h.
+struct ObjectRecord {
+  std::uint32_t oid = 0;
+  std::string comment;
+  std::vector<std::string> column_comments;  // By position. It may end early.
 };
 
 struct View {
@@ -159,12 +270,16 @@ User make_unrestricted_user(const User& user);
 std::string encode_table(const Table& table);
 std::string encode_routine(const Routine& routine);
 std::string encode_view(const View& view);
+std::string encode_user_type(const UserType& type);
+std::string encode_object_record(const ObjectRecord& record);
 std::string encode_user(const User& user);
 
 // These throw Error.
 Table decode_table(std::string_view row);
 Routine decode_routine(std::string_view row);
 View decode_view(std::string_view row);
+UserType decode_user_type(std::string_view row);
+ObjectRecord decode_object_record(std::string_view row);
 User decode_user(std::string_view row);
 
 }  // namespace interlock::sql

@@ -9,6 +9,7 @@ namespace {
 constexpr KeySpace catalog_key_space{0x0100'0000'0000'0001};
 constexpr KeySpace sequence_key_space{0x0100'0000'0000'0002};
 constexpr KeySpace job_key_space{0x0100'0000'0000'0010};
+constexpr KeySpace advisory_lock_key_space{0x0100'0000'0000'0040};
 constexpr std::uint64_t first_table_key_space = 0x0200'0000'0000'0000;
 
 std::string make_catalog_key(CatalogRowKind kind, std::string_view suffix = {}) {
@@ -83,6 +84,18 @@ std::string make_routine_key(std::string_view name) {
   return make_catalog_key(CatalogRowKind::routine, name);
 }
 
+std::string make_schema_key(std::string_view name) {
+  return make_catalog_key(CatalogRowKind::schema, name);
+}
+
+std::string make_type_key(std::string_view name) {
+  return make_catalog_key(CatalogRowKind::type, name);
+}
+
+std::string make_object_record_key(std::string_view identity) {
+  return make_catalog_key(CatalogRowKind::object_record, identity);
+}
+
 std::string make_view_key(std::string_view name) {
   return make_catalog_key(CatalogRowKind::view, name);
 }
@@ -105,6 +118,10 @@ std::string make_sequence_key(std::uint64_t table_id, std::uint32_t column) {
 
 kv::KeyRange get_sequence_range(std::uint64_t table_id) {
   return make_prefix_range(make_key_prefix(sequence_key_space) + encode_table_id(table_id));
+}
+
+std::string make_advisory_lock_key(std::string_view name) {
+  return make_key_prefix(advisory_lock_key_space).append(name);
 }
 
 kv::KeyRange get_job_range() { return get_key_range(job_key_space); }

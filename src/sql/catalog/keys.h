@@ -22,6 +22,8 @@ enum class CatalogRowKind : char {
   access = 'a',
   catalog_version = 'c',
   routine = 'f',
+  schema = 'n',
+  object_record = 'o',
   sequence = 'q',
   standalone_marker = 's',
   table = 't',
@@ -29,6 +31,7 @@ enum class CatalogRowKind : char {
   table_version = 'v',
   truncation_marker = 'T',
   view = 'w',
+  type = 'y',
 };
 
 // All the rows from which a Catalog is built.
@@ -50,6 +53,9 @@ std::string make_table_key(std::uint64_t table_id);
 std::string make_table_version_key(std::uint64_t table_id);
 std::string make_routine_key(std::string_view name);
 std::string make_view_key(std::string_view name);
+std::string make_schema_key(std::string_view name);
+std::string make_type_key(std::string_view name);
+std::string make_object_record_key(std::string_view identity);
 std::string make_user_key(std::string_view name);
 // Returns the content of a version row.
 std::string encode_version(std::uint64_t version);
@@ -57,6 +63,9 @@ std::string encode_version(std::uint64_t version);
 // The counter of a sequence. It is outside the catalog range.
 std::string make_sequence_key(std::uint64_t table_id, std::uint32_t column);
 kv::KeyRange get_sequence_range(std::uint64_t table_id);
+
+// The holders of an advisory lock. It is outside the catalog range.
+std::string make_advisory_lock_key(std::string_view name);
 
 // The rows of the jobs that build indexes (sql/ddl/index_build.h). They are outside the catalog
 // range, and each job's are at one site.

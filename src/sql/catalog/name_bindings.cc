@@ -16,6 +16,11 @@ void encode_name_bindings(const NameBindings& bindings, proto::NameBindings& enc
     }
   }
   for (const std::string& routine : bindings.routines) encoded.add_routines(routine);
+  for (const std::string& type : bindings.types) encoded.add_types(type);
+  if (!is_default_search_path(bindings.search_path)) {
+    encoded.add_search_path("pg_catalog");  // It tells an empty path from the default.
+    for (const std::string& schema : bindings.search_path) encoded.add_search_path(schema);
+  }
   encoded.set_time_zone(bindings.time_zone);
   encoded.set_timestamp(bindings.timestamp);
 }
@@ -24,6 +29,9 @@ NameBindings decode_name_bindings(const proto::NameBindings& encoded) {
   NameBindings bindings{.routines = {encoded.routines().begin(), encoded.routines().end()},
                         .time_zone = encoded.time_zone(),
                         .timestamp = encoded.timestamp()};
+  bindings.types.insert(encoded.types().begin(), encoded.types().end());
+  if (!encoded.search_path().empty())
+    bindings.search_path.assign(encoded.search_path().begin() + 1, encoded.search_path().end());
   for (const proto::RelationBinding& encoded_relation : encoded.relations()) {
     RelationBinding& relation = bindings.relations[encoded_relation.name()];
     relation.current_name = encoded_relation.current_name();

@@ -5,12 +5,23 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
+#include <vector>
 
 namespace interlock::proto {
 class NameBindings;
 }  // namespace interlock::proto
 
 namespace interlock::sql {
+
+inline constexpr std::string_view public_schema = "public";
+
+// The schemas in which an unqualified name is looked up, after pg_catalog.
+using SearchPath = std::vector<std::string>;
+
+inline bool is_default_search_path(const SearchPath& path) {
+  return path.size() == 1 && path.front() == public_schema;
+}
 
 struct RelationBinding {
   bool operator==(const RelationBinding&) const = default;
@@ -28,6 +39,8 @@ struct NameBindings {
 
   absl::btree_map<std::string, RelationBinding> relations;  // By the name in the text.
   absl::btree_set<std::string> routines;
+  absl::btree_set<std::string> types;
+  SearchPath search_path = {std::string(public_schema)};  // For routines and types.
   // The environment of date and time literals. Without `time_zone`, it is the calling session's.
   std::string time_zone;
   std::int64_t timestamp = 0;

@@ -12,33 +12,21 @@
 namespace interlock::sql {
 namespace {
 
-// Returns null, after a notice, if there is no such table and `allows_missing`.
-std::shared_ptr<const Table> find_altered_table(SchemaContext& context,
-                                                const PgQuery__RangeVar& relation,
-                                                bool allows_missing) {
-  if (!allows_missing || context.has_relation(relation.relname)) {
-    return context.get_bind_context().get_table(relation);
-  }
-  context.get_session().add_notice(
-      fmt::format("relation \"{}\" does not exist, skipping", relation.relname));
-  return nullptr;
-}
-
-// Existing rows are not rewritten: they read as the default's value at this time.
+// If all existing rows get one value, they are not rewritten, but read as having it.
 void add_column(SchemaContext& context, TableEditor& editor, const PgQuery__ColumnDef& definition) {
   const std::uint32_t position = editor.add_column(definition);
   Column& column = editor.get_table().columns[position];
-  refuse_if(column.identity != Identity::none ||
-                (column.default_value && is_volatile(*column.default_value)),
-            "ADD COLUMN with an identity or a volatile default");
-  if (column.default_value) {
+  if (column.default_value ? is_volatile(*column.default_value)
+                           : column.identity != Identity::none || !column.default_text.empty()) {
+    editor.request_rewrite();
+  } else if (column.default_value) {
     Environment& environment = context.get_session().get_environment();
     const ScopedWorkLimit limit(500ms, environment, context.get_session().get_query_resources());
     column.missing_value = evaluate_expression(*column.default_value, {.environment = environment});
   }
   if (!column.missing_value.is_null()) editor.skip_not_null_validation(position);
-  for (const Node* item : NodeList(definition.constraints, definition.n_constraints)) {
-    if (is_table_constraint(*item->constraint)) editor.add_constraint(*item->constraint, position);
+  for (const PgQuery__Constraint& constraint : list_table_constraints(definition)) {
+    editor.add_constraint(constraint, position);
   }
 }
 
@@ -77,11 +65,15 @@ void apply_command(SchemaContext& context, TableEditor& editor,
         return add_skip_notice("constraint", command.name, "does not exist");
       throw_error(error_code::undefined_object,
                   "constraint \"{}\" of relation \"{}\" does not exist", command.name, table.name);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint:
+      return editor.validate_constraint(command.name);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterConstraint:
+      return editor.alter_constraint(*command.def->constraint);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions:
-      return alter_table_options(context, editor.get_table(), command);
+      return alter_table_options(editor, command);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType:
-      throw_unsupported("ALTER COLUMN TYPE");
+      return editor.change_type(resolve_column(table, command.name), *command.def->column_def);
     default:
       // The names have the form AT_SetTableSpace.
       const std::string_view name = protobuf_c_enum_descriptor_get_value(
@@ -150,28 +142,27 @@ Task<> alter_table(SchemaContext& context) {
     } else {
       apply_command(context, editor, *command->alter_table_cmd);
     }
+    if (type == PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType)
+      co_await change_identity_type(context, editor.get_table(), *command->alter_table_cmd);
   }
   TableEdit edit = editor.take_edit();
   const bool adds_only_index =
-      node.n_cmds == 1 && edit.added_indexes.size() == 1 &&
+      node.n_cmds == 1 && edit.added_indexes.size() == 1 && !edit.needs_rewrite &&
       node.cmds[0]->alter_table_cmd->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint;
   Task<> change = adds_only_index ? apply_index_addition(context, std::move(edit))
                                   : apply_table_edit(context, std::move(edit));
   co_await change;
 }
 
-Task<> rename_table(SchemaContext& context) {
-  const PgQuery__RenameStmt& node = *context.get_node().rename_stmt;
-  refuse_if(node.rename_type != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE,
-            "renaming anything other than a table");
-  const auto table = find_altered_table(context, *node.relation, node.missing_ok != 0);
-  if (table == nullptr) co_return;
-  context.check_new_relation(node.newname, false);
-  TableEditor editor(context, *table);
-  store_owned_sequences(context, editor.get_table(), false);
-  editor.get_table().name = node.newname;
-  TableEdit edit = editor.take_edit();
-  co_await apply_table_edit(context, std::move(edit));
+std::shared_ptr<const Table> find_altered_table(SchemaContext& context,
+                                                const PgQuery__RangeVar& relation,
+                                                bool allows_missing) {
+  if (!allows_missing || context.has_relation(context.resolve_relation(relation))) {
+    return context.get_bind_context().get_table(relation);
+  }
+  context.get_session().add_notice(
+      fmt::format("relation \"{}\" does not exist, skipping", relation.relname));
+  return nullptr;
 }
 
 }  // namespace interlock::sql

@@ -8,13 +8,31 @@ namespace interlock::sql {
 
 // In create_commands.cc.
 Task<> create_table(SchemaContext& context);
+Task<> create_table_as(SchemaContext& context);
 Task<> create_index(SchemaContext& context);
 Task<> create_view(SchemaContext& context);
 Task<> create_routine(SchemaContext& context);
 
 // In alter_commands.cc.
 Task<> alter_table(SchemaContext& context);
-Task<> rename_table(SchemaContext& context);
+
+// In rename_commands.cc.
+Task<> rename_relation(SchemaContext& context);
+Task<> rename_column(SchemaContext& context);
+Task<> rename_constraint(SchemaContext& context);
+
+// In schema_commands.cc.
+Task<> create_schema(SchemaContext& context);
+Task<> drop_schemas(SchemaContext& context);
+
+// In trigger_commands.cc.
+Task<> create_trigger(SchemaContext& context);
+Task<> drop_trigger(SchemaContext& context);
+// Completes `change`: refuses it, or cascades, if it drops the function of a trigger.
+void update_triggers(SchemaContext& context, CatalogChange& change);
+
+// In comment_command.cc.
+Task<> set_comment(SchemaContext& context);
 
 // In drop_commands.cc.
 Task<> drop_tables(SchemaContext& context);
@@ -23,7 +41,18 @@ Task<> drop_views(SchemaContext& context);
 Task<> drop_routines(SchemaContext& context);
 Task<> truncate_tables(SchemaContext& context);
 // True if `routine` has the argument types of `object`, if it gives any.
-bool matches_routine(const PgQuery__ObjectWithArgs& object, PgQuery__ObjectType kind,
-                     const Routine& routine);
+bool matches_routine(const BindContext& context, const PgQuery__ObjectWithArgs& object,
+                     PgQuery__ObjectType kind, const Routine& routine);
+
+// Reports an object that DROP did not find: a notice with IF EXISTS, otherwise an error.
+void report_missing(SchemaContext& context, std::string_view code, std::string_view kind,
+                    std::string_view name);
+
+NodeList get_dropped_objects(const SchemaContext& context);
+
+// Returns null, after a notice, if there is no such table and `allows_missing`.
+std::shared_ptr<const Table> find_altered_table(SchemaContext& context,
+                                                const PgQuery__RangeVar& relation,
+                                                bool allows_missing);
 
 }  // namespace interlock::sql

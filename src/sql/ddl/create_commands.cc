@@ -2,6 +2,7 @@
 #include <bit>
 
 #include "sql/bind/expression_binder.h"
+#include "sql/bind/query_binder.h"
 #include "sql/bind/routine_binder.h"
 #include "sql/bind/view_binder.h"
 #include "sql/bind/write_binder.h"
@@ -10,12 +11,15 @@
 #include "sql/ddl/mirrored_option.h"
 #include "sql/ddl/table_change.h"
 #include "sql/ddl/table_editor.h"
+#include "sql/expression/expression_builder.h"
+#include "sql/parse/lexer.h"
+#include "sql/parse/quoting.h"
 
 namespace interlock::sql {
 namespace {
 
 struct DeclaredConstraint {
-  const PgQuery__Constraint* constraint;
+  PgQuery__Constraint constraint;
   std::optional<std::uint32_t> column;
 };
 
@@ -24,52 +28,35 @@ std::string read_table_options(SchemaContext& context, NodeList options) {
   std::string site_column;
   for (const Node* node : options) {
     const std::string_view name = node->def_elem->defname;
-    const Node* argument = node->def_elem->arg;
+
     if (name == "fillfactor") {
       context.get_session().add_notice("fillfactor has no effect: rows are not stored in pages");
       continue;
     }
     if (name == mirrored_option_name) continue;
     refuse_if(name != "site_column", fmt::format("the table option \"{}\"", name));
-    // The grammar reports an unquoted value as a type name.
-    if (argument != nullptr && argument->node_case == PG_QUERY__NODE__NODE_TYPE_NAME) {
-      argument = argument->type_name->names[0];
-    }
-    if (argument == nullptr || argument->node_case != PG_QUERY__NODE__NODE_STRING ||
-        !is_set(argument->string->sval) || !site_column.empty()) {
+    if (!site_column.empty())
       throw_error(error_code::invalid_parameter_value, "site_column must name one column");
-    }
-    site_column = get_string(*argument);
+    site_column = read_site_column(*node->def_elem);
   }
   return site_column;
 }
 
-void check_site_column(const Table& table, std::string_view name) {
-  const std::uint32_t position = resolve_column(table, name);
-  if (position != table.get_primary_key().columns.front() ||
-      !table.columns[position].type.is_integer() ||
-      table.columns[position].identity != Identity::none) {
-    throw_error(
-        error_code::invalid_table_definition,
-        "site_column \"{}\" must be the first column of the primary key, of an integer type, "
-        "and not an identity column",
-        name);
-  }
-}
-
-Table build_table(SchemaContext& context, const PgQuery__CreateStmt& node) {
+// `columns` precede those of `node`.
+Table build_table(SchemaContext& context, const PgQuery__CreateStmt& node,
+                  std::span<const ResultColumn> columns = {}) {
   const std::string site_column = read_table_options(context, {node.options, node.n_options});
-  TableEditor editor(
-      context,
-      {.id = context.draw_id(),
-       .name = node.relation->relname,
-       .fixed_site = site_column.empty() ? context.get_session().get_home_site() : SiteId{}});
+  TableEditor editor(context, {.id = context.draw_id(),
+                               .name = context.make_relation_name(*node.relation),
+                               .fixed_site = context.get_session().get_home_site()});
   editor.get_table().is_mirrored =
       read_mirrored_option({node.options, node.n_options}).value_or(false);
+  for (const auto& [name, type] : columns) editor.append_column({name, type});
   std::vector<DeclaredConstraint> constraints;
   for (const Node* element : NodeList(node.table_elts, node.n_table_elts)) {
     if (element->node_case == PG_QUERY__NODE__NODE_CONSTRAINT) {
-      constraints.push_back({element->constraint});
+      constraints.push_back({*element->constraint});
+      constraints.back().constraint.skip_validation = 0;  // There is no row.
       continue;
     }
     if (element->node_case != PG_QUERY__NODE__NODE_COLUMN_DEF) {
@@ -77,49 +64,80 @@ Table build_table(SchemaContext& context, const PgQuery__CreateStmt& node) {
     }
     const PgQuery__ColumnDef& definition = *element->column_def;
     const std::uint32_t column = editor.add_column(definition);
-    for (const Node* item : NodeList(definition.constraints, definition.n_constraints)) {
-      if (is_table_constraint(*item->constraint)) constraints.push_back({item->constraint, column});
+    for (const PgQuery__Constraint& constraint : list_table_constraints(definition)) {
+      constraints.push_back({constraint, column});
     }
   }
 
+  // A foreign key may refer to a later key of the same table.
+  std::ranges::stable_partition(constraints, [](const auto& declared) {
+    return declared.constraint.contype != PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN;
+  });
   const auto others = std::ranges::stable_partition(constraints, [](const auto& declared) {
-    return declared.constraint->contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY;
+    return declared.constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY;
   });
   if (others.size() == constraints.size()) editor.add_hidden_key();
   for (const auto& [constraint, column] : std::span(constraints.begin(), others.begin())) {
-    editor.add_constraint(*constraint, column);
+    editor.add_constraint(constraint, column);
   }
-  if (!site_column.empty()) check_site_column(editor.get_table(), site_column);
-  for (const auto& [constraint, column] : others) editor.add_constraint(*constraint, column);
+  if (!site_column.empty()) editor.set_site_column(site_column);
+  for (const auto& [constraint, column] : others) editor.add_constraint(constraint, column);
   return editor.take_edit().table;
 }
 
-IndexDefinition bind_index(const Table& table, const PgQuery__IndexStmt& node) {
+IndexDefinition bind_index(TableEditor& editor, const PgQuery__IndexStmt& node) {
+  const Table& table = editor.get_table();
   refuse_if(std::string_view(node.access_method) != "btree",
             fmt::format("the index method {}", node.access_method));
-  refuse_if(node.where_clause != nullptr, "a partial index");
-  refuse_if(node.n_index_including_params != 0, "INCLUDE");
   refuse_if(node.nulls_not_distinct != 0, "NULLS NOT DISTINCT");
   refuse_if(node.n_options != 0 || is_set(node.table_space), "WITH or TABLESPACE for an index");
-  std::vector<std::string_view> names;
-  IndexOrder order;
+  IndexDefinition index{.name = node.idxname, .is_unique = node.unique != 0};
   for (const Node* item : NodeList(node.index_params, node.n_index_params)) {
     const PgQuery__IndexElem& element = *item->index_elem;
-    refuse_if(element.expr != nullptr, "an index on an expression");
-    refuse_if(element.n_collation != 0 || element.n_opclass != 0, "COLLATE or an operator class");
+    if (element.n_collation != 0) check_collation({element.collation, element.n_collation});
+    // Text is always compared by its bytes, as the pattern classes ask.
+    refuse_if(element.n_opclass != 0 &&
+                  !get_object_name({element.opclass, element.n_opclass}).ends_with("_pattern_ops"),
+              "an operator class");
     PgQuery__SortBy item_order = PG_QUERY__SORT_BY__INIT;
     item_order.sortby_dir = element.ordering;
     item_order.sortby_nulls = element.nulls_ordering;
     const SortKey direction = bind_sort_direction(item_order, 0);
-    const std::uint32_t bit = std::rotl(1U, static_cast<int>(names.size()));
-    if (direction.is_descending) order.descending_mask |= bit;
-    if (direction.is_nulls_first) order.nulls_first_mask |= bit;
-    names.emplace_back(element.name);
+    const std::uint32_t bit = std::rotl(1U, static_cast<int>(index.columns.size()));
+    if (direction.is_descending) index.order.descending_mask |= bit;
+    if (direction.is_nulls_first) index.order.nulls_first_mask |= bit;
+    if (element.expr == nullptr) {
+      index.columns.push_back(resolve_column(table, element.name));
+    } else if (StoredExpression key = editor.bind_immutable(*element.expr, "index expression");
+               key.value.kind == ExpressionKind::column) {
+      index.columns.push_back(key.value.index);
+    } else {
+      index.columns.push_back(first_expression_column + index.expressions.size());
+      index.expressions.push_back(std::move(key));
+    }
   }
-  return {.name = node.idxname,
-          .columns = resolve_columns(table, names),
-          .is_unique = node.unique != 0,
-          .order = order};
+  for (const Node* item : NodeList(node.index_including_params, node.n_index_including_params)) {
+    refuse_if(item->index_elem->expr != nullptr, "an expression in INCLUDE");
+    index.included_columns.push_back(resolve_column(table, item->index_elem->name));
+  }
+  if (node.where_clause != nullptr) {
+    index.predicate = editor.bind_immutable(*node.where_clause, "index predicate");
+    index.predicate->value = make_condition(std::move(index.predicate->value), "WHERE");
+  }
+  return index;
+}
+
+// Returns the query of CREATE TABLE ... AS query [WITH DATA].
+std::string_view get_query_text(std::string_view statement) {
+  const std::string_view text = find_clause(statement, {"as"}).substr(2);
+  Lexer lexer(text);
+  Token previous;
+  Token last;
+  for (Token token = lexer.read_token(); token.kind != TokenKind::end; token = lexer.read_token())
+    previous = std::exchange(last, token);
+  return previous.is_keyword("with") && last.is_keyword("data")
+             ? std::string_view(text.begin(), previous.text.begin())
+             : text;
 }
 
 void record_environment(SchemaContext& context, NameBindings& bindings) {
@@ -137,12 +155,46 @@ Task<> create_table(SchemaContext& context) {
   refuse_if(node.of_typename != nullptr, "CREATE TABLE OF");
   refuse_if(node.oncommit != PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP, "ON COMMIT");
   refuse_if(is_set(node.tablespacename) || is_set(node.access_method), "TABLESPACE or USING");
-  if (!context.check_new_relation(get_new_relation_name(*node.relation), node.if_not_exists != 0)) {
+  if (!context.check_new_relation(context.make_relation_name(*node.relation),
+                                  node.if_not_exists != 0)) {
     co_return;
   }
   CatalogChange change;
   change.put_table(build_table(context, node));
   co_await context.apply_change(context.get_session(), std::move(change));
+}
+
+Task<> create_table_as(SchemaContext& context) {
+  const PgQuery__CreateTableAsStmt& node = *context.get_node().create_table_as_stmt;
+  const PgQuery__IntoClause& target = *node.into;
+  refuse_if(node.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE, "CREATE MATERIALIZED VIEW");
+  refuse_if(node.query->node_case != PG_QUERY__NODE__NODE_SELECT_STMT, "CREATE TABLE AS EXECUTE");
+  refuse_if(target.on_commit != PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP, "ON COMMIT");
+  refuse_if(is_set(target.table_space_name) || is_set(target.access_method), "TABLESPACE or USING");
+  const std::string name = context.make_relation_name(*target.rel);
+  if (!context.check_new_relation(name, node.if_not_exists != 0)) co_return;
+
+  BindContext& bind_context = context.get_bind_context();
+  BoundQuery query = bind_query(bind_context, *node.query->select_stmt);
+  compute_outputs(bind_context, query);
+  context.check_privileges(
+      bind_context.shared->privileges.take_privileges(context.get_catalog()).get());
+  if (target.n_col_names > query.names.size())
+    throw_error(error_code::syntax_error, "too many column names were specified");
+  rename_outputs(query, {target.col_names, target.n_col_names}, name);
+  PgQuery__CreateStmt definition = PG_QUERY__CREATE_STMT__INIT;
+  definition.relation = target.rel;
+  definition.options = target.options;
+  definition.n_options = target.n_options;
+  CatalogChange change;
+  change.put_table(build_table(context, definition, describe_outputs(query)));
+  co_await context.apply_change(context.get_session(), std::move(change));
+  if (target.skip_data != 0) co_return;
+
+  std::string insert = fmt::format("INSERT INTO {} SELECT * FROM ({}\n) query",
+                                   context.get_catalog().format_qualified_name(name),
+                                   get_query_text(context.get_text()));
+  context.row_count = (co_await context.run_query(std::move(insert))).row_count;
 }
 
 Task<> create_index(SchemaContext& context) {
@@ -158,8 +210,10 @@ Task<> create_index(SchemaContext& context) {
   };
   co_await wait_for_index_builds(context, is_awaited);
   TableEditor editor(context, context.get_current_table(table_name));
-  IndexDefinition definition = bind_index(editor.get_table(), node);
-  if (!context.check_new_relation(node.idxname, node.if_not_exists != 0)) co_return;
+  IndexDefinition definition = bind_index(editor, node);
+  if (!context.check_new_relation(context.get_catalog().make_sibling_name(table_name, node.idxname),
+                                  node.if_not_exists != 0))
+    co_return;
   editor.add_index(std::move(definition));
   TableEdit edit = editor.take_edit();
   co_await apply_index_addition(context, std::move(edit));
@@ -167,7 +221,7 @@ Task<> create_index(SchemaContext& context) {
 
 Task<> create_view(SchemaContext& context) {
   const PgQuery__ViewStmt& node = *context.get_node().view_stmt;
-  const std::string_view name = get_new_relation_name(*node.view);
+  const std::string name = context.make_relation_name(*node.view);
   View view = bind_view_definition(context.get_bind_context(), node, context.get_text());
   record_environment(context, view.bindings);
   const std::shared_ptr<const View> existing = context.get_catalog().find_view(name);

@@ -20,6 +20,9 @@ std::shared_ptr<const Table> find_successor(const Table& table, const Catalog& c
 // object that it uses and that the change drops, if there is one.
 std::optional<std::string> follow_change(NameBindings& bindings, const Catalog& before,
                                          const Catalog& after) {
+  for (const std::string& name : bindings.types) {
+    if (after.find_type(name) == nullptr) return "type " + name;
+  }
   for (const std::string& name : bindings.routines) {
     if (after.find_routine(name) == nullptr) return "function " + name;
   }
@@ -58,18 +61,6 @@ std::optional<NameBindings> bind_stored_routine(SchemaContext& context, const Ro
   } catch (const Error&) {
     return std::nullopt;  // It refers to a dropped object, so every call fails already.
   }
-}
-
-// Reports that `dependent` goes with `dropped`, or throws if the statement has no CASCADE.
-void report_cascade(SchemaContext& context, std::string_view dependent, std::string_view dropped) {
-  if (has_cascade(context.get_node())) {
-    return context.get_session().add_notice(fmt::format("drop cascades to {}", dependent));
-  }
-  Error error(error_code::dependent_objects_still_exist,
-              fmt::format("cannot drop {} because other objects depend on it", dropped));
-  error.detail = fmt::format("{} depends on {}", dependent, dropped);
-  error.hint = "Use DROP ... CASCADE to drop the dependent objects too.";
-  throw std::move(error);
 }
 
 // Returns true if it dropped an object, which may have dependents too.
@@ -121,6 +112,17 @@ void update_dependents(SchemaContext& context, CatalogChange& change) {
   if (catalog.get_routines().empty() && catalog.get_views().empty()) return;
   while (update_direct_dependents(context, change)) {
   }
+}
+
+void report_cascade(SchemaContext& context, std::string_view dependent, std::string_view dropped) {
+  if (has_cascade(context.get_node())) {
+    return context.get_session().add_notice(fmt::format("drop cascades to {}", dependent));
+  }
+  Error error(error_code::dependent_objects_still_exist,
+              fmt::format("cannot drop {} because other objects depend on it", dropped));
+  error.detail = fmt::format("{} depends on {}", dependent, dropped);
+  error.hint = "Use DROP ... CASCADE to drop the dependent objects too.";
+  throw std::move(error);
 }
 
 }  // namespace interlock::sql

@@ -13,4 +13,7 @@ void update_dependents(SchemaContext& context, CatalogChange& change);
 // True if the statement `node` drops dependent objects too.
 bool has_cascade(const Node& node);
 
+// Reports that `dependent` goes with `dropped`, or throws if the statement has no CASCADE.
+void report_cascade(SchemaContext& context, std::string_view dependent, std::string_view dropped);
+
 }  // namespace interlock::sql

@@ -2,6 +2,7 @@
 
 #include "sql/catalog/keys.h"
 #include "sql/ddl/commands.h"
+#include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/sequence_commands.h"
 #include "sql/ddl/table_change.h"
 #include "sql/ddl/table_editor.h"
@@ -9,30 +10,16 @@
 namespace interlock::sql {
 namespace {
 
-// Reports an object that DROP did not find: a notice with IF EXISTS, otherwise an error.
-void report_missing(SchemaContext& context, std::string_view code, std::string_view kind,
-                    std::string_view name) {
-  if (context.get_node().drop_stmt->missing_ok == 0) {
-    throw_error(code, "{} \"{}\" does not exist", kind, name);
-  }
-  context.get_session().add_notice(fmt::format("{} \"{}\" does not exist, skipping", kind, name));
-}
-
 void check_no_other_relation(const SchemaContext& context, std::string_view name,
                              std::string_view expected_kind) {
   if (!context.has_relation(name)) return;
   throw_error(error_code::wrong_object_type, "\"{}\" is not {}", name, expected_kind);
 }
 
-NodeList get_dropped_objects(const SchemaContext& context) {
-  const PgQuery__DropStmt& node = *context.get_node().drop_stmt;
-  return {node.objects, node.n_objects};
-}
-
 }  // namespace
 
-bool matches_routine(const PgQuery__ObjectWithArgs& object, PgQuery__ObjectType kind,
-                     const Routine& routine) {
+bool matches_routine(const BindContext& context, const PgQuery__ObjectWithArgs& object,
+                     PgQuery__ObjectType kind, const Routine& routine) {
   if (kind != PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE &&
       (kind == PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE) != routine.is_procedure) {
     throw_error(error_code::wrong_object_type, "{} is a {}", routine.name,
@@ -40,15 +27,16 @@ bool matches_routine(const PgQuery__ObjectWithArgs& object, PgQuery__ObjectType 
   }
   return object.args_unspecified != 0 ||
          std::ranges::equal(NodeList(object.objargs, object.n_objargs), routine.parameters,
-                            [](const Node* argument, const RoutineParameter& parameter) {
-                              return bind_type(*argument->type_name).id == parameter.type.id;
+                            [&](const Node* argument, const RoutineParameter& parameter) {
+                              return context.resolve_type(*argument->type_name).id ==
+                                     parameter.type.id;
                             });
 }
 
 Task<> drop_tables(SchemaContext& context) {
   CatalogChange change;
   for (const Node* object : get_dropped_objects(context)) {
-    const std::string_view name = get_object_name(get_items(*object));
+    const std::string name = context.resolve_name(NameKind::relation, get_items(*object));
     if (const std::shared_ptr<const Table> table = context.get_catalog().find_table(name)) {
       change.drop_table(*table);
     } else {
@@ -62,20 +50,21 @@ Task<> drop_tables(SchemaContext& context) {
 
 Task<> drop_indexes(SchemaContext& context) {
   for (const Node* object : get_dropped_objects(context)) {
-    const std::string_view name = get_object_name(get_items(*object));
+    const std::string name = context.resolve_name(NameKind::relation, get_items(*object));
     const std::shared_ptr<const Table> table = context.get_catalog().find_indexed_table(name);
     if (table == nullptr) {
       check_no_other_relation(context, name, "an index");
       report_missing(context, error_code::undefined_object, "index", name);
       continue;
     }
-    if (std::ranges::find(table->indexes, name, &Index::name)->is_constraint) {
+    const std::string_view index_name = context.get_catalog().split_name(name).name;
+    if (std::ranges::find(table->indexes, index_name, &Index::name)->is_constraint) {
       throw_error(error_code::dependent_objects_still_exist,
                   "cannot drop index {0} because constraint {0} on table {1} requires it", name,
                   table->name);
     }
     TableEditor editor(context, *table);
-    editor.drop_index(name);
+    editor.drop_index(index_name);
     TableEdit edit = editor.take_edit();
     co_await apply_table_edit(context, std::move(edit));
   }
@@ -84,7 +73,7 @@ Task<> drop_indexes(SchemaContext& context) {
 Task<> drop_views(SchemaContext& context) {
   CatalogChange change;
   for (const Node* object : get_dropped_objects(context)) {
-    const std::string_view name = get_object_name(get_items(*object));
+    const std::string name = context.resolve_name(NameKind::relation, get_items(*object));
     if (context.get_catalog().find_view(name) != nullptr) {
       change.drop_view(name);
     } else {
@@ -101,9 +90,10 @@ Task<> drop_routines(SchemaContext& context) {
   CatalogChange change;
   for (const Node* node : get_dropped_objects(context)) {
     const PgQuery__ObjectWithArgs& object = *node->object_with_args;
-    const std::string_view name = get_object_name({object.objname, object.n_objname});
+    const std::string name =
+        context.resolve_name(NameKind::routine, {object.objname, object.n_objname});
     const std::shared_ptr<const Routine> routine = context.get_catalog().find_routine(name);
-    if (routine != nullptr && matches_routine(object, kind, *routine)) {
+    if (routine != nullptr && matches_routine(context.get_bind_context(), object, kind, *routine)) {
       change.drop_routine(name);
     } else {
       report_missing(context, error_code::undefined_function, "routine", name);
@@ -117,11 +107,14 @@ Task<> drop_routines(SchemaContext& context) {
 Task<> truncate_tables(SchemaContext& context) {
   const PgQuery__TruncateStmt& node = *context.get_node().truncate_stmt;
   CatalogChange change;
-  std::vector<std::uint64_t> truncated_ids;
+  std::vector<std::shared_ptr<const Table>> tables;
   for (const Node* relation : NodeList(node.relations, node.n_relations)) {
-    Table table = *context.get_bind_context().get_table(*relation->range_var);
-    if (std::ranges::count(truncated_ids, table.id) != 0) continue;
-    truncated_ids.push_back(table.id);
+    auto table = context.get_bind_context().get_table(*relation->range_var);
+    if (std::ranges::count(tables, table) == 0) tables.push_back(std::move(table));
+  }
+  add_referencing_tables(context, tables, node.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE);
+  for (const std::shared_ptr<const Table>& original : tables) {
+    Table table = *original;
     if (node.restart_seqs != 0) store_owned_sequences(context, table, true);
     for (Index& index : table.indexes) {
       change.drop_key_space(index.key_space);
@@ -133,6 +126,19 @@ Task<> truncate_tables(SchemaContext& context) {
     change.put_table(table);
   }
   co_await context.apply_change(context.get_session(), std::move(change));
+}
+
+void report_missing(SchemaContext& context, std::string_view code, std::string_view kind,
+                    std::string_view name) {
+  if (context.get_node().drop_stmt->missing_ok == 0) {
+    throw_error(code, "{} \"{}\" does not exist", kind, name);
+  }
+  context.get_session().add_notice(fmt::format("{} \"{}\" does not exist, skipping", kind, name));
+}
+
+NodeList get_dropped_objects(const SchemaContext& context) {
+  const PgQuery__DropStmt& node = *context.get_node().drop_stmt;
+  return {node.objects, node.n_objects};
 }
 
 }  // namespace interlock::sql

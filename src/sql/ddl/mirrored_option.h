@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "sql/ddl/schema_context.h"
+#include "sql/ddl/table_editor.h"
 
 // The table option `mirrored`. These functions throw Error.
 namespace interlock::sql {
@@ -14,7 +15,9 @@ inline constexpr std::string_view mirrored_option_name = "mirrored";
 std::optional<bool> read_mirrored_option(NodeList options);
 
 // Applies ALTER TABLE ... SET (...) or RESET (...).
-void alter_table_options(SchemaContext& context, Table& table,
-                         const PgQuery__AlterTableCmd& command);
+void alter_table_options(TableEditor& editor, const PgQuery__AlterTableCmd& command);
+
+// Returns the value of the option site_column.
+std::string read_site_column(const PgQuery__DefElem& option);
 
 }  // namespace interlock::sql

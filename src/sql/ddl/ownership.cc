@@ -25,18 +25,19 @@ std::optional<OwnedObject> find_object(const Catalog& catalog, std::string_view 
   const std::optional<CatalogRowKind> kind = get_catalog_row_kind(key);
   if (!kind) return std::nullopt;
   const std::string_view suffix = get_catalog_key_suffix(key);
+  if (kind == CatalogRowKind::schema && catalog.has_schema(suffix)) return identify_schema(suffix);
   if (kind == CatalogRowKind::view) return identify(catalog.find_view(suffix));
   if (kind == CatalogRowKind::routine) return identify(catalog.find_routine(suffix));
   if (kind != CatalogRowKind::table) return identify(find_sequence(catalog, key));
   const std::uint64_t table_id = load_big_endian(suffix);
   for (const auto& [name, table] : catalog.get_tables()) {
-    if (table->id == table_id) return identify(table);
+    if (table->id == table_id && !table->is_internal()) return identify(table);
   }
   return std::nullopt;
 }
 
-void check_can_create(const RolePrivileges& privileges) {
-  privileges.check_privilege({identify_public_schema(), privilege::create});
+void check_can_create(const RolePrivileges& privileges, std::string_view schema) {
+  privileges.check_privilege({identify_schema(schema), privilege::create});
 }
 
 }  // namespace
@@ -53,6 +54,14 @@ bool is_checked_by_ownership(const Node& statement) {
     case PG_QUERY__NODE__NODE_RENAME_STMT:
     case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
     case PG_QUERY__NODE__NODE_DROP_STMT:
+    case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
+    case PG_QUERY__NODE__NODE_CREATE_TRIG_STMT:
+    case PG_QUERY__NODE__NODE_CREATE_SCHEMA_STMT:
+    case PG_QUERY__NODE__NODE_CREATE_ENUM_STMT:
+    case PG_QUERY__NODE__NODE_ALTER_ENUM_STMT:
+    case PG_QUERY__NODE__NODE_CREATE_DOMAIN_STMT:
+    case PG_QUERY__NODE__NODE_COMMENT_STMT:
+    case PG_QUERY__NODE__NODE_DO_STMT:
       return true;
     default:
       return false;
@@ -69,6 +78,10 @@ void check_change_permitted(const SchemaContext& context, const CatalogChange& c
     return;
   }
   for (const auto& [key, row] : change.writes) {
+    // A type has no owner. It belongs to all who may create objects in its schema.
+    if (get_catalog_row_kind(key) == CatalogRowKind::type)
+      check_can_create(privileges,
+                       context.get_catalog().split_name(get_catalog_key_suffix(key)).schema);
     const std::optional<OwnedObject> object = find_object(context.get_catalog(), key);
     if (!object) continue;
     if (node.node_case == PG_QUERY__NODE__NODE_TRUNCATE_STMT && object->kind == ObjectKind::table) {
@@ -76,8 +89,9 @@ void check_change_permitted(const SchemaContext& context, const CatalogChange& c
     } else {
       privileges.check_owner(*object);
     }
+    if (node.node_case == PG_QUERY__NODE__NODE_INDEX_STMT)
+      check_can_create(privileges, context.get_catalog().split_name(object->name).schema);
   }
-  if (node.node_case == PG_QUERY__NODE__NODE_INDEX_STMT) check_can_create(privileges);
 }
 
 void update_access(SchemaContext& context, CatalogChange& change) {
@@ -99,8 +113,19 @@ void update_access(SchemaContext& context, CatalogChange& change) {
       }
     }
     if (object && !old_object) {
-      check_can_create(privileges);
-      const Access access = make_default_access(before, object->kind, owner);
+      if (object->kind == ObjectKind::schema) {
+        privileges.check_privilege({identify_database("of this cluster"), privilege::create});
+      } else {
+        check_can_create(privileges, after.split_name(object->name).schema);
+      }
+      // A view is stored under its name.
+      const Node& node = context.get_node();
+      const auto renamed_view =
+          node.node_case == PG_QUERY__NODE__NODE_RENAME_STMT && object->kind == ObjectKind::view
+              ? before.find_view(context.resolve_relation(*node.rename_stmt->relation))
+              : nullptr;
+      const Access access = renamed_view ? get_access(before, identify_object(*renamed_view))
+                                         : make_default_access(before, *object, owner);
       if (can_store && access != get_access(before, *object))
         writes[object->access_key] = encode_access(access);
     } else if (old_object && !object && before.find_access(old_object->access_key) != nullptr) {

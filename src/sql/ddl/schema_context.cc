@@ -5,12 +5,31 @@
 #include "sql/catalog/access.h"
 #include "sql/catalog/catalog_history.h"
 #include "sql/catalog/keys.h"
+#include "sql/catalog/objects.h"
+#include "sql/catalog/role_privileges.h"
+#include "sql/ddl/commands.h"
 #include "sql/ddl/dependencies.h"
+#include "sql/ddl/foreign_keys.h"
+#include "sql/ddl/global_keys.h"
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/sequence_commands.h"
 #include "sql/execute/raw_operations.h"
 
 namespace interlock::sql {
+
+namespace {
+
+std::shared_ptr<const Statement> prepare_text(std::string_view text,
+                                              const PrepareEnvironment& environment) {
+  try {
+    return prepare_statement(parse_query(text).front(), environment, {});
+  } catch (Error& error) {
+    error.position = 0;  // It refers to text that the client has not seen.
+    throw;
+  }
+}
+
+}  // namespace
 
 SchemaContext::SchemaContext(StatementContext& session, const ParsedStatement& parsed,
                              const PrepareEnvironment& environment)
@@ -56,10 +75,51 @@ Task<> SchemaContext::apply_change(RoundRunner& runner, CatalogChange change) {
   set_catalog(catalog_->apply_change(change));
 }
 
+Task<StatementResult> SchemaContext::run_query(std::string text,
+                                               std::shared_ptr<const Catalog> catalog) {
+  PrepareEnvironment environment = make_environment();
+  if (catalog) environment.catalog = catalog;
+  const std::shared_ptr<const Statement> statement = prepare_text(text, environment);
+  Task<StatementResult> execution = statement->execute(session_, {});
+  co_return co_await execution;
+}
+
+Task<StatementResult> SchemaContext::run_user_query(std::string text) {
+  const std::shared_ptr<const Statement> statement = prepare_text(text, make_environment());
+  check_privileges(statement->get_description().privileges.get());
+  Task<StatementResult> execution = statement->execute(session_, {});
+  co_return co_await execution;
+}
+
+void SchemaContext::check_privileges(const PlanPrivileges* privileges) const {
+  if (privileges == nullptr) return;
+  for (const RequiredPrivilege& required : privileges->required)
+    RolePrivileges(*catalog_, required.role.value_or(role_)).check_privilege(required);
+}
+
+PrepareEnvironment SchemaContext::make_environment() const {
+  return {.catalog = catalog_,
+          .system_objects = &bind_context_.system_objects,
+          .role = role_,
+          .is_nested = true};
+}
+
+void SchemaContext::require_version_3(std::string_view construct) const {
+  refuse_if(session_.get_cluster_version() < ClusterVersion::v3,
+            fmt::format("{} before every node is upgraded", construct));
+}
+
 SiteOperations SchemaContext::build_change_operations(CatalogChange& change) {
   check_change_permitted(*this, change);
   update_sequences(*this, change);
+  update_foreign_keys(*this, change);
+  update_entry_tables(*this, change);
   update_dependents(*this, change);
+  update_triggers(*this, change);
+  if (session_.get_cluster_version() >= ClusterVersion::v3) {
+    update_object_records(*catalog_, change,
+                          get_node().node_case == PG_QUERY__NODE__NODE_RENAME_STMT);
+  }
   update_access(*this, change);
   change.version = catalog_->make_next_version(draw_id());
   add_history_row(*catalog_, session_.get_cluster_version(), change);
@@ -77,13 +137,11 @@ void SchemaContext::set_catalog(Catalog catalog) {
   session_.set_transaction_catalog(catalog_);
 }
 
-std::string_view get_new_relation_name(const PgQuery__RangeVar& relation) {
-  refuse_if(std::string_view(relation.relpersistence) != "p", "a TEMPORARY or UNLOGGED table");
-  if (is_set(relation.schemaname) && std::string_view(relation.schemaname) != "public") {
-    throw_error(error_code::invalid_schema_name, "schema \"{}\" does not exist",
-                relation.schemaname);
-  }
-  return get_relation_name(relation);
+std::string SchemaContext::make_relation_name(const PgQuery__RangeVar& relation) const {
+  refuse_if(std::string_view(relation.relpersistence) != "p" ||
+                std::string_view(relation.schemaname) == "pg_temp",
+            "a TEMPORARY or UNLOGGED table");
+  return catalog_->make_new_name(get_qualified_name(relation));
 }
 
 }  // namespace interlock::sql

@@ -29,9 +29,22 @@ class SchemaContext {
   // Resolves names in the catalog as it was when the statement began.
   BindContext& get_bind_context() { return bind_context_; }
 
+  // Refuses `construct` while a node may be unable to read what it stores.
+  void require_version_3(std::string_view construct) const;
+
   // Returns a new id or version.
   std::uint64_t draw_id() { return session_.get_environment().draw_random_bits(); }
   KeySpace draw_key_space();
+
+  // These return stored names: of a relation that the statement creates, and of what a name refers
+  // to.
+  std::string make_relation_name(const PgQuery__RangeVar& relation) const;
+  std::string resolve_relation(const PgQuery__RangeVar& relation) const {
+    return catalog_->resolve_name(NameKind::relation, get_qualified_name(relation));
+  }
+  std::string resolve_name(NameKind kind, NodeList names) const {
+    return catalog_->resolve_name(kind, get_qualified_name(names));
+  }
 
   // Tables, indexes and views share one namespace.
   bool has_relation(std::string_view name) const;
@@ -46,10 +59,20 @@ class SchemaContext {
   // Applies `change` at every site through `runner`. Fails with stale_catalog if another statement
   // has changed the catalog.
   Task<> apply_change(RoundRunner& runner, CatalogChange change);
+  // Runs the query or write `text` on `catalog` or else get_catalog(), in the statement's
+  // transaction. Its result must be small.
+  Task<StatementResult> run_query(std::string text,
+                                  std::shared_ptr<const Catalog> catalog = nullptr);
+  // As run_query(), for the user's own text, which needs the role's privileges.
+  Task<StatementResult> run_user_query(std::string text);
+  void check_privileges(const PlanPrivileges* privileges) const;
+  PrepareEnvironment make_environment() const;
   // The two halves of apply_change(), for a statement that runs its own transactions. The first
   // completes `change`.
   SiteOperations build_change_operations(CatalogChange& change);
   void set_catalog(Catalog catalog);
+
+  std::uint64_t row_count = 0;  // For the command tag.
 
  private:
   StatementContext& session_;
@@ -60,8 +83,5 @@ class SchemaContext {
   BindBudget budget_;
   BindContext bind_context_;
 };
-
-// Returns the name of a relation that a statement creates.
-std::string_view get_new_relation_name(const PgQuery__RangeVar& relation);
 
 }  // namespace interlock::sql

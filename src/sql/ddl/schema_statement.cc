@@ -3,7 +3,9 @@
 #include <optional>
 
 #include "sql/ddl/commands.h"
+#include "sql/ddl/schema_block.h"
 #include "sql/ddl/sequence_commands.h"
+#include "sql/ddl/type_commands.h"
 
 namespace interlock::sql {
 namespace {
@@ -17,6 +19,14 @@ Command get_drop_command(const PgQuery__DropStmt& node) {
   switch (node.remove_type) {
     case PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE:
       return {"DROP SEQUENCE", drop_sequences};
+    case PG_QUERY__OBJECT_TYPE__OBJECT_TRIGGER:
+      return {"DROP TRIGGER", drop_trigger};
+    case PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA:
+      return {"DROP SCHEMA", drop_schemas};
+    case PG_QUERY__OBJECT_TYPE__OBJECT_TYPE:
+      return {"DROP TYPE", drop_types};
+    case PG_QUERY__OBJECT_TYPE__OBJECT_DOMAIN:
+      return {"DROP DOMAIN", drop_types};
     case PG_QUERY__OBJECT_TYPE__OBJECT_TABLE:
       return {"DROP TABLE", drop_tables};
     case PG_QUERY__OBJECT_TYPE__OBJECT_INDEX:
@@ -35,6 +45,29 @@ Command get_drop_command(const PgQuery__DropStmt& node) {
           protobuf_c_enum_descriptor_get_value(&pg_query__object_type__descriptor, node.remove_type)
               ->name;
       throw_unsupported(fmt::format("DROP {}", name.substr(name.find('_') + 1)));
+  }
+}
+
+Command get_rename_command(const PgQuery__RenameStmt& node) {
+  switch (node.rename_type) {
+    case PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE:
+      return {"ALTER SEQUENCE", rename_sequence};
+    case PG_QUERY__OBJECT_TYPE__OBJECT_TABLE:
+      return {"ALTER TABLE", rename_relation};
+    case PG_QUERY__OBJECT_TYPE__OBJECT_INDEX:
+      return {"ALTER INDEX", rename_relation};
+    case PG_QUERY__OBJECT_TYPE__OBJECT_VIEW:
+      return {"ALTER VIEW", rename_relation};
+    case PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN:
+      return {"ALTER TABLE", rename_column};
+    case PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT:
+      return {"ALTER TABLE", rename_constraint};
+    case PG_QUERY__OBJECT_TYPE__OBJECT_TYPE:
+      return {"ALTER TYPE", rename_type};
+    case PG_QUERY__OBJECT_TYPE__OBJECT_DOMAIN:
+      return {"ALTER DOMAIN", rename_type};
+    default:
+      throw_unsupported("renaming this kind of object");
   }
 }
 
@@ -57,10 +90,24 @@ std::optional<Command> find_command(const Node& node) {
     case PG_QUERY__NODE__NODE_ALTER_SEQ_STMT:
       return Command{"ALTER SEQUENCE", alter_sequence};
     case PG_QUERY__NODE__NODE_RENAME_STMT:
-      if (node.rename_stmt->rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE) {
-        return Command{"ALTER SEQUENCE", rename_sequence};
-      }
-      return Command{"ALTER TABLE", rename_table};
+      return get_rename_command(*node.rename_stmt);
+    case PG_QUERY__NODE__NODE_CREATE_SCHEMA_STMT:
+      return Command{"CREATE SCHEMA", create_schema};
+    case PG_QUERY__NODE__NODE_CREATE_ENUM_STMT:
+      return Command{"CREATE TYPE", create_enum};
+    case PG_QUERY__NODE__NODE_ALTER_ENUM_STMT:
+      return Command{"ALTER TYPE", alter_enum};
+    case PG_QUERY__NODE__NODE_CREATE_DOMAIN_STMT:
+      return Command{"CREATE DOMAIN", create_domain};
+    case PG_QUERY__NODE__NODE_CREATE_TRIG_STMT:
+      return Command{"CREATE TRIGGER", create_trigger};
+    case PG_QUERY__NODE__NODE_DO_STMT:
+      return is_schema_block(node) ? std::optional(Command{"DO", run_schema_block}) : std::nullopt;
+    case PG_QUERY__NODE__NODE_COMMENT_STMT:
+      return Command{"COMMENT", set_comment};
+    case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
+      return Command{node.create_table_as_stmt->into->skip_data != 0 ? "CREATE TABLE AS" : "SELECT",
+                     create_table_as};
     case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
       return Command{"TRUNCATE TABLE", truncate_tables};
     case PG_QUERY__NODE__NODE_DROP_STMT:
@@ -74,13 +121,15 @@ class SchemaStatement final : public Statement {
  public:
   SchemaStatement(Command command, ParsedStatement parsed, PrepareEnvironment environment)
       : command_(command), parsed_(std::move(parsed)), environment_(std::move(environment)) {
-    description_ = {.command = std::string(command.tag), .effect = StatementEffect::schema_change};
+    description_ = {.command = std::string(command.tag),
+                    .has_row_count = command.tag == "SELECT",
+                    .effect = StatementEffect::schema_change};
   }
 
   Task<StatementResult> execute(StatementContext& session, Row) const override {
     SchemaContext context(session, parsed_, environment_);
     co_await command_.execute(context);
-    co_return StatementResult{};
+    co_return StatementResult{context.row_count};
   }
 
  private:
@@ -95,6 +144,14 @@ std::shared_ptr<const Statement> prepare_schema_statement(const ParsedStatement&
                                                           const PrepareEnvironment& environment) {
   const std::optional<Command> command = find_command(*parsed.node);
   return command ? std::make_shared<SchemaStatement>(*command, parsed, environment) : nullptr;
+}
+
+bool is_schema_statement(const Node& node) {
+  return node.node_case != PG_QUERY__NODE__NODE_DO_STMT && find_command(node).has_value();
+}
+
+Task<> execute_schema_statement(SchemaContext& context) {
+  return find_command(context.get_node()).value().execute(context);
 }
 
 }  // namespace interlock::sql

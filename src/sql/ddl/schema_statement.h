@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "sql/parse/nodes.h"
 #include "sql/plan/statement.h"
 
 namespace interlock::sql {
@@ -10,5 +11,11 @@ namespace interlock::sql {
 // routine. Names are resolved when the statement executes. Throws Error.
 std::shared_ptr<const Statement> prepare_schema_statement(const ParsedStatement& parsed,
                                                           const PrepareEnvironment& environment);
+
+class SchemaContext;
+
+// For the statements of a DO block. The second requires the first. Both throw Error.
+bool is_schema_statement(const Node& node);
+Task<> execute_schema_statement(SchemaContext& context);
 
 }  // namespace interlock::sql

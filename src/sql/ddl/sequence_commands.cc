@@ -27,9 +27,9 @@ SequenceSet::Pointer find_sequence(SchemaContext& context, std::string_view name
   return nullptr;
 }
 
-std::string format_default(const Sequence& sequence) {
+std::string format_default(const SchemaContext& context, const Sequence& sequence) {
   std::string literal;
-  for (const char character : quote_identifier(sequence.name))
+  for (const char character : context.get_catalog().format_qualified_name(sequence.name))
     literal.append(character == '\'' ? 2 : 1, character);
   return fmt::format("nextval('{}'::regclass)", literal);
 }
@@ -81,7 +81,7 @@ Task<> store_sequence(SchemaContext& context, Sequence sequence) {
   CatalogChange change;
   edit_users(context, context.get_catalog(), sequence, change, [&](const Table&, Column& column) {
     column.sequence_id = sequence.id;
-    if (!column.default_text.empty()) column.default_text = format_default(sequence);
+    if (!column.default_text.empty()) column.default_text = format_default(context, sequence);
   });
   context.put_sequence(std::move(sequence));
   return context.apply_change(context.get_session(), std::move(change));
@@ -99,7 +99,8 @@ const Table* apply_owner_option(SchemaContext& context, Sequence& sequence, Node
     sequence.owner_table_id = 0;
     return nullptr;
   }
-  const Table& owner = context.get_current_table(get_object_name(names.first(names.size() - 1)));
+  const Table& owner = context.get_current_table(
+      context.resolve_name(NameKind::relation, names.first(names.size() - 1)));
   sequence.owner_table_id = owner.id;
   sequence.owner_column = resolve_column(owner, get_string(*names.back()));
   return &owner;
@@ -186,8 +187,7 @@ bool drops_owner(const CatalogChange& change, const Sequence& sequence) {
 Task<> create_sequence(SchemaContext& context) {
   const PgQuery__CreateSeqStmt& node = *context.get_node().create_seq_stmt;
   const NodeList options(node.options, node.n_options);
-  Sequence sequence{.id = context.draw_id(),
-                    .name = std::string(get_new_relation_name(*node.sequence))};
+  Sequence sequence{.id = context.draw_id(), .name = context.make_relation_name(*node.sequence)};
   if (!context.check_new_relation(sequence.name, node.if_not_exists != 0)) co_return;
   const std::optional<std::int64_t> restart = apply_sequence_options(sequence, options, true);
   const Table* owner = apply_owner_option(context, sequence, options);
@@ -199,7 +199,7 @@ Task<> create_sequence(SchemaContext& context) {
 Task<> alter_sequence(SchemaContext& context) {
   const PgQuery__AlterSeqStmt& node = *context.get_node().alter_seq_stmt;
   const auto original =
-      find_sequence(context, get_relation_name(*node.sequence), node.missing_ok != 0);
+      find_sequence(context, context.resolve_relation(*node.sequence), node.missing_ok != 0);
   if (original == nullptr) co_return;
   Sequence sequence = *original;
   const NodeList options(node.options, node.n_options);
@@ -211,11 +211,12 @@ Task<> alter_sequence(SchemaContext& context) {
 Task<> rename_sequence(SchemaContext& context) {
   const PgQuery__RenameStmt& node = *context.get_node().rename_stmt;
   const auto original =
-      find_sequence(context, get_relation_name(*node.relation), node.missing_ok != 0);
+      find_sequence(context, context.resolve_relation(*node.relation), node.missing_ok != 0);
   if (original == nullptr) co_return;
-  context.check_new_relation(node.newname, false);
+
   Sequence sequence = resolve_site_count(*original, context.get_session().get_site_count());
-  sequence.name = node.newname;
+  sequence.name = context.get_catalog().make_sibling_name(sequence.name, node.newname);
+  context.check_new_relation(sequence.name, false);
   Task<> storing = store_sequence(context, std::move(sequence));
   co_await storing;
 }
@@ -230,7 +231,8 @@ Task<> drop_sequences(SchemaContext& context) {
   CatalogChange change;
   for (const Node* object : NodeList(node.objects, node.n_objects)) {
     const auto sequence =
-        find_sequence(context, get_object_name(get_items(*object)), node.missing_ok != 0);
+        find_sequence(context, context.resolve_name(NameKind::relation, get_items(*object)),
+                      node.missing_ok != 0);
     if (sequence != nullptr) add_sequence_drop(context, *sequence, change);
   }
   if (change.writes.empty()) co_return;
@@ -243,8 +245,10 @@ void add_owned_sequence(SchemaContext& context, Table& table, std::uint32_t posi
   Column& column = table.columns[position];
   if (find_option(options, "as") != nullptr)
     throw Error(error_code::syntax_error, "conflicting or redundant options");
+  name = context.get_catalog().make_sibling_name(table.name, name);
   if (const PgQuery__DefElem* option = find_option(options, "sequence_name")) {
-    name = get_object_name(get_items(*option->arg));
+    name = context.get_catalog().make_sibling_name(
+        table.name, get_qualified_name(get_items(*option->arg)).name);
     context.check_new_relation(name, false);
   }
   Sequence sequence{.id = context.draw_id(),
@@ -256,14 +260,14 @@ void add_owned_sequence(SchemaContext& context, Table& table, std::uint32_t posi
   const std::optional<std::int64_t> restart = apply_sequence_options(sequence, options, true);
   start_counter(context, sequence, &table, restart.value_or(sequence.start), false);
   column.sequence_id = sequence.id;
-  if (!is_identity) column.default_text = format_default(sequence);
+  if (!is_identity) column.default_text = format_default(context, sequence);
   context.put_sequence(std::move(sequence));
 }
 
 bool set_sequence_default(SchemaContext& context, Column& column, const Node& expression) {
   if (expression.node_case != PG_QUERY__NODE__NODE_FUNC_CALL) return false;
   const PgQuery__FuncCall& call = *expression.func_call;
-  if (call.n_args != 1 || get_object_name({call.funcname, call.n_funcname}) != "nextval")
+  if (call.n_args != 1 || get_qualified_name({call.funcname, call.n_funcname}).name != "nextval")
     return false;
   const Node* argument = call.args[0];
   while (argument->node_case == PG_QUERY__NODE__NODE_TYPE_CAST) argument = argument->type_cast->arg;
@@ -272,12 +276,13 @@ bool set_sequence_default(SchemaContext& context, Column& column, const Node& ex
       !can_cast(TypeId::bigint, column.type.id, CastContext::assignment)) {
     return false;
   }
-  const auto sequence =
-      find_sequence(context, parse_relation_name(argument->a_const->sval->sval), false);
+  const auto sequence = find_sequence(
+      context,
+      context.get_catalog().resolve_text(NameKind::relation, argument->a_const->sval->sval), false);
   refuse_if(sequence->is_identity, "a default that uses the sequence of an identity column");
   column.identity = Identity::by_default;
   column.sequence_id = sequence->id;
-  column.default_text = format_default(*sequence);
+  column.default_text = format_default(context, *sequence);
   return true;
 }
 
@@ -289,6 +294,32 @@ void store_owned_sequences(SchemaContext& context, Table& table, bool should_res
     if (should_restart) start_counter(context, sequence, &table, sequence.start, false);
     context.put_sequence(std::move(sequence));
   }
+}
+
+Task<> change_identity_type(SchemaContext& context, Table& table,
+                            const PgQuery__AlterTableCmd& command) {
+  const Column& column = table.columns[resolve_column(table, command.name)];
+  if (column.identity == Identity::none || !column.default_text.empty()) co_return;
+  // As ALTER COLUMN ... SET AS type.
+  Node type = PG_QUERY__NODE__INIT;
+  type.type_name = command.def->column_def->type_name;
+  std::string option_name = "as";
+  PgQuery__DefElem option = PG_QUERY__DEF_ELEM__INIT;
+  option.defname = option_name.data();
+  option.arg = &type;
+  Node option_node = PG_QUERY__NODE__INIT;
+  option_node.def_elem = &option;
+  Node* options = &option_node;
+  const std::uint32_t position = resolve_column(table, command.name);
+  const auto original =
+      context.get_catalog().get_sequences().find_by_id(get_sequence_id(table, position));
+  refuse_if(original == nullptr || context.has_pending_sequence(original->id),
+            "changing one identity twice in a statement");
+  Sequence sequence = *original;
+  const NodeList option_list(&options, 1);
+  co_await apply_alteration(context, sequence, option_list);
+  table.columns[position].sequence_id = sequence.id;
+  context.put_sequence(std::move(sequence));
 }
 
 Task<> alter_identity(SchemaContext& context, Table& table, const PgQuery__AlterTableCmd& command) {

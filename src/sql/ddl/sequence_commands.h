@@ -28,6 +28,10 @@ bool set_sequence_default(SchemaContext& context, Column& column, const Node& ex
 // of its sequences return to their start.
 void store_owned_sequences(SchemaContext& context, Table& table, bool should_restart);
 
+// Follows ALTER COLUMN TYPE: the sequence of an identity column has its type.
+Task<> change_identity_type(SchemaContext& context, Table& table,
+                            const PgQuery__AlterTableCmd& command);
+
 // Executes the ALTER COLUMN actions that change or drop an identity.
 Task<> alter_identity(SchemaContext& context, Table& table, const PgQuery__AlterTableCmd& command);
 

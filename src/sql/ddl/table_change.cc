@@ -6,7 +6,10 @@
 
 #include "sql/catalog/keys.h"
 #include "sql/ddl/backfill.h"
+#include "sql/ddl/foreign_keys.h"
+#include "sql/ddl/global_keys.h"
 #include "sql/ddl/index_build.h"
+#include "sql/ddl/table_rewrite.h"
 #include "sql/execute/raw_operations.h"
 
 namespace interlock::sql {
@@ -180,6 +183,10 @@ std::optional<Index> find_awaited_index(
 }  // namespace
 
 Task<> apply_table_edit(SchemaContext& context, TableEdit edit) {
+  if (edit.needs_rewrite) {
+    co_await rewrite_table(context, std::move(edit));
+    co_return;
+  }
   StatementContext& session = context.get_session();
   CatalogChange change;
   change.put_table(edit.table);
@@ -207,11 +214,17 @@ Task<> apply_table_edit(SchemaContext& context, TableEdit edit) {
           co_await session.run_operations(std::move(operations), Continuation::more_rounds);
       append_remainders(std::exchange(spans, {}), results, spans);
     }
+    const Index& index = table->indexes[find_index_position(*table, key_space)];
+    if (index.is_global()) co_await fill_entry_table(context, *table, index);
+  }
+  for (const ForeignKey& key : table->foreign_keys) {
+    if (std::ranges::count(edit.unvalidated_key_ids, key.id) == 0) continue;
+    co_await validate_foreign_key(context, *table, key);
   }
 }
 
 Task<> apply_index_addition(SchemaContext& context, TableEdit edit) {
-  if (!context.get_session().is_whole_transaction()) {
+  if (!context.get_session().is_whole_transaction() || edit.table.indexes.back().is_global()) {
     co_await apply_table_edit(context, std::move(edit));
     co_return;
   }

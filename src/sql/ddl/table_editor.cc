@@ -1,12 +1,16 @@
 #include "sql/ddl/table_editor.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/write_binder.h"
+#include "sql/ddl/dependencies.h"
+#include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/sequence_commands.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/expression_builder.h"
+#include "sql/logical/node_builder.h"
 #include "sql/types/utf8.h"
 
 namespace interlock::sql {
@@ -25,14 +29,30 @@ std::optional<TypeId> find_serial_type(const PgQuery__TypeName& type_name) {
   return std::nullopt;
 }
 
-std::vector<std::uint32_t> get_used_columns(const Expression& expression) {
-  std::vector<std::uint32_t> columns;
-  visit_nodes(expression, [&](const Expression& node) {
-    if (node.kind == ExpressionKind::column && std::ranges::count(columns, node.index) == 0) {
-      columns.push_back(node.index);
-    }
-  });
-  return columns;
+// A generation expression counts, because it may use later columns.
+bool is_table_constraint(const PgQuery__Constraint& constraint) {
+  return constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED ||
+         constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_CHECK ||
+         constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY ||
+         constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_UNIQUE ||
+         constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN ||
+         constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_EXCLUSION;
+}
+
+// The value of a reg* type has the name that its object had.
+void check_storable(Type type) {
+  refuse_if((type.is_array() ? type.get_element() : type).is_object_reference() ||
+                type.is_vector() || type.id == TypeId::numbered_element,
+            fmt::format("a column of type {}", format_type(type)));
+}
+
+RowValidation make_check_validation(const Table& table, const CheckConstraint& check) {
+  Error error(error_code::check_violation,
+              fmt::format(R"(check constraint "{}" of relation "{}" is violated by some row)",
+                          check.name, table.name));
+  error.table_name = table.name;
+  error.constraint_name = check.name;
+  return {make_not(check.condition), std::move(error)};
 }
 
 }  // namespace
@@ -47,39 +67,99 @@ RowValidation make_not_null_validation(const Table& table, std::uint32_t positio
   return {make_is_null(make_column(position, column.type)), std::move(error)};
 }
 
-bool is_table_constraint(const PgQuery__Constraint& constraint) {
-  return constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_CHECK ||
-         constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY ||
-         constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_UNIQUE ||
-         constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN ||
-         constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_EXCLUSION;
+std::vector<PgQuery__Constraint> list_table_constraints(const PgQuery__ColumnDef& definition) {
+  std::vector<PgQuery__Constraint> constraints;
+  bool accepts_clause = false;
+  for (const Node* node : NodeList(definition.constraints, definition.n_constraints)) {
+    const PgQuery__ConstrType type = node->constraint->contype;
+    if (type < PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRABLE) {
+      accepts_clause =
+          is_table_constraint(*node->constraint) && type != PG_QUERY__CONSTR_TYPE__CONSTR_CHECK;
+      if (is_table_constraint(*node->constraint)) constraints.push_back(*node->constraint);
+    } else if (!accepts_clause) {
+      throw_error(error_code::syntax_error, "misplaced DEFERRABLE or INITIALLY clause");
+    } else if (type == PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRABLE) {
+      constraints.back().deferrable = 1;
+    } else if (type == PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRED) {
+      constraints.back().deferrable = constraints.back().initdeferred = 1;
+    }
+  }
+  return constraints;
 }
 
-std::uint32_t TableEditor::add_column(const PgQuery__ColumnDef& definition) {
-  refuse_if(definition.coll_clause != nullptr, "COLLATE");
-  refuse_if(is_set(definition.compression) || definition.n_fdwoptions != 0,
-            "COMPRESSION or OPTIONS for a column");
+std::uint32_t TableEditor::append_column(Column column) {
   Table& table = edit_.table;
-  if (table.find_column(definition.colname)) {
-    throw_error(error_code::duplicate_column, "column \"{}\" of relation \"{}\" already exists",
-                definition.colname, table.name);
+  if (table.find_column(column.name)) {
+    throw_error(error_code::duplicate_column, R"(column "{}" of relation "{}" already exists)",
+                column.name, table.name);
   }
   if (table.columns.size() >= max_column_count) {
     throw_error(error_code::too_many_columns, "tables can have at most {} columns",
                 max_column_count);
   }
+  check_storable(column.type);
+  table.columns.push_back(std::move(column));
+  return table.columns.size() - 1;
+}
+
+void TableEditor::assign_type(std::uint32_t position, const PgQuery__TypeName& type_name) {
+  Table& table = edit_.table;
+  Column& column = table.columns[position];
+  const std::shared_ptr<const UserType> domain =
+      context_.get_bind_context().find_user_type(type_name);
+  const bool is_domain = domain != nullptr && domain->is_domain;
+  column.type =
+      is_domain ? domain->column.type : context_.get_bind_context().resolve_type(type_name);
+  column.domain_name = is_domain ? domain->name : "";
+  check_storable(column.type);
+  if (!is_domain) return;
+  if (column.default_text.empty()) column.default_value = domain->column.default_value;
+  for (CheckConstraint check : domain->checks | std::views::reverse) {
+    rewrite_nodes(check.condition, [&](Expression& node) {
+      if (node.kind == ExpressionKind::column) node.index = position;
+    });
+    edit_.validations.push_back(make_check_validation(table, check));
+    table.checks.insert(table.checks.begin(), std::move(check));
+  }
+  if (domain->column.is_not_null) set_not_null(position, true);
+}
+
+Expression TableEditor::bind_row_expression(const Node& node, std::string_view construct) {
+  const Scope scope = make_scope(
+      make_table_range(edit_.table, context_.get_catalog().split_name(edit_.table.name).name));
+  return convert_literals(
+      ExpressionBinder(context_.get_bind_context(), scope, {construct}).bind_expression(node),
+      context_.get_session().get_environment());
+}
+
+StoredExpression TableEditor::bind_immutable(const Node& node, std::string_view construct) {
+  context_.require_version_3(fmt::format("an {}", construct));
+  Expression value = bind_row_expression(node, construct);
+  if (uses_environment(value)) {
+    throw_error(error_code::invalid_object_definition, "functions in {} must be marked IMMUTABLE",
+                construct);
+  }
+  return {std::move(value), deparse_expression(node)};
+}
+
+std::uint32_t TableEditor::add_column(const PgQuery__ColumnDef& definition) {
+  if (definition.coll_clause != nullptr)
+    check_collation({definition.coll_clause->collname, definition.coll_clause->n_collname});
+  refuse_if(is_set(definition.compression) || definition.n_fdwoptions != 0,
+            "COMPRESSION or OPTIONS for a column");
+  Table& table = edit_.table;
   const std::optional<TypeId> serial_type = find_serial_type(*definition.type_name);
-  const auto position = static_cast<std::uint32_t>(table.columns.size());
-  table.columns.push_back({.name = definition.colname,
-                           .type = serial_type ? *serial_type : bind_type(*definition.type_name),
-                           .identity = serial_type ? Identity::by_default : Identity::none});
+  const std::uint32_t position =
+      append_column({.name = definition.colname,
+                     .type = serial_type.value_or(TypeId::text),
+                     .identity = serial_type ? Identity::by_default : Identity::none});
+  if (!serial_type) assign_type(position, *definition.type_name);
   if (serial_type)
     add_owned_sequence(context_, table, position, generate_name({&position, 1}, "seq"), {}, false);
   bool is_declared_nullable = false;
   for (const Node* node : NodeList(definition.constraints, definition.n_constraints)) {
     is_declared_nullable |= node->constraint->contype == PG_QUERY__CONSTR_TYPE__CONSTR_NULL;
-    if (!is_table_constraint(*node->constraint))
-      apply_column_constraint(*node->constraint, position);
+    apply_column_constraint(*node->constraint, position);
   }
   if (serial_type) set_not_null(position, true);
   if (is_declared_nullable && table.columns[position].is_not_null) {
@@ -94,7 +174,9 @@ void TableEditor::apply_column_constraint(const PgQuery__Constraint& constraint,
   Column& column = edit_.table.columns[position];
   const bool is_default = constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_DEFAULT;
   const bool is_identity = constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_IDENTITY;
-  if ((is_default || is_identity) && (column.default_value || column.identity != Identity::none)) {
+  const bool is_generated = constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED;
+  if ((is_default || is_identity || is_generated) &&
+      (!column.default_text.empty() || column.identity != Identity::none)) {
     throw_error(error_code::syntax_error, "multiple default values specified for column \"{}\"",
                 column.name);
   }
@@ -107,21 +189,21 @@ void TableEditor::apply_column_constraint(const PgQuery__Constraint& constraint,
       set_not_null(position, true);
       return add_identity(position, constraint);
     case PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED:
-      throw_unsupported("a generated column");
-    case PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRABLE:
-    case PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRED:
-      throw_unsupported("a deferrable constraint");
-    default:  // NULL, NOT DEFERRABLE and INITIALLY IMMEDIATE are the defaults.
+      column.default_text = deparse_expression(*constraint.raw_expr);
+      return;
+    default:  // NULL, or something that list_table_constraints() returns.
       return;
   }
 }
 
 void TableEditor::add_constraint(const PgQuery__Constraint& constraint,
                                  std::optional<std::uint32_t> column) {
-  refuse_if(constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN, "FOREIGN KEY");
+  if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN)
+    return add_foreign_key(constraint, column);
+  if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED)
+    return set_generated_value(column.value_or(0), *constraint.raw_expr);
   refuse_if(constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_EXCLUSION, "EXCLUDE");
-  refuse_if(constraint.deferrable != 0, "a deferrable constraint");
-  refuse_if(constraint.skip_validation != 0, "NOT VALID");
+  refuse_if(constraint.deferrable != 0, "a deferrable unique key");
   if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_CHECK) {
     add_check(constraint);
   } else {
@@ -129,34 +211,109 @@ void TableEditor::add_constraint(const PgQuery__Constraint& constraint,
   }
 }
 
+void TableEditor::set_generated_value(std::uint32_t position, const Node& expression) {
+  std::vector<Column>& columns = edit_.table.columns;
+  const Scope scope;
+  columns[position].default_value.reset();
+  columns[position].generated_value =
+      ExpressionBinder(context_.get_bind_context(), scope, {})
+          .cast_for_column(bind_immutable(expression, "expression of a generated column").value,
+                           columns[position]);
+  for (const Column& column : columns) {
+    for (const std::uint32_t used :
+         get_used_columns(column.generated_value.value_or(Expression()))) {
+      if (!columns[used].generated_value) continue;
+      throw_error(error_code::invalid_object_definition,
+                  "cannot use generated column \"{}\" in column generation expression",
+                  columns[used].name);
+    }
+  }
+  refuse_if(std::ranges::count(edit_.table.get_primary_key().columns, position) != 0,
+            "a generated column in the primary key");
+}
+
 void TableEditor::add_check(const PgQuery__Constraint& constraint) {
   Table& table = edit_.table;
-  const Scope scope = make_scope(make_table_range(table, table.name));
-  ExpressionBinder binder(context_.get_bind_context(), scope, {"CHECK"});
-  Expression condition = convert_literals(binder.bind_condition(*constraint.raw_expr),
-                                          context_.get_session().get_environment());
+  Expression condition =
+      make_condition(bind_row_expression(*constraint.raw_expr, "CHECK"), "CHECK");
   std::vector<std::uint32_t> columns = get_used_columns(condition);
   if (columns.size() != 1) columns.clear();
   const std::string name =
       is_set(constraint.conname) ? constraint.conname : generate_name(columns, "check");
-  if (std::ranges::count(table.checks, name, &CheckConstraint::name) != 0) {
-    throw_error(error_code::duplicate_object,
-                "constraint \"{}\" for relation \"{}\" already exists", name, table.name);
+  check_new_constraint(name);
+  CheckConstraint check{name, std::move(condition), deparse_expression(*constraint.raw_expr),
+                        constraint.skip_validation != 0};
+  if (check.is_not_valid) {
+    context_.require_version_3("NOT VALID");
+  } else {
+    edit_.validations.push_back(make_check_validation(table, check));
   }
-  Error error(error_code::check_violation,
-              fmt::format("check constraint \"{}\" of relation \"{}\" is violated by some row",
-                          name, table.name));
-  error.table_name = table.name;
-  error.constraint_name = name;
-  edit_.validations.push_back({make_not(condition), std::move(error)});
-  table.checks.insert(std::ranges::lower_bound(table.checks, name, {}, &CheckConstraint::name),
-                      {name, std::move(condition), deparse_expression(*constraint.raw_expr)});
+  const auto follows = [&](const CheckConstraint& other) {
+    return other.domain_name.empty() && other.name > name;
+  };
+  table.checks.insert(std::ranges::find_if(table.checks, follows), std::move(check));
+}
+
+void TableEditor::add_foreign_key(const PgQuery__Constraint& constraint,
+                                  std::optional<std::uint32_t> column) {
+  Table& table = edit_.table;
+  ForeignKey key = bind_foreign_key(
+      context_, table, constraint,
+      column ? std::vector{*column}
+             : resolve_columns(table, get_strings({constraint.fk_attrs, constraint.n_fk_attrs})));
+  key.name = is_set(constraint.conname) ? constraint.conname : generate_name(key.columns, "fkey");
+  check_new_constraint(key.name);
+  if (!key.is_not_valid) edit_.unvalidated_key_ids.push_back(key.id);
+  table.foreign_keys.push_back(std::move(key));
+}
+
+void TableEditor::check_new_constraint(std::string_view name) const {
+  if (!edit_.table.has_constraint(name)) return;
+  throw_error(error_code::duplicate_object, R"(constraint "{}" for relation "{}" already exists)",
+              name, edit_.table.name);
+}
+
+void TableEditor::check_constraint_exists(std::string_view name) const {
+  if (edit_.table.has_constraint(name)) return;
+  throw_error(error_code::undefined_object, R"(constraint "{}" of relation "{}" does not exist)",
+              name, edit_.table.name);
+}
+
+void TableEditor::validate_constraint(std::string_view name) {
+  Table& table = edit_.table;
+  check_constraint_exists(name);
+  if (const auto key = std::ranges::find(table.foreign_keys, name, &ForeignKey::name);
+      key != table.foreign_keys.end()) {
+    if (std::exchange(key->is_not_valid, false)) edit_.unvalidated_key_ids.push_back(key->id);
+  } else if (const auto check = std::ranges::find(table.checks, name, &CheckConstraint::name);
+             check != table.checks.end()) {
+    if (std::exchange(check->is_not_valid, false))
+      edit_.validations.push_back(make_check_validation(table, *check));
+  } else {
+    throw_error(error_code::wrong_object_type,
+                R"(constraint "{}" of relation "{}" is not a foreign key or check constraint)",
+                name, table.name);
+  }
+}
+
+void TableEditor::alter_constraint(const PgQuery__Constraint& constraint) {
+  Table& table = edit_.table;
+  const std::string_view name = constraint.conname;
+  check_constraint_exists(name);
+  const auto key = std::ranges::find(table.foreign_keys, name, &ForeignKey::name);
+  if (key == table.foreign_keys.end()) {
+    throw_error(error_code::wrong_object_type,
+                R"(constraint "{}" of relation "{}" is not a foreign key constraint)", name,
+                table.name);
+  }
+  key->is_deferrable = constraint.deferrable != 0;
+  key->is_initially_deferred = constraint.initdeferred != 0;
 }
 
 void TableEditor::add_key(const PgQuery__Constraint& constraint,
                           std::optional<std::uint32_t> column) {
   refuse_if(constraint.nulls_not_distinct != 0, "NULLS NOT DISTINCT");
-  refuse_if(constraint.n_including != 0, "INCLUDE");
+
   refuse_if(
       constraint.n_options != 0 || is_set(constraint.indexspace) || is_set(constraint.indexname),
       "WITH or USING INDEX in a constraint");
@@ -165,6 +322,9 @@ void TableEditor::add_key(const PgQuery__Constraint& constraint,
   definition.columns =
       column ? std::vector{*column}
              : resolve_columns(table, get_strings({constraint.keys, constraint.n_keys}));
+  if (constraint.n_including != 0)
+    definition.included_columns =
+        resolve_columns(table, get_strings({constraint.including, constraint.n_including}));
   if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY) {
     // Rows keep their hidden key, so a primary key added later is a unique index on NOT NULL
     // columns.
@@ -185,6 +345,7 @@ void TableEditor::add_hidden_key() {
   add_index({.name = generate_name({}, "hidden_key"),
              .columns = {static_cast<std::uint32_t>(table.columns.size() - 1)},
              .is_unique = true});
+  std::ranges::rotate(table.indexes, table.indexes.end() - 1);
 }
 
 void TableEditor::add_index(IndexDefinition definition) {
@@ -196,22 +357,64 @@ void TableEditor::add_index(IndexDefinition definition) {
                 max_index_column_count);
   }
   if (definition.name.empty()) {
-    definition.name = generate_name(definition.columns, definition.is_constraint ? "key" : "idx");
+    definition.name = generate_name(definition.columns, definition.is_constraint ? "key" : "idx",
+                                    definition.expressions);
   } else if (is_name_used(definition.name)) {
     throw_error(error_code::duplicate_table, "relation \"{}\" already exists", definition.name);
   }
-  if (definition.is_unique && table.fixed_site == 0 && !table.indexes.empty()) {
-    const std::uint32_t site_column = table.get_primary_key().columns.front();
-    if (std::ranges::count(definition.columns, site_column) == 0) {
-      throw_unsupported(fmt::format("a unique key without the site column \"{}\"",
-                                    table.columns[site_column].name));
-    }
+  if (!definition.included_columns.empty()) context_.require_version_3("INCLUDE");
+  for (const StoredExpression& key : definition.expressions) {
+    if (key.value.type.id != TypeId::json && key.value.type.id != TypeId::unknown) continue;
+    throw_error(error_code::undefined_object,
+                R"(data type {} has no default operator class for access method "btree")",
+                format_type(key.value.type));
   }
-  table.indexes.push_back({std::move(definition.name), context_.draw_key_space(),
-                           std::move(definition.columns), definition.is_unique,
-                           definition.is_constraint, IndexState::ready, definition.is_primary,
-                           definition.order});
+  if (!table.indexes.empty()) place_unique_key(definition);
+  definition.key_space = context_.draw_key_space();
+  table.indexes.push_back(std::move(definition));
   edit_.added_indexes.push_back(table.indexes.back().key_space);
+}
+
+void TableEditor::place_unique_key(Index& index) {
+  const Table& table = edit_.table;
+  const bool is_global =
+      index.is_unique && table.fixed_site == 0 &&
+      std::ranges::count(index.columns, table.get_primary_key().columns.front()) == 0;
+  if (is_global) context_.require_version_3("a unique key without the site column");
+  index.global_site_count = is_global ? context_.get_session().get_site_count() : SiteId{};
+  for (const Expression& key : index.list_keys(table)) {
+    refuse_if(is_global && key.type.is_array(), "an array in a unique key without the site column");
+  }
+}
+
+void TableEditor::set_site_column(std::string_view name) {
+  Table& table = edit_.table;
+  const Index key = table.get_primary_key();
+  const std::uint32_t position = name.empty() ? key.columns.front() : resolve_column(table, name);
+  const Column& column = table.columns[position];
+  if (!name.empty() &&
+      (!column.type.is_integer() || column.identity != Identity::none || column.generated_value)) {
+    throw_error(
+        error_code::invalid_table_definition,
+        "site_column \"{}\" must have an integer type, and be neither an identity nor generated",
+        name);
+  }
+  if (name.empty() == (table.fixed_site != 0) && position == key.columns.front()) return;
+  table.fixed_site = name.empty() ? context_.get_session().get_home_site() : SiteId{};
+  // The key that holds the rows starts with the site column. A declared key that does not becomes a
+  // secondary index.
+  if (position != key.columns.front()) {
+    set_not_null(position, true);
+    Index row_key{.name = key.is_primary ? generate_name({}, "hidden_key") : key.name,
+                  .key_space = context_.draw_key_space(),
+                  .columns = {position},
+                  .is_unique = true};
+    std::ranges::remove_copy(key.columns, std::back_inserter(row_key.columns), position);
+    if (!key.is_primary) table.indexes.erase(table.indexes.begin());
+    table.indexes.insert(table.indexes.begin(), std::move(row_key));
+  }
+  for (Index& index : table.indexes) place_unique_key(index);
+  request_rewrite();
 }
 
 void TableEditor::add_identity(std::uint32_t position, const PgQuery__Constraint& constraint) {
@@ -237,16 +440,36 @@ void TableEditor::set_default(std::uint32_t position, const Node* expression) {
     throw_error(error_code::syntax_error, "column \"{}\" of relation \"{}\" is an identity column",
                 column.name, edit_.table.name);
   }
+  if (column.generated_value) {
+    throw_error(error_code::syntax_error, R"(column "{}" of relation "{}" is a generated column)",
+                column.name, edit_.table.name);
+  }
   column.identity = Identity::none;
   column.sequence_id = 0;
   column.default_value.reset();
   column.default_text.clear();
+  if (const auto domain = context_.get_catalog().find_type(column.domain_name);
+      domain && expression == nullptr) {
+    column.default_value = domain->column.default_value;
+  }
   if (expression == nullptr || set_sequence_default(context_, column, *expression)) return;
+  visit_messages(expression->base, [](const ProtobufCMessage& message) {
+    refuse_if(message.descriptor == &pg_query__sub_link__descriptor, "a subquery in DEFAULT");
+  });
+  NameBindings bindings;
+  BindContext nested = context_.get_bind_context().make_nested("default", nullptr);
+  nested.query = context_.get_bind_context().query;
+  nested.recorded_bindings = &bindings;
   const Scope scope;
-  ExpressionBinder binder(context_.get_bind_context(), scope, {"DEFAULT"});
-  column.default_value =
-      convert_literals(binder.cast_for_column(binder.bind_expression(*expression), column),
-                       context_.get_session().get_environment());
+  ExpressionBinder binder(nested, scope, {"DEFAULT", true});
+  Expression value = binder.cast_for_column(binder.bind_expression(*expression), column);
+  // Each plan binds the text of a default that calls a session function.
+  if (has_subquery(value)) {
+    refuse_if(!bindings.routines.empty() || !bindings.types.empty(), "a SQL function in DEFAULT");
+  } else {
+    column.default_value =
+        convert_literals(std::move(value), context_.get_session().get_environment());
+  }
   column.default_text = deparse_expression(*expression);
 }
 
@@ -259,6 +482,8 @@ void TableEditor::set_not_null(std::uint32_t position, bool is_not_null) {
     if (column.identity != Identity::none) {
       throw_error(error_code::syntax_error, "column \"{}\" is an identity column", column.name);
     }
+    const auto domain = context_.get_catalog().find_type(column.domain_name);
+    column.is_not_null = domain != nullptr && domain->column.is_not_null;
     const auto key = std::ranges::find_if(table.indexes, &Index::is_primary);
     if (key == table.indexes.end() || std::ranges::count(key->columns, position) == 0) return;
     throw_error(error_code::invalid_table_definition, "column \"{}\" is in a primary key",
@@ -275,11 +500,32 @@ void TableEditor::skip_not_null_validation(std::uint32_t position) {
 
 void TableEditor::drop_column(std::uint32_t position) {
   Table& table = edit_.table;
-  std::vector<std::string> index_names;
-  for (const Index& index : table.indexes) {
-    if (std::ranges::count(index.columns, position) != 0) index_names.push_back(index.name);
+  const std::string description =
+      fmt::format("column {} of table {}", table.columns[position].name, table.name);
+  for (std::uint32_t other = 0; other < table.columns.size(); ++other) {
+    const Column& dependent = table.columns[other];
+    if (!dependent.generated_value ||
+        std::ranges::count(get_used_columns(*dependent.generated_value), position) == 0)
+      continue;
+    report_cascade(context_, fmt::format("column {} of table {}", dependent.name, table.name),
+                   description);
+    drop_column(other);
   }
-  for (const std::string& name : index_names) drop_index(name);
+  std::erase_if(table.triggers, [&](const Trigger& trigger) {
+    if (trigger.uses_column(position))
+      report_cascade(context_, "trigger " + trigger.name, description);
+    return trigger.uses_column(position);
+  });
+  refuse_if(table.fixed_site == 0 && position == table.get_primary_key().columns.front(),
+            "dropping the site column");
+  const auto has_column = [&](const Index& index) {
+    return index.uses_column(position) || std::ranges::count(index.included_columns, position) != 0;
+  };
+  while (std::ranges::any_of(table.indexes, has_column))
+    drop_index(std::string(std::ranges::find_if(table.indexes, has_column)->name));
+  std::erase_if(table.foreign_keys, [&](const ForeignKey& key) {
+    return std::ranges::count(key.columns, position) != 0;
+  });
   std::erase_if(table.checks, [&](const CheckConstraint& check) {
     return std::ranges::count(get_used_columns(check.condition), position) != 0;
   });
@@ -289,7 +535,11 @@ void TableEditor::drop_column(std::uint32_t position) {
 
 bool TableEditor::drop_constraint(std::string_view name) {
   Table& table = edit_.table;
-  if (std::erase_if(table.checks, [&](const auto& check) { return check.name == name; }) != 0) {
+  if (std::erase_if(table.checks,
+                    [&](const auto& check) {
+                      return check.name == name && check.domain_name.empty();
+                    }) != 0 ||
+      std::erase_if(table.foreign_keys, [&](const auto& key) { return key.name == name; }) != 0) {
     return true;
   }
   const auto index = std::ranges::find(table.indexes, name, &Index::name);
@@ -301,10 +551,21 @@ bool TableEditor::drop_constraint(std::string_view name) {
 void TableEditor::drop_index(std::string_view name) {
   std::vector<Index>& indexes = edit_.table.indexes;
   const auto index = std::ranges::find(indexes, name, &Index::name);
-  refuse_if(index == indexes.begin(), "dropping the primary key or one of its columns");
+  // The key that holds the rows may be derived from the primary key, and is unique only with it.
+  const bool is_first = index == indexes.begin();
+  const bool holds_rows = is_first || (index->is_primary && !edit_.table.has_hidden_key());
+  const std::uint32_t site_column = indexes.front().columns.front();
   std::erase(edit_.added_indexes, index->key_space);
   edit_.dropped_indexes.push_back(index->key_space);
   indexes.erase(index);
+  if (!holds_rows) return;
+  if (!is_first) indexes.erase(indexes.begin());
+  const SiteId fixed_site =
+      std::exchange(edit_.table.fixed_site, context_.get_session().get_home_site());
+  add_hidden_key();
+  edit_.table.fixed_site = fixed_site;
+  if (fixed_site == 0) indexes.front().columns.insert(indexes.front().columns.begin(), site_column);
+  request_rewrite();
 }
 
 TableEdit TableEditor::take_edit() {
@@ -314,19 +575,28 @@ TableEdit TableEditor::take_edit() {
 
 bool TableEditor::is_name_used(std::string_view name) const {
   const Table& table = edit_.table;
-  if (name == table.name || std::ranges::count(table.indexes, name, &Index::name) != 0 ||
-      std::ranges::count(table.checks, name, &CheckConstraint::name) != 0) {
+  const std::string stored_name = context_.get_catalog().make_sibling_name(table.name, name);
+  if (stored_name == table.name || std::ranges::count(table.indexes, name, &Index::name) != 0 ||
+      table.has_constraint(name)) {
     return true;
   }
   // The catalog still has the indexes that this edit has dropped.
-  const std::shared_ptr<const Table> owner = context_.get_catalog().find_indexed_table(name);
-  return context_.has_relation(name) && (owner == nullptr || owner->id != table.id);
+  const std::shared_ptr<const Table> owner = context_.get_catalog().find_indexed_table(stored_name);
+  return context_.has_relation(stored_name) && (owner == nullptr || owner->id != table.id);
 }
 
 std::string TableEditor::generate_name(std::span<const std::uint32_t> columns,
-                                       std::string_view suffix) const {
-  std::string base = edit_.table.name;
-  for (const std::uint32_t column : columns) base += "_" + edit_.table.columns[column].name;
+                                       std::string_view suffix,
+                                       std::span<const StoredExpression> expressions) const {
+  std::string base(context_.get_catalog().split_name(edit_.table.name).name);
+  for (const std::uint32_t column : columns) {
+    base +=
+        "_" +
+        (column < first_expression_column
+             ? edit_.table.columns[column].name
+             : get_column_name(
+                   *parse_stored_text(expressions[column - first_expression_column].text).node));
+  }
   // The parser truncates identifiers to 63 bytes, so a longer name could never be dropped.
   constexpr std::size_t max_stem_size = 59;
   while (base.size() + suffix.size() > max_stem_size) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -21,16 +22,14 @@ struct TableEdit {
   std::vector<RowValidation> validations;
   std::vector<KeySpace> added_indexes;
   std::vector<KeySpace> dropped_indexes;
+  std::vector<std::uint64_t> unvalidated_key_ids;  // Foreign keys that the rows must satisfy.
+  // Every row is copied to new key spaces, which also validates and indexes it.
+  bool needs_rewrite = false;
+  std::map<std::uint32_t, std::string> conversions;  // By column: the SQL of its new value.
 };
 
-struct IndexDefinition {
-  std::string name;  // Empty to generate one.
-  std::vector<std::uint32_t> columns;
-  bool is_unique = false;
-  bool is_constraint = false;
-  bool is_primary = false;
-  IndexOrder order;
-};
+// It has no key space yet, and an empty name stands for a generated one.
+using IndexDefinition = Index;
 
 // Applies the clauses of CREATE TABLE, ALTER TABLE and CREATE INDEX to a descriptor. Its methods
 // throw Error.
@@ -41,7 +40,8 @@ class TableEditor {
 
   // Adds the column with its NOT NULL, DEFAULT and identity, but without its other constraints.
   std::uint32_t add_column(const PgQuery__ColumnDef& definition);
-  // Adds a CHECK, PRIMARY KEY or UNIQUE constraint. `column` is set for a column constraint.
+  std::uint32_t append_column(Column column);
+  // Adds a CHECK constraint or any kind of key. `column` is set for a column constraint.
   void add_constraint(const PgQuery__Constraint& constraint, std::optional<std::uint32_t> column);
   void add_hidden_key();
   void add_index(IndexDefinition definition);
@@ -54,9 +54,19 @@ class TableEditor {
   void skip_not_null_validation(std::uint32_t column);
 
   void drop_column(std::uint32_t column);
+  // In column_type_change.cc. `definition` has the new type and the USING expression.
+  void change_type(std::uint32_t column, const PgQuery__ColumnDef& definition);
+  // An empty `name` puts all rows at the statement's home site.
+  void set_site_column(std::string_view name);
+  void request_rewrite() { edit_.needs_rewrite = true; }
+  // Binds an expression whose value depends only on the table's columns.
+  StoredExpression bind_immutable(const Node& node, std::string_view construct);
   // Returns false if there is no such constraint.
   bool drop_constraint(std::string_view name);
   void drop_index(std::string_view name);
+  void validate_constraint(std::string_view name);
+  // Applies the DEFERRABLE and INITIALLY clauses of ALTER CONSTRAINT.
+  void alter_constraint(const PgQuery__Constraint& constraint);
 
   Table& get_table() { return edit_.table; }
   // Returns the result, with a new version.
@@ -64,11 +74,20 @@ class TableEditor {
 
  private:
   void add_check(const PgQuery__Constraint& constraint);
+  void add_foreign_key(const PgQuery__Constraint& constraint, std::optional<std::uint32_t> column);
+  Expression bind_row_expression(const Node& node, std::string_view construct);
+  // Gives the column the type, or the domain with its constraints.
+  void assign_type(std::uint32_t column, const PgQuery__TypeName& type_name);
+  void set_generated_value(std::uint32_t column, const Node& expression);
+  void place_unique_key(Index& index);
+  void check_new_constraint(std::string_view name) const;
+  void check_constraint_exists(std::string_view name) const;
   void add_key(const PgQuery__Constraint& constraint, std::optional<std::uint32_t> column);
   void apply_column_constraint(const PgQuery__Constraint& constraint, std::uint32_t column);
   bool is_name_used(std::string_view name) const;
   // Returns a name such as bookings_price_check, with a number if that is in use.
-  std::string generate_name(std::span<const std::uint32_t> columns, std::string_view suffix) const;
+  std::string generate_name(std::span<const std::uint32_t> columns, std::string_view suffix,
+                            std::span<const StoredExpression> expressions = {}) const;
 
   SchemaContext& context_;
   TableEdit edit_;
@@ -76,7 +95,8 @@ class TableEditor {
 
 RowValidation make_not_null_validation(const Table& table, std::uint32_t position);
 
-// True for the constraints that add_column() leaves to add_constraint().
-bool is_table_constraint(const PgQuery__Constraint& constraint);
+// Returns the constraints that add_column() leaves to add_constraint(), each with the DEFERRABLE
+// and INITIALLY clauses that follow it.
+std::vector<PgQuery__Constraint> list_table_constraints(const PgQuery__ColumnDef& definition);
 
 }  // namespace interlock::sql

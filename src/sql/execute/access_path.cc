@@ -80,11 +80,14 @@ class PathChooser {
   explicit PathChooser(AccessRequest request)
       : request_(std::move(request)), table_(*request_.table) {
     if (table_.fixed_site == 0) site_column_ = table_.get_primary_key().columns.front();
+    for (const Index& index : table_.indexes) {
+      for (const StoredExpression& key : index.expressions) expressions_.push_back(key.value);
+    }
     for (const Expression& conjunct : request_.conditions) {
-      conditions_.push_back(share_condition(find_key_condition(conjunct)));
+      conditions_.push_back(share_condition(find_index_condition(conjunct)));
     }
     for (const Expression& conjunct : request_.optional_conditions) {
-      conditions_.push_back(share_condition(find_key_condition(conjunct)));
+      conditions_.push_back(share_condition(find_index_condition(conjunct)));
     }
   }
 
@@ -129,6 +132,22 @@ class PathChooser {
   }
 
  private:
+  // As find_key_condition(), and gives the expression of an index a column number of its own.
+  std::optional<KeyCondition> find_index_condition(const Expression& conjunct) const {
+    if (expressions_.empty()) return find_key_condition(conjunct);
+    Expression condition = conjunct;
+    for (Expression& operand : condition.arguments) {
+      if (std::ranges::count(expressions_, operand) != 0)
+        operand = make_column(get_expression_number(operand), operand.type);
+    }
+    return find_key_condition(condition);
+  }
+
+  std::uint32_t get_expression_number(const Expression& expression) const {
+    return first_expression_column +
+           (std::ranges::find(expressions_, expression) - expressions_.begin());
+  }
+
   bool is_site_condition(const Expression& conjunct) const {
     bool has_other_column = false;
     visit_nodes(conjunct, [&](const Expression& node) {
@@ -143,7 +162,7 @@ class PathChooser {
     for (const Expression& operand : disjunction.arguments) {
       Alternative& alternative = alternatives.emplace_back();
       for (const Expression* conjunct : split_conjuncts(operand)) {
-        KeyConditionPointer condition = share_condition(find_key_condition(*conjunct));
+        KeyConditionPointer condition = share_condition(find_index_condition(*conjunct));
         // Such as `site > 1` in the expansion of `(site, id) > (1, 7)`.
         if (condition != nullptr && condition->column == site_column_ &&
             !condition->is_equality()) {
@@ -161,7 +180,7 @@ class PathChooser {
                              const Expression* disjunction) {
     for (std::uint32_t position = 0; position < table_.indexes.size(); ++position) {
       const Index& index = table_.indexes[position];
-      if (index.state != IndexState::ready) continue;
+      if (index.state != IndexState::ready || !index.covers_rows(request_.conditions)) continue;
       Candidate candidate{.index_position = position,
                           .score = std::numeric_limits<int>::max(),
                           .implied_disjunction = disjunction};
@@ -193,7 +212,9 @@ class PathChooser {
     if (site_column_) {
       pattern.site = find_condition(conditions, *site_column_, &KeyCondition::is_equality);
     }
-    for (const std::uint32_t column : index.columns) {
+    for (std::uint32_t column : index.columns) {
+      if (column >= first_expression_column)
+        column = get_expression_number(index.expressions[column - first_expression_column].value);
       if (column == site_column_) {
         pattern.prefix.emplace_back();
         continue;
@@ -212,7 +233,8 @@ class PathChooser {
   }
 
   static int compute_score(const Index& index, const KeyPattern& pattern) {
-    const int score = pattern.site != nullptr ? site_score : 0;
+    const int score =
+        (pattern.site != nullptr ? site_score : 0) + (index.predicate ? range_score : 0);
     if (index.is_unique && pattern.prefix.size() == index.columns.size()) {
       return score + unique_key_score;
     }
@@ -257,6 +279,7 @@ class PathChooser {
   // One for each of request_.conditions, or null; then the optional conditions.
   Conditions conditions_;
   Candidate best_;
+  std::vector<Expression> expressions_;  // Of all indexes.
 };
 
 }  // namespace

@@ -90,6 +90,10 @@ class Encoder {
     write(scan.is_for_update ? 1 : 2 * static_cast<int>(scan.is_for_share));
     write(scan.lock_wait);
   }
+  void write(const TypeId& id) {
+    append_varint(output_, static_cast<std::uint64_t>(std::min(id, TypeId::first_user_type)));
+    if (Type(id).is_user_defined()) write(Expression{.type = id});
+  }
   void write(const Expression& expression) {
     proto::Expression encoded;
     encode_expression(expression, encoded);
@@ -143,6 +147,13 @@ class Decoder {
     scan.is_for_update = locking_clause == 1;
     scan.is_for_share = locking_clause == 2;
     read(scan.lock_wait);
+  }
+  void read(TypeId& id) {
+    id = static_cast<TypeId>(consume_varint(input_));
+    if (!Type(id).is_user_defined()) return;
+    Expression null;
+    read(null);
+    id = null.type.id;
   }
   void read(Expression& expression) {
     proto::Expression encoded;

@@ -25,7 +25,8 @@ class Inserter {
                        });
   }
 
-  void insert_row(const Row& row) {
+  void insert_row(Row& row) {
+    writer_.compute_generated_columns(row);
     writer_.check_row(row);
     const Index& primary_key = run_.table.get_primary_key();
     encode_key(primary_key, row, key_);
@@ -40,6 +41,7 @@ class Inserter {
     }
     if (is_key_used) writer_.throw_unique_violation(primary_key, row);
     writer_.insert_row(key_, row);
+    writer_.report_change({}, row);
     note_written_key(key_);
     run_.add_result_row(row);
   }
@@ -59,7 +61,7 @@ class Inserter {
     std::string entry_key;
     for (std::uint32_t position = 1; position < run_.table.indexes.size(); ++position) {
       const Index& index = run_.table.indexes[position];
-      if (index.is_unique && target.value_or(position) == position &&
+      if (index.is_unique && target.value_or(position) == position && has_index_entry(index, row) &&
           encode_key(index, row, entry_key) && read_unique_key(entry_key)) {
         return get_primary_key_of_entry(run_.table, buffer_);
       }

@@ -20,7 +20,7 @@ kv::KeyDescription describe_table_key(const Table& table, std::string_view key) 
   key.remove_prefix(kv::key_space_size);
 
   std::vector<std::string> values;
-  for (const std::uint32_t column : index->columns) {
+  for (const Expression& column : index->list_keys(table)) {
     // A range bound has fewer values, and may end with 0 or 0xff.
     if (key.empty() || key.front() == '\0' || key.front() == '\xff') {
       values.emplace_back("...");
@@ -28,7 +28,7 @@ kv::KeyDescription describe_table_key(const Table& table, std::string_view key) 
     }
     try {
       const Value value = consume_ordered_key_value(key, index->order.is_descending(values.size()));
-      values.push_back(format_text(value, table.columns[column].type));
+      values.push_back(format_text(value, column.type));
     } catch (const std::exception&) {
       key = {};
     }

@@ -86,6 +86,7 @@ void run_erase(ProgramRun& run) {
   for (const auto& [key, encoded_row] : *matches) {
     run.codec.decode_row(key, encoded_row, row);
     writer.erase_row(key, row);
+    writer.report_change(row, {});
     run.add_result_row(row);
   }
 }

@@ -25,6 +25,7 @@ enum class Opcode : char {
   run_fragment = 9,      // Since cluster version 2. See encode_fragment().
   put = 16,              // Since cluster version 2.
   scan_unlocked = 17,    // Since cluster version 2.
+  advisory_lock = 40,    // Since cluster version 3.
 };
 
 // The result of a backfill is empty, or the key at which its remainder starts, or this tag and a

@@ -178,7 +178,7 @@ OperatorPointer PlanCompiler::compile_node(const LogicalNode& node, const Demand
                  [&](const logical::With&) { return compile_with(node, demand); },
                  [&](const logical::Recursion&) { return compile_recursion(node, demand); },
                  [&](const logical::TableReference& reference) {
-                   CommonTable& table = *get_table(reference.table_index);
+                   CommonTablePlan& table = *get_table(reference.table_index);
                    table.is_referenced = true;
                    return make_table_reference(table, reference.columns);
                  },
@@ -355,13 +355,13 @@ OperatorPointer PlanCompiler::compile_append(const LogicalNode& node, const Dema
   return make_append(std::move(inputs), std::move(append), summarize(node).has_side_effects);
 }
 
-std::shared_ptr<CommonTable> PlanCompiler::get_table(std::uint32_t index) {
-  return tables_.try_emplace(index, std::make_shared<CommonTable>()).first->second;
+std::shared_ptr<CommonTablePlan> PlanCompiler::get_table(std::uint32_t index) {
+  return tables_.try_emplace(index, std::make_shared<CommonTablePlan>()).first->second;
 }
 
-std::shared_ptr<CommonTable> PlanCompiler::define_table(std::uint32_t index,
-                                                        const LogicalNode& owner) {
-  std::shared_ptr<CommonTable> table = get_table(index);
+std::shared_ptr<CommonTablePlan> PlanCompiler::define_table(std::uint32_t index,
+                                                            const LogicalNode& owner) {
+  std::shared_ptr<CommonTablePlan> table = get_table(index);
   for (const std::uint32_t subquery : summarize(owner).subqueries) {
     if (summarize(plan_.subqueries[subquery].query).free_tables.contains(index)) {
       table->subqueries.push_back(subquery);
@@ -372,7 +372,7 @@ std::shared_ptr<CommonTable> PlanCompiler::define_table(std::uint32_t index,
 
 OperatorPointer PlanCompiler::compile_with(const LogicalNode& node, const Demand& demand) {
   const auto& with = *node.get_if<logical::With>();
-  const std::shared_ptr<CommonTable> table = define_table(with.table_index, node);
+  const std::shared_ptr<CommonTablePlan> table = define_table(with.table_index, node);
   table->columns = with.columns;
   table->query = compile(node.inputs[0], {{with.columns.begin(), with.columns.end()}});
   return make_with(
@@ -382,7 +382,7 @@ OperatorPointer PlanCompiler::compile_with(const LogicalNode& node, const Demand
 
 OperatorPointer PlanCompiler::compile_recursion(const LogicalNode& node, const Demand& demand) {
   const auto& recursion = *node.get_if<logical::Recursion>();
-  const std::shared_ptr<CommonTable> table = define_table(recursion.table_index, node);
+  const std::shared_ptr<CommonTablePlan> table = define_table(recursion.table_index, node);
   const Demand input_demand = make_input_demand(node, {.may_stop_early = demand.may_stop_early});
   OperatorPointer first_input = compile(node.inputs[0], input_demand);
   return make_recursion(std::move(first_input), compile(node.inputs[1], input_demand), recursion,

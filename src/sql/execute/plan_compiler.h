@@ -87,13 +87,13 @@ class PlanCompiler {
   OperatorPointer compile_with(const LogicalNode& node, const Demand& demand);
   OperatorPointer compile_recursion(const LogicalNode& node, const Demand& demand);
   std::shared_ptr<const SubqueryPlan> compile_subquery(const Subquery& subquery);
-  std::shared_ptr<CommonTable> get_table(std::uint32_t index);
-  std::shared_ptr<CommonTable> define_table(std::uint32_t index, const LogicalNode& owner);
+  std::shared_ptr<CommonTablePlan> get_table(std::uint32_t index);
+  std::shared_ptr<CommonTablePlan> define_table(std::uint32_t index, const LogicalNode& owner);
   bool benefits_from_read_ahead(std::span<const Expression> expressions) const;
 
   const LogicalPlan& plan_;
   std::uint32_t frame_size_;
-  absl::flat_hash_map<std::uint32_t, std::shared_ptr<CommonTable>> tables_;
+  absl::flat_hash_map<std::uint32_t, std::shared_ptr<CommonTablePlan>> tables_;
 };
 
 // Returns those of the output columns of `node` that are in `columns`.

@@ -234,6 +234,11 @@ void Program::declare_row_locks(std::span<const Row> rows, proto::Operation& ope
       operation.mutable_locks()->rbegin()->set_is_exclusive_if_absent(may_exist);
     };
     for (const Index& index : std::span(table_->indexes).subspan(1)) {
+      // The site computes the other keys.
+      if (!index.is_plain() || std::ranges::any_of(index.columns, [&](std::uint32_t column) {
+            return table_->columns[column].generated_value.has_value();
+          }))
+        continue;
       if (may_exist && !index.is_unique) continue;
       declare_lock(
           make_index_entry_key(index, row, primary_key),

@@ -53,7 +53,7 @@ struct ProgramDefinition {
   // at the limit.
   std::vector<SortKey> sort_keys;
 
-  // Must not change the site column. Other key columns may change.
+  // Those of ON CONFLICT must not change the site column.
   std::vector<Assignment> assignments;
 
   ConflictAction conflict_action = ConflictAction::fail;

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "kv/write_batch.h"
 #include "sql/catalog/keys.h"
+#include "sql/execute/advisory_lock.h"
 #include "sql/execute/operation_format.h"
 #include "sql/types/row_encoding.h"
 
@@ -183,6 +184,8 @@ proto::OperationResult run_raw_operation(const proto::Operation& operation,
     case Opcode::put:
       apply_writes(arguments, view);
       return {};
+    case Opcode::advisory_lock:
+      return run_advisory_lock_operation(arguments, view);
     case Opcode::check_only:
       return {};
     default:

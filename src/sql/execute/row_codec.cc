@@ -5,6 +5,7 @@
 #include "kv/key_range.h"
 #include "sql/catalog/keys.h"
 #include "sql/execute/column_update.h"
+#include "sql/expression/evaluator.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/row_encoding.h"
 
@@ -23,14 +24,39 @@ std::string_view seek_column(std::string_view row, std::uint32_t column) {
   return row;
 }
 
+// The expressions of an index use no environment.
+Value evaluate_for_index(const StoredExpression& expression, std::span<const Value> row) {
+  Environment environment;
+  return evaluate_expression(expression.value, {row, {}, environment});
+}
+
+const Value& get_index_value(const Index& index, std::uint32_t column, std::span<const Value> row,
+                             Value& storage) {
+  if (column < first_expression_column) return row[column];
+  return storage = evaluate_for_index(index.expressions[column - first_expression_column], row);
+}
+
 }  // namespace
+
+bool has_index_entry(const Index& index, std::span<const Value> row) {
+  return !index.predicate || evaluate_for_index(*index.predicate, row).is_true();
+}
+
+Row compute_index_values(const Index& index, std::span<const Value> row) {
+  Row values;
+  Value storage;
+  for (const std::uint32_t column : index.columns)
+    values.push_back(get_index_value(index, column, row, storage));
+  return values;
+}
 
 bool encode_key(const Index& index, std::span<const Value> row, std::string& key) {
   key.clear();
   append_big_endian(key, static_cast<std::uint64_t>(index.key_space), kv::key_space_size);
   bool has_null = false;
+  Value storage;
   for (std::size_t position = 0; position < index.columns.size(); ++position) {
-    const Value& value = row[index.columns[position]];
+    const Value& value = get_index_value(index, index.columns[position], row, storage);
     append_ordered_key_value(key, value, index.order.is_descending(position),
                              index.order.is_nulls_first(position));
     has_null = has_null || value.is_null();

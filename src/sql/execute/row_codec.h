@@ -23,6 +23,11 @@ namespace interlock::sql {
 // NULL.
 bool encode_key(const Index& index, std::span<const Value> row, std::string& key);
 
+// False if `row` does not satisfy the predicate of a partial index. Throws Error.
+bool has_index_entry(const Index& index, std::span<const Value> row);
+// Returns the columns and expressions of `index` for `row`. Throws Error.
+Row compute_index_values(const Index& index, std::span<const Value> row);
+
 // Returns the key of the secondary `index` for the row at `primary_key`.
 std::string make_index_entry_key(const Index& index, std::span<const Value> row,
                                  std::string_view primary_key);

@@ -25,6 +25,13 @@ void check_key_size(const Index& index, std::string_view key) {
 
 }  // namespace
 
+void TableWriter::compute_generated_columns(std::span<Value> row) {
+  for (std::size_t position = 0; position < row.size(); ++position) {
+    const std::optional<Expression>& value = run_.table.columns[position].generated_value;
+    if (value) row[position] = evaluate_expression(*value, run_.make_context(row));
+  }
+}
+
 void TableWriter::check_row(std::span<const Value> row) {
   for (std::size_t position = 0; position < row.size(); ++position) check_not_null(row, position);
   for (const CheckConstraint& check : run_.table.checks)
@@ -56,6 +63,10 @@ void TableWriter::check_condition(const CheckConstraint& check, const Expression
   error.detail = describe_row(row);
   error.table_name = table.name;
   error.constraint_name = check.name;
+  if (!check.domain_name.empty()) {
+    error.message = fmt::format("value for domain {} violates check constraint \"{}\"",
+                                check.domain_name, check.name);
+  }
   throw std::move(error);
 }
 
@@ -74,6 +85,9 @@ void TableWriter::compute_new_row(std::span<const Value> row,
   for (const Assignment& assignment : assignments) {
     new_row_[assignment.column] = evaluate_expression(assignment.value, run_.make_context(row));
   }
+  for (const auto& [column, value] : run_.update_plan->generated_columns) {
+    new_row_[column] = evaluate_expression(value, run_.make_context(new_row_));
+  }
   for (std::size_t position = 0; position < new_row_.size(); ++position)
     check_not_null(new_row_, position);
   for (const auto& [position, condition] : checks) {
@@ -87,7 +101,11 @@ void TableWriter::write_columns(std::string_view key, std::string_view encoded_r
   std::string update;
   run_.codec.append_missing_values(encoded_row, update);
   for (const Assignment& assignment : assignments) {
+    if (run_.table.columns[assignment.column].generated_value) continue;
     run_.codec.append_assignment(assignment.column, new_row_[assignment.column], update);
+  }
+  for (const Assignment& generated : run_.update_plan->generated_columns) {
+    run_.codec.append_assignment(generated.column, new_row_[generated.column], update);
   }
   run_.view.update_row(key, encoded_row, update);
 }
@@ -138,7 +156,9 @@ const std::string& TableWriter::update_row(std::string_view key, std::string_vie
 
   const Index& primary_key = run_.table.get_primary_key();
   encode_key(primary_key, new_row_, new_key_);
-  if (new_key_ != key) {
+  if (reporter_.runs_at_site() && is_moved(run_.table, old_row, new_row_)) {
+    erase_row(key, old_row);
+  } else if (new_key_ != key) {
     if (run_.view.read_row(new_key_, kv::Access::exclusive, buffer_)) {
       throw_unique_violation(primary_key, new_row_);
     }
@@ -153,13 +173,16 @@ const std::string& TableWriter::update_row(std::string_view key, std::string_vie
     for (std::size_t position = 1; position < run_.table.indexes.size(); ++position) {
       const Index& index = run_.table.indexes[position];
       if (!plan.changes_index[position] ||
-          make_index_entry_key(index, old_row, key) == make_index_entry_key(index, new_row_, key)) {
+          (has_index_entry(index, old_row) && has_index_entry(index, new_row_) &&
+           make_index_entry_key(index, old_row, key) ==
+               make_index_entry_key(index, new_row_, key))) {
         continue;
       }
       remove_index_entry(index, key, old_row);
       if (!add_index_entry(index, key, new_row_)) throw_unique_violation(index, new_row_);
     }
   }
+  report_change(old_row, new_row_);
   run_.add_result_row(new_row_);
   return new_key_;
 }
@@ -169,8 +192,15 @@ void TableWriter::erase_row(std::string_view key, std::span<const Value> row) {
   for (const Index& index : get_secondary_indexes()) remove_index_entry(index, key, row);
 }
 
+void TableWriter::report_change(std::span<const Value> old_row, std::span<const Value> new_row) {
+  if (!reporter_.runs_at_site()) return;
+  reporter_.append_change(old_row, new_row, *run_.result.mutable_changed_rows());
+  check_byte_count(run_.result.changed_rows().size(), "the set of changed keys");
+}
+
 bool TableWriter::add_index_entry(const Index& index, std::string_view key,
                                   std::span<const Value> row) {
+  if (!has_index_entry(index, row)) return true;
   const std::string entry_key = make_index_entry_key(index, row, key);
   const std::string_view entry_value = get_index_entry_value(key);
   check_key_size(index, entry_key);
@@ -183,6 +213,7 @@ bool TableWriter::add_index_entry(const Index& index, std::string_view key,
 
 void TableWriter::remove_index_entry(const Index& index, std::string_view key,
                                      std::span<const Value> row) {
+  if (!has_index_entry(index, row)) return;
   const std::string entry_key = make_index_entry_key(index, row, key);
   // Until the backfill reaches this row, its entry may belong to a duplicate.
   if (index.is_unique && index.state == IndexState::building &&
@@ -195,12 +226,25 @@ void TableWriter::remove_index_entry(const Index& index, std::string_view key,
 
 void TableWriter::throw_unique_violation(const Index& index, std::span<const Value> row,
                                          bool is_backfill) const {
+  // The key that holds the rows may only extend the declared one with the site column.
+  if (const auto declared = std::ranges::find_if(run_.table.indexes, &Index::is_primary);
+      &index == &run_.table.get_primary_key() && !index.is_primary &&
+      declared != run_.table.indexes.end()) {
+    throw_unique_violation(*declared, row, is_backfill);
+  }
   std::vector<std::string_view> names;
   std::vector<std::string> values;
-  for (const std::uint32_t position : index.columns) {
-    const Column& column = run_.table.columns[position];
-    names.push_back(column.name);
-    values.push_back(format_text(row[position], column.type, run_.arguments.environment.time_zone));
+  const Table& table = run_.table;
+  const std::vector<Expression> keys = index.list_keys(table);
+  const Row key_values = compute_index_values(index, row);
+  // The first column of an entry table is no part of its global key.
+  for (std::size_t position = table.is_internal() ? 1 : 0; position < keys.size(); ++position) {
+    const std::uint32_t column = index.columns[position];
+    names.push_back(column < first_expression_column
+                        ? table.columns[column].name
+                        : index.expressions[column - first_expression_column].text);
+    values.push_back(format_text(key_values[position], keys[position].type,
+                                 run_.arguments.environment.time_zone));
   }
   Error error(error_code::unique_violation,
               fmt::format("{} \"{}\"",
@@ -209,7 +253,7 @@ void TableWriter::throw_unique_violation(const Index& index, std::span<const Val
                           index.name));
   error.detail = fmt::format("Key ({})=({}) {}.", fmt::join(names, ", "), fmt::join(values, ", "),
                              is_backfill ? "is duplicated" : "already exists");
-  error.table_name = run_.table.name;
+  error.table_name = table.is_internal() ? table.indexed_table_name : table.name;
   error.constraint_name = index.name;
   throw std::move(error);
 }

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "sql/execute/changed_rows.h"
 #include "sql/execute/program_run.h"
 
 namespace interlock::sql {
@@ -12,8 +13,9 @@ namespace interlock::sql {
 // Writes the rows of a run's table, and keeps its constraints and indexes. Methods throw Error.
 class TableWriter {
  public:
-  explicit TableWriter(ProgramRun& run) : run_(run) {}
+  explicit TableWriter(ProgramRun& run) : run_(run), reporter_(run.table, run.definition) {}
 
+  void compute_generated_columns(std::span<Value> row);
   // Checks NOT NULL and CHECK.
   void check_row(std::span<const Value> row);
 
@@ -30,6 +32,9 @@ class TableWriter {
   const std::string* filter_and_update_row(std::string_view key, std::string_view encoded_row,
                                            std::span<Value> row);
   void erase_row(std::string_view key, std::span<const Value> row);
+
+  // Follows the insertion or deletion of a row. The other argument is empty.
+  void report_change(std::span<const Value> old_row, std::span<const Value> new_row);
 
   // Does nothing if the entry exists. Returns false if a unique index has it for another row.
   [[nodiscard]] bool add_index_entry(const Index& index, std::string_view key,
@@ -57,6 +62,7 @@ class TableWriter {
   std::string describe_row(std::span<const Value> row) const;
 
   ProgramRun& run_;
+  ChangeReporter reporter_;
   Row new_row_;
   std::string new_key_;
   std::string buffer_;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "sql/execute/access_path.h"
+#include "sql/execute/changed_rows.h"
 #include "sql/expression/expression_builder.h"
 
 namespace interlock::sql {
@@ -96,16 +97,23 @@ UpdatePlan::UpdatePlan(const Table& table, const ProgramDefinition& definition) 
   TableColumnSet assigned(table);
   for (const Assignment& assignment : definition.assignments)
     assigned.add_column(assignment.column);
+  for (std::uint32_t column = 0; column < table.columns.size(); ++column) {
+    const std::optional<Expression>& value = table.columns[column].generated_value;
+    if (!value || !(assigned.contains(column) || assigned.is_used_by(*value))) continue;
+    generated_columns.push_back({column, *value});
+    assigned.add_column(column);
+  }
   for (std::size_t position = 0; position < table.checks.size(); ++position) {
     for (const Expression* conjunct : split_conjuncts(table.checks[position].condition)) {
-      if (assigned.is_used_by(*conjunct) || uses_environment(*conjunct)) {
+      if (assigned.is_used_by(*conjunct) || uses_environment(*conjunct) ||
+          table.checks[position].is_not_valid) {
         checks.push_back({position, *conjunct});
       }
     }
   }
   TableColumnSet reads(table);
   for (const Index& index : table.indexes) {
-    const std::vector<std::uint32_t>& columns = index.columns;
+    const std::vector<std::uint32_t> columns = index.list_used_columns();
     changes_index.push_back(std::ranges::any_of(
         columns, [&](std::uint32_t column) { return assigned.contains(column); }));
     if (!changes_index.back()) continue;
@@ -117,10 +125,17 @@ UpdatePlan::UpdatePlan(const Table& table, const ProgramDefinition& definition) 
   }
   // RETURNING and constraints see the new row, whose assigned columns need no read.
   for (const Expression& output : definition.outputs) reads.add_columns(output, &assigned);
+  for (const Assignment& generated : generated_columns)
+    reads.add_columns(generated.value, &assigned);
+  const ChangeReporter reporter(table, definition);
+  for (std::uint32_t column = 0; column < table.columns.size(); ++column) {
+    if (reporter.reports_column(column)) reads.add_column(column);
+  }
 
   reserving = ReservingUpdate{ReservationRule(table, definition.assignments)};
   // In a wide table, columns that share a bit can make the access conflict with itself.
-  if (!plan_reserving_update(definition, checks, assigned, reads, *reserving) ||
+  if (!generated_columns.empty() ||
+      !plan_reserving_update(definition, checks, assigned, reads, *reserving) ||
       reserving->access.conflicts_with_own_reservation()) {
     reserving.reset();
   }

@@ -49,6 +49,8 @@ struct UpdatePlan {
   std::vector<CheckedCondition> checks;
   // Whether entries of the secondary index at each position of Table::indexes may change.
   std::vector<bool> changes_index;
+  // Those that the statement can change, with their values over the new row.
+  std::vector<Assignment> generated_columns;
   std::optional<ReservingUpdate> reserving;
 
  private:

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "proto/catalog.pb.h"
 #include "sql/expression/builtin_function.h"
+#include "sql/types/enum_type.h"
 #include "sql/types/row_encoding.h"
 
 namespace interlock::sql {
@@ -134,9 +135,25 @@ ExpressionKind commute_comparison(ExpressionKind kind) {
 void encode_type(Type type, proto::Type& encoded) {
   encoded.set_oid(type.get_oid());
   encoded.set_modifier(type.modifier);
+  if (!type.is_user_defined()) return;
+  const EnumType& definition = get_enum_type(type.id);
+  proto::EnumType& encoded_definition = *encoded.mutable_enum_type();
+  encoded_definition.set_name(definition.name);
+  encoded_definition.set_oid(definition.oid);
+  encoded_definition.mutable_labels()->Add(definition.labels.begin(), definition.labels.end());
+  encoded_definition.mutable_values()->Add(definition.values.begin(), definition.values.end());
 }
 
 Type decode_type(const proto::Type& encoded) {
+  if (encoded.has_enum_type()) {
+    const proto::EnumType& definition = encoded.enum_type();
+    if (definition.labels_size() != definition.values_size()) throw_malformed_encoding();
+    const TypeId id = intern_enum_type({definition.name(),
+                                        definition.oid(),
+                                        {definition.labels().begin(), definition.labels().end()},
+                                        {definition.values().begin(), definition.values().end()}});
+    return encoded.oid() == definition.oid() ? id : get_array_type(id);
+  }
   const std::optional<TypeId> id = find_type_by_oid(encoded.oid());
   if (!id) throw_error(error_code::data_corrupted, "unknown type {}", encoded.oid());
   return {*id, encoded.modifier()};

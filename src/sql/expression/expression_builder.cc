@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "sql/expression/builtin_function.h"
 #include "sql/types/datetime.h"
+#include "sql/types/object_reference.h"
 
 namespace interlock::sql {
 namespace {
@@ -76,7 +77,7 @@ Type convert_to_common_type(std::vector<Expression>& operands, std::string_view 
 TypeId find_comparison_type(std::string_view operator_name, std::span<const Expression> operands) {
   TypeId common = TypeId::unknown;
   for (const Expression& operand : operands) {
-    const TypeId type = operand.type.id;
+    const TypeId type = operand.type.is_object_reference() ? TypeId::oid : operand.type.id;
     if (common == TypeId::unknown || common == TypeId::varchar) {
       if (common != TypeId::unknown && !is_string_or_unknown(type)) {
         throw_undefined_function(operator_name, std::array{common, type});
@@ -301,7 +302,8 @@ Expression make_call(std::string_view name, std::vector<Expression> arguments) {
     if (name == "||") name = resolve_concatenation(arguments[0], arguments[1]);
   }
   if (name == "pg_typeof" && arguments.size() == 1) {
-    return make_constant(Value(format_type(arguments[0].type.id)), TypeId::text);
+    const Type type = arguments[0].type.id;
+    return make_constant(make_object_reference(type.get_oid(), format_type(type)), TypeId::regtype);
   }
   if (name == "octet_length" && arguments.size() == 1)
     arguments[0] = pad_character(std::move(arguments[0]));

@@ -3,6 +3,7 @@
 #include "base/big_endian.h"
 #include "base/error.h"
 #include "sql/expression/builtin_function.h"
+#include "sql/expression/key_site.h"
 #include "sql/expression/row_id.h"
 #include "sql/types/cast.h"
 
@@ -28,6 +29,35 @@ Value replace_with_null_if_equal(const Call& call) {
 template <bool counts_nulls>
 Value count_arguments(const Call& call) {
   return Value(std::ranges::count(call.arguments, counts_nulls, &Value::is_null));
+}
+
+// Returns the name and the value of each "name=value".
+Value split_options(const Call& call) {
+  Row cells;
+  for (const Value& option : call.get_array(0).elements) {
+    if (option.is_null()) continue;
+    const std::string& text = option.get_string();
+    const std::size_t separator = text.find('=');
+    cells.emplace_back(text.substr(0, separator));
+    cells.push_back(separator == std::string::npos ? Value() : Value(text.substr(separator + 1)));
+  }
+  return make_array(std::move(cells));
+}
+
+// Returns each element with its number.
+Value expand_array(const Call& call) {
+  Row cells;
+  for (const Value& element : call.get_array(0).elements) {
+    cells.push_back(make_array({element, Value(cells.size() + 1)}));
+  }
+  return make_array(std::move(cells));
+}
+
+Value find_key_site(const Call& call) {
+  if (std::ranges::any_of(call.arguments, &Value::is_null) || call.get_integer(0) < 1) return {};
+  Row key;
+  for (const Value* value : call.arguments.subspan(1)) key.push_back(*value);
+  return Value(compute_key_site(key, call.get_integer(0)));
 }
 
 Value draw_fraction(const Call& call) {
@@ -89,6 +119,15 @@ std::vector<BuiltinFunction> get_utility_functions() {
                                              CastContext::assignment, call.environment)
                                       .get_integer());
        }},
+      // No table has partitions.
+      return_set(
+          {"pg_partition_ancestors", {oid}, regclass_array, [](const Call&) { return Value(); }},
+          {{"relid", regclass}}),
+      return_set({"pg_options_to_table", {text_array}, text_array, split_options},
+                 {{"option_name", text}, {"option_value", text}}),
+      return_set({"_pg_expandarray", {integer_array}, integer_array, expand_array},
+                 {{"_pg_expandarray", numbered_element}}),
+      accept_any_count({key_site_function_name, {integer, any}, integer, find_key_site}),
       {"random", {}, double_precision, draw_fraction, Volatility::per_call},
       {"gen_random_uuid", {}, uuid, generate_random_uuid, Volatility::per_call},
       {row_id_function_name,

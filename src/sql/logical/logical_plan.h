@@ -324,6 +324,8 @@ struct LogicalPlan {
   // The catalog rows of the routines and views that it uses. It is stale if one has changed.
   std::vector<KeyValue> definitions;
   std::uint32_t frame_size = 0;  // Starts at the number of the client's parameters.
+  std::shared_ptr<const Catalog> catalog;
+  bool is_nested = false;  // See PrepareEnvironment.
 };
 
 // Visits the roots of the node's own expressions.

@@ -12,12 +12,12 @@ struct TableState {
   std::unique_ptr<Spool> rows;  // Null until the query has ended.
 };
 
-void set_rows(Frame& frame, const CommonTable& table, std::unique_ptr<Spool> rows) {
+void set_rows(Frame& frame, const CommonTablePlan& table, std::unique_ptr<Spool> rows) {
   frame.get_state<TableState>(&table) = {.rows = std::move(rows)};
   frame.clear_subquery_results(table.subqueries);
 }
 
-Continuation start_query(Frame& frame, const CommonTable& table) {
+Continuation start_query(Frame& frame, const CommonTablePlan& table) {
   auto& state = frame.get_state<TableState>(&table);
   if (state.rows) return Continuation::cannot_fail;
   const ScopedValue not_probing(frame.is_probing, false);
@@ -25,7 +25,7 @@ Continuation start_query(Frame& frame, const CommonTable& table) {
                                                : table.query->start(frame);
 }
 
-const Spool& get_rows(Frame& frame, const CommonTable& table) {
+const Spool& get_rows(Frame& frame, const CommonTablePlan& table) {
   auto& state = frame.get_state<TableState>(&table);
   if (state.rows) return *state.rows;
   // The query runs only once, so a probe must not abandon it.
@@ -73,7 +73,7 @@ class With final : public UnaryOperator {
 
 class TableReference final : public Operator {
  public:
-  TableReference(const CommonTable& table, ColumnIds columns)
+  TableReference(const CommonTablePlan& table, ColumnIds columns)
       : table_(table), columns_(std::move(columns)) {}
 
  private:
@@ -83,7 +83,7 @@ class TableReference final : public Operator {
     return get_rows(frame, table_).replay_rows(columns_, consumer);
   }
 
-  const CommonTable& table_;
+  const CommonTablePlan& table_;
   ColumnIds columns_;
 };
 
@@ -139,7 +139,7 @@ OperatorPointer make_recursion(OperatorPointer first_input, OperatorPointer seco
                                      std::move(recursion), std::move(working_table));
 }
 
-OperatorPointer make_table_reference(const CommonTable& table, ColumnIds columns) {
+OperatorPointer make_table_reference(const CommonTablePlan& table, ColumnIds columns) {
   return std::make_unique<TableReference>(table, std::move(columns));
 }
 

@@ -8,7 +8,7 @@
 // The operators of WITH. The logical nodes of the same names define their results.
 namespace interlock::sql {
 
-struct CommonTable {
+struct CommonTablePlan {
   OperatorPointer query;  // Null for the working table of a recursion.
   ColumnIds columns;
   bool is_referenced = false;
@@ -16,12 +16,12 @@ struct CommonTable {
   std::vector<std::uint32_t> subqueries;
 };
 
-using CommonTablePointer = std::shared_ptr<const CommonTable>;
+using CommonTablePointer = std::shared_ptr<const CommonTablePlan>;
 
 OperatorPointer make_with(OperatorPointer body, CommonTablePointer table, bool is_eager);
 OperatorPointer make_recursion(OperatorPointer first_input, OperatorPointer second_input,
                                logical::Recursion recursion, CommonTablePointer working_table);
 // `table` must outlive the operator.
-OperatorPointer make_table_reference(const CommonTable& table, ColumnIds columns);
+OperatorPointer make_table_reference(const CommonTablePlan& table, ColumnIds columns);
 
 }  // namespace interlock::sql

@@ -125,4 +125,22 @@ void Lexer::skip_digits() {
   while (absl::ascii_isdigit(peek())) ++offset_;
 }
 
+std::string_view find_clause(std::string_view text,
+                             std::initializer_list<std::string_view> keywords) {
+  Lexer lexer(text);
+  const char* begin = nullptr;
+  const char* end = nullptr;
+  int depth = 0;
+  for (Token token = lexer.read_token(); token.kind != TokenKind::end; token = lexer.read_token()) {
+    depth += static_cast<int>(token.is_symbol('(')) - static_cast<int>(token.is_symbol(')'));
+    if (begin == nullptr && depth == 0 &&
+        std::ranges::any_of(keywords,
+                            [&](std::string_view keyword) { return token.is_keyword(keyword); })) {
+      begin = token.text.begin();
+    }
+    if (begin != nullptr) end = token.text.end();
+  }
+  return {begin, end};
+}
+
 }  // namespace interlock::sql

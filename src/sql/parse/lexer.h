@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <initializer_list>
 #include <string_view>
 
 namespace interlock::sql {
@@ -56,5 +57,9 @@ class Lexer {
   // A string that follows an escape string continues it, with the same escapes.
   bool is_after_escape_string_ = false;
 };
+
+// Returns the tokens of `text` from the first one outside parentheses that is one of `keywords`.
+std::string_view find_clause(std::string_view text,
+                             std::initializer_list<std::string_view> keywords);
 
 }  // namespace interlock::sql

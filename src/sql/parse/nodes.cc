@@ -65,14 +65,37 @@ std::string_view get_object_name(NodeList qualified_name) {
   return get_string(*qualified_name.back());
 }
 
-std::string_view get_relation_name(const PgQuery__RangeVar& relation) {
+QualifiedName get_qualified_name(NodeList names) {
+  refuse_if(names.size() > 2, "a name qualified by a database");
+  return {names.size() == 2 ? get_string(*names.front()) : "", get_string(*names.back())};
+}
+
+QualifiedName get_qualified_name(const PgQuery__RangeVar& relation) {
   refuse_if(is_set(relation.catalogname), "a name qualified by a database");
-  const std::string_view schema = relation.schemaname;
-  if (!schema.empty() && schema != "public") {
-    throw_error(error_code::undefined_table, "relation \"{}.{}\" does not exist", schema,
-                relation.relname);
+  return {relation.schemaname, relation.relname};
+}
+
+void visit_messages(const ProtobufCMessage& message,
+                    absl::FunctionRef<void(const ProtobufCMessage&)> visitor) {
+  visitor(message);
+  const char* bytes = reinterpret_cast<const char*>(&message);
+  for (const ProtobufCFieldDescriptor& field :
+       std::span(message.descriptor->fields, message.descriptor->n_fields)) {
+    if (field.type != PROTOBUF_C_TYPE_MESSAGE) continue;
+    const char* quantifier = bytes + field.quantifier_offset;
+    if ((field.flags & PROTOBUF_C_FIELD_FLAG_ONEOF) != 0 &&
+        *reinterpret_cast<const std::uint32_t*>(quantifier) != field.id)
+      continue;
+    using Members = const ProtobufCMessage* const*;
+    std::span members(reinterpret_cast<Members>(bytes + field.offset), 1);
+    if (field.label == PROTOBUF_C_LABEL_REPEATED) {
+      members = {*reinterpret_cast<const Members*>(bytes + field.offset),
+                 *reinterpret_cast<const std::size_t*>(quantifier)};
+    }
+    for (const ProtobufCMessage* member : members) {
+      if (member != nullptr) visit_messages(*member, visitor);
+    }
   }
-  return relation.relname;
 }
 
 int get_location(const Node& node) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <fmt/format.h>
 #include <pg_query/pg_query.pb-c.h>
 
@@ -10,6 +11,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "sql/parse/relation_name.h"
 
 // Helpers for libpg_query's parse trees.
 namespace interlock::sql {
@@ -35,8 +37,13 @@ std::vector<std::string_view> get_strings(NodeList nodes);
 // Returns the last part of a possibly qualified name. Throws Error unless its schema is public or
 // pg_catalog.
 std::string_view get_object_name(NodeList qualified_name);
-// As get_object_name(), for a name in the schema public.
-std::string_view get_relation_name(const PgQuery__RangeVar& relation);
+// These throw Error for a name that has a database.
+QualifiedName get_qualified_name(NodeList names);
+QualifiedName get_qualified_name(const PgQuery__RangeVar& relation);
+
+// Visits `message` and all the messages inside it.
+void visit_messages(const ProtobufCMessage& message,
+                    absl::FunctionRef<void(const ProtobufCMessage&)> visitor);
 
 // Returns the byte offset of `node` in its query, or -1.
 int get_location(const Node& node);

@@ -65,6 +65,9 @@ class StatementNormalizer {
       // ORDER BY 1 and DISTINCT ON (1) are positions, and GROUP BY compares its expressions with
       // the select list.
       if (token.is_keyword("group")) return false;
+      // So does ON CONFLICT with an index.
+      if (token.is_keyword("conflict") || token.is_keyword("do"))
+        is_in_conflict_target_ = previous_.is_keyword("on");
       if (token.is_keyword("on") && previous_.is_keyword("distinct")) return false;
       if (token.is_keyword("by")) is_in_order_by_ = true;
       if (token.is_keyword("limit") && depth_ == 0 && !previous_.is_symbol('.')) {
@@ -76,7 +79,8 @@ class StatementNormalizer {
     } else if (token.is_symbol(')')) {
       --depth_;
       is_in_type_modifier_ = false;
-    } else if (!is_in_order_by_ && !is_in_type_modifier_ && !previous_.is_keyword("interval")) {
+    } else if (!is_in_order_by_ && !is_in_conflict_target_ && !is_in_type_modifier_ &&
+               !previous_.is_keyword("interval")) {
       replace_literal(token);
     }
     previous_ = token;
@@ -139,6 +143,7 @@ class StatementNormalizer {
   int last_string_depth_ = -1;  // Of the innermost open parenthesis that contains a string.
   bool is_after_untyped_operand_ = false;
   bool is_in_order_by_ = false;
+  bool is_in_conflict_target_ = false;
   bool is_in_type_modifier_ = false;
 };
 

@@ -95,4 +95,10 @@ std::vector<ParsedStatement> parse_query(std::string_view query) {
   return statements;
 }
 
+ParsedStatement parse_stored_text(std::string_view text) {
+  ParsedStatement parsed = parse_query(std::string("SELECT ").append(text)).front();
+  parsed.node = parsed.node->select_stmt->target_list[0]->res_target->val;
+  return parsed;
+}
+
 }  // namespace interlock::sql

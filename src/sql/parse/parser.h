@@ -27,4 +27,7 @@ struct ParsedStatement {
 // Error: 42601 with a position, or 54000 or 54001 past a limit. Thread-safe.
 std::vector<ParsedStatement> parse_query(std::string_view query);
 
+// Parses the text of a stored expression. The result's `node` is that expression.
+ParsedStatement parse_stored_text(std::string_view text);
+
 }  // namespace interlock::sql

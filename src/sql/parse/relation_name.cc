@@ -16,7 +16,7 @@ std::string consume_identifier(std::string_view& text) {
   skip_spaces();
   std::string name;
   if (!text.starts_with('"')) {
-    name = to_lower_case(text.substr(0, text.find_first_of(". ")));
+    name = to_lower_case(text.substr(0, text.find_first_of("., ")));
     text.remove_prefix(name.size());
   } else {
     for (bool is_continued = false; text.starts_with('"'); is_continued = true) {
@@ -32,16 +32,29 @@ std::string consume_identifier(std::string_view& text) {
 
 }  // namespace
 
-std::string parse_relation_name(std::string_view text) {
+std::pair<std::string, std::string> parse_qualified_name(std::string_view text) {
+  std::string schema;
   std::string name = consume_identifier(text);
-  if (text.starts_with('.')) {
-    if (name != "public")
-      throw_error(error_code::invalid_schema_name, "schema \"{}\" does not exist", name);
+  // A cluster has one database, whose name may come first.
+  for (int count = 0; count < 2 && !name.empty() && text.starts_with('.'); ++count) {
     text.remove_prefix(1);
-    name = consume_identifier(text);
+    schema = std::exchange(name, consume_identifier(text));
   }
   if (name.empty() || !text.empty()) throw Error(error_code::invalid_name, "invalid name syntax");
-  return name;
+  return {schema, name};
+}
+
+std::optional<std::vector<std::string>> parse_identifier_list(std::string_view text) {
+  std::vector<std::string> names = {consume_identifier(text)};
+  while (text.starts_with(',')) {
+    text.remove_prefix(1);
+    names.push_back(consume_identifier(text));
+  }
+  return text.empty() ? std::optional(names) : std::nullopt;
+}
+
+void throw_undefined_schema(std::string_view name) {
+  throw_error(error_code::invalid_schema_name, "schema \"{}\" does not exist", name);
 }
 
 }  // namespace interlock::sql

@@ -30,7 +30,7 @@ Row extend_row(Row row, std::size_t size) {
 // Errs on the high side, or a statement with many rounds would seem to grow.
 std::size_t estimate_allocated_bytes(const SiteOperations& operations) {
   std::size_t byte_count = 2 * operations.capacity() * sizeof(SiteOperation);
-  for (const auto& [site, operation] : operations) {
+  for (const auto& [site, operation, is_secondary] : operations) {
     const std::size_t other_bytes =
         operation.ByteSizeLong() - operation.program().size() - operation.arguments().size();
     byte_count += kv::QueryMeter::get_allocated_bytes(operation.program()) +
@@ -53,7 +53,7 @@ Execution::Execution(std::shared_ptr<const CompiledPlan> plan, Row parameters,
       body_(std::move(body)),
       fiber_([this] {
         body_(*this);
-        if (!queued_operations_.empty()) run_round(Continuation::cannot_fail);
+        if (!queued_operations_.empty()) run_round(continuation);
       }) {}
 
 Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& context) {
@@ -135,6 +135,7 @@ void Execution::end_savepoint(std::uint64_t savepoint, bool rolls_back) {
   --savepoint_count_;
   if (rolls_back) {
     needs_rollback_ = false;
+    changed_rows.clear();
     clear_queue();
     forget_reads();
   }
@@ -144,13 +145,13 @@ void Execution::end_savepoint(std::uint64_t savepoint, bool rolls_back) {
 
 proto::Operation* Execution::find_only_operation(std::size_t previous_count) {
   // A probe may read for a row that is never needed, so its operations must not fail.
-  if (submitted_count_ != previous_count + 1 || queued_operations_.empty() || is_probing)
-    return nullptr;
-  proto::Operation& operation = queued_operations_.back().operation;
+  if (submitted_count_ != previous_count + 1 || !last_primary_index_ || is_probing) return nullptr;
+  proto::Operation& operation = queued_operations_[*last_primary_index_].operation;
   return operation.page_bytes() == 0 ? &operation : nullptr;
 }
 
 void Execution::send_full_page() {
+  if (is_nested && result.rows.get_bytes().size() >= result_page_bytes) result.rows = {};
   if (result.rows.get_bytes().size() >= result_page_bytes) send_page();
 }
 
@@ -199,11 +200,19 @@ void Execution::check_stack_depth() const {
 }
 
 RequestPointer Execution::submit(SiteOperations operations, std::optional<PlanTrace::Step> step) {
+  RequestPointer request = submit_secondary(std::move(operations), std::move(step));
+  submitted_count_ += request->operation_count;
+  if (request->operation_count != 0) last_primary_index_ = queued_operations_.size() - 1;
+  return request;
+}
+
+RequestPointer Execution::submit_secondary(SiteOperations operations,
+                                           std::optional<PlanTrace::Step> step) {
   if (!is_probing && (queued_operations_.size() >= max_queued_operation_count ||
                       queued_bytes_ >= max_queued_bytes)) {
     run_round(Continuation::more_rounds);
   }
-  submitted_count_ += operations.size();
+
   auto request = std::make_shared<Request>(Request{operations.size(), operations.empty()});
   for (const SiteOperation& added : operations) {
     queued_bytes_ += added.operation.program().size() + added.operation.arguments().size();
@@ -260,6 +269,7 @@ void Execution::run_round(Continuation later_work) {
   for (const proto::OperationResult& result : results) {
     meter_.adopt_bytes(kv::QueryMeter::get_allocated_bytes(result.data()));
     has_paused_read_ |= !result.resume_key().empty();
+    changed_rows += result.changed_rows();
   }
   auto next_result = std::make_move_iterator(results.begin());
   for (const RequestPointer& request : queued_requests_) {
@@ -274,6 +284,8 @@ void Execution::run_round(Continuation later_work) {
 void Execution::clear_queue() {
   queued_operations_.clear();
   queued_requests_.clear();
+  last_primary_index_.reset();
+  awaits_changed_rows = false;
   queued_bytes_ = 0;
 }
 

@@ -58,6 +58,9 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   // Queues `operations` for the next round. They run even if nothing waits for them.
   // `step` describes them if there is a trace.
   RequestPointer submit(SiteOperations operations, std::optional<PlanTrace::Step> step = {});
+  // As submit(), for the operations that complete a write. get_submitted_count() omits them.
+  RequestPointer submit_secondary(SiteOperations operations,
+                                  std::optional<PlanTrace::Step> step = {});
   // Runs a round, unless the results have arrived already.
   const OperationResults& wait_for(const Request& request);
 
@@ -103,9 +106,12 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   const SiteId home_site;
   const SiteId site_count;
   const bool has_cursor;
-  Row copied_values;  // The rows of COPY FROM, concatenated.
+  Row copied_values;                 // The rows of COPY FROM, concatenated.
+  std::string changed_rows;          // Those that write_completion.h has yet to consume.
+  bool awaits_changed_rows = false;  // A queued operation may report more.
   bool returns_rows = false;
-  bool is_write = false;  // The statement writes.
+  bool is_nested = false;  // Its rows are not for the client.
+  bool is_write = false;   // The statement writes.
   bool reads_clock = false;
   // For a cursor with side effects: no row is computed before the client fetches it.
   bool pauses_before_rows = false;
@@ -131,6 +137,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   std::vector<RequestPointer> queued_requests_;
   std::size_t queued_bytes_ = 0;
   std::size_t submitted_count_ = 0;
+  std::optional<std::size_t> last_primary_index_;  // In queued_operations_.
   int savepoint_count_ = 0;
   std::optional<Error> task_error_;
   bool needs_rollback_ = false;

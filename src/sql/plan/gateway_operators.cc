@@ -8,7 +8,11 @@ namespace {
 
 class ExternalScan final : public Operator {
  public:
-  explicit ExternalScan(logical::ExternalScan scan) : scan_(std::move(scan)) {}
+  ExternalScan(logical::ExternalScan scan, const ColumnSet& needed_columns)
+      : scan_(std::move(scan)) {
+    for (const ColumnId column : scan_.columns)
+      is_needed_.push_back(needed_columns.contains(column));
+  }
 
  private:
   Continuation start_inputs(Frame&) const override { return Continuation::more_rounds; }
@@ -16,10 +20,15 @@ class ExternalScan final : public Operator {
   bool produce_rows(Frame& frame, RowConsumer consumer) const override {
     Execution& execution = Execution::from(frame);
     const std::size_t column_count = scan_.columns.size();
+    const bool is_catalog_table = scan_.table != nullptr && scan_.table->oid != 0;
     const auto produce_row = [&](std::span<Value> row) {
       frame.charge_row();
       for (std::size_t index = 0; index < column_count; ++index) {
-        frame.values[scan_.columns[index]] = std::move(row[index]);
+        if (!is_catalog_table) {
+          frame.values[scan_.columns[index]] = std::move(row[index]);
+        } else if (is_needed_[index]) {
+          frame.values[scan_.columns[index]] = row[index];
+        }
       }
       return consumer();
     };
@@ -29,12 +38,17 @@ class ExternalScan final : public Operator {
       return values.empty();
     }
     if (frame.is_dry_run) return true;
-    auto rows = execution.get_from_context<std::vector<Row>>(
-        [&](StatementContext& context) { return context.read_virtual_table(*scan_.table); });
-    return std::ranges::all_of(rows, produce_row);
+    // A correlated subquery scans a table of the catalog for each outer row.
+    auto& rows = frame.get_state<std::optional<std::vector<Row>>>(this);
+    if (!rows || !is_catalog_table) {
+      rows = execution.get_from_context<std::vector<Row>>(
+          [&](StatementContext& context) { return context.read_virtual_table(*scan_.table); });
+    }
+    return std::ranges::all_of(*rows, produce_row);
   }
 
   logical::ExternalScan scan_;
+  std::vector<bool> is_needed_;
 };
 
 class Choice final : public Operator {
@@ -111,8 +125,8 @@ class RoutineCall final : public Operator {
 
 }  // namespace
 
-OperatorPointer make_external_scan(logical::ExternalScan scan) {
-  return std::make_unique<ExternalScan>(std::move(scan));
+OperatorPointer make_external_scan(logical::ExternalScan scan, const ColumnSet& needed_columns) {
+  return std::make_unique<ExternalScan>(std::move(scan), needed_columns);
 }
 
 Value call_session_function(const SessionFunction& function, Frame& frame, Row arguments) {

@@ -3,12 +3,13 @@
 #include <functional>
 #include <vector>
 
+#include "sql/logical/node_builder.h"
 #include "sql/operators/operator.h"
 
 // The operators that need the session, or that run whole statements.
 namespace interlock::sql {
 
-OperatorPointer make_external_scan(logical::ExternalScan scan);
+OperatorPointer make_external_scan(logical::ExternalScan scan, const ColumnSet& needed_columns);
 
 Value call_session_function(const SessionFunction& function, Frame& frame, Row arguments);
 

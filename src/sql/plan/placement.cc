@@ -97,11 +97,18 @@ GatewayCompiler::GatewayCompiler(const LogicalPlan& plan, ClusterVersion version
     : PlanCompiler(plan),
       version_(version),
       site_count_(site_count),
-      allows_paging_(!has_interleaved_write(plan)) {}
+      allows_paging_(!has_interleaved_write(plan)) {
+  find_completion_points(plan.root, false);
+  for (const Subquery& subquery : plan.subqueries) find_completion_points(subquery.query, false);
+}
 
 OperatorPointer GatewayCompiler::compile(const LogicalNode& node, const Demand& demand) {
   OperatorPointer fragment = place_fragment(node, demand);
-  return fragment ? std::move(fragment) : compile_in_parts(node, demand);
+  OperatorPointer placed = fragment ? std::move(fragment) : compile_in_parts(node, demand);
+  const auto point = completion_points_.find(&node);
+  if (point == completion_points_.end() || point->second != CompletionPoint::before_input)
+    return placed;
+  return add_completion(std::move(placed), completion_, point->second, false);
 }
 
 OperatorPointer GatewayCompiler::place_program(const LogicalNode& node, const Demand& demand) {
@@ -125,7 +132,8 @@ OperatorPointer GatewayCompiler::compile_in_parts(const LogicalNode& node, const
   }
   if (OperatorPointer placed = place_single_row(node, demand)) return placed;
   if (node.get_if<logical::Call>() != nullptr) return compile_call(node, demand);
-  if (const auto* scan = node.get_if<logical::ExternalScan>()) return make_external_scan(*scan);
+  if (const auto* scan = node.get_if<logical::ExternalScan>())
+    return make_external_scan(*scan, demand.columns);
   return compile_node(node, demand);
 }
 

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 
 #include "base/cluster_version.h"
 #include "sql/execute/plan_compiler.h"
 #include "sql/plan/program_builder.h"
 #include "sql/plan/site_read.h"
+#include "sql/plan/write_completion.h"
 
 namespace interlock::sql {
 
@@ -45,7 +48,10 @@ class GatewayCompiler final : public PlanCompiler {
   // These are defined in write_placement.cc.
   OperatorPointer place_write(const LogicalNode& node, const Demand& demand);
   OperatorPointer compile_insert(const LogicalNode& node, Returning returning,
-                                 SubqueryExtractor& subqueries);
+                                 SubqueryExtractor& subqueries,
+                                 const WriteCompletion::TablePlan* completion);
+  // A statement is completed after the last of its writes, of which WITH can give it several.
+  void find_completion_points(const LogicalNode& node, bool is_in_common_table);
   OperatorPointer place_series_insert(const LogicalNode& node, ProgramDefinition definition,
                                       const ColumnIds& columns);
   OperatorPointer add_write_fragment(const LogicalNode& node, const Returning& returning,
@@ -78,6 +84,8 @@ class GatewayCompiler final : public PlanCompiler {
   enum class SubqueryTiming { undecided, eager, lazy };
   SubqueryTiming subquery_timing_ = SubqueryTiming::undecided;
   std::deque<LogicalNode> peeking_nodes_;  // The inputs of place_claim().
+  std::shared_ptr<WriteCompletion> completion_ = std::make_shared<WriteCompletion>();
+  absl::flat_hash_map<const LogicalNode*, CompletionPoint> completion_points_;
 };
 
 // Such a subquery must not run before its statement, which may have no row that evaluates it.

@@ -22,6 +22,7 @@ struct ExecutablePlan : CompiledPlan {
   bool has_write = false;  // Unlike is_write, also under EXPLAIN.
   bool has_side_effects = false;
   bool reads_clock = false;
+  bool is_nested = false;
   LateReads late_reads{};
   const CountedWrite* counted_write = nullptr;  // The root, if it is one.
 };
@@ -72,6 +73,8 @@ class PlannedStatement final : public Statement {
     execution->copied_values = std::move(copied_values);
     execution->is_write = plan->is_write && !context.get_environment().is_read_only;
     execution->reads_clock = plan->reads_clock;
+    execution->is_nested = plan->is_nested;
+    if (plan->is_nested) execution->continuation = Continuation::more_rounds;
     if (explain_mode_ != ExplainMode::none) co_return co_await explain(execution, context);
     execution->pauses_before_rows =
         plan->has_side_effects && !plan->is_write && context.has_cursor();
@@ -122,6 +125,7 @@ class PlannedStatement final : public Statement {
     }
     plan->late_reads = predict_late_reads(logical);
     plan->returns_rows = description_.returns_rows;
+    plan->is_nested = logical.is_nested;
     plan->is_write = description_.effect != StatementEffect::read;
     visit_tree(logical.root, [&](const LogicalNode& node) {
       const auto* scan = node.get_if<logical::ExternalScan>();

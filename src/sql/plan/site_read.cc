@@ -158,7 +158,7 @@ class SiteRead : public Operator {
     if (!request) {
       SiteOperations operations(streams.size());
       for (std::size_t index = 0; index < streams.size(); ++index) {
-        auto& [site, operation] = operations[index];
+        auto& [site, operation, is_secondary] = operations[index];
         site = streams[index].remainder.site;
         build_operation(execution, streams[index], operation);
         if (operation.is_bulk() || is_fragment()) {

@@ -22,23 +22,6 @@ std::uint32_t get_site_column(const Table& table) {
   return table.get_primary_key().columns.front();
 }
 
-// Returns the site of a row whose first key column is `value`. Throws Error if there is none.
-SiteId get_row_site(const Table& table, const Value& value, SiteId home_site, SiteId site_count) {
-  if (table.fixed_site != 0) return table.fixed_site;
-  // The site reports the NOT NULL violation.
-  if (value.is_null()) return home_site;
-  if (value.get_integer() >= 1 && value.get_integer() <= site_count) {
-    return static_cast<SiteId>(value.get_integer());
-  }
-  const std::string& column_name = table.columns[get_site_column(table)].name;
-  Error error(error_code::check_violation,
-              fmt::format("site column \"{}\" of relation \"{}\" is {}, but must be from 1 to {}",
-                          column_name, table.name, value.get_integer(), site_count));
-  error.table_name = table.name;
-  error.column_name = column_name;
-  throw std::move(error);
-}
-
 class SiteWrite : public Operator {
  public:
   void discard_rows(Frame&) const final {}
@@ -111,7 +94,7 @@ class FragmentWrite final : public SiteWrite {
  private:
   void submit_writes(Execution& execution, Submissions& submissions) const override {
     SiteOperations operations(1);
-    auto& [site, operation] = operations.front();
+    auto& [site, operation, is_secondary] = operations.front();
     site = static_cast<SiteId>(execution.evaluate(site_).get_integer());
     program_.build_operation({.parameters = execution.values}, site, "",
                              execution.get_context().environment, operation);
@@ -158,10 +141,19 @@ class ProgramWrite : public SiteWrite {
 class RowInsert final : public ProgramWrite, public CountedWrite {
  public:
   RowInsert(OperatorPointer input, std::vector<logical::RowTemplate> templates, Program program,
-            ColumnIds columns)
+            ColumnIds columns, const WriteCompletion::TablePlan* completion)
       : ProgramWrite(std::move(program), std::move(columns)),
         input_(std::move(input)),
-        templates_(std::move(templates)) {
+        templates_(std::move(templates)),
+        reporter_(table_, program_.get_definition()),
+        completion_(reporter_.runs_at_site() ? nullptr : completion) {
+    const ProgramDefinition& definition = program_.get_definition();
+    const std::optional<std::uint32_t> arbiter = definition.conflict_index_position;
+    if (definition.conflict_action != ConflictAction::fail &&
+        (arbiter ? table_.indexes[*arbiter].is_global()
+                 : std::ranges::any_of(table_.indexes, &Index::is_global))) {
+      global_arbiters_ = completion;
+    }
     for (const logical::RowTemplate& row : templates_) {
       for (const std::uint32_t column : row.identity_columns) identity_columns_.insert(column);
       has_subquery_ |= classify_work(row.columns) == Continuation::more_rounds;
@@ -174,11 +166,22 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
   SiteOperations build_operations(const EvaluationContext& context, SiteId home_site,
                                   SiteId site_count) const override {
     if (input_ || has_subquery_ || !identity_columns_.empty()) return {};
+    // Several rows may repeat a key, which an Execution checks once.
+    if (completion_ != nullptr &&
+        (templates_.size() > 1 ||
+         std::ranges::any_of(table_.foreign_keys, &ForeignKey::is_deferrable)))
+      return {};
     std::vector<Row> rows;
     rows.reserve(templates_.size());
     for (const logical::RowTemplate& row : templates_) rows.push_back(evaluate_row(row, context));
     std::vector<std::uint32_t> row_operations;
-    return distribute_rows(rows, context, home_site, site_count, row_operations);
+    SiteOperations operations =
+        distribute_rows(rows, context, home_site, site_count, row_operations);
+    if (completion_ != nullptr) {
+      complete_counted_insert(*completion_, rows.front(), context.environment, home_site,
+                              site_count, operations);
+    }
+    return operations;
   }
 
  private:
@@ -186,6 +189,7 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
     SiteOperations operations;
     std::vector<std::uint32_t> row_operations;
     std::optional<PlanTrace::Step> step;
+    std::string changed_rows;
   };
 
   static Row evaluate_row(const logical::RowTemplate& row, const EvaluationContext& context) {
@@ -218,7 +222,8 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
   void submit_writes(Execution& execution, Submissions& submissions) const override {
     // One operation must see all rows, to find those that DO UPDATE would affect twice.
     const bool is_one_chunk =
-        input_ == nullptr || program_.get_definition().conflict_action == ConflictAction::do_update;
+        input_ == nullptr || global_arbiters_ != nullptr ||
+        program_.get_definition().conflict_action == ConflictAction::do_update;
     std::vector<Chunk> chunks;
     std::vector<Row> rows;
     MemoryGrant grant(execution);
@@ -247,11 +252,38 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
     } else {
       std::ranges::for_each(templates_, add_row);
     }
+    if (global_arbiters_ != nullptr && !rows.empty())
+      return propose_rows(execution, rows, submissions);
     if (!rows.empty() || chunks.empty()) chunks.push_back(encode_chunk(execution, rows));
     // Only now, or later pages of the input could have the new rows.
     for (Chunk& chunk : chunks) {
       submissions.push_back({execution.submit(std::move(chunk.operations), std::move(chunk.step)),
                              std::move(chunk.row_operations)});
+      execution.changed_rows += chunk.changed_rows;
+    }
+  }
+
+  void propose_rows(Execution& execution, std::vector<Row>& all_rows,
+                    Submissions& submissions) const {
+    for (const std::uint32_t column : identity_columns_)
+      assign_identity(execution, column, all_rows);
+    const ProgramDefinition& definition = program_.get_definition();
+    for (std::span<Row> rows = all_rows; !rows.empty();) {
+      const std::vector<SiteId> sites = find_conflict_sites(
+          execution, *global_arbiters_, definition.conflict_index_position, rows);
+      if (sites.size() < rows.size() && definition.conflict_action == ConflictAction::do_update) {
+        throw Error(error_code::cardinality_violation,
+                    "ON CONFLICT DO UPDATE command cannot affect row a second time");
+      }
+      Submission& submission = submissions.emplace_back();
+      SiteOperations operations =
+          distribute_rows(rows.first(sites.size()), execution.get_context(), execution.home_site,
+                          execution.site_count, submission.row_operations, sites);
+      std::optional<PlanTrace::Step> step = begin_step(execution);
+      if (step) step->sites.insert(sites.begin(), sites.end());
+      submission.request = execution.submit(std::move(operations), std::move(step));
+      execution.awaits_changed_rows = true;
+      rows = rows.subspan(sites.size());
     }
   }
 
@@ -266,6 +298,9 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
       chunk.step->sites.insert(
           get_row_site(table_, key, execution.home_site, execution.site_count));
       ++chunk.step->key_count;
+    }
+    for (std::size_t index = 0; completion_ != nullptr && index < rows.size(); ++index) {
+      reporter_.append_change({}, rows[index], chunk.changed_rows);
     }
     chunk.operations = distribute_rows(rows, execution.get_context(), execution.home_site,
                                        execution.site_count, chunk.row_operations);
@@ -298,11 +333,13 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
     }
   }
 
-  // Leaves `row_operations` empty if all rows are at one site.
-  SiteOperations distribute_rows(std::vector<Row>& rows, const EvaluationContext& context,
+  // Leaves `row_operations` empty if all rows are at one site. `sites` override their own.
+  SiteOperations distribute_rows(std::span<Row> rows, const EvaluationContext& context,
                                  SiteId home_site, SiteId site_count,
-                                 std::vector<std::uint32_t>& row_operations) const {
+                                 std::vector<std::uint32_t>& row_operations,
+                                 std::span<const SiteId> sites = {}) const {
     const auto get_site = [&](const Row& row) {
+      if (!sites.empty()) return sites[&row - rows.data()];
       return get_row_site(table_, row[get_site_column(table_)], home_site, site_count);
     };
     SiteOperations operations;
@@ -328,6 +365,10 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
 
   OperatorPointer input_;
   std::vector<logical::RowTemplate> templates_;
+  ChangeReporter reporter_;
+  const WriteCompletion::TablePlan* completion_;  // Set if the gateway reports the rows.
+  const WriteCompletion::TablePlan* global_arbiters_ =
+      nullptr;  // Set if ON CONFLICT uses a global key.
   absl::btree_set<std::uint32_t> identity_columns_;
   bool has_subquery_ = false;
   bool has_volatile_call_ = false;
@@ -445,9 +486,10 @@ class KeyedWrite final : public ProgramWrite {
 }  // namespace
 
 OperatorPointer make_row_insert(OperatorPointer input, std::vector<logical::RowTemplate> templates,
-                                Program program, ColumnIds columns) {
+                                Program program, ColumnIds columns,
+                                const WriteCompletion::TablePlan* completion) {
   return std::make_unique<RowInsert>(std::move(input), std::move(templates), std::move(program),
-                                     std::move(columns));
+                                     std::move(columns), completion);
 }
 
 OperatorPointer make_series_insert(logical::Series series, Expression site, Program program,
@@ -476,6 +518,22 @@ OperatorPointer make_fragment_write(const Fragment& fragment, std::vector<Expres
            });
   };
   return make_choice(is_one_site, std::move(write), std::move(alternative));
+}
+
+SiteId get_row_site(const Table& table, const Value& value, SiteId home_site, SiteId site_count) {
+  if (table.fixed_site != 0) return table.fixed_site;
+  // The site reports the NOT NULL violation.
+  if (value.is_null()) return home_site;
+  if (value.get_integer() >= 1 && value.get_integer() <= site_count) {
+    return static_cast<SiteId>(value.get_integer());
+  }
+  const std::string& column_name = table.columns[get_site_column(table)].name;
+  Error error(error_code::check_violation,
+              fmt::format("site column \"{}\" of relation \"{}\" is {}, but must be from 1 to {}",
+                          column_name, table.name, value.get_integer(), site_count));
+  error.table_name = table.name;
+  error.column_name = column_name;
+  throw std::move(error);
 }
 
 }  // namespace interlock::sql

@@ -5,14 +5,19 @@
 #include "sql/execute/fragment.h"
 #include "sql/execute/program.h"
 #include "sql/operators/operator.h"
+#include "sql/plan/write_completion.h"
 
 // The writes whose rows or keys the gateway computes. Each does all of its reading in start(). It
 // returns a row for each row that it wrote, with the outputs of its program in `columns`.
 namespace interlock::sql {
 
-// `input` is null if each of `templates` is one row.
+// Returns the site of a row whose first key column is `value`. Throws Error if there is none.
+SiteId get_row_site(const Table& table, const Value& value, SiteId home_site, SiteId site_count);
+
+// `input` is null if each of `templates` is one row. `completion` is null if the rows need none.
 OperatorPointer make_row_insert(OperatorPointer input, std::vector<logical::RowTemplate> templates,
-                                Program program, ColumnIds columns);
+                                Program program, ColumnIds columns,
+                                const WriteCompletion::TablePlan* completion);
 
 // Has `site`, which is not used for a table with a fixed site, generate the rows.
 OperatorPointer make_series_insert(logical::Series series, Expression site, Program program,

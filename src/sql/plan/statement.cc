@@ -8,6 +8,7 @@
 #include "sql/bind/statement_binder.h"
 #include "sql/logical/tree_summary.h"
 #include "sql/parse/lexer.h"
+#include "sql/plan/lock_statement.h"
 #include "sql/plan/planned_statement.h"
 #include "sql/rewrite/rewrite.h"
 
@@ -88,9 +89,11 @@ std::shared_ptr<const Statement> finish_plan(BindContext& context,
                                              const PrepareEnvironment& environment,
                                              BoundQuery query, StatementDescription description,
                                              ExplainMode mode = ExplainMode::none) {
-  description.privileges = context.shared->privileges.take_privileges();
+  description.privileges = context.shared->privileges.take_privileges(context.catalog);
   LogicalPlan plan = std::move(context.get_plan());
   plan.root = std::move(query.node);
+  plan.catalog = environment.catalog;
+  plan.is_nested = environment.is_nested;
   rewrite_plan(plan, environment.estimate_row_count);
   return make_planned_statement(std::move(description), std::move(plan), mode);
 }
@@ -103,7 +106,19 @@ std::shared_ptr<const Statement> prepare_statement(const ParsedStatement& parsed
   BindBudget budget;
   BindContext context{*environment.catalog, *environment.system_objects, budget, parsed.query};
   context.shared->privileges.set_role(environment.role);
+  if (parsed.node->node_case == PG_QUERY__NODE__NODE_LOCK_STMT)
+    return prepare_lock_statement(context, *parsed.node->lock_stmt);
   context.parameter_types.assign(declared_types.begin(), declared_types.end());
+  // A prepared statement keeps its parameter types, but an enum may have gained labels.
+  for (Type& type : context.parameter_types) {
+    if (!type.is_user_defined()) continue;
+    for (const auto& [name, current] : environment.catalog->get_types()) {
+      for (const Type candidate :
+           {current->column.type.id, get_array_type(current->column.type.id)}) {
+        if (candidate.get_oid() == type.get_oid()) type = candidate;
+      }
+    }
+  }
   context.parameter_types.resize(std::max(declared_types.size(), count_parameters(parsed.text)));
   context.get_plan().allocate_columns(context.parameter_types.size());
 

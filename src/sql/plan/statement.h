@@ -42,6 +42,7 @@ struct StatementDescription {
   // A read-only transaction may run it, and gets an error only if it reaches a write.
   bool writes_only_in_routines = false;
   bool writes_for_each_row = false;  // A query that calls a writing function for its rows.
+  bool is_internal = false;          // The client did not send it, and gets no result.
 };
 
 struct StatementResult {
@@ -78,6 +79,7 @@ struct PrepareEnvironment {
   RowCountEstimator estimate_row_count;  // Called only while the statement is prepared.
   // Who runs the statement. A schema change needs it; other plans without it are for every role.
   std::optional<std::string> role;
+  bool is_nested = false;  // It is a step of a schema change, which continues afterwards.
 };
 
 // Binds and plans SELECT, INSERT, UPDATE, DELETE, CALL or EXPLAIN. A declared parameter type

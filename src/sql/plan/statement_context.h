@@ -22,9 +22,12 @@
 
 namespace interlock::sql {
 
+class DeferredChecks;
+
 struct SiteOperation {
   SiteId site = 0;
   proto::Operation operation;
+  bool is_secondary = false;  // It completes a write, so its rows are not those of the statement.
 };
 
 using SiteOperations = std::vector<SiteOperation>;
@@ -52,6 +55,7 @@ class StatementContext : public RoundRunner {
   virtual SiteId get_site_count() const = 0;
   virtual ClusterVersion get_cluster_version() const = 0;
   virtual Environment& get_environment() = 0;
+  virtual DeferredChecks& get_deferred_checks() = 0;
   // These send a NOTICE or a WARNING to the client.
   virtual void add_notice(std::string message) = 0;
   virtual void add_warning(std::string message) = 0;

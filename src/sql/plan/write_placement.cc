@@ -8,6 +8,7 @@
 #include "sql/plan/colocation.h"
 #include "sql/plan/placement.h"
 #include "sql/plan/site_write.h"
+#include "sql/rewrite/effects.h"
 
 namespace interlock::sql {
 namespace {
@@ -26,6 +27,22 @@ void convert_conflict_expression(Expression& expression, const logical::Insert& 
     if (!excluded.contains(node.index)) return localize_columns(node, insert);
     node.index = node.index - excluded.first_column + insert.table->columns.size();
   });
+}
+
+bool may_move_rows(const logical::Modify& modify) {
+  return modify.table->fixed_site == 0 &&
+         std::ranges::any_of(modify.assignments, [&](const Assignment& assignment) {
+           return assignment.column == modify.table->get_primary_key().columns.front() &&
+                  assignment.value !=
+                      make_column(modify.first_column + assignment.column, assignment.value.type);
+         });
+}
+
+ProgramDefinition define_insertion(const logical::Insert& insert) {
+  return {.kind = ProgramKind::insert,
+          .assignments = insert.assignments,
+          .conflict_action = insert.conflict_action,
+          .conflict_index_position = insert.conflict_index_position};
 }
 
 ProgramDefinition define_modification(const logical::Modify& modify,
@@ -113,26 +130,62 @@ OperatorPointer GatewayCompiler::place_write(const LogicalNode& node, const Dema
     return nullptr;
   }
 
+  const auto* insert = write.get_if<logical::Insert>();
+  const ChangeReporter reporter(
+      *table->table, insert != nullptr ? define_insertion(*insert)
+                                       : define_modification(*write.get_if<logical::Modify>(), {}));
+  const WriteCompletion::TablePlan* completion = nullptr;
+  if (reporter.is_needed()) {
+    completion = &completion_->add_table(*get_plan().catalog, table->table,
+                                         insert == nullptr || !insert->assignments.empty());
+  }
   OperatorPointer placed;
-  if (write.get_if<logical::Insert>() != nullptr) {
-    placed = compile_insert(write, std::move(returning), subqueries);
+  if (insert != nullptr) {
+    placed = compile_insert(write, std::move(returning), subqueries, completion);
   } else {
+    refuse_if(version_ < ClusterVersion::v3 && may_move_rows(*write.get_if<logical::Modify>()),
+              "updating the site column before every node is upgraded");
     placed = place_modify(write, returning);
     // A second round costs less than an exclusive lock on a counter that could be reserved.
     const bool keeps_reservation = placed && locks_counter_in_scan(write);
     if (!placed) placed = compile_keyed_modify(write, returning);
     if (!keeps_reservation) placed = add_write_fragment(write, returning, std::move(placed));
   }
+  const auto point = completion_points_.find(&write);
+  if (point != completion_points_.end() || completion != nullptr) {
+    placed = add_completion(
+        std::move(placed), completion_,
+        point != completion_points_.end() ? point->second : CompletionPoint::after_input,
+        reporter.runs_at_site());
+  }
   return subqueries.add_subqueries(std::move(placed));
 }
 
+void GatewayCompiler::find_completion_points(const LogicalNode& node, bool is_in_common_table) {
+  if (node.get_if<logical::Call>() != nullptr) is_in_common_table = false;
+  if (is_in_common_table && find_written_table(node) != nullptr)
+    completion_points_[&node] = CompletionPoint::later;
+  if (node.get_if<logical::With>() == nullptr || !summarize(node.inputs[0]).has_write) {
+    for (const LogicalNode& input : node.inputs) find_completion_points(input, is_in_common_table);
+    return;
+  }
+  const LogicalNode* body = &node;
+  while (body->get_if<logical::With>() != nullptr) body = &body->inputs[1];
+  const LogicalNode& source = find_pipeline_source(*body, false);
+  if (find_written_table(source) != nullptr) {
+    completion_points_[&source] = CompletionPoint::after_input;
+  } else {
+    completion_points_[body] = CompletionPoint::before_input;
+  }
+  find_completion_points(node.inputs[0], true);
+  find_completion_points(node.inputs[1], is_in_common_table);
+}
+
 OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returning returning,
-                                                SubqueryExtractor& subqueries) {
+                                                SubqueryExtractor& subqueries,
+                                                const WriteCompletion::TablePlan* completion) {
   const auto& insert = *node.get_if<logical::Insert>();
-  ProgramDefinition definition{.kind = ProgramKind::insert,
-                               .assignments = insert.assignments,
-                               .conflict_action = insert.conflict_action,
-                               .conflict_index_position = insert.conflict_index_position};
+  ProgramDefinition definition = define_insertion(insert);
   if (!insert.conditions.empty()) definition.filter = make_and(insert.conditions);
   visit_expressions(definition, [&](Expression& expression) {
     refuse_if(has_subquery_with_side_effects(get_plan(), expression),
@@ -149,14 +202,16 @@ OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returni
         subqueries.extract(column, [](ColumnId) { return false; });
       }
     }
-  } else if (OperatorPointer placed = place_series_insert(node, definition, returning.columns)) {
+  } else if (OperatorPointer placed =
+                 completion != nullptr ? nullptr
+                                       : place_series_insert(node, definition, returning.columns)) {
     return placed;
   } else {
     input = compile(node.inputs[0], make_input_demand(node, {}));
   }
   return make_row_insert(std::move(input), std::move(templates),
-                         Program(insert.table, std::move(definition)),
-                         std::move(returning.columns));
+                         Program(insert.table, std::move(definition)), std::move(returning.columns),
+                         completion);
 }
 
 // For rows that depend only on a series of integers, and all go to one site.

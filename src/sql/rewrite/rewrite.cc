@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "sql/rewrite/effects.h"
+#include "sql/rewrite/global_lookups.h"
 #include "sql/rewrite/inlining.h"
 #include "sql/rewrite/pushdown.h"
 #include "sql/rewrite/row_by_row_writes.h"
@@ -50,6 +51,7 @@ void rewrite_plan(LogicalPlan& plan, const RowCountEstimator& estimate_row_count
   push_conditions_and_limits(plan);
   limit_extreme_aggregates(plan);
   hoist_reads_before_writes(plan);
+  route_by_global_keys(plan);
 }
 
 }  // namespace interlock::sql

@@ -100,7 +100,8 @@ bool has_ordered_index(const logical::Scan& scan, const Conditions& conditions, 
   };
   return std::ranges::any_of(scan.table->indexes, [&](const Index& index) {
     const auto position = std::ranges::find(index.columns, column - scan.first_column);
-    return index.state == IndexState::ready && position != index.columns.end() &&
+    return index.state == IndexState::ready && !index.predicate &&
+           position != index.columns.end() &&
            std::all_of(index.columns.begin(), position, is_fixed);
   });
 }

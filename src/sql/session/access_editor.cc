@@ -7,6 +7,7 @@
 #include "sql/catalog/keys.h"
 #include "sql/ddl/commands.h"
 #include "sql/session/session.h"
+#include "sql/session/system_catalog.h"
 
 namespace interlock::sql {
 
@@ -17,7 +18,7 @@ AccessEditor::AccessEditor(Session& session)
 
 std::vector<AccessEditor::AccessRow> AccessEditor::list_access_rows() const {
   std::vector<AccessRow> rows = {locate_row(identify_database(session_.get_engine().database_name)),
-                                 locate_row(identify_public_schema())};
+                                 locate_row(identify_schema(public_schema))};
   for (const OwnedObject& object : list_owned_objects(*catalog_))
     rows.push_back(locate_row(object));
   for (const std::shared_ptr<const User>& role : list_roles(*catalog_)) {
@@ -92,13 +93,18 @@ OwnedObject AccessEditor::resolve_object(PgQuery__ObjectType type, const Node& n
     case PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE:
     case PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE: {
       const PgQuery__ObjectWithArgs& object = *name.object_with_args;
-      const std::string_view routine_name = get_object_name({object.objname, object.n_objname});
+      const std::string routine_name = catalog_->resolve_name(
+          NameKind::routine, get_qualified_name({object.objname, object.n_objname}));
+      BindBudget budget;
+      const BindContext context{*catalog_, *make_prepare_environment(nullptr).system_objects,
+                                budget};
       const std::shared_ptr<const Routine> routine = catalog_->find_routine(routine_name);
-      if (routine && matches_routine(object, type, *routine)) return identify_object(*routine);
+      if (routine && matches_routine(context, object, type, *routine))
+        return identify_object(*routine);
       throw_error(error_code::undefined_function, "routine \"{}\" does not exist", routine_name);
     }
     case PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA:
-      if (get_string(name) == "public") return identify_public_schema();
+      if (catalog_->has_schema(get_string(name))) return identify_schema(get_string(name));
       throw_error(error_code::invalid_schema_name, "schema \"{}\" does not exist",
                   get_string(name));
     case PG_QUERY__OBJECT_TYPE__OBJECT_DATABASE:
@@ -113,7 +119,8 @@ OwnedObject AccessEditor::resolve_object(PgQuery__ObjectType type, const Node& n
 
 OwnedObject AccessEditor::resolve_relation(PgQuery__ObjectType type,
                                            const PgQuery__RangeVar& relation) const {
-  std::optional<OwnedObject> object = find_owned_relation(*catalog_, get_relation_name(relation));
+  std::optional<OwnedObject> object = find_owned_relation(
+      *catalog_, catalog_->resolve_name(NameKind::relation, get_qualified_name(relation)));
   if (!object)
     throw_error(error_code::undefined_table, "relation \"{}\" does not exist", relation.relname);
   // TABLE stands for any relation.

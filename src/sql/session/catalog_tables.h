@@ -1,13 +1,20 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
+#include "sql/session/session_functions.h"
 #include "sql/session/system_catalog.h"
+#include "sql/system/catalog_snapshot.h"
 
 namespace interlock::sql {
 
-// Returns the tables of pg_catalog and information_schema, each with a subset of PostgreSQL's
-// columns. Some have further columns at the end, on which client_queries.h relies.
+// The tables, views and functions of sql/system, as a session runs them.
+
 std::vector<VirtualTableDefinition> define_catalog_tables();
+std::span<const SessionFunctionDefinition> get_catalog_functions();
+
+// Returns the catalog as the running statement first saw it.
+const CatalogSnapshot& get_catalog_snapshot(Session& session);
 
 }  // namespace interlock::sql

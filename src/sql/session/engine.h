@@ -1,17 +1,20 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <span>
 #include <string>
 #include <string_view>
 #include <utility>
 
+#include "base/task.h"
 #include "base/time.h"
 #include "kv/query_resources.h"
 #include "kv/session_survey.h"
 #include "kv/transaction_service.h"
 #include "sql/session/catalog_cache.h"
 #include "sql/session/row_count_cache.h"
+#include "sql/session/search_path.h"
 #include "sql/session/sequence_client.h"
 #include "sql/session/statement_cache.h"
 #include "sql/session/statement_statistics.h"
@@ -59,6 +62,8 @@ struct Engine {
   RowCountCache row_count_cache;
   SequenceClient sequence_client;
   StatementCache statement_cache;
+  SearchPathCache search_path_cache;
+  std::list<Task<>> background_tasks;  // They outlive the sessions that started them.
   StatementStatistics statement_statistics;
 };
 

@@ -128,7 +128,12 @@ void plan_grant(AccessEditor& editor, const Node& node) {
   check_schemas(editor, names);
   editor.resolve_roles({statement.grantees, statement.n_grantees}, true);
   for (const OwnedObject& object : list_owned_objects(editor.get_catalog())) {
-    if (is_of_type(object.kind, statement.objtype)) apply_to_object(editor, statement, object);
+    const bool is_in_schemas =
+        std::ranges::count(get_strings(names),
+                           editor.get_catalog().split_name(object.name).schema) != 0;
+    if (is_in_schemas && object.kind != ObjectKind::schema &&
+        is_of_type(object.kind, statement.objtype))
+      apply_to_object(editor, statement, object);
   }
 }
 
@@ -146,6 +151,8 @@ void plan_default_privileges(AccessEditor& editor, const Node& node) {
       owners = editor.resolve_roles(items);
     } else {
       check_schemas(editor, items);
+      refuse_if(items.size() != 1 || get_string(*items.front()) != public_schema,
+                "ALTER DEFAULT PRIVILEGES IN a SCHEMA other than public");
       is_in_schema = true;
     }
   }

@@ -12,7 +12,7 @@ MergedRound::Range MergedRound::add_operations(SiteOperations operations) {
   constexpr std::size_t typical_operation_count = 16;
   if (positions_.empty()) positions_.reserve(typical_operation_count);
   const std::size_t begin = positions_.size();
-  for (auto& [site, operation] : operations) {
+  for (auto& [site, operation, is_secondary] : operations) {
     int part_index = 0;
     while (part_index < round_.parts_size() && round_.parts(part_index).site() != site) {
       ++part_index;

@@ -22,14 +22,16 @@ void change_owner(AccessEditor& editor, const OwnedObject& object, const PgQuery
   editor.get_privileges().check_owner(object);
   editor.check_member(owner);
   if (!editor.get_privileges().is_superuser()) {
-    RolePrivileges(catalog, owner).check_privilege({identify_public_schema(), privilege::create});
+    RolePrivileges(catalog, owner)
+        .check_privilege(
+            {identify_schema(catalog.split_name(object.name).schema), privilege::create});
   }
   set_owner(editor, AccessEditor::locate_row(object), owner);
 
   const std::string& old_owner = get_access(catalog, object).owner;
   if (object.kind == ObjectKind::database &&
-      get_access(catalog, identify_public_schema()).owner == old_owner) {
-    set_owner(editor, AccessEditor::locate_row(identify_public_schema()), owner);
+      get_access(catalog, identify_schema(public_schema)).owner == old_owner) {
+    set_owner(editor, AccessEditor::locate_row(identify_schema(public_schema)), owner);
   } else if (object.kind == ObjectKind::sequence && owner != old_owner) {
     refuse_if(catalog.get_sequences().find_by_name(object.name)->owner_table_id != 0,
               "changing the owner of a column's sequence apart from its table's");
@@ -66,7 +68,8 @@ std::vector<std::string> resolve_old_owners(const AccessEditor& editor, NodeList
 
 void plan_relation_owner(AccessEditor& editor, const Node& node) {
   const PgQuery__AlterTableStmt& statement = *node.alter_table_stmt;
-  const std::string_view name = get_relation_name(*statement.relation);
+  const std::string name = editor.get_catalog().resolve_name(
+      NameKind::relation, get_qualified_name(*statement.relation));
   if (statement.missing_ok != 0 && !find_owned_relation(editor.get_catalog(), name)) {
     return editor.send_notice(fmt::format("relation \"{}\" does not exist, skipping", name));
   }

@@ -23,6 +23,7 @@ PendingStatement::PendingStatement(Session& session, MergedRound& next_round,
     // and free than the statement costs to plan (journal/pipelined-sessions.md).
     if (SiteOperations operations = statement_->build_counted_operations(*this, parameters);
         !operations.empty()) {
+      secondary_count_ = std::ranges::count_if(operations, &SiteOperation::is_secondary);
       request_round(std::move(operations), Continuation::cannot_fail);
       return;
     }
@@ -82,6 +83,7 @@ void PendingStatement::receive_results(Result<OperationResults> results) {
     return;
   }
   if (!task_) {
+    results->resize(results->size() - secondary_count_);
     for (const proto::OperationResult& result : *results) result_.row_count += result.row_count();
     state_ = State::succeeded;
     return;
@@ -207,6 +209,10 @@ bool PendingStatement::can_recover_from(const Error& error) const {
   // Classes 40 and 57 are aborts, cancellation and shutdown.
   return !session_.get_scheduler().has_attempt_ended() && !error.code.starts_with("40") &&
          !error.code.starts_with("57") && error.code != error_code::stale_catalog;
+}
+
+DeferredChecks& PendingStatement::get_deferred_checks() {
+  return session_.get_transaction().get_deferred_checks();
 }
 
 void PendingStatement::add_warning(std::string message) {

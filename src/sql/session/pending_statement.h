@@ -67,6 +67,7 @@ class PendingStatement final : public StatementContext {
   ClusterVersion get_cluster_version() const override;
   Task<> sleep_for(Duration duration) override;
   Environment& get_environment() override;
+  DeferredChecks& get_deferred_checks() override;
   void add_notice(std::string message) override;
   void add_warning(std::string message) override;
   Task<> drain_notices() override;
@@ -123,6 +124,7 @@ class PendingStatement final : public StatementContext {
   bool is_whole_transaction_;
   Cursor* cursor_;
   std::size_t round_count_ = 0;
+  std::size_t secondary_count_ = 0;  // Of the counted operations. They come last.
   bool can_request_round_ = true;
   bool has_large_read_ = false;  // One of its reads has stopped after a page.
   // The settings at each open savepoint of this statement, the outermost first.

@@ -9,7 +9,9 @@
 #include <string>
 #include <vector>
 
+#include "sql/catalog/objects.h"
 #include "sql/parse/relation_name.h"
+#include "sql/session/catalog_tables.h"
 #include "sql/session/role_tables.h"
 #include "sql/session/row_builder.h"
 #include "sql/session/session.h"
@@ -38,14 +40,10 @@ std::string resolve_role(Session& session, const Value& argument) {
 }
 
 std::optional<OwnedObject> find_object_by_oid(Session& session, ObjectKind kind, std::int64_t oid) {
-  if (kind == ObjectKind::schema) return identify_public_schema();
   if (kind == ObjectKind::database) return identify_database(session.get_engine().database_name);
-  for (const auto& [name, table] : session.get_catalog()->get_tables()) {
-    if (make_oid(table->id) == oid) return identify_object(*table);
-  }
-  for (const auto& [id, sequence] : session.get_catalog()->get_sequences().get_all()) {
-    if (make_oid(id) == oid) return identify_object(*sequence);
-  }
+  if (const CatalogObject* object = get_catalog_snapshot(session).find_object(oid))
+    return object->find_owned_object();
+  if (kind == ObjectKind::schema) return identify_schema(public_schema);
   return std::nullopt;
 }
 
@@ -56,7 +54,7 @@ std::optional<OwnedObject> resolve_object(Session& session, ObjectKind kind,
   if (is_oid(argument)) return find_object_by_oid(session, kind, argument.get_integer());
   const std::string& name = argument.get_string();
   if (kind == ObjectKind::schema) {
-    if (name == "public") return identify_public_schema();
+    if (catalog.has_schema(name) || is_system_schema(name)) return identify_schema(name);
     throw_error(error_code::invalid_schema_name, "schema \"{}\" does not exist", name);
   }
   if (kind == ObjectKind::database) {
@@ -64,12 +62,13 @@ std::optional<OwnedObject> resolve_object(Session& session, ObjectKind kind,
     throw_error(error_code::invalid_catalog_name, "database \"{}\" does not exist", name);
   }
   if (kind == ObjectKind::function) {
-    if (const auto routine =
-            catalog.find_routine(parse_relation_name(name.substr(0, name.find('(')))))
+    if (const auto routine = catalog.find_routine(
+            catalog.resolve_text(NameKind::routine, name.substr(0, name.find('(')))))
       return identify_object(*routine);
     throw_error(error_code::undefined_function, "function \"{}\" does not exist", name);
   }
-  std::optional<OwnedObject> relation = find_owned_relation(catalog, parse_relation_name(name));
+  std::optional<OwnedObject> relation =
+      find_owned_relation(catalog, catalog.resolve_text(NameKind::relation, name));
   if (!relation) throw_error(error_code::undefined_table, "relation \"{}\" does not exist", name);
   if (kind == ObjectKind::sequence && relation->kind != kind) {
     throw_error(error_code::wrong_object_type, "\"{}\" is not a sequence", name);

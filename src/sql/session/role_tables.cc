@@ -123,7 +123,9 @@ Task<Rows> read_table_privileges(Session& session, const VirtualTable&) {
             (grant.grant_options & name.privilege) != 0 || grant.grantee == access.owner;
         rows.push_back(make_row(authorization.to_role_name(grant.grantor),
                                 is_public ? "PUBLIC" : authorization.to_role_name(grant.grantee),
-                                session.get_engine().database_name, "public", object.name,
+                                session.get_engine().database_name,
+                                std::string(session.get_catalog()->split_name(object.name).schema),
+                                std::string(session.get_catalog()->split_name(object.name).name),
                                 name.keyword, is_grantable ? "YES" : "NO",
                                 name.privilege == privilege::select ? "YES" : "NO"));
       }
@@ -153,7 +155,9 @@ std::string get_owner_name(Session& session, const OwnedObject& object) {
 Value format_grants(Session& session, const OwnedObject& object,
                     std::optional<std::uint32_t> column) {
   const Access& access = get_access(*session.get_catalog(), object);
-  return access == make_initial_access(object.kind, access.owner)
+  // For a schema, NULL would mean that PUBLIC has no privilege.
+  return object != identify_schema(public_schema) &&
+                 access == make_initial_access(object, access.owner)
              ? Value()
              : format_access(session, access, column);
 }
@@ -185,7 +189,7 @@ std::vector<VirtualTableDefinition> define_role_tables() {
        "pg_catalog", read_for_each_role<list_settings>},
       {{"pg_default_acl",
         {{"oid", oid}, {"defaclrole", oid}, {"defaclnamespace", oid},
-         {"defaclobjtype", single_byte_char}, {"defaclacl", text_array}}},
+         {"defaclobjtype", single_byte_char}, {"defaclacl", text_array}}, 826},
        "pg_catalog", read_for_each_role<list_default_privileges>},
       {{"table_privileges", privilege_columns}, "information_schema", read_table_privileges},
       {{"role_table_grants", privilege_columns}, "information_schema", read_table_privileges},

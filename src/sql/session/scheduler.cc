@@ -314,7 +314,9 @@ void Scheduler::deliver_results(bool withholds_last_result) {
       cursor->add_page(rows, is_suspended ? std::move(statement) : nullptr);
       continue;
     }
-    session_.get_client().deliver_result(first.get_description(), std::move(first.get_result()));
+    if (!first.get_description().is_internal) {
+      session_.get_client().deliver_result(first.get_description(), std::move(first.get_result()));
+    }
     statements_.pop_front();
   }
   speculative_sites_ = 0;

@@ -126,8 +126,8 @@ Task<T> use_sequence(Session& session, Find find, Use use) {
 template <Task<Value> (*use)(Session&, const Sequence&, const Row&), Privileges privileges>
 Task<Value> call_with_sequence(Session& session, Row arguments) {
   if (std::ranges::any_of(arguments, &Value::is_null)) co_return Value();
-  const std::string name = parse_relation_name(arguments[0].get_string());
   const auto find = [&](const Catalog& catalog) {
+    const std::string name = catalog.resolve_text(NameKind::relation, arguments[0].get_string());
     if (auto sequence = catalog.get_sequences().find_by_name(name)) {
       session.get_authorization().get_privileges().check_privilege(
           {identify_object(*sequence), privileges});
@@ -211,10 +211,20 @@ Task<Value> read_last_value(Session& session, const Sequence& sequence, const Ro
   co_return last.is_called() ? Value(last.value()) : Value();
 }
 
+// Returns {last_value, is_called}, for a sequence that is read as a table.
+Task<Value> read_state(Session& session, const Sequence& sequence, const Row&) {
+  const CounterStates states = co_await read_counters(session, sequence);
+  const proto::SequenceOrigin last = sequence.find_last_value(states);
+  Row state(2, Value(last.value()));
+  state.back() = Value(last.is_called());
+  co_return make_array(std::move(state));
+}
+
 Task<Value> find_serial_sequence(Session& session, Row arguments) {
   if (std::ranges::any_of(arguments, &Value::is_null)) co_return Value();
   co_await session.refresh_catalog(InDoubtChange::ignore);
-  const std::string name = parse_relation_name(arguments[0].get_string());
+  const std::string name =
+      session.get_catalog()->resolve_text(NameKind::relation, arguments[0].get_string());
   const std::shared_ptr<const Table> table = session.get_catalog()->find_table(name);
   if (table == nullptr)
     throw_error(error_code::undefined_table, "relation \"{}\" does not exist", name);
@@ -224,49 +234,9 @@ Task<Value> find_serial_sequence(Session& session, Row arguments) {
                 arguments[1].get_string(), name);
   for (const auto& [id, sequence] : session.get_catalog()->get_sequences().get_all()) {
     if (sequence->owner_table_id == table->id && sequence->owner_column == *column)
-      co_return Value("public." + quote_identifier(sequence->name));
+      co_return Value(session.get_catalog()->format_qualified_name(sequence->name));
   }
   co_return Value();
-}
-
-Value make_text(std::string_view text) { return Value(std::string(text)); }
-
-Task<std::vector<Row>> read_pg_sequences(Session& session, const VirtualTable&) {
-  co_await session.refresh_catalog(InDoubtChange::fail);
-  const std::shared_ptr<const Catalog> catalog = session.get_catalog();
-  const Row no_arguments;
-  std::vector<Row> rows;
-  for (const auto& [id, found] : catalog->get_sequences().get_all()) {
-    const Sequence sequence =
-        resolve_site_count(*found, session.get_engine().transactions.get_site_count());
-    Value last_value;
-    if (session.get_authorization().get_privileges().has_privilege(
-            {identify_object(sequence), can_read})) {
-      last_value = co_await read_last_value(session, sequence, no_arguments);
-    }
-    rows.push_back({make_text("public"), Value(sequence.name),
-                    Value(get_owner_name(session, identify_object(sequence))),
-                    Value(format_type(sequence.type)), Value(sequence.start),
-                    Value(sequence.min_value), Value(sequence.max_value), Value(sequence.increment),
-                    Value(sequence.is_cycling), Value(sequence.cache_size), last_value});
-  }
-  co_return rows;
-}
-
-Task<std::vector<Row>> read_standard_sequences(Session& session, const VirtualTable&) {
-  co_await session.refresh_catalog(InDoubtChange::fail);
-  std::vector<Row> rows;
-  for (const auto& [id, sequence] : session.get_catalog()->get_sequences().get_all()) {
-    if (sequence->is_identity) continue;
-    Row& row = rows.emplace_back(Row{Value(session.get_engine().database_name), make_text("public"),
-                                     Value(sequence->name), Value(format_type(sequence->type))});
-    for (const std::int64_t number :
-         {sequence->start, sequence->min_value, sequence->max_value, sequence->increment}) {
-      row.emplace_back(std::to_string(number));
-    }
-    row.push_back(make_text(sequence->is_cycling ? "YES" : "NO"));
-  }
-  co_return rows;
 }
 
 }  // namespace
@@ -293,6 +263,8 @@ std::span<const SessionFunctionDefinition> get_sequence_functions() {
        at_once},
       {{"interlock_advance_sequence", {text, bigint}, bigint},
        call_with_sequence<advance_counters, privilege::update>},
+      {{"interlock_sequence_state", {text}, bigint_array},
+       call_with_sequence<read_state, can_read>},
       {{"lastval", {}, bigint}, get_last_session_value, false, at_once},
       {{"nextval", {text}, bigint},
        call_with_sequence<take_next_value, can_advance>,
@@ -305,25 +277,6 @@ std::span<const SessionFunctionDefinition> get_sequence_functions() {
        call_with_sequence<set_value, privilege::update>},
   };
   return functions;
-}
-
-std::vector<VirtualTableDefinition> define_sequence_views() {
-  using enum TypeId;
-  // clang-format off
-  return {
-      {{"pg_sequences",
-        {{"schemaname", text}, {"sequencename", text}, {"sequenceowner", text}, {"data_type", text},
-         {"start_value", bigint}, {"min_value", bigint}, {"max_value", bigint},
-         {"increment_by", bigint}, {"cycle", boolean}, {"cache_size", bigint},
-         {"last_value", bigint}}},
-       "pg_catalog", read_pg_sequences},
-      {{"sequences",
-        {{"sequence_catalog", text}, {"sequence_schema", text}, {"sequence_name", text},
-         {"data_type", text}, {"start_value", text}, {"minimum_value", text},
-         {"maximum_value", text}, {"increment", text}, {"cycle_option", text}}},
-       "information_schema", read_standard_sequences},
-  };
-  // clang-format on
 }
 
 }  // namespace interlock::sql

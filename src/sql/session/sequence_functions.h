@@ -24,7 +24,4 @@ Task<std::vector<std::int64_t>> allocate_identity_values(Session& session, const
 
 // nextval(), setval() and the like.
 std::span<const SessionFunctionDefinition> get_sequence_functions();
-// pg_sequences and information_schema.sequences.
-std::vector<VirtualTableDefinition> define_sequence_views();
-
 }  // namespace interlock::sql

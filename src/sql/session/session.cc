@@ -178,7 +178,9 @@ Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_b
   settings_.forbid_read_write_mode();
   transaction_.begin_schema_change(get_catalog());
   const std::shared_ptr<const Catalog> earlier_catalog = get_catalog();
-  scheduler_.start_statement(std::move(plan), {}, is_whole_transaction_);
+  scheduler_.start_statement(
+      std::move(plan), {},
+      is_whole_transaction_ && parsed.node->node_case != PG_QUERY__NODE__NODE_DO_STMT);
   if (transaction_.has_cursors() && parsed.node->node_case != PG_QUERY__NODE__NODE_RENAME_STMT) {
     co_await scheduler_.finish_statements();
     transaction_.check_cursor_tables(*earlier_catalog);
@@ -266,8 +268,18 @@ void Session::cancel_statement() {
 }
 
 const std::shared_ptr<const Catalog>& Session::get_catalog() const {
-  return transaction_.get_catalog() ? transaction_.get_catalog()
-                                    : engine_.catalog_cache.get_catalog();
+  const std::shared_ptr<const Catalog>& source =
+      transaction_.get_catalog() ? transaction_.get_catalog() : engine_.catalog_cache.get_catalog();
+  const std::string& setting = settings_.get_search_path();
+  if (source->get_schemas().empty() && setting == default_search_path &&
+      is_default_search_path(source->get_search_path()))
+    return source;
+  const std::string& user_name = authorization_.get_user_name();
+  if (resolved_.source != source || resolved_.setting != setting) {
+    resolved_ = {source, setting,
+                 engine_.search_path_cache.apply_search_path(source, setting, user_name)};
+  }
+  return resolved_.catalog;
 }
 
 Task<> Session::refresh_catalog(InDoubtChange in_doubt_change) {

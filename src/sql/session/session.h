@@ -86,6 +86,8 @@ class Session {
   // As execute_plan() and flush_results(), but the result goes to the returned cursor.
   Task<std::shared_ptr<Cursor>> open_cursor(std::shared_ptr<const Statement> plan, Row parameters,
                                             CursorOptions options);
+  // Runs the checks of DeferredChecks::prepare_checks(). No statement may be pending.
+  Task<> run_deferred_checks(bool is_commit);
   // Delivers every pending result.
   Task<> flush_results() { return scheduler_.finish_statements(); }
   // As flush_results(), and commits unless a transaction block is open.
@@ -170,6 +172,13 @@ class Session {
   // The oldest catalog with which this batch has planned a statement.
   std::shared_ptr<const Catalog> batch_catalog_;
   int repeat_count_ = 0;  // Of this batch.
+  // The last result of get_catalog(), and what it was derived from.
+  struct ResolvedCatalog {
+    std::shared_ptr<const Catalog> source;
+    std::string setting;
+    std::shared_ptr<const Catalog> catalog;
+  };
+  mutable ResolvedCatalog resolved_;
   // After an error its statement may be pending, although open_cursor() has ended.
   std::shared_ptr<Cursor> opening_cursor_;
   TransactionState transaction_;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "sql/parse/nodes.h"
+#include "sql/parse/quoting.h"
 #include "sql/session/session.h"
 
 namespace interlock::sql {
@@ -44,6 +45,8 @@ const char* find_command_name(const PgQuery__Node& node) {
       return *node.deallocate_stmt->name != '\0' ? "DEALLOCATE" : "DEALLOCATE ALL";
     case PG_QUERY__NODE__NODE_CLOSE_PORTAL_STMT:
       return *node.close_portal_stmt->portalname != '\0' ? "CLOSE CURSOR" : "CLOSE CURSOR ALL";
+    case PG_QUERY__NODE__NODE_CONSTRAINTS_SET_STMT:
+      return "SET CONSTRAINTS";
     case PG_QUERY__NODE__NODE_UNLISTEN_STMT:
       return "UNLISTEN";
     case PG_QUERY__NODE__NODE_VACUUM_STMT:
@@ -100,10 +103,42 @@ std::vector<Row> execute_show(const Settings& settings, std::string_view name) {
 void execute_vacuum(Session& session, const PgQuery__VacuumStmt& statement) {
   if (statement.is_vacuumcmd) session.check_outside_block("VACUUM");
   for (const PgQuery__Node* node : std::span(statement.rels, statement.n_rels)) {
-    const char* name = node->vacuum_relation->relation->relname;
+    const std::string name = session.get_catalog()->resolve_name(
+        NameKind::relation, get_qualified_name(*node->vacuum_relation->relation));
     if (!session.get_catalog()->find_table(name)) {
       throw_error(error_code::undefined_table, "relation \"{}\" does not exist", name);
     }
+  }
+}
+
+void set_constraint_modes(Session& session, const PgQuery__ConstraintsSetStmt& statement) {
+  warn_outside_block(session, "SET CONSTRAINTS");
+  TransactionState& transaction = session.get_transaction();
+  const auto set_mode = [&](std::uint64_t foreign_key_id) {
+    transaction.get_deferred_checks().set_mode(foreign_key_id, statement.deferred != 0,
+                                               transaction.get_statement_count());
+  };
+  if (statement.n_constraints == 0) set_mode(0);
+  for (const PgQuery__Node* node : std::span(statement.constraints, statement.n_constraints)) {
+    const std::string_view name = node->range_var->relname;
+    bool is_found = false;
+    for (const auto& [table_name, table] : session.get_catalog()->get_tables()) {
+      const std::string_view schema = session.get_catalog()->split_name(table_name).schema;
+      const bool is_searched =
+          is_set(node->range_var->schemaname)
+              ? schema == node->range_var->schemaname
+              : std::ranges::count(session.get_catalog()->get_search_path(), schema) != 0;
+      if (!is_searched || !table->has_constraint(name)) continue;
+      is_found = true;
+      const auto key = std::ranges::find(table->foreign_keys, name, &ForeignKey::name);
+      if (key != table->foreign_keys.end() && key->is_deferrable) {
+        set_mode(key->id);
+      } else if (statement.deferred != 0) {
+        throw_error(error_code::wrong_object_type, "constraint \"{}\" is not deferrable", name);
+      }
+    }
+    if (!is_found)
+      throw_error(error_code::undefined_object, "constraint \"{}\" does not exist", name);
   }
 }
 
@@ -151,6 +186,7 @@ Task<> execute_command(Session& session, const PgQuery__Node& node,
     case PG_QUERY__NODE__NODE_DISCARD_STMT:
       if (node.discard_stmt->target == PG_QUERY__DISCARD_MODE__DISCARD_ALL) {
         discard_session_state(session);
+        session.get_transaction().get_advisory_locks().release_locks(false);
       } else if (node.discard_stmt->target == PG_QUERY__DISCARD_MODE__DISCARD_SEQUENCES) {
         session.get_sequence_history() = {};
       }
@@ -160,6 +196,12 @@ Task<> execute_command(Session& session, const PgQuery__Node& node,
       break;
     case PG_QUERY__NODE__NODE_CLOSE_PORTAL_STMT:
       session.get_client().close_portal(node.close_portal_stmt->portalname);
+      break;
+    case PG_QUERY__NODE__NODE_CONSTRAINTS_SET_STMT:
+      if (node.constraints_set_stmt->n_constraints != 0)
+        co_await session.refresh_catalog(InDoubtChange::ignore);
+      set_constraint_modes(session, *node.constraints_set_stmt);
+      co_await session.run_deferred_checks(false);
       break;
     case PG_QUERY__NODE__NODE_VACUUM_STMT:
       execute_vacuum(session, *node.vacuum_stmt);
@@ -180,9 +222,17 @@ void apply_transaction_options(Settings& settings, std::span<PgQuery__Node* cons
 }
 
 std::string get_assigned_text(const PgQuery__VariableSetStmt& statement) {
+  // SET TIME ZONE INTERVAL '+02:00' counts eastward, and a POSIX offset westward.
+  if (statement.n_args == 1 && statement.args[0]->node_case == PG_QUERY__NODE__NODE_TYPE_CAST) {
+    const std::string offset = get_option_text(*statement.args[0]->type_cast->arg);
+    return (offset.starts_with('-') ? "UTC+" : "UTC-") +
+           offset.substr(offset.find_first_of("+-") == 0 ? 1 : 0);
+  }
   std::vector<std::string> words;
   for (const Node* argument : NodeList(statement.args, statement.n_args))
     words.push_back(get_option_text(*argument));
+  if (std::string_view(statement.name) == "search_path")
+    std::ranges::transform(words, words.begin(), quote_identifier);
   return fmt::to_string(fmt::join(words, ", "));
 }
 

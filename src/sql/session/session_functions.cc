@@ -32,8 +32,6 @@ Task<Value> get_session_user(Session& session, Row) {
   co_return Value(session.get_authorization().get_session_role_name());
 }
 
-Task<Value> get_schema_name(Session&, Row) { co_return Value(std::string("public")); }
-
 Task<Value> get_database_name(Session& session, Row) {
   co_return Value(session.get_engine().database_name);
 }
@@ -49,9 +47,6 @@ Task<Value> get_home_site(Session& session, Row) {
 Task<Value> get_site_count(Session& session, Row) {
   co_return Value(session.get_engine().transactions.get_site_count());
 }
-
-// No advisory lock can be taken, so none is held.
-Task<Value> unlock_advisory_locks(Session&, Row) { co_return make_void_value(); }
 
 Task<Value> get_setting(Session& session, Row arguments) {
   if (has_null(arguments)) co_return Value();
@@ -201,7 +196,7 @@ std::span<const SessionFunctionDefinition> get_session_functions() {
   constexpr bool immediate = true;
   static const std::vector<SessionFunctionDefinition> functions = {
       {{"current_database", {}, text, stable}, get_database_name, immediate},
-      {{"current_schema", {}, text, stable}, get_schema_name, immediate},
+
       {{"current_setting", {text}, text, stable}, get_setting, immediate},
       {{"current_setting", {text, boolean}, text, stable}, get_setting, immediate},
       {{"current_user", {}, text, stable}, get_current_user, immediate},
@@ -216,7 +211,7 @@ std::span<const SessionFunctionDefinition> get_session_functions() {
       {{"interlock_resume_tuning", {}, integer}, call_tuner<resume_tuning>},
       {{"interlock_resume_tuning", {integer}, integer}, call_tuner<resume_tuning>},
       {{"interlock_site_count", {}, integer, stable}, get_site_count, immediate},
-      {{"pg_advisory_unlock_all", {}, text}, unlock_advisory_locks, immediate},
+
       {{"pg_backend_pid", {}, integer, stable}, get_process_id, immediate},
       {{"pg_current_xact_id", {}, bigint, stable}, get_transaction_id},
       {{"pg_is_in_recovery", {}, boolean, stable}, get_recovery_state, immediate},

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -14,7 +15,7 @@ namespace interlock::sql {
 class Session;
 
 struct SessionFunctionDefinition : SessionFunction {
-  Task<Value> (*call)(Session& session, Row arguments) = nullptr;
+  std::function<Task<Value>(Session& session, Row arguments)> call;
   // It neither waits nor changes anything, so it need not follow the pending statements.
   bool is_immediate = false;
   PendingStatement::TaskOrder order =

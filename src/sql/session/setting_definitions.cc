@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/ascii.h"
+#include "sql/parse/relation_name.h"
 #include "sql/session/settings.h"
 #include "sql/types/environment.h"
 #include "sql/types/text_format.h"
@@ -95,7 +96,7 @@ Normalized normalize_message_level(std::string_view value) {
 }
 
 Normalized normalize_search_path(std::string_view value) {
-  return std::ranges::count(split_list(value), "public") != 0 ? Normalized(value) : std::nullopt;
+  return parse_identifier_list(value) ? Normalized(value) : std::nullopt;
 }
 
 Normalized normalize_synchronous_commit(std::string_view value) {
@@ -112,9 +113,18 @@ Normalized normalize_time_zone(std::string_view value) {
 }
 
 Normalized normalize_interval_style(std::string_view value) {
-  return select_choice(value, {"postgres"});
+  return select_choice(value, {"postgres", "iso_8601"});
 }
 
+template <const std::string_view& word>
+Normalized require_word(std::string_view value) {
+  return select_choice(value, {word});
+}
+
+constexpr std::string_view content = "content";
+constexpr std::string_view empty;
+constexpr std::string_view heap = "heap";
+constexpr std::string_view hex = "hex";
 constexpr std::string_view booleans = "on or off";
 constexpr std::string_view durations = "a duration such as 500ms or 2s";
 constexpr std::string_view isolation_levels = "an isolation level";
@@ -122,9 +132,13 @@ constexpr std::string_view isolation_levels = "an isolation level";
 // clang-format off
 constexpr auto definitions = std::to_array<SettingDefinition>({
     {"application_name", "", normalize_name, "", true},
+    {"bytea_output", "hex", require_word<hex>, hex},
+    {"check_function_bodies", "on", normalize_boolean, booleans},
     {"client_encoding", "UTF8", normalize_encoding, "UTF8 or SQL_ASCII", true},
     {"client_min_messages", "notice", normalize_message_level, "a message level"},
     {"DateStyle", "ISO, MDY", normalize_date_style, "ISO, MDY", true},
+    {"default_table_access_method", "heap", require_word<heap>, heap},
+    {"default_tablespace", "", require_word<empty>, "an empty string"},
     {"default_transaction_deferrable", "off", normalize_boolean, booleans},
     {"default_transaction_isolation", "serializable", normalize_isolation, isolation_levels},
     {"default_transaction_read_only", "off", normalize_boolean, booleans, true},
@@ -135,23 +149,28 @@ constexpr auto definitions = std::to_array<SettingDefinition>({
     {"integer_datetimes", "on", nullptr, "", true},
     {"interlock.max_staleness", "0", normalize_duration, durations},
     {"interlock.speculation", "on", normalize_boolean, booleans},
-    {"IntervalStyle", "postgres", normalize_interval_style, "postgres", true},
+    {"IntervalStyle", "postgres", normalize_interval_style, "postgres or iso_8601", true},
     {"is_superuser", "off", nullptr, "", true},
     {"jit", "off", normalize_boolean, booleans},
     {"lc_collate", "C"},
+    {"lc_ctype", "C.UTF-8"},
     {"lock_timeout", "0", normalize_duration, durations},
     {"log_min_duration_statement", "-1", normalize_optional_duration, "-1 or a duration"},
     {"maintenance_work_mem", "64MB", normalize_text},
     {"max_identifier_length", "63"},
+    {"max_index_keys", "32"},
+    {"max_prepared_transactions", "0"},
     {"password_encryption", "scram-sha-256"},
     {"role", "none", normalize_name},
-    {"search_path", "\"$user\", public", normalize_search_path, "a list that includes public"},
+    {"row_security", "on", normalize_boolean, booleans},
+    {"search_path", default_search_path, normalize_search_path, "a list of schemas"},
     {"server_encoding", "UTF8", nullptr, "", true},
     {"server_version", postgres_version, nullptr, "", true},
     {"server_version_num", "150000"},
     {"session_authorization", "", normalize_name, "", true},
     {"standard_conforming_strings", "on", require_on, "on", true},
     {"statement_timeout", "0", normalize_duration, durations},
+    {"synchronize_seqscans", "on", normalize_boolean, booleans},
     {"synchronous_commit", "on", normalize_synchronous_commit, "a synchronization level"},
     {"TimeZone", "UTC", normalize_time_zone, "a time zone name or an offset", true},
     {"transaction_deferrable", "off", normalize_boolean, booleans},
@@ -159,6 +178,7 @@ constexpr auto definitions = std::to_array<SettingDefinition>({
     {"transaction_read_only", "off", normalize_boolean, booleans},
     {"transaction_timeout", "0", normalize_duration, durations},
     {"work_mem", "4MB", normalize_text},
+    {"xmloption", "content", require_word<content>, content},
 });
 // clang-format on
 

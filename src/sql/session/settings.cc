@@ -249,6 +249,8 @@ void Settings::update_derived_values() {
   max_staleness_ = *parse_duration(get_value("interlock.max_staleness"));
   is_speculation_enabled_ = get_value("interlock.speculation") == "on";
   time_zone_ = *find_time_zone(get_value("TimeZone"));
+  search_path_ = get_value("search_path");
+  has_iso_intervals_ = get_value("IntervalStyle") == "iso_8601";
   modes_ = {get_value("transaction_read_only") == "on",
             get_value("transaction_deferrable") == "on"};
   snapshot_.reset();

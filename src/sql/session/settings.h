@@ -17,6 +17,8 @@ namespace interlock::sql {
 
 inline constexpr std::string_view postgres_version = "15.0";
 
+inline constexpr std::string_view default_search_path = "\"$user\", public";
+
 enum class NoticeLevel { notice, warning };
 
 // The modes of BEGIN that AND CHAIN keeps. Every transaction is serializable.
@@ -84,6 +86,8 @@ class Settings {
   Duration get_slow_statement_duration() const { return slow_statement_duration_; }
   Duration get_max_staleness() const { return max_staleness_; }
   bool is_speculation_enabled() const { return is_speculation_enabled_; }
+  const std::string& get_search_path() const { return search_path_; }
+  bool has_iso_intervals() const { return has_iso_intervals_; }
   const TimeZone& get_time_zone() const { return time_zone_; }
   bool is_read_only() const { return modes_.is_read_only; }
   bool should_send_notice(NoticeLevel level) const;
@@ -117,6 +121,8 @@ class Settings {
   Duration max_staleness_ = 0s;
   bool is_speculation_enabled_ = true;
   TimeZone time_zone_;
+  bool has_iso_intervals_ = false;
+  std::string search_path_{default_search_path};
   TransactionModes modes_;
   bool is_read_write_forbidden_ = false;  // In this transaction.
 };

@@ -8,6 +8,7 @@
 #include "kv/site_calls.h"
 #include "sql/catalog/keys.h"
 #include "sql/parse/relation_name.h"
+#include "sql/session/catalog_tables.h"
 #include "sql/session/row_builder.h"
 #include "sql/session/session.h"
 #include "sql/session/site_views.h"
@@ -74,19 +75,21 @@ Task<Value> get_relation_size(Session& session, Row arguments) {
   const Value& argument = arguments[0];
   const bool is_name = argument.get_kind() == ValueKind::string;
   if (!is_name && argument.get_kind() != ValueKind::integer) co_return Value();
-  const std::string name = is_name ? parse_relation_name(argument.get_string()) : "";
-  const auto is_named = [&](std::string_view relation_name, std::uint64_t id) {
-    return is_name ? relation_name == name : make_oid(id) == argument.get_integer();
-  };
   const std::shared_ptr<const ClusterSizes> sizes = co_await get_cluster_sizes(session);
+  const Catalog& catalog = *session.get_catalog();
+  std::string name = is_name ? catalog.resolve_text(NameKind::relation, argument.get_string()) : "";
+  if (const CatalogObject* object =
+          is_name ? nullptr : get_catalog_snapshot(session).find_object(argument.get_integer()))
+    name = catalog.make_new_name(object->name);
   for (const auto& [table_name, table] : sizes->catalog->get_tables()) {
     const std::span<const Index> indexes = table->indexes;
-    if (is_named(table_name, table->id)) {
+    if (table_name == name) {
       co_return Value((counts_rows ? sizes->sum_bytes(indexes.first(1)) : 0) +
                       (counts_indexes ? sizes->sum_bytes(indexes.subspan(1)) : 0));
     }
     for (const Index& index : indexes) {
-      if (!is_named(index.name, static_cast<std::uint64_t>(index.key_space))) continue;
+      if (table->is_internal() || sizes->catalog->make_sibling_name(table_name, index.name) != name)
+        continue;
       co_return Value(counts_rows && &index != indexes.data() ? sizes->sum_bytes({&index, 1}) : 0);
     }
   }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "sql/ddl/schema_block.h"
 #include "sql/logical/logical_plan.h"
 #include "sql/session/session_commands.h"
 #include "sql/session/system_catalog.h"
@@ -32,6 +33,7 @@ class DescriptionOnly final : public Statement {
 
 StatementKind classify_statement(const PgQuery__Node* node) {
   if (node == nullptr) return StatementKind::empty;
+  if (is_schema_block(*node)) return StatementKind::schema_change;
   switch (node->node_case) {
     case PG_QUERY__NODE__NODE_SELECT_STMT:
     case PG_QUERY__NODE__NODE_INSERT_STMT:
@@ -39,6 +41,7 @@ StatementKind classify_statement(const PgQuery__Node* node) {
     case PG_QUERY__NODE__NODE_DELETE_STMT:
     case PG_QUERY__NODE__NODE_CALL_STMT:
     case PG_QUERY__NODE__NODE_DO_STMT:
+    case PG_QUERY__NODE__NODE_LOCK_STMT:
     case PG_QUERY__NODE__NODE_EXPLAIN_STMT:
       return StatementKind::planned;
     case PG_QUERY__NODE__NODE_TRANSACTION_STMT:

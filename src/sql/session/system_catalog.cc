@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "sql/session/activity_views.h"
+#include "sql/session/advisory_locks.h"
 #include "sql/session/catalog_tables.h"
-#include "sql/session/client_queries.h"
 #include "sql/session/privilege_functions.h"
 #include "sql/session/role_tables.h"
 #include "sql/session/sequence_functions.h"
@@ -31,8 +31,8 @@ const Definition* get_variant(const Definition& definition, const std::string& r
 class SessionObjects final : public SystemObjects {
  public:
   SessionObjects() : tables_(define_site_views()) {
-    for (const auto define_tables : {define_role_tables, define_activity_views, define_size_views,
-                                     define_catalog_tables, define_sequence_views}) {
+    for (const auto define_tables :
+         {define_role_tables, define_activity_views, define_size_views, define_catalog_tables}) {
       for (VirtualTableDefinition& table : define_tables()) tables_.push_back(std::move(table));
     }
   }
@@ -40,8 +40,9 @@ class SessionObjects final : public SystemObjects {
   const SessionFunction* find_function(std::string_view name,
                                        std::size_t argument_count) const override {
     for (const auto functions :
-         {get_session_functions(), get_sequence_functions(), get_privilege_functions(),
-          get_activity_functions(), get_size_functions()}) {
+         {get_session_functions(), get_sequence_functions(), get_catalog_functions(),
+          get_advisory_lock_functions(), get_privilege_functions(), get_activity_functions(),
+          get_size_functions()}) {
       for (const SessionFunction& function : functions) {
         if (function.name == name && function.argument_types.size() == argument_count) {
           return &function;
@@ -88,14 +89,7 @@ std::shared_ptr<const Statement> prepare_query(const ParsedStatement& parsed,
   PrepareEnvironment environment = make_prepare_environment(std::move(catalog));
   environment.estimate_row_count = std::move(estimate_row_count);
   environment.role = std::move(role);
-  const std::optional<std::string> translated = translate_client_query(parsed.text);
-  if (!translated) return prepare_statement(parsed, environment, declared_types);
-  try {
-    return prepare_statement(parse_query(*translated).front(), environment, declared_types);
-  } catch (Error& error) {
-    error.position = 0;  // It refers to text that the client has not seen.
-    throw;
-  }
+  return prepare_statement(parsed, environment, declared_types);
 }
 
 }  // namespace interlock::sql

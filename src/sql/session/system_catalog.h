@@ -24,7 +24,7 @@ struct VirtualTableDefinition : VirtualTable {
 // Returns `catalog` with the session layer's functions and tables.
 PrepareEnvironment make_prepare_environment(std::shared_ptr<const Catalog> catalog);
 
-// As prepare_statement(), but also accepts the catalog queries of known clients.
+// As prepare_statement(), in the environment of make_prepare_environment().
 std::shared_ptr<const Statement> prepare_query(const ParsedStatement& parsed,
                                                std::shared_ptr<const Catalog> catalog,
                                                std::span<const Type> declared_types,

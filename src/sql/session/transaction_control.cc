@@ -65,6 +65,7 @@ Task<> Session::execute_transaction_control(const PgQuery__TransactionStmt& stat
     } else {
       description.command = "ROLLBACK";
       transaction_.roll_back();
+      co_await transaction_.get_advisory_locks().wait_for_releases();
     }
     if (!was_in_block) {
       send_notice(NoticeLevel::warning, Error(error_code::no_active_sql_transaction,
@@ -81,9 +82,26 @@ Task<> Session::execute_transaction_control(const PgQuery__TransactionStmt& stat
   client_.deliver_result(description, {});
 }
 
+Task<> Session::run_deferred_checks(bool is_commit) {
+  std::shared_ptr<const Statement> checks =
+      transaction_.get_deferred_checks().prepare_checks(*get_catalog(), is_commit);
+  if (!checks) co_return;
+  scheduler_.start_statement(std::move(checks), {}, false);
+  co_await scheduler_.finish_statements();
+}
+
 Task<> Session::commit_transaction(bool is_implicit) {
   try {
     if (transaction_.has_cursors()) co_await complete_cursors(true);
+    if (!transaction_.get_deferred_checks().is_empty()) {
+      co_await scheduler_.finish_statements();
+      transaction_.close_block();
+      co_await run_deferred_checks(true);
+    }
+    if (!transaction_.get_advisory_locks().is_empty()) {
+      co_await scheduler_.run_dependencies();
+      transaction_.get_advisory_locks().check_leases();
+    }
     co_await scheduler_.commit(is_implicit);
   } catch (const Error&) {
     // The error of an earlier statement leaves the block open, because COMMIT is then skipped.
@@ -93,6 +111,8 @@ Task<> Session::commit_transaction(bool is_implicit) {
   const bool has_changed_catalog = transaction_.get_catalog() != nullptr;
   const bool has_changed_access = access_transaction_number_ == transaction_.get_number();
   transaction_.finish_commit();
+  if (!transaction_.get_advisory_locks().is_empty())
+    co_await transaction_.get_advisory_locks().wait_for_releases();
   activity_.record_commit();
   // If this fails, the first statement that uses the old catalog reloads it. The timeout is
   // short because a commit may be answered after 28.5 s.

@@ -60,6 +60,9 @@ void TransactionState::end_transaction(bool is_committed) {
   statement_count_ = 0;
   ++number_;
   savepoints_.clear();
+  deferred_checks_.clear();
+  advisory_locks_.release_locks(true);
+  catalog_snapshot_.reset();
   catalog_.reset();
   unpin_catalog();
 }
@@ -120,6 +123,7 @@ void TransactionState::roll_back_to_savepoint(std::string_view name) {
   const auto savepoint = find_savepoint(name);
   scheduler_.roll_back_to_savepoint(savepoint->number);
   close_cursors(savepoint->statement_count, false);
+  deferred_checks_.restore_modes(savepoint->statement_count);
   savepoints_.erase(std::next(savepoint), savepoints_.end());
   if (!scheduler_.has_sent_round()) savepoint->catalog.reset();
   catalog_ = savepoint->catalog;

@@ -8,11 +8,15 @@
 #include <vector>
 
 #include "sql/catalog/catalog.h"
+#include "sql/plan/deferred_checks.h"
+#include "sql/session/advisory_locks.h"
 #include "sql/session/cursor.h"
 #include "sql/session/scheduler.h"
 #include "sql/session/settings.h"
 
 namespace interlock::sql {
+
+class CatalogSnapshot;
 
 // The values are those of ReadyForQuery.
 enum class TransactionStatus : char { idle = 'I', in_block = 'T', failed = 'E' };
@@ -39,11 +43,18 @@ class TransactionState {
     return status_ == TransactionStatus::idle && statement_count_ == 1;
   }
   bool has_savepoints() const { return !savepoints_.empty(); }
+  AdvisoryLocks& get_advisory_locks() { return advisory_locks_; }
+  DeferredChecks& get_deferred_checks() { return deferred_checks_; }
 
   // Begins an implicit transaction, and returns true, unless one is open. Statements may be
   // pending.
   bool open_transaction();
-  void count_statement() { ++statement_count_; }
+  void count_statement() {
+    ++statement_count_;
+    catalog_snapshot_.reset();
+  }
+  // What the running statement sees of pg_catalog. Null until it first looks.
+  std::shared_ptr<const CatalogSnapshot>& get_catalog_snapshot() { return catalog_snapshot_; }
   // The statements of an implicit transaction that has sent no round are about to run again.
   void reset_statement_count() { statement_count_ = 0; }
   void open_block();
@@ -113,6 +124,9 @@ class TransactionState {
   std::uint64_t statement_count_ = 0;
   std::vector<Savepoint> savepoints_;
   std::vector<OpenCursor> cursors_;
+  DeferredChecks deferred_checks_;
+  AdvisoryLocks advisory_locks_;
+  std::shared_ptr<const CatalogSnapshot> catalog_snapshot_;
   std::shared_ptr<const Catalog> pinned_catalog_;
   std::shared_ptr<const Catalog> catalog_;
 };

@@ -13,6 +13,7 @@
 #include "sql/types/bytea_text.h"
 #include "sql/types/cast.h"
 #include "sql/types/datetime.h"
+#include "sql/types/object_reference.h"
 #include "sql/types/text_format.h"
 #include "sql/types/utf8.h"
 
@@ -149,6 +150,7 @@ void throw_invalid_binary(TypeId type) {
 }
 
 Value parse_binary(std::string_view bytes, Type type) {
+  if (type.is_enum() || type.is_object_reference()) return parse_text(bytes, type, {});
   const std::int16_t size = get_type_info(type.id).size;
   if (size > 0 && type.id != TypeId::name && std::ssize(bytes) != size)
     throw_invalid_binary(type.id);
@@ -158,6 +160,7 @@ Value parse_binary(std::string_view bytes, Type type) {
 void append_binary(std::string& output, const Value& value, Type type) {
   switch (value.get_kind()) {
     case ValueKind::integer: {
+      if (type.is_user_defined()) return append_text(output, value, type, TimeZone());
       std::int64_t integer = value.get_integer();
       if (type.id == TypeId::date) {
         integer = std::clamp(integer, binary_infinite_past_date, binary_infinite_future_date);
@@ -182,6 +185,8 @@ void append_binary(std::string& output, const Value& value, Type type) {
     case ValueKind::array:
       return append_binary_array(output, value.get_array(), type);
     default:
+      if (type.is_object_reference())
+        return append_big_endian(output, get_referenced_oid(value), oid_size);
       if (type.id == TypeId::single_byte_char) {
         const std::string& text = value.get_string();
         return output.push_back(text.size() > 1 ? parse_escaped_bytes(text)[0] : text[0]);

@@ -10,6 +10,7 @@
 #include "sql/types/bytea_text.h"
 #include "sql/types/datetime.h"
 #include "sql/types/json.h"
+#include "sql/types/object_reference.h"
 #include "sql/types/text_format.h"
 #include "sql/types/time_unit.h"
 #include "sql/types/utf8.h"
@@ -78,6 +79,9 @@ bool has_rank(TypeId id) {
 std::optional<CastContext> find_required_context(TypeId from, TypeId to) {
   if (from == to || from == TypeId::unknown) return CastContext::implicit;
   if (to == TypeId::unknown) return std::nullopt;
+  if (Type(from).is_object_reference() && !is_string(to))
+    return find_required_context(TypeId::oid, to);
+  if (Type(to).is_vector() && !is_string(from)) return std::nullopt;
   if (Type(from).is_array() && Type(to).is_array()) {
     return find_required_context(get_element_type(from), get_element_type(to));
   }
@@ -159,6 +163,9 @@ Value cast_jsonb_scalar(const Value& value, TypeId to, const Environment& enviro
 
 Value convert_value(const Value& value, TypeId from, TypeId to, const Environment& environment) {
   if (from == to) return value;
+  if (Type(from).is_object_reference() && !is_string(to)) {
+    return convert_value(Value(get_referenced_oid(value)), TypeId::oid, to, environment);
+  }
   if (is_string(from) && is_string(to)) return Value(value.get_string());  // Without padding.
   if (is_string(from)) return parse_text(value.get_string(), to, environment);
   if (from == TypeId::jsonb && to != TypeId::json && !is_string(to))
@@ -311,8 +318,10 @@ Value apply_modifier(Value value, Type type, CastContext context) {
 Type find_common_type(std::span<const Type> types, std::string_view construct) {
   Type common;
   bool is_uniform = true;
-  for (const Type& type : types) {
+  const bool has_oid = std::ranges::count(types, TypeId::oid, &Type::id) != 0;
+  for (Type type : types) {
     is_uniform = is_uniform && type == types.front();
+    if (has_oid && type.is_object_reference()) type = TypeId::oid;
     if (type.id == TypeId::unknown) continue;
     if (common.id != TypeId::unknown && get_category(type.id) != get_category(common.id)) {
       throw_error(error_code::datatype_mismatch, "{} types {} and {} cannot be matched", construct,

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <cstdlib>
 #include <iterator>
 
 #include "base/ascii.h"
@@ -177,6 +178,33 @@ void append_interval(std::string& output, const Interval& interval) {
   const auto microseconds = static_cast<std::uint64_t>(interval.microseconds);
   if (interval.microseconds < 0) output += '-';
   append_clock_time(output, interval.microseconds < 0 ? -microseconds : microseconds);
+}
+
+Value convert_to_iso_8601(const Value& value) {
+  if (value.is_null()) return {};
+  if (value.get_kind() == ValueKind::array) {
+    Array array = value.get_array();
+    for (Value& element : array.elements) element = convert_to_iso_8601(element);
+    return Value(std::move(array));
+  }
+  const auto [months, days, microseconds] = value.get_interval();
+  std::string text = "P";
+  const auto append_field = [&](std::int64_t count, char unit) {
+    if (count != 0) text += fmt::format("{}{}", count, unit);
+  };
+  append_field(months / 12, 'Y');
+  append_field(months % 12, 'M');
+  append_field(days, 'D');
+  if (microseconds != 0) text += 'T';
+  const std::int64_t minutes = microseconds / (60 * microseconds_per_second);
+  append_field(minutes / 60, 'H');
+  append_field(minutes % 60, 'M');
+  if (const std::int64_t rest = std::abs(microseconds % (60 * microseconds_per_second))) {
+    text += fmt::format("{}{}", microseconds < 0 ? "-" : "", rest / microseconds_per_second);
+    const std::string fraction = fmt::format(".{:06}", rest % microseconds_per_second);
+    text += fraction.substr(0, fraction.find_last_not_of(".0") + 1) + 'S';
+  }
+  return Value(text == "P" ? "PT0S" : text);
 }
 
 }  // namespace interlock::sql

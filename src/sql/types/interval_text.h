@@ -17,4 +17,7 @@ std::optional<Interval> parse_interval(std::string_view text, TimeUnit default_u
 // Uses IntervalStyle=postgres.
 void append_interval(std::string& output, const Interval& interval);
 
+// Replaces each interval in `value`, which may be an array, with text such as P1DT2H30M.
+Value convert_to_iso_8601(const Value& value);
+
 }  // namespace interlock::sql

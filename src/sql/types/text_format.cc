@@ -1,6 +1,7 @@
 #include "sql/types/text_format.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <array>
@@ -15,9 +16,11 @@
 #include "sql/types/bytea_text.h"
 #include "sql/types/cast.h"
 #include "sql/types/datetime_text.h"
+#include "sql/types/enum_type.h"
 #include "sql/types/formatted_size.h"
 #include "sql/types/interval_text.h"
 #include "sql/types/json.h"
+#include "sql/types/object_reference.h"
 #include "sql/types/utf8.h"
 
 namespace interlock::sql {
@@ -66,6 +69,14 @@ std::optional<std::string> parse_uuid(std::string_view text) {
   return absl::HexStringToBytes(digits);
 }
 
+Value parse_vector(std::string_view text, Type type, const Environment& environment) {
+  Row elements;
+  for (const absl::string_view word : absl::StrSplit(to_absl(text), ' ', absl::SkipEmpty())) {
+    elements.push_back(parse_text({word.data(), word.size()}, type.get_element(), environment));
+  }
+  return make_array(std::move(elements), 0);
+}
+
 std::optional<Value> parse_value(std::string_view text, Type full_type,
                                  const Environment& environment) {
   const TypeId type = full_type.id;
@@ -111,6 +122,13 @@ std::optional<Value> parse_value(std::string_view text, Type full_type,
     case TypeId::unknown:
       return Value(std::string(text));
     default:
+      if (full_type.is_enum()) return get_enum_type(type).parse_label(text);
+      if (full_type.is_vector()) return parse_vector(text, full_type, environment);
+      if (full_type.is_object_reference()) {
+        throw_error(error_code::feature_not_supported,
+                    "a value of type {0} without a cast to {0} is not supported",
+                    format_type(type));
+      }
       return parse_text_array(text, full_type, environment);
   }
 }
@@ -198,6 +216,13 @@ void append_text(std::string& output, const Value& value, Type type, const TimeZ
       return append_datetime(output, value.get_integer(), type.id, time_zone);
     case TypeId::interval:
       return append_interval(output, value.get_interval());
+    case TypeId::int2vector:
+    case TypeId::oidvector:
+      for (const Value& element : value.get_array().elements) {
+        if (&element != value.get_array().elements.data()) output += ' ';
+        output += format_text(element, type.get_element(), time_zone);
+      }
+      return;
     case TypeId::uuid:
       return append_uuid(output, value.get_string());
     case TypeId::time:
@@ -209,6 +234,11 @@ void append_text(std::string& output, const Value& value, Type type, const TimeZ
       output += value.get_jsonb();
       return;
     default:
+      if (type.is_enum() || type.is_object_reference()) {
+        output +=
+            type.is_enum() ? get_enum_type(type.id).get_label(value) : get_referenced_name(value);
+        return;
+      }
       if (value.get_kind() == ValueKind::array)
         return append_text_array(output, value.get_array(), type, time_zone);
       output += value.get_string();

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "sql/types/enum_type.h"
 #include "sql/types/time_unit.h"
 
 namespace interlock::sql {
@@ -74,6 +75,22 @@ constexpr auto type_infos = std::to_array<TypeInfo>({
     describe_array(TypeId::numeric_array, "numeric[]", "_numeric", TypeId::numeric),
     describe_array(TypeId::uuid_array, "uuid[]", "_uuid", TypeId::uuid),
     describe_array(TypeId::jsonb_array, "jsonb[]", "_jsonb", TypeId::jsonb),
+    describe_array(TypeId::int2vector, "int2vector", "int2vector", TypeId::smallint),
+    describe_array(TypeId::numbered_element, "numbered_element", "numbered_element",
+                   TypeId::integer),
+    describe_array(TypeId::oidvector, "oidvector", "oidvector", TypeId::oid),
+    {TypeId::regproc, "regproc", "regproc", 4, TypeCategory::object_reference},
+    describe_array(TypeId::regproc_array, "regproc[]", "_regproc", TypeId::regproc),
+    {TypeId::regprocedure, "regprocedure", "regprocedure", 4, TypeCategory::object_reference},
+    describe_array(TypeId::regprocedure_array, "regprocedure[]", "_regprocedure",
+                   TypeId::regprocedure),
+    {TypeId::regclass, "regclass", "regclass", 4, TypeCategory::object_reference},
+    describe_array(TypeId::regclass_array, "regclass[]", "_regclass", TypeId::regclass),
+    {TypeId::regtype, "regtype", "regtype", 4, TypeCategory::object_reference},
+    describe_array(TypeId::regtype_array, "regtype[]", "_regtype", TypeId::regtype),
+    {TypeId::regnamespace, "regnamespace", "regnamespace", 4, TypeCategory::object_reference},
+    describe_array(TypeId::regnamespace_array, "regnamespace[]", "_regnamespace",
+                   TypeId::regnamespace),
 });
 
 void check_modifier(std::string_view description, int value, int min, int max) {
@@ -85,6 +102,15 @@ void check_modifier(std::string_view description, int value, int min, int max) {
 
 }  // namespace
 
+std::uint32_t Type::get_oid() const {
+  return is_user_defined() ? get_enum_type(id).oid + (is_array() ? 1 : 0)
+                           : static_cast<std::uint32_t>(id);
+}
+
+bool Type::is_object_reference() const {
+  return get_type_info(id).category == TypeCategory::object_reference;
+}
+
 bool Type::is_array() const { return get_type_info(id).category == TypeCategory::array; }
 
 Type Type::get_element() const { return {get_element_type(id), modifier}; }
@@ -92,6 +118,7 @@ Type Type::get_element() const { return {get_element_type(id), modifier}; }
 std::span<const TypeInfo> get_type_infos() { return type_infos; }
 
 const TypeInfo& get_type_info(TypeId id) {
+  if (Type(id).is_user_defined()) return get_user_type_info(id);
   static constexpr auto indexes_by_oid = [] {
     std::array<std::uint8_t, max_builtin_oid + 1> indexes{};
     for (std::size_t index = 0; index < type_infos.size(); ++index) {
@@ -108,6 +135,7 @@ TypeId get_element_type(TypeId array) { return get_type_info(array).element; }
 
 TypeId get_array_type(TypeId element) {
   if (Type(element).is_array()) return element;
+  if (Type(element).is_user_defined()) return TypeId{static_cast<std::uint32_t>(element) + 1};
   const auto* info = std::ranges::find(type_infos, element, &TypeInfo::element);
   if (info == type_infos.end() || info->category != TypeCategory::array) {
     throw_error(error_code::undefined_object, "could not find array type for data type {}",

@@ -32,6 +32,23 @@ enum class TypeId : std::uint32_t {
   numeric = 1700,
   uuid = 2950,
   jsonb = 3802,
+  // Those of the catalog. No table has them. See object_reference.h.
+  int2vector = 22,
+  oidvector = 30,
+  numbered_element =
+      4000,  // The record (x, n) of information_schema._pg_expandarray(), as an array.
+  regproc = 24,
+  regprocedure = 2202,
+  regclass = 2205,
+  regtype = 2206,
+  regnamespace = 4089,
+  regproc_array = 1008,
+  regprocedure_array = 2207,
+  regclass_array = 2210,
+  regtype_array = 2211,
+  regnamespace_array = 4090,
+  // This and all greater values are valid only inside one process. See enum_type.h.
+  first_user_type = 1 << 14,
 
   unknown = 705,  // A string literal, NULL or parameter whose type the context has yet to decide.
   // Only for the parameters and results of built-in functions. In one call, any_element and the
@@ -69,6 +86,8 @@ enum class TypeCategory : char {
   array = 'A',
   boolean = 'B',
   datetime = 'D',
+  enumeration = 'E',
+  object_reference = 'O',  // PostgreSQL counts these as numbers.
   number = 'N',
   pseudo = 'P',
   string = 'S',
@@ -83,7 +102,12 @@ struct Type {
 
   bool operator==(const Type&) const = default;
 
-  std::uint32_t get_oid() const { return static_cast<std::uint32_t>(id); }
+  std::uint32_t get_oid() const;
+  // An enum, or an array of one.
+  bool is_user_defined() const { return id >= TypeId::first_user_type; }
+  bool is_enum() const { return is_user_defined() && !is_array(); }
+  bool is_object_reference() const;
+  bool is_vector() const { return id == TypeId::int2vector || id == TypeId::oidvector; }
   bool has_modifier() const { return modifier >= 0; }
   bool is_integer() const {
     return id == TypeId::smallint || id == TypeId::integer || id == TypeId::bigint;

@@ -5,7 +5,9 @@
 #include <vector>
 
 #include "base/check.h"
+#include "sql/catalog/access.h"
 #include "sql/ddl/schema_statement.h"
+#include "sql/plan/deferred_checks.h"
 #include "sql/plan/statement.h"
 
 namespace interlock::sql {
@@ -22,7 +24,8 @@ class RecordingContext final : public StatementContext, public SystemObjects {
 
   std::shared_ptr<const Statement> prepare(std::string_view text) const {
     const ParsedStatement parsed = parse_query(text).front();
-    const auto schema_change = prepare_schema_statement(parsed, {catalog_, this});
+    const auto schema_change = prepare_schema_statement(
+        parsed, {.catalog = catalog_, .system_objects = this, .role = std::string(bootstrap_role)});
     return schema_change ? schema_change : prepare_statement(parsed, {catalog_, this}, {});
   }
 
@@ -63,6 +66,7 @@ class RecordingContext final : public StatementContext, public SystemObjects {
   SiteId get_site_count() const override { return 3; }
   ClusterVersion get_cluster_version() const override { return latest_cluster_version; }
   Task<> sleep_for(Duration) override { co_return; }
+  DeferredChecks& get_deferred_checks() override { return deferred_checks_; }
   Environment& get_environment() override { return environment_; }
   void add_notice(std::string) override {}
   void add_warning(std::string) override {}
@@ -85,6 +89,7 @@ class RecordingContext final : public StatementContext, public SystemObjects {
   }
 
  private:
+  DeferredChecks deferred_checks_;
   struct Suspension : std::suspend_always {
     void await_suspend(std::coroutine_handle<> handle) const { suspended = handle; }
     std::coroutine_handle<>& suspended;

@@ -1,0 +1,311 @@
+#include "sql/bind/trigger_binder.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "sql/bind/routine_binder.h"
+#include "sql/expression/expression_builder.h"
+#include "sql/logical/node_builder.h"
+
+namespace interlock::sql {
+namespace {
+
+using procedure::Step;
+using procedure::StepKind;
+using Values = std::vector<Expression>;  // One for each column of the table.
+
+// Follows `steps` for as long as they only assign. Returns false if they do anything else before
+// they return a row, which then is in `row`.
+bool evaluate_symbolically(std::span<const Step> steps, ColumnValues& variables,
+                           std::optional<Values>& row) {
+  for (const Step& step : steps) {
+    Values values = step.values;
+    for (std::size_t index = 0; index < values.size(); ++index) {
+      replace_columns(values[index], variables);
+      if (is_volatile(values[index]) || count_nodes(values[index]) > max_inlined_node_count)
+        return false;
+      if (step.kind == StepKind::assign)
+        variables.insert_or_assign(step.targets[index], values[index]);
+    }
+    if (step.kind == StepKind::return_row) {
+      row = std::move(values);
+    } else if (step.kind != StepKind::assign &&
+               (step.kind != StepKind::block || !step.alternatives.empty() ||
+                !evaluate_symbolically(step.body, variables, row))) {
+      return false;
+    }
+    if (row) break;
+  }
+  return true;
+}
+
+// Returns the row of `call` as expressions, if it has that form.
+std::optional<Values> inline_call(const logical::Call& call) {
+  const procedure::Procedure& procedure = call.procedure.value();
+  ColumnValues variables;
+  std::optional<Values> row;
+  if (!evaluate_symbolically({&procedure.block, 1}, variables, row) || !row) return std::nullopt;
+  absl::flat_hash_map<ColumnId, int> use_counts;
+  for (const Expression& value : *row) {
+    visit_nodes(value, [&](const Expression& node) {
+      use_counts[node.index] += node.kind == ExpressionKind::parameter ? 1 : 0;
+    });
+  }
+  if (std::ranges::any_of(procedure.variables, [&](ColumnId id) { return use_counts[id] != 0; }))
+    return std::nullopt;
+  ColumnValues arguments;
+  for (const auto& [id, value] : call.arguments) {
+    if (is_volatile(value) && use_counts[id] != 1) return std::nullopt;
+    arguments.emplace(id, value);
+  }
+  for (Expression& value : *row) replace_columns(value, arguments);
+  return row;
+}
+
+class TriggerBinder {
+ public:
+  TriggerBinder(BindContext& context, TableColumns target, std::uint32_t event,
+                std::vector<Assignment> assignments = {})
+      : context_(context),
+        target_(std::move(target)),
+        table_(*target_.table),
+        event_(event),
+        assignments_(std::move(assignments)) {
+    for (const Column& column : table_.columns) {
+      columns_.push_back(make_column(target_.first_column + columns_.size(), column.type));
+      nulls_.push_back(make_constant({}, column.type));
+    }
+  }
+
+  LogicalNode bind_insert(LogicalNode write) {
+    auto& insert = *write.get_if<logical::Insert>();
+    if (insert.conflict_action == ConflictAction::do_update) {
+      TriggerBinder update(context_, target_, Trigger::on_update, insert.assignments);
+      LogicalNode input = make_single_row();
+      insert.assignments = update.fire_before_modify(input);
+      refuse_if(!is_single_row(input) || !update.list_triggers(false).empty() ||
+                    !list_triggers(false).empty(),
+                "ON CONFLICT DO UPDATE with an AFTER trigger, or an UPDATE trigger that does more "
+                "than assign to NEW,");
+    }
+    if (!list_triggers(true).empty()) {
+      if (insert.templates.size() > 1) {
+        logical::Values values;
+        for (const logical::RowTemplate& row : insert.templates) values.rows.push_back(row.columns);
+        insert.templates.resize(1);
+        for (Expression& value : insert.templates.front().columns) {
+          value = context_.allocate_column(value.type);
+          values.columns.push_back(value.index);
+        }
+        write.inputs.push_back(make_logical_node(std::move(values)));
+      }
+      if (write.inputs.empty()) write.inputs.push_back(make_single_row());
+      fire_before(write.inputs.front(), nulls_, insert.templates.front().columns);
+      if (is_single_row(write.inputs.front())) write.inputs.clear();
+    }
+    return fire_after(std::move(write), nulls_, columns_);
+  }
+
+  LogicalNode bind_modify(LogicalNode write) {
+    LogicalNode& input = write.inputs.front();
+    bool has_join = false;
+    visit_tree(std::as_const(input), [&](const LogicalNode& node) {
+      has_join |= node.get_if<logical::Join>() != nullptr;
+    });
+    if (has_join && !list_triggers(true).empty()) {
+      // A join may produce a row twice.
+      logical::Sort sort;
+      logical::Unique unique;
+      for (const std::uint32_t position : table_.get_primary_key().columns) {
+        sort.keys.push_back({unique.columns.emplace_back(target_.first_column + position)});
+      }
+      input = make_logical_node(std::move(unique),
+                                make_logical_node(std::move(sort), std::move(input)));
+    }
+    write.get_if<logical::Modify>()->assignments = fire_before_modify(input);
+    if (event_ == Trigger::on_delete || list_triggers(false).empty())
+      return fire_after(std::move(write), columns_, nulls_);
+    Values old_row;
+    std::vector<ComputedColumn> copies;
+    for (const Expression& column : columns_)
+      copies.push_back({old_row.emplace_back(context_.allocate_column(column.type)).index, column});
+    input = make_project(std::move(input), std::move(copies));
+    return fire_after(std::move(write), old_row, columns_);
+  }
+
+ private:
+  std::vector<const Trigger*> list_triggers(bool is_before) const {
+    std::vector<const Trigger*> triggers;
+    for (const Trigger& trigger : table_.triggers) {
+      const bool matches_columns =
+          event_ != Trigger::on_update || trigger.columns.empty() ||
+          std::ranges::find_first_of(assignments_, trigger.columns, {}, &Assignment::column) !=
+              assignments_.end();
+      if ((trigger.type & event_) != 0 && ((trigger.type & Trigger::before) != 0) == is_before &&
+          matches_columns)
+        triggers.push_back(&trigger);
+    }
+    return triggers;
+  }
+
+  // Its outputs are the visible columns.
+  BoundQuery bind_call(const Trigger& trigger, const Values& old_row, const Values& new_row) {
+    Signature signature;
+    signature.null_record = event_ == Trigger::on_insert   ? "old"
+                            : event_ == Trigger::on_delete ? "new"
+                                                           : "";
+    std::vector<std::optional<Expression>> arguments;
+    const auto add_argument = [&](std::string name, const Expression& value) {
+      signature.parameters.push_back({std::move(name), value.type});
+      arguments.emplace_back(value);
+    };
+    std::vector<std::uint32_t> condition_columns;  // For each of the rows' arguments.
+    for (const bool is_new : {false, true}) {
+      for (std::uint32_t position = 0; position < table_.columns.size(); ++position) {
+        const Column& column = table_.columns[position];
+        if (column.is_hidden) continue;
+        add_argument(column.name, (is_new ? new_row : old_row)[position]);
+        condition_columns.push_back(position + (is_new ? first_expression_column : 0));
+        if (is_new) signature.results.push_back({column.name, column.type});
+      }
+    }
+    const auto add_text = [&](std::string name, std::string_view text) {
+      add_argument(std::move(name), make_constant(Value(std::string(text)), TypeId::text));
+    };
+    const QualifiedName table_name = context_.catalog.split_name(table_.name);
+    add_text("tg_name", trigger.name);
+    add_text("tg_when", (trigger.type & Trigger::before) != 0 ? "BEFORE" : "AFTER");
+    add_text("tg_level", "ROW");
+    add_text("tg_op", event_ == Trigger::on_insert   ? "INSERT"
+                      : event_ == Trigger::on_delete ? "DELETE"
+                                                     : "UPDATE");
+    add_text("tg_table_schema", table_name.schema);
+    add_text("tg_table_name", table_name.name);
+    add_text("tg_relname", table_name.name);
+    add_argument("tg_nargs", make_constant(Value(trigger.arguments.size()), TypeId::integer));
+    add_argument(
+        "tg_argv",
+        make_constant(trigger.arguments.empty()
+                          ? Value()
+                          : make_array(Row(trigger.arguments.begin(), trigger.arguments.end()), 0),
+                      TypeId::text_array));
+
+    // Whoever writes the table does not depend on its triggers.
+    BindContext nested =
+        context_.make_nested(fmt::format("trigger {} on {}", trigger.name, table_.name), nullptr);
+    BoundQuery query =
+        bind_routine_body(nested, context_.catalog.find_routine(trigger.function_name),
+                          std::move(arguments), &signature);
+    if (trigger.condition)
+      add_condition(trigger.condition->value, condition_columns,
+                    *query.node.get_if<logical::Call>());
+    return query;
+  }
+
+  // Makes `call` return its row unchanged unless `condition` holds.
+  void add_condition(Expression condition, std::span<const std::uint32_t> condition_columns,
+                     logical::Call& call) const {
+    ColumnValues parameters;
+    Step unchanged_row{StepKind::return_row};
+    for (std::size_t index = 0; index < condition_columns.size(); ++index) {
+      const std::uint32_t column = condition_columns[index];
+      parameters[column] = make_parameter(call.arguments[index].id,
+                                          table_.columns[column % first_expression_column].type);
+      if ((column < first_expression_column) == (event_ == Trigger::on_delete))
+        unchanged_row.values.push_back(parameters[column]);
+    }
+    replace_columns(condition, parameters);
+    std::vector<Step>& body = call.procedure.value().block.body;
+    body.insert(body.begin(), {StepKind::branch,
+                               {},
+                               {std::move(condition)},
+                               {},
+                               {std::move(unchanged_row), {StepKind::finish}}});
+  }
+
+  void fire_before(LogicalNode& input, const Values& old_row, Values& new_row) {
+    for (const Trigger* trigger : list_triggers(true)) {
+      BoundQuery call = bind_call(*trigger, old_row, new_row);
+      if (std::optional<Values> row = inline_call(*call.node.get_if<logical::Call>())) {
+        call.outputs = std::move(*row);
+      } else {
+        input = join_call(std::move(input), std::move(call.node));
+      }
+      auto output = call.outputs.begin();
+      for (std::size_t position = 0; event_ != Trigger::on_delete && position < new_row.size();
+           ++position) {
+        if (!table_.columns[position].is_hidden) new_row[position] = std::move(*output++);
+      }
+    }
+  }
+
+  std::vector<Assignment> fire_before_modify(LogicalNode& input) {
+    Values new_row = event_ == Trigger::on_delete ? nulls_ : columns_;
+    for (const auto& [position, value] : assignments_) new_row[position] = value;
+    fire_before(input, columns_, new_row);
+    std::vector<Assignment> assignments;
+    for (std::uint32_t position = 0; event_ == Trigger::on_update && position < new_row.size();
+         ++position) {
+      if (new_row[position] != columns_[position] ||
+          std::ranges::count(assignments_, position, &Assignment::column) != 0) {
+        assignments.push_back({position, std::move(new_row[position])});
+      }
+    }
+    return assignments;
+  }
+
+  LogicalNode fire_after(LogicalNode write, const Values& old_row, const Values& new_row) {
+    const std::vector<const Trigger*> triggers = list_triggers(false);
+    for (const Trigger* trigger : triggers) {
+      write = join_call(std::move(write), bind_call(*trigger, old_row, new_row).node,
+                        logical::JoinKind::left);
+    }
+    if (triggers.empty()) return write;
+    // The Sort runs every call, even if its consumer needs only the first row.
+    return make_logical_node(logical::Sort{{{marker_.index}}}, std::move(write));
+  }
+
+  // The gate makes the join lateral even if the call uses no column of `rows`.
+  LogicalNode join_call(LogicalNode rows, LogicalNode call,
+                        logical::JoinKind kind = logical::JoinKind::inner) {
+    marker_ = make_constant(Value(true), TypeId::boolean);
+    context_.project_values(rows, {&marker_, 1});
+    return make_join(kind, std::move(rows), make_gate(std::move(call), {marker_}));
+  }
+
+  BindContext& context_;
+  const TableColumns target_;
+  const Table& table_;
+  const std::uint32_t event_;
+  const std::vector<Assignment> assignments_;
+  Values columns_;
+  Values nulls_;
+  Expression marker_;
+};
+
+}  // namespace
+
+LogicalNode add_triggers(BindContext& context, LogicalNode write) {
+  if (const auto* insert = write.get_if<logical::Insert>()) {
+    if (insert->table->triggers.empty()) return write;
+    TriggerBinder binder(context, *insert, Trigger::on_insert);
+    return binder.bind_insert(std::move(write));
+  }
+  const auto& modify = *write.get_if<logical::Modify>();
+  if (modify.table->triggers.empty()) return write;
+  TriggerBinder binder(context, modify,
+                       modify.assignments.empty() ? Trigger::on_delete : Trigger::on_update,
+                       modify.assignments);
+  return binder.bind_modify(std::move(write));
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,91 @@
+#include "sql/ddl/global_keys.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <cstdint>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "sql/catalog/global_keys.h"
+#include "sql/expression/key_site.h"
+#include "sql/parse/quoting.h"
+
+namespace interlock::sql {
+namespace {
+
+// It lacks its version and its key space.
+Table define_entry_table(const Table& table, const Index& index) {
+  // No statement can write an identifier of this length.
+  Table entries{.id = get_entry_table_id(index),
+                .name = fmt::format("pg_global_key_{:050x}", get_entry_table_id(index)),
+                .is_mirrored = table.is_mirrored};
+  entries.indexed_table_name = table.name;
+  entries.columns.push_back({"key_site", TypeId::integer, true});
+  for (const std::uint32_t column : index.columns) {
+    if (column < first_expression_column) {
+      entries.columns.push_back({table.columns[column].name, table.columns[column].type, true});
+    } else {
+      const auto& [value, text] = index.expressions[column - first_expression_column];
+      entries.columns.push_back({text, value.type, true});
+    }
+  }
+  Index& key = entries.indexes.emplace_back(Index{.name = index.name, .is_unique = true});
+  while (key.columns.size() < entries.columns.size()) key.columns.push_back(key.columns.size());
+  entries.columns.push_back({"row_site", TypeId::integer, true});
+  return entries;
+}
+
+}  // namespace
+
+void update_entry_tables(SchemaContext& context, CatalogChange& change) {
+  const Catalog after = context.get_catalog().apply_change(change);
+  std::set<std::uint64_t> used_ids;
+  for (const auto& [name, table] : after.get_tables()) {
+    for (const Index& index : table->indexes) {
+      if (!index.is_global()) continue;
+      Table entries = define_entry_table(*table, index);
+      used_ids.insert(entries.id);
+      const std::shared_ptr<const Table> existing = get_entry_table(after, index);
+      entries.indexes.front().key_space =
+          existing ? existing->get_primary_key().key_space : context.draw_key_space();
+      entries.version = existing ? existing->version : 0;
+      if (existing && encode_table(entries) == encode_table(*existing)) continue;
+      entries.version = context.draw_id();
+      change.put_table(entries);
+    }
+  }
+  for (const auto& [name, table] : after.get_tables()) {
+    if (table->is_internal() && !used_ids.contains(table->id)) change.drop_table(*table);
+  }
+}
+
+Task<> fill_entry_table(SchemaContext& context, const Table& table, const Index& index) {
+  // Only this query can name the entry table.
+  Table entries = *get_entry_table(context.get_catalog(), index);
+  entries.name = fmt::format("pg_global_key_{:x}", entries.id);
+  CatalogChange renaming;
+  renaming.put_table(entries);
+  std::vector<std::string> values;
+  values.reserve(index.columns.size());
+  for (const std::uint32_t column : index.columns) {
+    values.push_back(column < first_expression_column
+                         ? quote_identifier(table.columns[column].name)
+                         : index.expressions[column - first_expression_column].text);
+  }
+  Task<StatementResult> insert = context.run_query(
+      fmt::format("INSERT INTO public.{0} SELECT {1}({2}, {3}), {3}, {4} FROM {5} AS {6} WHERE "
+                  "CASE WHEN {7} THEN num_nulls({3}) = 0 END",
+                  entries.name, key_site_function_name, index.global_site_count,
+                  fmt::join(values, ", "),
+                  quote_identifier(table.columns[table.get_primary_key().columns.front()].name),
+                  context.get_catalog().format_qualified_name(table.name),
+                  quote_identifier(context.get_catalog().split_name(table.name).name),
+                  index.predicate ? index.predicate->text : "true"),
+      std::make_shared<const Catalog>(context.get_catalog().apply_change(renaming)));
+  co_await insert;
+}
+
+}  // namespace interlock::sql

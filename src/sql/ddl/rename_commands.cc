@@ -1,0 +1,145 @@
+#include <algorithm>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "sql/bind/write_binder.h"
+#include "sql/ddl/commands.h"
+#include "sql/ddl/sequence_commands.h"
+#include "sql/ddl/table_change.h"
+
+namespace interlock::sql {
+namespace {
+
+Task<> store_table(SchemaContext& context, Table table) {
+  table.version = context.draw_id();
+  return apply_table_edit(context, {std::move(table)});
+}
+
+Task<> rename_index(SchemaContext& context, Table table, std::string_view name) {
+  const char* new_name = context.get_node().rename_stmt->newname;
+  context.check_new_relation(context.get_catalog().make_sibling_name(table.name, new_name), false);
+  std::ranges::find(table.indexes, name, &Index::name)->name = new_name;
+  return store_table(context, std::move(table));
+}
+
+Task<> rename_view(SchemaContext& context, View view, std::string new_name) {
+  CatalogChange change;
+  change.drop_view(view.name);
+  const auto follow_view = [&](NameBindings& bindings) {
+    bool is_used = false;
+    for (auto& [name, relation] : bindings.relations) {
+      if (relation.current_name != view.name) continue;
+      relation.current_name = new_name;
+      is_used = true;
+    }
+    return is_used;
+  };
+  for (const auto& [name, other] : context.get_catalog().get_views()) {
+    if (View updated = *other; follow_view(updated.bindings)) change.put_view(updated);
+  }
+  for (const auto& [name, routine] : context.get_catalog().get_routines()) {
+    if (Routine updated = *routine; updated.bindings && follow_view(*updated.bindings))
+      change.put_routine(updated);
+  }
+  view.name = std::move(new_name);
+  change.put_view(view);
+  return context.apply_change(context.get_session(), std::move(change));
+}
+
+Task<> rename_table(SchemaContext& context) {
+  const PgQuery__RenameStmt& node = *context.get_node().rename_stmt;
+  const auto original = find_altered_table(context, *node.relation, node.missing_ok != 0);
+  if (original == nullptr) co_return;
+  Table table = *original;
+  store_owned_sequences(context, table, false);
+  table.name = context.get_catalog().make_sibling_name(table.name, node.newname);
+  context.check_new_relation(table.name, false);
+  Task<> storing = store_table(context, std::move(table));
+  co_await storing;
+}
+
+// Returns the SQL `text` with `new_name` in each reference to the column `old_name`.
+std::string replace_column_name(const std::string& text, std::string_view old_name,
+                                char* new_name) {
+  const ParsedStatement parsed = parse_stored_text(text);
+  visit_messages(parsed.node->base, [&](const ProtobufCMessage& message) {
+    if (message.descriptor != &pg_query__column_ref__descriptor) return;
+    const auto& reference = reinterpret_cast<const PgQuery__ColumnRef&>(message);
+    const Node& field = *reference.fields[reference.n_fields - 1];
+    if (field.node_case == PG_QUERY__NODE__NODE_STRING && get_string(field) == old_name)
+      field.string->sval = new_name;
+  });
+  return deparse_expression(*parsed.node);
+}
+
+}  // namespace
+
+// As in PostgreSQL, ALTER TABLE renames any kind of relation.
+Task<> rename_relation(SchemaContext& context) {
+  const PgQuery__RenameStmt& node = *context.get_node().rename_stmt;
+  const Catalog& catalog = context.get_catalog();
+  const std::string name = context.resolve_relation(*node.relation);
+  if (const auto view = catalog.find_view(name)) {
+    std::string new_name = catalog.make_sibling_name(name, node.newname);
+    context.check_new_relation(new_name, false);
+    return rename_view(context, *view, std::move(new_name));
+  }
+  if (node.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW && context.has_relation(name)) {
+    throw_error(error_code::wrong_object_type, "\"{}\" is not a view", name);
+  }
+  if (const auto table = catalog.find_indexed_table(name))
+    return rename_index(context, *table, node.relation->relname);
+  return catalog.get_sequences().find_by_name(name) ? rename_sequence(context)
+                                                    : rename_table(context);
+}
+
+Task<> rename_column(SchemaContext& context) {
+  const PgQuery__RenameStmt& node = *context.get_node().rename_stmt;
+  refuse_if(context.get_bind_context().find_view(*node.relation) != nullptr,
+            "renaming a column of a view");
+  const auto original = find_altered_table(context, *node.relation, node.missing_ok != 0);
+  if (original == nullptr) co_return;
+  Table table = *original;
+  const std::uint32_t position = resolve_column(table, node.subname);
+  if (table.find_column(node.newname)) {
+    throw_error(error_code::duplicate_column, R"(column "{}" of relation "{}" already exists)",
+                node.newname, table.name);
+  }
+  store_owned_sequences(context, table, false);
+  table.columns[position].name = node.newname;
+  visit_expressions(table, [&](const Expression& expression, std::string& text) {
+    if (contains_kind(expression, ExpressionKind::column))
+      text = replace_column_name(text, node.subname, node.newname);
+  });
+  Task<> storing = store_table(context, std::move(table));
+  co_await storing;
+}
+
+Task<> rename_constraint(SchemaContext& context) {
+  const PgQuery__RenameStmt& node = *context.get_node().rename_stmt;
+  const auto original = find_altered_table(context, *node.relation, node.missing_ok != 0);
+  if (original == nullptr) co_return;
+  Table table = *original;
+  const std::string_view name = node.subname;
+  if (!table.has_constraint(name)) {
+    throw_error(error_code::undefined_object, R"(constraint "{}" for table "{}" does not exist)",
+                name, table.name);
+  }
+  if (table.has_constraint(node.newname)) {
+    throw_error(error_code::duplicate_object, R"(constraint "{}" for relation "{}" already exists)",
+                node.newname, table.name);
+  }
+  for (CheckConstraint& check : table.checks) {
+    if (check.name == name && check.domain_name.empty()) check.name = node.newname;
+  }
+  for (ForeignKey& key : table.foreign_keys) {
+    if (key.name == name) key.name = node.newname;
+  }
+  Task<> storing =
+      table.has_constraint(name) ? rename_index(context, table, name) : store_table(context, table);
+  co_await storing;
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,156 @@
+#include "sql/ddl/schema_block.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/ddl/schema_statement.h"
+#include "sql/logical/procedure.h"
+#include "sql/parse/plpgsql_parser.h"
+#include "sql/types/row_encoding.h"
+
+namespace interlock::sql {
+namespace {
+
+using Step = plpgsql::Statement;
+using StepKind = plpgsql::StatementKind;
+
+plpgsql::Program parse_block(const PgQuery__DoStmt& node) {
+  std::string_view text;
+  for (const Node* option : NodeList(node.args, node.n_args)) {
+    const std::string_view value = get_string(*option->def_elem->arg);
+    if (std::string_view(option->def_elem->defname) == "as") {
+      text = value;
+    } else {
+      refuse_if(value != "plpgsql", fmt::format("DO in LANGUAGE {}", value));
+    }
+  }
+  return plpgsql::parse_program(text);
+}
+
+bool has_schema_change(const Step& step) {
+  return (step.kind == StepKind::query && is_schema_statement(*step.sql[0].value().node)) ||
+         std::ranges::any_of(step.body, has_schema_change) ||
+         std::ranges::any_of(step.alternatives, has_schema_change);
+}
+
+void check_supported(const Step& step) {
+  const bool is_supported =
+      step.kind == StepKind::block || step.kind == StepKind::handler ||
+      (step.kind == StepKind::conditional && step.word != "case") ||
+      (step.kind == StepKind::query && step.targets.empty()) ||
+      (step.kind == StepKind::raise && step.words == std::vector<std::string>{"format"});
+  refuse_if(!is_supported,
+            "anything but SQL, IF, EXCEPTION and RAISE of a literal in a DO block that changes the "
+            "schema");
+  std::ranges::for_each(step.body, check_supported);
+  std::ranges::for_each(step.alternatives, check_supported);
+}
+
+bool handles_error(const Step& handler, const Error& error) {
+  return std::ranges::any_of(handler.words, [&](const std::string& condition) {
+    const std::string code = procedure::find_sqlstate(condition).value_or("");
+    return condition == "others" || code == error.code || code == error.code.substr(0, 2) + "000";
+  });
+}
+
+// Returns the value of the expression `sql`, cast to `type`.
+Task<Value> evaluate(SchemaContext& context, const plpgsql::Sql& sql, std::string_view type) {
+  Task<StatementResult> query =
+      context.run_user_query(fmt::format("SELECT ({}\n)::{}", sql.value().text, type));
+  const StatementResult result = co_await query;
+  Row row;
+  std::string_view bytes = result.rows.get_bytes();
+  consume_row(bytes, row);
+  co_return row.front();
+}
+
+Task<> run_steps(SchemaContext& context, const std::vector<Step>& steps);
+
+Task<> run_protected_block(SchemaContext& context, const Step& block) {
+  StatementContext& session = context.get_session();
+  const Catalog catalog = context.get_catalog();
+  const std::uint64_t savepoint = co_await session.add_savepoint();
+  std::optional<Error> failure;
+  try {
+    co_await run_steps(context, block.body);
+  } catch (const Error& error) {
+    if (!session.can_recover_from(error)) throw;
+    failure = error;
+  }
+  co_await session.end_savepoint(savepoint, failure.has_value());
+  if (!failure) co_return;
+  context.set_catalog(catalog);
+  const auto handler = std::ranges::find_if(
+      block.alternatives, [&](const Step& step) { return handles_error(step, *failure); });
+  if (handler == block.alternatives.end()) throw *failure;
+  co_await run_steps(context, handler->body);
+}
+
+Task<> run_conditional(SchemaContext& context, const Step& step) {
+  for (const Step& branch : step.alternatives) {
+    Value condition(true);
+    if (branch.sql[0]) condition = co_await evaluate(context, branch.sql[0], "boolean");
+    if (!condition.is_true()) continue;
+    co_await run_steps(context, branch.body);
+    break;
+  }
+}
+
+Task<> raise_message(SchemaContext& context, const Step& step) {
+  const Value value = co_await evaluate(context, step.sql[0], "text");
+  const std::string message = value.is_null() ? "" : value.get_string();
+  if (step.word == "exception") throw Error("P0001", message);
+  if (step.word == "warning") context.get_session().add_warning(message);
+  if (step.word == "notice" || step.word == "info") context.get_session().add_notice(message);
+}
+
+Task<> run_sql(SchemaContext& context, const Step& step) {
+  const ParsedStatement& parsed = step.sql[0].value();
+  if (!is_schema_statement(*parsed.node)) {
+    Task<StatementResult> query = context.run_user_query(std::string(parsed.text));
+    co_await query;
+    co_return;
+  }
+  const PrepareEnvironment environment = context.make_environment();
+  SchemaContext nested(context.get_session(), parsed, environment);
+  nested.get_bind_context().query = {};
+  co_await execute_schema_statement(nested);
+  context.set_catalog(nested.get_catalog());
+}
+
+Task<> run_step(SchemaContext& context, const Step& step) {
+  if (step.kind == StepKind::query) return run_sql(context, step);
+  if (step.kind == StepKind::conditional) return run_conditional(context, step);
+  if (step.kind == StepKind::raise) return raise_message(context, step);
+  return step.alternatives.empty() ? run_steps(context, step.body)
+                                   : run_protected_block(context, step);
+}
+
+Task<> run_steps(SchemaContext& context, const std::vector<Step>& steps) {
+  for (const Step& step : steps) co_await run_step(context, step);
+}
+
+}  // namespace
+
+bool is_schema_block(const Node& node) {
+  try {
+    return node.node_case == PG_QUERY__NODE__NODE_DO_STMT &&
+           has_schema_change(parse_block(*node.do_stmt).block);
+  } catch (const Error&) {
+    return false;  // Planning the block reports it.
+  }
+}
+
+Task<> run_schema_block(SchemaContext& context) {
+  const plpgsql::Program program = parse_block(*context.get_node().do_stmt);
+  check_supported(program.block);
+  co_await run_step(context, program.block);
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,322 @@
+#include "sql/ddl/type_commands.h"
+
+#include <absl/functional/function_ref.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "sql/bind/expression_binder.h"
+#include "sql/catalog/objects.h"
+#include "sql/ddl/commands.h"
+#include "sql/ddl/dependencies.h"
+#include "sql/ddl/table_change.h"
+#include "sql/expression/expression_builder.h"
+#include "sql/parse/quoting.h"
+#include "sql/types/enum_type.h"
+
+namespace interlock::sql {
+namespace {
+
+// A label that is added between two others takes the middle of their gap.
+constexpr std::int64_t enum_value_gap = std::int64_t{1} << 24;
+
+std::string make_type_name(SchemaContext& context, QualifiedName name) {
+  context.require_version_3("a user-defined type");
+  const Catalog& catalog = context.get_catalog();
+  std::string stored_name = catalog.make_new_name(name);
+  if (catalog.find_type(stored_name) || catalog.find_table(stored_name) ||
+      catalog.find_view(stored_name)) {
+    throw_error(error_code::duplicate_object, "type \"{}\" already exists", name.name);
+  }
+  return stored_name;
+}
+
+UserType get_type(SchemaContext& context, NodeList names) {
+  const std::string name = context.resolve_name(NameKind::type, names);
+  if (const auto type = context.get_catalog().find_type(name)) return *type;
+  throw_error(error_code::undefined_object, "type \"{}\" does not exist", name);
+}
+
+void check_new_label(const EnumType& definition, std::string_view label) {
+  if (label.size() > 63) throw_error(error_code::invalid_name, "invalid enum label \"{}\"", label);
+  if (std::ranges::count(definition.labels, label) == 0) return;
+  throw_error(error_code::duplicate_object, "enum label \"{}\" already exists", label);
+}
+
+std::ptrdiff_t find_label(const EnumType& definition, std::string_view label) {
+  const auto match = std::ranges::find(definition.labels, label);
+  if (match != definition.labels.end()) return match - definition.labels.begin();
+  throw_error(error_code::invalid_parameter_value, "\"{}\" is not an existing enum label", label);
+}
+
+void insert_label(EnumType& definition, std::ptrdiff_t index, std::string_view label) {
+  check_new_label(definition, label);
+  std::vector<std::int64_t>& values = definition.values;
+  std::int64_t value = values.empty() ? 0
+                       : index == 0   ? values.front() - enum_value_gap
+                                      : values[index - 1] + enum_value_gap;
+  if (index > 0 && index < std::ssize(values)) {
+    value = values[index - 1] + (values[index] - values[index - 1]) / 2;
+    if (value == values[index - 1]) {
+      throw_error(error_code::program_limit_exceeded,
+                  R"(no further label fits between "{}" and "{}")", definition.labels[index - 1],
+                  definition.labels[index]);
+    }
+  }
+  values.insert(values.begin() + index, value);
+  definition.labels.emplace(definition.labels.begin() + index, label);
+}
+
+bool is_of_enum(Type type, const UserType& user_type) {
+  return !user_type.is_domain && type.is_user_defined() &&
+         get_enum_type(type.id).oid == user_type.column.type.get_oid();
+}
+
+// Stores `updated` in place of `original`, also in every descriptor that has a copy of it.
+Task<> replace_type(SchemaContext& context, const UserType& original, const UserType& updated) {
+  bool has_changed = false;
+  const auto update_type = [&](Type& type) {
+    if (!is_of_enum(type, original)) return;
+    type = type.is_array() ? get_array_type(updated.column.type.id) : updated.column.type.id;
+    has_changed = true;
+  };
+  const auto update_name = [&](std::string& domain_name) {
+    if (domain_name != original.name) return;
+    domain_name = updated.name;
+    has_changed = true;
+  };
+  const auto update_table = [&](Table& table) {
+    std::ranges::for_each(table.columns, update_type, &Column::type);
+    std::ranges::for_each(table.columns, update_name, &Column::domain_name);
+    std::ranges::for_each(table.checks, update_name, &CheckConstraint::domain_name);
+    visit_expressions(table, [&](Expression& expression, const std::string&) {
+      rewrite_nodes(expression, [&](Expression& node) { update_type(node.type); });
+    });
+    return std::exchange(has_changed, false);
+  };
+
+  const Catalog& catalog = context.get_catalog();
+  CatalogChange change;
+  for (const auto& [name, stored] : catalog.get_tables()) {
+    Table table = *stored;
+    table.version = context.draw_id();
+    if (update_table(table)) change.put_table(table);
+  }
+  for (const auto& [name, type] : catalog.get_types()) {
+    Table parts{.columns = {type->column}, .checks = type->checks};
+    if (type->is_domain && update_table(parts))
+      change.put_type({name, true, parts.columns[0], parts.checks});
+  }
+  for (const auto& [name, stored] : catalog.get_views()) {
+    View view = *stored;
+    std::ranges::for_each(view.columns, update_type, &ViewColumn::type);
+    if (std::exchange(has_changed, false)) change.put_view(view);
+  }
+  for (const auto& [name, stored] : catalog.get_routines()) {
+    Routine routine = *stored;
+    std::ranges::for_each(routine.parameters, update_type, &RoutineParameter::type);
+    if (std::exchange(has_changed, false)) change.put_routine(routine);
+  }
+  change.drop_type(original.name);
+  change.put_type(updated);
+  return context.apply_change(context.get_session(), std::move(change));
+}
+
+// Views and routines are stored as text, which cannot follow a new name.
+void refuse_if_stored_text(
+    const Catalog& catalog, std::string_view action,
+    absl::FunctionRef<bool(const std::string&, const NameBindings&)> is_affected) {
+  for (const auto& [name, view] : catalog.get_views()) {
+    refuse_if(is_affected(view->definition, view->bindings),
+              fmt::format("{} that view \"{}\" names", action, name));
+  }
+  for (const auto& [name, routine] : catalog.get_routines()) {
+    refuse_if(routine->bindings && is_affected(routine->definition, *routine->bindings),
+              fmt::format("{} that routine \"{}\" names", action, name));
+  }
+}
+
+// Returns the routines that have `type` in their signature.
+std::vector<std::string> list_routines_of_type(SchemaContext& context, const UserType& type) {
+  std::vector<std::string> names;
+  for (const auto& [name, routine] : context.get_catalog().get_routines()) {
+    bool is_used = std::ranges::any_of(routine->parameters, [&](const RoutineParameter& parameter) {
+      return is_of_enum(parameter.type, type);
+    });
+    const ParsedStatement parsed = parse_query(routine->definition).front();
+    visit_messages(parsed.node->base, [&](const ProtobufCMessage& message) {
+      if (message.descriptor != &pg_query__type_name__descriptor) return;
+      const auto used = context.get_bind_context().find_user_type(
+          reinterpret_cast<const PgQuery__TypeName&>(message));
+      is_used |= used != nullptr && used->name == type.name;
+    });
+    if (is_used) names.push_back(name);
+  }
+  return names;
+}
+
+}  // namespace
+
+Task<> create_enum(SchemaContext& context) {
+  const PgQuery__CreateEnumStmt& node = *context.get_node().create_enum_stmt;
+  UserType type{make_type_name(context, get_qualified_name({node.type_name, node.n_type_name}))};
+  CatalogChange change;
+  EnumType definition{type.name, reserve_type_oid(context.get_catalog(), type.name, change)};
+  for (const Node* label : NodeList(node.vals, node.n_vals))
+    insert_label(definition, std::ssize(definition.labels), get_string(*label));
+  type.column.type = intern_enum_type(std::move(definition));
+  change.put_type(type);
+  return context.apply_change(context.get_session(), std::move(change));
+}
+
+Task<> alter_enum(SchemaContext& context) {
+  const PgQuery__AlterEnumStmt& node = *context.get_node().alter_enum_stmt;
+  const UserType original = get_type(context, {node.type_name, node.n_type_name});
+  if (original.is_domain)
+    throw_error(error_code::wrong_object_type, "{} is not an enum", original.name);
+  EnumType definition = get_enum_type(original.column.type.id);
+  if (is_set(node.old_val)) {
+    const std::ptrdiff_t index = find_label(definition, node.old_val);
+    check_new_label(definition, node.new_val);
+    refuse_if_stored_text(context.get_catalog(), "renaming a label",
+                          [&](const std::string& text, const NameBindings&) {
+                            return text.find(quote_literal(node.old_val)) != std::string::npos;
+                          });
+    definition.labels[index] = node.new_val;
+  } else if (node.skip_if_new_val_exists != 0 &&
+             std::ranges::count(definition.labels, node.new_val) != 0) {
+    co_return context.get_session().add_notice(
+        fmt::format("enum label \"{}\" already exists, skipping", node.new_val));
+  } else {
+    insert_label(definition,
+                 is_set(node.new_val_neighbor)
+                     ? find_label(definition, node.new_val_neighbor) + node.new_val_is_after
+                     : std::ssize(definition.labels),
+                 node.new_val);
+  }
+  UserType updated = original;
+  updated.column.type = intern_enum_type(std::move(definition));
+  co_await replace_type(context, original, updated);
+}
+
+Task<> create_domain(SchemaContext& context) {
+  const PgQuery__CreateDomainStmt& node = *context.get_node().create_domain_stmt;
+  const std::string name =
+      make_type_name(context, get_qualified_name({node.domainname, node.n_domainname}));
+  // A domain is defined as the only column of a table, which is named as the keyword VALUE.
+  std::string column_name = "value";
+  PgQuery__ColumnDef definition = PG_QUERY__COLUMN_DEF__INIT;
+  definition.colname = column_name.data();
+  definition.type_name = node.type_name;
+  definition.coll_clause = node.coll_clause;
+  definition.constraints = node.constraints;
+  definition.n_constraints = node.n_constraints;
+  TableEditor editor(context, {.name = name, .fixed_site = context.get_session().get_home_site()});
+  editor.add_column(definition);
+  Table& table = editor.get_table();
+  const Column& column = table.columns.front();
+  refuse_if(
+      column.identity != Identity::none || (!column.default_text.empty() && !column.default_value),
+      "a domain whose default calls a sequence or a session function");
+  int unnamed_count = 0;
+  for (PgQuery__Constraint constraint : list_table_constraints(definition)) {
+    if (constraint.contype != PG_QUERY__CONSTR_TYPE__CONSTR_CHECK)
+      throw_error(error_code::syntax_error,
+                  "only CHECK and NOT NULL constraints are possible for domains");
+    std::string generated_name =
+        fmt::format("{}_check", context.get_catalog().split_name(name).name);
+    if (!is_set(constraint.conname)) {
+      if (unnamed_count++ > 0) generated_name += std::to_string(unnamed_count - 1);
+      constraint.conname = generated_name.data();
+    }
+    editor.add_constraint(constraint, 0);
+  }
+  for (CheckConstraint& check : table.checks) {
+    if (check.domain_name.empty()) check.domain_name = name;
+  }
+  CatalogChange change;
+  change.put_type({name, true, column, table.checks});
+  return context.apply_change(context.get_session(), std::move(change));
+}
+
+Task<> rename_type(SchemaContext& context) {
+  const PgQuery__RenameStmt& node = *context.get_node().rename_stmt;
+  const UserType original = get_type(context, get_items(*node.object));
+  refuse_if_stored_text(context.get_catalog(), "renaming a type",
+                        [&](const std::string&, const NameBindings& bindings) {
+                          return bindings.types.contains(original.name);
+                        });
+  refuse_if(!list_routines_of_type(context, original).empty(),
+            "renaming a type that a routine names");
+  UserType updated = original;
+  updated.name = make_type_name(
+      context, {context.get_catalog().split_name(original.name).schema, node.newname});
+  for (CheckConstraint& check : updated.checks) {
+    if (check.domain_name == original.name) check.domain_name = updated.name;
+  }
+  if (!original.is_domain) {
+    EnumType definition = get_enum_type(original.column.type.id);
+    definition.name = updated.name;
+    updated.column.type = intern_enum_type(std::move(definition));
+  }
+  return replace_type(context, original, updated);
+}
+
+Task<> drop_types(SchemaContext& context) {
+  for (const Node* object : get_dropped_objects(context)) {
+    std::string name = context.resolve_name(NameKind::type,
+                                            {object->type_name->names, object->type_name->n_names});
+    const auto type = context.get_catalog().find_type(name);
+    if (type == nullptr) {
+      report_missing(context, error_code::undefined_object, "type", name);
+    } else if (!type->is_domain &&
+               context.get_node().drop_stmt->remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_DOMAIN) {
+      throw_error(error_code::wrong_object_type, "\"{}\" is not a domain", name);
+    }
+    co_await drop_type(context, std::move(name));
+  }
+}
+
+Task<> drop_type(SchemaContext& context, std::string name) {
+  const auto type = context.get_catalog().find_type(name);
+  if (type == nullptr) co_return;
+  const std::string description = "type " + name;
+  const auto has_type = [&](const Column& column) {
+    return !column.is_hidden && (column.domain_name == name || is_of_enum(column.type, *type));
+  };
+  const auto types = context.get_catalog().get_types();
+  for (const auto& [other_name, other] : types) {
+    if (!other->is_domain || !has_type(other->column)) continue;
+    report_cascade(context, "type " + other_name, description);
+    Task<> cascade = drop_type(context, other_name);
+    co_await cascade;
+  }
+  const auto tables = context.get_catalog().get_tables();
+  for (const auto& [table_name, table] : tables) {
+    if (table->is_internal() || std::ranges::none_of(table->columns, has_type)) continue;
+    TableEditor editor(context, context.get_current_table(table_name));
+    for (std::uint32_t position = 0; position < table->columns.size(); ++position) {
+      if (!has_type(editor.get_table().columns[position])) continue;
+      report_cascade(
+          context, fmt::format("column {} of table {}", table->columns[position].name, table_name),
+          description);
+      editor.drop_column(position);
+    }
+    Task<> edit = apply_table_edit(context, editor.take_edit());
+    co_await edit;
+  }
+  CatalogChange change;
+  for (const std::string& routine : list_routines_of_type(context, *type)) {
+    report_cascade(context, "function " + routine, description);
+    change.drop_routine(routine);
+  }
+  change.drop_type(name);
+  co_await context.apply_change(context.get_session(), std::move(change));
+}
+
+}  // namespace interlock::sql

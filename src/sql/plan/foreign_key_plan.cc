@@ -1,0 +1,212 @@
+#include "sql/plan/foreign_key_plan.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "kv/error_conversion.h"
+#include "sql/catalog/global_keys.h"
+#include "sql/execute/changed_rows.h"
+#include "sql/expression/expression_builder.h"
+#include "sql/plan/global_key_plan.h"
+#include "sql/types/text_format.h"
+
+namespace interlock::sql {
+namespace {
+
+std::optional<KeyedProgram> make_action_program(const std::shared_ptr<const Table>& child,
+                                                const Table& parent, const ForeignKey& key,
+                                                bool is_delete) {
+  const ReferentialAction action = is_delete ? key.delete_action : key.update_action;
+  if (action == ReferentialAction::no_action || action == ReferentialAction::restrict)
+    return std::nullopt;
+  if (is_delete && action == ReferentialAction::cascade) {
+    return KeyedProgram(child, key.columns, {.kind = ProgramKind::erase});
+  }
+  ProgramDefinition definition{.kind = ProgramKind::update};
+  const auto& columns =
+      is_delete && !key.cleared_columns.empty() ? key.cleared_columns : key.columns;
+  for (std::uint32_t index = 0; index < columns.size(); ++index) {
+    const Column& column = child->columns[columns[index]];
+    Expression value = make_constant({}, column.type);
+    if (action == ReferentialAction::cascade) {
+      value = make_cast(
+          make_parameter(columns.size() + index, parent.columns[key.parent_columns[index]].type),
+          column.type, CastContext::assignment);
+    } else if (action == ReferentialAction::set_default && column.default_value) {
+      value = *column.default_value;
+    }
+    definition.assignments.push_back({columns[index], std::move(value)});
+  }
+  return KeyedProgram(child, key.columns, std::move(definition));
+}
+
+std::uint32_t get_referenced_index(const Table& parent, const ForeignKey& key) {
+  if (const auto position = parent.find_unique_index(key.parent_columns)) return *position;
+  // A catalog repair builds indexes again.
+  throw_error(error_code::serialization_failure,
+              "the index that foreign key \"{}\" refers to is being built", key.name);
+}
+
+KeyedProgram make_entry_lookup(const std::shared_ptr<const Table>& entries, const Index& index,
+                               const ForeignKey& key) {
+  ProgramDefinition definition;
+  for (const std::uint32_t column : key.parent_columns) {
+    const std::size_t position =
+        std::ranges::find(index.columns, column) - index.columns.begin() + 1;
+    definition.outputs.push_back(make_column(position, entries->columns[position].type));
+  }
+  return {entries, entries->get_primary_key().columns, std::move(definition)};
+}
+
+}  // namespace
+
+ForeignKeyPlan::ForeignKeyPlan(const Catalog& catalog, std::shared_ptr<const Table> child_table,
+                               const ForeignKey& key)
+    : child(std::move(child_table)),
+      parent(catalog.find_table_by_id(key.parent_id)),
+      definition(key),
+      delete_program(make_action_program(child, *parent, key, true)),
+      update_program(make_action_program(child, *parent, key, false)),
+      index_position_(get_referenced_index(*parent, key)),
+      entry_table_(get_entry_table(catalog, parent->indexes[index_position_])),
+      parent_lookup_(entry_table_
+                         ? make_entry_lookup(entry_table_, parent->indexes[index_position_], key)
+                         : KeyedProgram(parent, key.parent_columns, {})),
+      check_program_(entry_table_ ? entry_table_ : parent,
+                     {.index_position = entry_table_ ? 0 : index_position_,
+                      .outputs = {make_constant(Value(true), TypeId::boolean)}}),
+      child_lookup_(child, key.columns, {.is_aggregate = true}),
+      child_message_(
+          fmt::format(R"(insert or update on table "{}" violates foreign key constraint "{}")",
+                      child->name, key.name)) {}
+
+std::optional<Row> ForeignKeyPlan::find_required_key(std::span<const Value> child_row) const {
+  std::optional<Row> key = extract_key(child_row, definition.columns);
+  const auto is_null = [&](std::uint32_t column) { return child_row[column].is_null(); };
+  if (!key && definition.is_match_full && !std::ranges::all_of(definition.columns, is_null)) {
+    throw make_violation(child_message_,
+                         "MATCH FULL does not allow mixing of null and nonnull key values.");
+  }
+  return key;
+}
+
+Row ForeignKeyPlan::arrange_key(const Row& key) const {
+  const Index& index = parent->indexes[index_position_];
+  const std::vector<std::uint32_t>& columns = definition.parent_columns;
+  Row values;
+  values.reserve(key.size() + 1);
+  for (const std::uint32_t column : index.columns)
+    values.push_back(key[std::ranges::find(columns, column) - columns.begin()]);
+  if (entry_table_) return add_key_site(std::move(values), index);
+  return values;
+}
+
+std::vector<RequestPointer> ForeignKeyPlan::submit_parent_lookup(Execution& execution,
+                                                                 const KeySet& keys) const {
+  if (!entry_table_) return parent_lookup_.submit(execution, keys);
+  KeySet entry_keys;
+  for (const auto& [encoded, key] : keys) add_key(entry_keys, arrange_key(key));
+  return parent_lookup_.submit(execution, entry_keys);
+}
+
+SiteOperation ForeignKeyPlan::build_check(const Row& key, Environment& environment,
+                                          SiteId home_site, SiteId site_count) const {
+  const Table& table = check_program_.get_table();
+  const Index& index = table.indexes[check_program_.get_definition().index_position];
+  const Row values = arrange_key(key);
+  const KeySpan span = make_key_span(index, values).value_or(KeySpan());
+  const auto site_column =
+      std::ranges::find(index.columns, table.get_primary_key().columns.front());
+  const std::int64_t site = (table.fixed_site != 0 ? Value(table.fixed_site)
+                                                   : values[site_column - index.columns.begin()])
+                                .get_integer();
+  // If there is no such site, an operation without a span fails in the statement's order.
+  const bool is_site = site >= 1 && site <= site_count;
+  SiteOperation check{.site = is_site ? static_cast<SiteId>(site) : home_site,
+                      .is_secondary = true};
+  check_program_.build_operation({.spans = {&span, is_site ? 1U : 0U}}, environment,
+                                 check.operation);
+  *check.operation.mutable_no_row_error() =
+      kv::encode_error(make_missing_parent_error(key, environment.time_zone));
+  return check;
+}
+
+void ForeignKeyPlan::submit_checks(Execution& execution, const KeySet& keys) const {
+  SiteOperations operations;
+  std::optional<PlanTrace::Step> step;
+  if (execution.trace) {
+    step = describe_program(check_program_);
+    step->action = fmt::format("Check {} in {}", definition.name, parent->name);
+    step->owner = this;
+    step->key_count = keys.size();
+  }
+  for (const auto& [encoded, key] : keys) {
+    operations.push_back(build_check(key, execution.get_context().environment, execution.home_site,
+                                     execution.site_count));
+    if (step) step->sites.insert(operations.back().site);
+  }
+  execution.submit_secondary(std::move(operations), std::move(step));
+}
+
+void ForeignKeyPlan::verify_keys(Execution& execution, KeySet keys, bool is_removal) const {
+  if (keys.empty()) return;
+  const std::vector<RequestPointer> requests = submit_parent_lookup(execution, keys);
+  execution.wait_for_queue();
+  for (const auto& [encoded, key] : get_found_keys(requests)) keys.erase(encoded);
+  verify_unreferenced(execution, keys, is_removal);
+}
+
+void ForeignKeyPlan::verify_unreferenced(Execution& execution, const KeySet& keys,
+                                         bool is_removal) const {
+  if (keys.empty()) return;
+  const std::vector<RequestPointer> requests = child_lookup_.submit(execution, keys);
+  execution.wait_for_queue();
+  const KeySet referenced_keys = get_found_keys(requests);
+  if (referenced_keys.empty()) return;
+  const Row& key = referenced_keys.begin()->second;
+  const TimeZone& time_zone = execution.get_context().environment.time_zone;
+  if (!is_removal) throw make_missing_parent_error(key, time_zone);
+  throw make_violation(
+      fmt::format(
+          R"(update or delete on table "{}" violates foreign key constraint "{}" on table "{}")",
+          parent->name, definition.name, child->name),
+      fmt::format("{} is still referenced from table \"{}\".",
+                  describe_key_values(*parent, definition.parent_columns, key, time_zone),
+                  child->name));
+}
+
+Error ForeignKeyPlan::make_violation(std::string message, std::string detail) const {
+  Error error(error_code::foreign_key_violation, std::move(message));
+  error.detail = std::move(detail);
+  error.table_name = child->name;
+  error.constraint_name = definition.name;
+  return error;
+}
+
+Error ForeignKeyPlan::make_missing_parent_error(const Row& key, const TimeZone& time_zone) const {
+  return make_violation(
+      child_message_,
+      fmt::format("{} is not present in table \"{}\".",
+                  describe_key_values(*child, definition.columns, key, time_zone), parent->name));
+}
+
+std::optional<Row> extract_key(std::span<const Value> row, std::span<const std::uint32_t> columns) {
+  if (row.empty()) return std::nullopt;
+  Row key;
+  key.reserve(columns.size());
+  for (const std::uint32_t column : columns) {
+    if (key.emplace_back(row[column]).is_null()) return std::nullopt;
+  }
+  return key;
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sql/catalog/catalog.h"
+#include "sql/plan/keyed_program.h"
+
+namespace interlock::sql {
+
+// The programs that enforce one foreign key. Immutable. Its methods throw Error.
+//
+// They need no lock of their own kind. A new child reads its parent's key, and whoever removes that
+// key writes it and then reads the children, so the ordinary locks order the two.
+class ForeignKeyPlan {
+ public:
+  // `key` is one of child_table->foreign_keys.
+  ForeignKeyPlan(const Catalog& catalog, std::shared_ptr<const Table> child_table,
+                 const ForeignKey& key);
+
+  // Returns the key that `child_row` refers to, or nullopt if it has a NULL and so needs no parent.
+  std::optional<Row> find_required_key(std::span<const Value> child_row) const;
+
+  // Returns an operation that fails unless the parent has `key`. Nothing needs its result.
+  SiteOperation build_check(const Row& key, Environment& environment, SiteId home_site,
+                            SiteId site_count) const;
+  // Queues such operations.
+  void submit_checks(Execution& execution, const KeySet& keys) const;
+
+  std::vector<RequestPointer> submit_parent_lookup(Execution& execution, const KeySet& keys) const;
+
+  // These two wait for their rounds. The first throws if a child has one of `keys` and the parent
+  // does not. `is_removal` selects the message for a change of the parent.
+  void verify_keys(Execution& execution, KeySet keys, bool is_removal) const;
+  void verify_unreferenced(Execution& execution, const KeySet& keys, bool is_removal) const;
+
+  const std::shared_ptr<const Table> child;
+  const std::shared_ptr<const Table> parent;
+  const ForeignKey& definition;
+  // The writes of ON DELETE and ON UPDATE, if any. The parameters of the second are the new key.
+  const std::optional<KeyedProgram> delete_program;
+  const std::optional<KeyedProgram> update_program;
+
+ private:
+  Error make_violation(std::string message, std::string detail) const;
+  Error make_missing_parent_error(const Row& key, const TimeZone& time_zone) const;
+
+  // Returns the values of `key` in the index that the next two programs read.
+  Row arrange_key(const Row& key) const;
+
+  const std::uint32_t index_position_;  // Of the parent's unique index.
+  const std::shared_ptr<const Table>
+      entry_table_;  // If that is a global key, they read this table.
+  const KeyedProgram parent_lookup_;
+  const Program check_program_;
+  const KeyedProgram child_lookup_;
+  const std::string child_message_;
+};
+
+// Returns the values of `columns`, or nullopt if `row` is empty or one of them is NULL.
+std::optional<Row> extract_key(std::span<const Value> row, std::span<const std::uint32_t> columns);
+
+}  // namespace interlock::sql

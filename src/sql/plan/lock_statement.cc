@@ -1,0 +1,71 @@
+#include "sql/plan/lock_statement.h"
+
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "sql/catalog/keys.h"
+#include "sql/execute/raw_operations.h"
+#include "sql/plan/statement.h"
+
+namespace interlock::sql {
+namespace {
+
+// PostgreSQL's numbers.
+constexpr int share_mode = 5;
+
+class LockStatement final : public Statement {
+ public:
+  LockStatement(StatementDescription description, std::vector<std::shared_ptr<const Table>> tables,
+                int mode)
+      : tables_(std::move(tables)), mode_(mode) {
+    description_ = std::move(description);
+  }
+
+  Task<StatementResult> execute(StatementContext& context, Row) const override {
+    SiteOperations operations;
+    for (const std::shared_ptr<const Table>& table : tables_) {
+      proto::Operation operation =
+          make_check_operation(make_table_version_key(table->id), encode_version(table->version));
+      if (mode_ < share_mode) {
+        operations.push_back({context.get_home_site(), std::move(operation)});
+        continue;
+      }
+      const kv::KeyRange range = get_key_range(table->get_primary_key().key_space);
+      proto::Lock& lock = *operation.add_locks();
+      lock.set_key(range.begin);
+      lock.set_end_key(range.end);
+      lock.set_is_exclusive(mode_ > share_mode);
+      for (SiteId site = 1; site <= context.get_site_count(); ++site) {
+        if (table->fixed_site == 0 || table->fixed_site == site)
+          operations.push_back({site, operation});
+      }
+    }
+    co_await context.run_operations(std::move(operations), Continuation::cannot_fail);
+    co_return StatementResult{};
+  }
+
+ private:
+  std::vector<std::shared_ptr<const Table>> tables_;
+  int mode_;
+};
+
+}  // namespace
+
+std::shared_ptr<const Statement> prepare_lock_statement(BindContext& context,
+                                                        const PgQuery__LockStmt& node) {
+  const bool locks_rows = node.mode >= share_mode;
+  refuse_if(locks_rows && node.nowait != 0, "LOCK ... NOWAIT");
+  std::vector<std::shared_ptr<const Table>> tables;
+  for (const Node* relation : NodeList(node.relations, node.n_relations)) {
+    context.require_columns(*tables.emplace_back(context.get_table(*relation->range_var)),
+                            locks_rows ? privilege::update : privilege::select, {});
+  }
+  StatementDescription description{
+      .command = "LOCK TABLE",
+      .effect = locks_rows ? StatementEffect::write : StatementEffect::read};
+  description.privileges = context.shared->privileges.take_privileges(context.catalog);
+  return std::make_shared<LockStatement>(std::move(description), std::move(tables), node.mode);
+}
+
+}  // namespace interlock::sql
