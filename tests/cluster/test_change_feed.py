@@ -1,17 +1,19 @@
 """The lines of `interlock changes`, and a copy in PostgreSQL that follows them."""
 import contextlib
 import itertools
+import json
 import random
 import runpy
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
-from fault_support import connect_to_site, execute_with_retries
+from fault_support import connect_to_site, execute_with_retries, run_process
 from local_cluster import REPOSITORY, wait_until
-from log_readers import follow_changes, run_until_exit
+from log_readers import follow_changes, make_command, run_until_exit
 from servers import PLACEMENT
 
 Replica = runpy.run_path(REPOSITORY / "examples" / "replicate.py")["Replica"]
@@ -97,12 +99,16 @@ def test_keys_are_the_declared_ones_and_deletes_come_first(small_cluster):
         CREATE TABLE tariffs (weight numeric(6, 2), code char(3), PRIMARY KEY (weight, code));
         INSERT INTO tariffs VALUES (9.5, 'a');
         CREATE TABLE wagons (id int); INSERT INTO wagons VALUES (7), (8);
-        ALTER TABLE wagons ADD PRIMARY KEY (id)""")
+        ALTER TABLE wagons ADD PRIMARY KEY (id);
+        CREATE TABLE trains (id int PRIMARY KEY, site int) WITH (site_column = 'site');
+        INSERT INTO trains VALUES (1, 1), (2, 2)""")
     with follow_changes(small_cluster) as feed:
         for sql, expected in (
                 ("UPDATE tariffs SET weight = 1.5",
                  [("delete", {"weight": "9.50", "code": "a  "}),
                   ("upsert", {"weight": "1.50", "code": "a  "})]),
+                ("UPDATE trains SET site = 2 WHERE id = 1; DELETE FROM trains WHERE id = 2",
+                 [("delete", {"id": "1"}), ("delete", {"id": "2"}), ("upsert", {"id": "1"})]),
                 ("UPDATE wagons SET id = 3 WHERE id = 7; DELETE FROM wagons WHERE id = 8",
                  [("delete", {"id": "7"}), ("delete", {"id": "8"}), ("upsert", {"id": "3"})])):
             small_cluster.execute(sql)
@@ -175,6 +181,7 @@ SCHEMA_CHANGES = [
     ["ALTER TABLE front RENAME TO spare", "ALTER TABLE back RENAME TO front",
      "ALTER TABLE spare RENAME TO back"],
     ["ALTER TABLE items DROP extra"],
+    ["ALTER TABLE wagons ALTER load TYPE numeric(9, 1) USING load + 0.5"],
     ["INSERT INTO back VALUES (-1)", "TRUNCATE back", "INSERT INTO back VALUES ({number})"],
     ["ALTER TABLE wagons DROP CONSTRAINT wagons_pkey"],
     ["DROP TABLE front", "CREATE TABLE front (id int PRIMARY KEY, day date DEFAULT '2027-01-08')"]]
@@ -253,3 +260,18 @@ def test_copy_in_postgresql_equals_its_source(create_cluster, postgresql, table_
             copied_rows = connection.execute(f"SELECT {names} FROM {table['table']}").fetchall()
             source_rows = cluster.execute(f"SELECT * FROM {table['table']}")
             assert sorted(map(repr, copied_rows)) == sorted(map(repr, source_rows))
+
+
+def test_initial_scan_starts_again_if_a_table_is_truncated(small_cluster):
+    small_cluster.execute("CREATE TABLE notes (id int PRIMARY KEY, body text); INSERT INTO notes "
+                          "SELECT n, repeat('x', 1000) FROM generate_series(1, 5000) n")
+    command = make_command(small_cluster, "changes", "--initial-scan")
+    with run_process(command, stdout=subprocess.PIPE) as feed:
+        lines = map(json.loads, feed.stdout)
+        assert next(lines)["changes"][0]["operation"] == "define"
+        # The full pipe blocks the scan in its first page.
+        small_cluster.execute("TRUNCATE notes; INSERT INTO notes VALUES (0, 'new')")
+        changes = [change for line in itertools.takewhile(lambda line: "cursor" not in line, lines)
+                   for change in line["changes"]]
+    assert summarize_changes(changes[-3:]) == [
+        ("drop", None), ("define", None), ("upsert", {"id": "0", "body": "new"})]

@@ -12,6 +12,7 @@ import pytest
 from fault_support import connect_to_site, execute_with_retries, run_process
 from local_cluster import EXECUTABLE, wait_until
 from log_readers import follow_changes
+from process_usage import read_memory_mib
 
 HOT_ROW_COUNT = 2
 CLIENT_COUNT = 9
@@ -153,9 +154,7 @@ def test_changes_are_whole_ordered_and_resume_without_a_gap(cluster):
             if change["table"] == "transfers":
                 seen_ids.append(int(change["row"]["id"]))
                 continue
-            key = tuple(change["key"].values())
-            balance = (Decimal(change["row"]["balance"]) if "row" in change
-                       else balances.get(key, 0) + Decimal(change["deltas"]["balance"]))
+            key, balance = tuple(change["key"].values()), Decimal(change["row"]["balance"])
             assert abs(balance - balances.get(key, 0)) == Decimal("0.05")
             balances[key] = balance
         assert sum(balances.values()) == 0
@@ -164,3 +163,30 @@ def test_changes_are_whole_ordered_and_resume_without_a_gap(cluster):
                                     "key": {"site": "2", "id": "1"}}]
     assert {(change["operation"], change["table"]) for change in truncation["changes"]} == {
         ("define", "transfers"), ("truncate", "transfers")}
+
+
+def test_feed_passes_a_long_in_doubt_transaction_in_bounded_memory(cluster):
+    execute_with_retries(cluster, "CREATE TABLE notes (id int PRIMARY KEY, body text)")
+    with follow_changes(cluster) as feed:
+        with run_transfers(cluster) as acknowledged:
+            while True:
+                wait_for_transfers(acknowledged, 30)
+                cluster.run_command("partition", site=3)
+                time.sleep(3)
+                if execute_with_retries(cluster, "SELECT 1 FROM interlock_in_doubt WHERE site = 1"):
+                    break
+                cluster.run_command("heal")
+            with connect_to_site(cluster, 1) as connection:
+                for _ in range(200):
+                    connection.fetch_rows("INSERT INTO notes VALUES (1, repeat('x', 1000000)) "
+                                          "ON CONFLICT (id) DO UPDATE SET body = excluded.body")
+            assert read_memory_mib(feed.process.pid, "VmRSS") < 200
+            cluster.run_command("heal")
+        unseen_ids, balances = read_transfers(cluster), {}
+        while unseen_ids:
+            for change in feed.read_changes():
+                if change["table"] == "transfers":
+                    unseen_ids.remove(int(change["row"]["id"]))
+                elif change["table"] == "accounts":
+                    balances[tuple(change["key"].values())] = Decimal(change["row"]["balance"])
+            assert sum(balances.values()) == 0

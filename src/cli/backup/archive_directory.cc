@@ -12,7 +12,6 @@
 
 #include "base/error.h"
 #include "cli/common/log_follower.h"
-#include "site/log_page.h"
 #include "storage/io/checksummed_message.h"
 
 namespace interlock::cli {
@@ -24,7 +23,7 @@ using PageSize = boost::endian::little_uint32_buf_t;
 
 constexpr std::uint32_t archive_format_version = 2;
 constexpr const char* manifest_name = "archive.json";
-// Before compression. It bounds what a restore reads to find a time.
+// It bounds what a restore reads to find a time.
 constexpr std::uint64_t max_segment_bytes = std::uint64_t{128} << 20;
 
 struct Manifest {
@@ -80,7 +79,7 @@ std::optional<proto::LogPage> decode_page(std::string_view encoded) {
   } catch (const Error&) {  // Its advice is for a data directory.
     return std::nullopt;
   }
-  return site::decompress_page(page) ? std::optional(std::move(page)) : std::nullopt;
+  return page;
 }
 
 // `tail` is the rest of a file, from a page that cannot be decoded. The writer syncs each page
@@ -202,23 +201,21 @@ ArchiveWriter::ArchiveWriter(const fs::path& directory, SiteId site)
   });
 }
 
-void ArchiveWriter::append_page(const proto::LogPage& page) {
-  if (!segment_.is_open() || uncompressed_bytes_ >= max_segment_bytes) {
+void ArchiveWriter::append_page(proto::LogPage& page) {
+  if (!segment_.is_open() || offset_ >= max_segment_bytes) {
     segment_ = storage::File(site_directory_ / fmt::format("{:012}.pages", ++segment_number_),
                              O_WRONLY | O_CREAT | O_EXCL);
-    offset_ = uncompressed_bytes_ = 0;
+    offset_ = 0;
     storage::sync_directory(site_directory_);
   }
-  proto::LogPage stored = site::compress_page(page);
   // The last byte is then not 0, so is_interrupted_write() takes any damage for what it is.
-  stored.set_format_version(archive_format_version);
-  std::string frame = storage::encode_checksummed(stored);
+  page.set_format_version(archive_format_version);
+  std::string frame = storage::encode_checksummed(page);
   const PageSize size(frame.size());
   frame.insert(0, reinterpret_cast<const char*>(size.data()), sizeof size);
   segment_.write_at(offset_, frame);
   segment_.sync_data();
   offset_ += frame.size();
-  uncompressed_bytes_ += page.ByteSizeLong();
   position_ = make_end_position(page);
 }
 

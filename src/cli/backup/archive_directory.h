@@ -31,8 +31,8 @@ class ArchiveWriter {
 
   // Returns the position after the archived pages, if there are any.
   const std::optional<proto::LogPosition>& get_position() const { return position_; }
-  // The page is durable on return.
-  void append_page(const proto::LogPage& page);
+  // Sets the page's format_version. It is durable on return.
+  void append_page(proto::LogPage& page);
 
  private:
   const std::filesystem::path site_directory_;
@@ -40,7 +40,6 @@ class ArchiveWriter {
   std::uint64_t segment_number_ = 0;  // Of the last one.
   storage::File segment_;
   std::uint64_t offset_ = 0;
-  std::uint64_t uncompressed_bytes_ = 0;  // Of segment_.
 };
 
 }  // namespace interlock::cli

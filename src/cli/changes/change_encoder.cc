@@ -141,6 +141,7 @@ void ChangeEncoder::append_row_changes(const kv::CommitStamp& stamp, const SiteC
     }
     const KeySpaceUse& use = found->second;
     if (!(kind == kv::WriteKind::put ? use.has_upserts : use.has_deletes)) return;
+    if (use.encoder->get_table().is_replicated && site.site != replicated_table_site) return;
     start_change(stamp);
     if (kind == kv::WriteKind::put) {
       use.encoder->append_upsert(output_, site.site, *use.key_index, write);

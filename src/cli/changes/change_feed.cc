@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstdio>
 #include <deque>
+#include <set>
 #include <system_error>
 
 #include "base/big_endian.h"
@@ -29,6 +30,7 @@ constexpr Duration idle_cursor_interval = 10s;
 // A consumer stores a cursor some time after it is printed, so the sites keep the log for the
 // cursors of this long.
 constexpr Duration consumer_delay = 1min;
+constexpr int max_scan_count = 20;
 constexpr Duration progress_interval = 250ms;
 constexpr Duration stall_report_interval = 30s;
 
@@ -88,21 +90,26 @@ class ChangeFeed {
       throw Error(site::invalid_position,
                   "the reader fell too far behind: the catalog has changed too often since");
     }
-    load_catalog(rows);
+    apply_catalog_rows(kv::WriteKind::put, rows);
   }
 
   // Starts at a new timestamp, and prints the tables as of it if `has_initial_scan`.
   void start_now(bool has_initial_scan) {
-    std::optional<sql::RowsByKey> rows;
-    while (!rows) rows = try_start();
-    const nlohmann::ordered_json schema = load_catalog(*rows);
-    if (has_initial_scan && !schema.is_null()) {
-      nlohmann::ordered_json line = {{"timestamp", std::to_string(held_timestamp_)},
-                                     {"initial_scan", true}};
-      line.update(schema);
-      write_stdout(line.dump() + '\n');
-      scan_tables(create_follower_, site_count_, encoder_.get_tables(), held_timestamp_,
-                  write_stdout);
+    for (int scan_count = 1;; ++scan_count) {
+      std::optional<sql::RowsByKey> rows;
+      while (!rows) rows = try_start();
+      const nlohmann::ordered_json schema = apply_catalog_rows(kv::WriteKind::put, *rows);
+      if (!has_initial_scan) break;
+      print_scan_schema(schema);
+      try {
+        print_scan_rows();
+        break;
+      } catch (const Error& error) {
+        if (error.code != site::snapshot_too_old || scan_count == max_scan_count) throw;
+        fmt::print(stderr, "Starting again: {}\n", error.message);
+        failed_table_names_.insert(error.table_name);
+      }
+      print_scan_schema(apply_catalog_rows(kv::WriteKind::erase, *rows));
     }
     held_timestamp_ = 0;
   }
@@ -154,6 +161,24 @@ class ChangeFeed {
     return std::nullopt;
   }
 
+  void print_scan_schema(const nlohmann::ordered_json& schema) const {
+    if (schema.is_null()) return;
+    nlohmann::ordered_json line = {{"timestamp", std::to_string(held_timestamp_)},
+                                   {"initial_scan", true}};
+    line.update(schema);
+    write_stdout(line.dump() + '\n');
+  }
+
+  // A table that is truncated often can be read only soon after the timestamp, so it goes first.
+  void print_scan_rows() const {
+    std::vector<const TableEncoder*> tables;
+    for (const auto& [id, encoder] : encoder_.get_tables()) tables.push_back(encoder.get());
+    std::ranges::stable_partition(tables, [this](const TableEncoder* encoder) {
+      return failed_table_names_.contains(encoder->get_table().name);
+    });
+    scan_tables(create_follower_, site_count_, tables, held_timestamp_, write_stdout);
+  }
+
   void start_fetching() {
     merger_->update_cursor(cursor_);
     fetcher_.emplace(create_follower_,
@@ -173,9 +198,9 @@ class ChangeFeed {
     return rows;
   }
 
-  nlohmann::ordered_json load_catalog(const sql::RowsByKey& rows) {
+  nlohmann::ordered_json apply_catalog_rows(kv::WriteKind kind, const sql::RowsByKey& rows) {
     std::string batch;
-    for (const auto& [key, row] : rows) kv::append_write(batch, {kv::WriteKind::put, key, row});
+    for (const auto& [key, row] : rows) kv::append_write(batch, {kind, key, row});
     return encoder_.apply_catalog_writes(batch);
   }
 
@@ -249,6 +274,7 @@ class ChangeFeed {
   ChangeEncoder encoder_{write_stdout};
   proto::ChangeCursor cursor_;  // Reused for each line.
   LogicalTime held_timestamp_;  // That of the start, until the tables have been read at it.
+  std::set<std::string> failed_table_names_;  // Those at which an initial scan has failed.
   TimePoint progress_time_;
   Duration stall_duration_{};
   std::optional<PageFetcher> fetcher_;

@@ -137,7 +137,9 @@ Json describe_table(const sql::Table& table, const sql::Table* previous) {
   for (const sql::ForeignKey& foreign_key : table.foreign_keys) {
     result["foreign_keys"].push_back(describe_foreign_key(table, foreign_key));
   }
-  if (table.fixed_site != 0) {
+  if (table.is_replicated) {
+    result["replicated"] = true;
+  } else if (table.fixed_site != 0) {
     result["site"] = table.fixed_site;
   } else {
     result["site_column"] = table.columns[table.get_primary_key().columns.front()].name;

@@ -153,6 +153,11 @@ std::string SiteCommits::convert_decision(const kv::CommitStamp& stamp, Commit& 
                        [&](const kv::Write& update) { updates[update.key] = update.value; });
   for (auto later = commits_.upper_bound(stamp); later != commits_.end(); ++later) {
     if (get_home_site(later->first.id) != site_) continue;
+    bool has_updated_key = false;
+    visit_writes_of_kind(later->second.writes, kv::WriteKind::put, [&](const kv::Write& put) {
+      has_updated_key |= updates.contains(put.key);
+    });
+    if (!has_updated_key) continue;
     std::string corrected;
     kv::visit_writes(later->second.writes, [&](const kv::Write& write) {
       const auto update = updates.find(write.key);

@@ -152,6 +152,8 @@ struct Table {
   bool is_internal() const { return !indexed_table_name.empty(); }
   const Index& get_primary_key() const { return indexes.front(); }
   bool has_hidden_key() const { return columns[get_primary_key().columns.back()].is_hidden; }
+  // Returns the one site at which `local_site` finds all rows, or 0 if they are partitioned.
+  SiteId get_only_site(SiteId local_site) const { return is_replicated ? local_site : fixed_site; }
 
   std::uint64_t id = 0;  // Random; survives TRUNCATE and renaming.
   // Random, and drawn again for every attempt of every change: sites cache by version, so that of

@@ -9,7 +9,7 @@ namespace interlock::sql {
 std::vector<SiteSpan> get_row_spans(const Table& table, SiteId site_count) {
   std::vector<SiteSpan> spans;
   for (SiteId site = 1; site <= site_count; ++site) {
-    if (table.fixed_site != 0 && table.fixed_site != site) continue;
+    if (table.fixed_site != 0 && table.get_only_site(site) != site) continue;
     spans.push_back({site, *make_key_span(table.get_primary_key(), {})});
   }
   return spans;

@@ -33,7 +33,7 @@ std::string read_table_options(SchemaContext& context, NodeList options) {
       context.get_session().add_notice("fillfactor has no effect: rows are not stored in pages");
       continue;
     }
-    if (name == mirrored_option_name) continue;
+    if (name == mirrored_option_name || name == replicated_option_name) continue;
     refuse_if(name != "site_column", fmt::format("the table option \"{}\"", name));
     if (!site_column.empty())
       throw_error(error_code::invalid_parameter_value, "site_column must name one column");
@@ -52,6 +52,7 @@ Table build_table(SchemaContext& context, const PgQuery__CreateStmt& node,
   editor.get_table().is_mirrored =
       read_mirrored_option({node.options, node.n_options}).value_or(false);
   for (const auto& [name, type] : columns) editor.append_column({name, type});
+  apply_replicated_option(context, {node.options, node.n_options}, editor.get_table());
   std::vector<DeclaredConstraint> constraints;
   for (const Node* element : NodeList(node.table_elts, node.n_table_elts)) {
     if (element->node_case == PG_QUERY__NODE__NODE_CONSTRAINT) {

@@ -22,22 +22,45 @@ std::string get_option_text(const Node* argument) {
              : std::string();
 }
 
-}  // namespace
-
-std::optional<bool> read_mirrored_option(NodeList options) {
-  const PgQuery__DefElem* option = find_option(options, mirrored_option_name);
+std::optional<bool> read_boolean_option(NodeList options, std::string_view name) {
+  const PgQuery__DefElem* option = find_option(options, name);
   if (option == nullptr) return std::nullopt;
   const std::string text = get_option_text(option->arg);
   if (text == "false" || text == "off" || text == "no" || text == "0") return false;
   if (text != "true" && text != "on" && text != "yes" && text != "1") {
     throw_error(error_code::invalid_parameter_value, "invalid value for boolean option \"{}\": {}",
-                mirrored_option_name, text);
+                name, text);
   }
   return true;
 }
 
+// For a replicated table.
+void refuse_other_placements(NodeList options) {
+  const bool is_mirrored = read_boolean_option(options, mirrored_option_name).value_or(false);
+  if (!is_mirrored && find_option(options, "site_column") == nullptr) return;
+  throw_error(error_code::invalid_table_definition,
+              "a replicated table cannot also have the option \"{}\"",
+              is_mirrored ? mirrored_option_name : "site_column");
+}
+
+}  // namespace
+
+std::optional<bool> read_mirrored_option(NodeList options) {
+  return read_boolean_option(options, mirrored_option_name);
+}
+
+void apply_replicated_option(SchemaContext& context, NodeList options, Table& table) {
+  table.is_replicated = read_boolean_option(options, replicated_option_name).value_or(false);
+  if (!table.is_replicated) return;
+  refuse_other_placements(options);
+  context.require_version_3("a replicated table");
+}
+
 void alter_table_options(TableEditor& editor, const PgQuery__AlterTableCmd& command) {
   const NodeList options = get_items(*command.def);
+  if (editor.get_table().is_replicated &&
+      command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions)
+    refuse_other_placements(options);
   for (const Node* node : options) {
     const std::string_view name = node->def_elem->defname;
     if (name == "site_column") {

@@ -6,13 +6,17 @@
 #include "sql/ddl/schema_context.h"
 #include "sql/ddl/table_editor.h"
 
-// The table option `mirrored`. These functions throw Error.
+// The table options `mirrored` and `replicated`. These functions throw Error.
 namespace interlock::sql {
 
 inline constexpr std::string_view mirrored_option_name = "mirrored";
+inline constexpr std::string_view replicated_option_name = "replicated";
 
 // Returns the option's value, if `options` has it.
 std::optional<bool> read_mirrored_option(NodeList options);
+
+// For a new `table`, whose other placement options are set.
+void apply_replicated_option(SchemaContext& context, NodeList options, Table& table);
 
 // Applies ALTER TABLE ... SET (...) or RESET (...).
 void alter_table_options(TableEditor& editor, const PgQuery__AlterTableCmd& command);

@@ -21,8 +21,10 @@ namespace {
 
 // Returns a table of another name and id that has the rows of `original`, and no constraint.
 Table make_source_table(SchemaContext& context, const Table& original) {
-  Table source{
-      .id = context.draw_id(), .version = context.draw_id(), .fixed_site = original.fixed_site};
+  Table source{.id = context.draw_id(),
+               .version = context.draw_id(),
+               .fixed_site = original.fixed_site,
+               .is_replicated = original.is_replicated};
   source.name = context.get_catalog().make_sibling_name(original.name,
                                                         fmt::format("pg_rewrite_{:x}", source.id));
   for (const Column& column : original.columns) {

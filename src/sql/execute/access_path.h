@@ -78,10 +78,15 @@ AccessPath choose_access_path(AccessRequest request);
 // Evaluates a path for one execution. The arguments must outlive it. Methods throw Error.
 class SpanCollector {
  public:
-  // Considers the sites from `first_site` to `last_site`.
+  // Considers the sites from `first_site` to `last_site`. It chooses the copy of a replicated
+  // table at `home_site`, or by default at `first_site`.
   SpanCollector(const AccessPath& path, const EvaluationContext& context, std::int64_t first_site,
-                std::int64_t last_site)
-      : path_(path), context_(context), first_site_(first_site), last_site_(last_site) {}
+                std::int64_t last_site, SiteId home_site = 0)
+      : path_(path),
+        context_(context),
+        first_site_(first_site),
+        last_site_(last_site),
+        only_site_(path.table->get_only_site(home_site != 0 ? home_site : SiteId(first_site))) {}
 
   // Adds the spans for the current values of the parameters. Returns true.
   bool add_spans();
@@ -98,6 +103,7 @@ class SpanCollector {
   const EvaluationContext& context_;
   std::int64_t first_site_;
   std::int64_t last_site_;
+  SiteId only_site_;
   absl::InlinedVector<Value, 4> prefix_;
   SpansBySite result_;
   std::size_t byte_count_ = 0;

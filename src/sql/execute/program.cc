@@ -129,6 +129,7 @@ void Program::build_operation(const Arguments& arguments, Environment& environme
   proto::VersionCheck& check = *operation.add_version_checks();
   check.set_key(version_key_);
   check.set_expected_value(version_row_);
+  operation.set_has_replicated_writes(has_replicated_writes(*table_, definition_));
 
   Arguments sent_arguments = arguments;
   const std::optional<KeySpan> insert_span = find_bulk_insert_span(arguments, environment);

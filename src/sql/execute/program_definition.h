@@ -76,6 +76,13 @@ inline kv::Access get_scan_access(kv::ColumnMask columns, bool is_for_update, bo
   return is_for_share ? kv::Access::shared : kv::Access::read_columns(columns);
 }
 
+// True if the program's result has its writes, for the table's other copies. Each site backfills an
+// index of its own copy.
+inline bool has_replicated_writes(const Table& table, const ProgramDefinition& definition) {
+  return table.is_replicated && definition.kind != ProgramKind::select &&
+         definition.kind != ProgramKind::backfill;
+}
+
 // Calls `visitor` with the root of each expression.
 void visit_expressions(ProgramDefinition& definition, absl::FunctionRef<void(Expression&)> visitor);
 

@@ -146,6 +146,21 @@ proto::Operation make_put_operation(const std::vector<KeyValue>& rows) {
   return operation;
 }
 
+proto::Operation make_replication_operation(std::string_view writes) {
+  constexpr std::size_t max_inline_bytes = std::size_t{8} << 10;
+  // Beyond this, the site finds the locks on a worker thread.
+  constexpr std::size_t max_declared_bytes = std::size_t{256} << 10;
+  proto::Operation operation = make_operation(Opcode::put);
+  operation.set_is_deferrable(true);
+  operation.set_is_bulk(writes.size() > max_inline_bytes);
+  if (writes.size() > max_declared_bytes) {
+    operation.set_arguments(std::string(writes));
+  } else {
+    kv::visit_writes(writes, [&](const kv::Write& write) { add_write(operation, write); });
+  }
+  return operation;
+}
+
 proto::Operation make_catalog_change_operation(std::uint64_t expected_version,
                                                const CatalogChange& change) {
   proto::Operation operation = make_operation(Opcode::change_catalog);

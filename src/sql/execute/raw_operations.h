@@ -23,6 +23,8 @@ std::vector<KeyValue> decode_scanned_rows(const proto::OperationResult& result);
 
 // Writes `rows`.
 proto::Operation make_put_operation(const std::vector<KeyValue>& rows);
+// Applies OperationResult.replicated_writes to another copy of their table.
+proto::Operation make_replication_operation(std::string_view writes);
 
 // Fails with stale_catalog unless the row at `key` is `expected_row`. Takes a shared lock.
 proto::Operation make_check_operation(std::string key, std::string expected_row);

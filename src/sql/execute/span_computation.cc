@@ -46,8 +46,8 @@ void remove_visited_spans(KeySpans& spans, std::string_view last_key, bool is_de
 
 bool SpanCollector::add_spans() {
   for (const KeyPattern& pattern : path_.patterns) {
-    if (path_.table->fixed_site != 0) {
-      add_site(pattern, path_.table->fixed_site);
+    if (only_site_ != 0) {
+      add_site(pattern, only_site_);
     } else if (pattern.site == nullptr) {
       for (std::int64_t site = first_site_; site <= last_site_; ++site) add_site(pattern, site);
     } else {

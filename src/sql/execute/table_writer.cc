@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/check.h"
 #include "base/error.h"
 #include "sql/types/text_format.h"
 #include "sql/types/utf8.h"
@@ -97,6 +98,7 @@ void TableWriter::compute_new_row(std::span<const Value> row,
 
 void TableWriter::write_columns(std::string_view key, std::string_view encoded_row,
                                 std::span<const Assignment> assignments) {
+  CHECK(!run_.table.is_replicated);
   if (assignments.empty()) return;
   std::string update;
   run_.codec.append_missing_values(encoded_row, update);
@@ -188,7 +190,7 @@ const std::string& TableWriter::update_row(std::string_view key, std::string_vie
 }
 
 void TableWriter::erase_row(std::string_view key, std::span<const Value> row) {
-  run_.view.erase_row(key);
+  apply_write({kv::WriteKind::erase, key});
   for (const Index& index : get_secondary_indexes()) remove_index_entry(index, key, row);
 }
 
@@ -207,7 +209,7 @@ bool TableWriter::add_index_entry(const Index& index, std::string_view key,
   if (index.is_unique && run_.view.read_row(entry_key, kv::Access::exclusive, buffer_)) {
     return buffer_ == entry_value;
   }
-  run_.view.put_row(entry_key, entry_value);
+  apply_write({kv::WriteKind::put, entry_key, entry_value});
   return true;
 }
 
@@ -221,7 +223,7 @@ void TableWriter::remove_index_entry(const Index& index, std::string_view key,
        buffer_ != get_index_entry_value(key))) {
     return;
   }
-  run_.view.erase_row(entry_key);
+  apply_write({kv::WriteKind::erase, entry_key});
 }
 
 void TableWriter::throw_unique_violation(const Index& index, std::span<const Value> row,
@@ -265,7 +267,15 @@ std::span<const Index> TableWriter::get_secondary_indexes() const {
 void TableWriter::put_row(std::string_view key, std::span<const Value> row) {
   check_key_size(run_.table.get_primary_key(), key);
   run_.codec.encode_row(row, buffer_);
-  run_.view.put_row(key, buffer_);
+  apply_write({kv::WriteKind::put, key, buffer_});
+}
+
+void TableWriter::apply_write(const kv::Write& write) {
+  write.kind == kv::WriteKind::put ? run_.view.put_row(write.key, write.value)
+                                   : run_.view.erase_row(write.key);
+  if (!has_replicated_writes(run_.table, run_.definition)) return;
+  kv::append_write(*run_.result.mutable_replicated_writes(), write);
+  check_byte_count(run_.result.replicated_writes().size(), "the write to a replicated table");
 }
 
 std::string TableWriter::describe_row(std::span<const Value> row) const {

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "kv/write_batch.h"
 #include "sql/execute/changed_rows.h"
 #include "sql/execute/program_run.h"
 
@@ -59,6 +60,7 @@ class TableWriter {
                                   std::span<const Value> row);
   void put_row(std::string_view key, std::span<const Value> row);
   void remove_index_entry(const Index& index, std::string_view key, std::span<const Value> row);
+  void apply_write(const kv::Write& write);
   std::string describe_row(std::span<const Value> row) const;
 
   ProgramRun& run_;

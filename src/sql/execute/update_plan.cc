@@ -119,6 +119,8 @@ UpdatePlan::UpdatePlan(const Table& table, const ProgramDefinition& definition) 
     if (!changes_index.back()) continue;
     for (const std::uint32_t column : columns) reads.add_column(column);
   }
+  // The other copies get whole rows, as if the key had changed.
+  if (table.is_replicated) changes_index.front() = true;
   if (changes_index.front()) {
     access = kv::Access::exclusive;
     return;

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "sql/expression/expression_builder.h"
+#include "sql/rewrite/estimation.h"
 
 namespace interlock::sql {
 namespace {
@@ -73,6 +74,7 @@ class ColocationCheck {
  private:
   bool check_scan(const logical::Scan& scan, const SiteValues& required) {
     const bool is_first = &scan == first_scan_;
+    if (scan.table->is_replicated) return true;
     if (scan.table->fixed_site != 0) {
       if (!is_first)
         add_site(make_constant(Value(std::int64_t{scan.table->fixed_site}), TypeId::integer));
@@ -156,6 +158,21 @@ class ColocationCheck {
   std::vector<Expression> sites_;
 };
 
+// A mirror lacks its source's copy of a replicated table, so it could not answer a fragment that
+// joins one. In parts, a small join needs no round trip.
+bool is_better_joined_at_home(const LogicalPlan& plan, const LogicalNode& root) {
+  constexpr double max_row_count = 1000;
+  bool has_mirrored_table = false;
+  bool has_replicated_table = false;
+  for (const logical::Scan* scan : summarize_tree(plan, root).scans) {
+    if (!scan->table->is_mirrored && !scan->table->is_replicated) return false;
+    (scan->table->is_mirrored ? has_mirrored_table : has_replicated_table) = true;
+  }
+  const LogicalNode& input = root.get_if<logical::Group>() != nullptr ? root.inputs[0] : root;
+  return has_mirrored_table && has_replicated_table &&
+         estimate_node(input).row_count <= max_row_count;
+}
+
 }  // namespace
 
 std::optional<std::vector<Expression>> find_required_sites(const LogicalPlan& plan,
@@ -163,7 +180,7 @@ std::optional<std::vector<Expression>> find_required_sites(const LogicalPlan& pl
                                                            const logical::Scan* first_scan,
                                                            const ColumnSet& free_columns) {
   ColocationCheck check(plan, first_scan, free_columns);
-  if (!check.check_node(root, {})) return std::nullopt;
+  if (!check.check_node(root, {}) || is_better_joined_at_home(plan, root)) return std::nullopt;
   return check.take_sites();
 }
 

@@ -208,6 +208,10 @@ RequestPointer Execution::submit(SiteOperations operations, std::optional<PlanTr
 
 RequestPointer Execution::submit_secondary(SiteOperations operations,
                                            std::optional<PlanTrace::Step> step) {
+  if (!replication_.can_share_round(operations)) {
+    if (is_probing) throw ProbeInterruption();
+    run_round(Continuation::more_rounds);
+  }
   if (!is_probing && (queued_operations_.size() >= max_queued_operation_count ||
                       queued_bytes_ >= max_queued_bytes)) {
     run_round(Continuation::more_rounds);
@@ -217,6 +221,7 @@ RequestPointer Execution::submit_secondary(SiteOperations operations,
   for (const SiteOperation& added : operations) {
     queued_bytes_ += added.operation.program().size() + added.operation.arguments().size();
   }
+  replication_.add_operations(operations, queued_operations_.size());
   if (step) trace->add_step(std::move(*step), queued_operations_.size(), operations.size());
   if (queued_operations_.empty()) {
     queued_operations_ = std::move(operations);
@@ -251,6 +256,13 @@ void Execution::forget_reads() {
 }
 
 void Execution::run_round(Continuation later_work) {
+  const ReplicationRound replication = std::exchange(replication_, {});
+  if (!replication.has_writes() || site_count == 1) return send_queue(later_work, nullptr);
+  send_queue(Continuation::more_rounds, &replication);
+  if (!queued_operations_.empty() || is_dry_run) send_queue(later_work, nullptr);
+}
+
+void Execution::send_queue(Continuation later_work, const ReplicationRound* replication) {
   must_not_fail = is_write && later_work == Continuation::cannot_fail;
   meter_.set_may_fail(!must_not_fail);
   // A small statement saves the estimate.
@@ -271,6 +283,8 @@ void Execution::run_round(Continuation later_work) {
     has_paused_read_ |= !result.resume_key().empty();
     changed_rows += result.changed_rows();
   }
+  SiteOperations copies;
+  if (replication != nullptr) copies = replication->build_operations(results, site_count);
   auto next_result = std::make_move_iterator(results.begin());
   for (const RequestPointer& request : queued_requests_) {
     const auto count = static_cast<std::ptrdiff_t>(request->operation_count);
@@ -279,6 +293,9 @@ void Execution::run_round(Continuation later_work) {
     next_result += count;
   }
   clear_queue();
+  if (replication == nullptr || (copies.empty() && !is_dry_run)) return;
+  if (trace) trace->add_step(replication->describe_step(site_count), 0, copies.size());
+  queued_operations_ = std::move(copies);
 }
 
 void Execution::clear_queue() {
@@ -286,6 +303,7 @@ void Execution::clear_queue() {
   queued_requests_.clear();
   last_primary_index_.reset();
   awaits_changed_rows = false;
+  replication_ = {};
   queued_bytes_ = 0;
 }
 

@@ -15,6 +15,7 @@
 #include "kv/query_meter.h"
 #include "sql/execute/plan_compiler.h"
 #include "sql/plan/plan_trace.h"
+#include "sql/plan/replication.h"
 #include "sql/plan/statement.h"
 
 namespace interlock::sql {
@@ -128,6 +129,8 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
 
   void charge_work(kv::Work work) override;
   void run_round(Continuation later_work);
+  // Queues the operations of `replication` afterwards, unless that is null.
+  void send_queue(Continuation later_work, const ReplicationRound* replication);
   void clear_queue();
   void resume_fiber(kv::Work allowed_work) noexcept;
 
@@ -135,6 +138,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   std::function<void(Execution&)> body_;
   SiteOperations queued_operations_;
   std::vector<RequestPointer> queued_requests_;
+  ReplicationRound replication_;  // Follows the round of queued_operations_.
   std::size_t queued_bytes_ = 0;
   std::size_t submitted_count_ = 0;
   std::optional<std::size_t> last_primary_index_;  // In queued_operations_.

@@ -126,7 +126,7 @@ SiteOperation ForeignKeyPlan::build_check(const Row& key, Environment& environme
   const KeySpan span = make_key_span(index, values).value_or(KeySpan());
   const auto site_column =
       std::ranges::find(index.columns, table.get_primary_key().columns.front());
-  const std::int64_t site = (table.fixed_site != 0 ? Value(table.fixed_site)
+  const std::int64_t site = (table.fixed_site != 0 ? Value(table.get_only_site(home_site))
                                                    : values[site_column - index.columns.begin()])
                                 .get_integer();
   // If there is no such site, an operation without a span fails in the statement's order.

@@ -37,7 +37,7 @@ class LockStatement final : public Statement {
       lock.set_end_key(range.end);
       lock.set_is_exclusive(mode_ > share_mode);
       for (SiteId site = 1; site <= context.get_site_count(); ++site) {
-        if (table->fixed_site == 0 || table->fixed_site == site)
+        if (table->fixed_site == 0 || table->get_only_site(site) == site)
           operations.push_back({site, operation});
       }
     }

@@ -50,7 +50,8 @@ PlanTrace::Step describe_program(const Program& program) {
                                             definition.filter.has_value()),
       .lock_mode = kv::get_access_name(program.get_row_access()),
       .is_write = is_write,
-      .can_use_mirrors = program.get_table().is_mirrored && definition.lock_wait == LockWait::wait};
+      .can_use_mirrors = (program.get_table().is_mirrored || program.get_table().is_replicated) &&
+                         definition.lock_wait == LockWait::wait};
 }
 
 PlanTrace::Step describe_write_fragment(const Fragment& fragment) {

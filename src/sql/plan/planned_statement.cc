@@ -93,8 +93,14 @@ class PlannedStatement final : public Statement {
     Environment& environment = context.get_environment();
     const ScopedWorkLimit limit(1ms, environment, context.get_query_resources());
     try {
-      return write->build_operations({parameters, parameters, environment}, context.get_home_site(),
-                                     context.get_site_count());
+      SiteOperations operations = write->build_operations(
+          {parameters, parameters, environment}, context.get_home_site(), context.get_site_count());
+      // Only an Execution sends the written rows to the other copies.
+      const auto is_replicated = [](const SiteOperation& added) {
+        return added.operation.has_replicated_writes();
+      };
+      if (std::ranges::any_of(operations, is_replicated)) operations.clear();
+      return operations;
     } catch (const Error&) {
       if (!limit.is_exceeded()) throw;
       return {};  // execute() starts again, and can move to a worker.

@@ -73,7 +73,7 @@ class RemoteClaim final : public UnaryOperator {
     const Table& table = program_.get_table();
     const auto row = std::span(execution.values).subspan(first_column_, table.columns.size());
     SiteOperations operations(1);
-    SiteId& site = operations.front().site = table.fixed_site;
+    SiteId& site = operations.front().site = table.get_only_site(execution.home_site);
     KeySpan span;
     // A key is NULL only in the dry run of EXPLAIN.
     const bool has_key = encode_key(table.get_primary_key(), row, span.begin);

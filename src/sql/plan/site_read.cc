@@ -51,7 +51,8 @@ class SiteRead : public Operator {
   virtual bool has_row_in_dry_run() const = 0;
 
   SpansBySite compute_spans(Execution& execution) const {
-    SpanCollector collector(plan_.path, execution.get_context(), 1, execution.site_count);
+    SpanCollector collector(plan_.path, execution.get_context(), 1, execution.site_count,
+                            execution.home_site);
     if (plan_.lookup) {
       plan_.lookup->get_left_rows(execution)([&] { return collector.add_spans(); });
     } else {
@@ -199,7 +200,7 @@ class SiteRead : public Operator {
                                       const SiteOperations& operations) const {
     PlanTrace::Step step = describe_step();
     step.owner = this;
-    step.fixed_site = plan_.path.table->fixed_site;
+    step.fixed_site = plan_.path.table->get_only_site(streams.front().remainder.site);
     for (const Stream& stream : streams)
       step.add_spans(stream.remainder.site, stream.remainder.spans);
     if (operations.front().operation.has_reservation()) step.lock_mode = "reservation";

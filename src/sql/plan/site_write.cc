@@ -130,7 +130,7 @@ class ProgramWrite : public SiteWrite {
     if (!execution.trace) return std::nullopt;
     PlanTrace::Step step = describe_program(program_);
     step.owner = this;
-    step.fixed_site = table_.fixed_site;
+    step.fixed_site = table_.get_only_site(execution.home_site);
     return step;
   }
 
@@ -521,7 +521,7 @@ OperatorPointer make_fragment_write(const Fragment& fragment, std::vector<Expres
 }
 
 SiteId get_row_site(const Table& table, const Value& value, SiteId home_site, SiteId site_count) {
-  if (table.fixed_site != 0) return table.fixed_site;
+  if (table.fixed_site != 0) return table.get_only_site(home_site);
   // The site reports the NOT NULL violation.
   if (value.is_null()) return home_site;
   if (value.get_integer() >= 1 && value.get_integer() <= site_count) {

@@ -257,6 +257,7 @@ OperatorPointer GatewayCompiler::add_write_fragment(const LogicalNode& node,
     return alternative;
   }
   const auto& modify = *node.get_if<logical::Modify>();
+  if (modify.table->is_replicated) return alternative;  // That writes the home site's copy.
   ProgramDefinition definition = define_modification(modify, returning.outputs);
   logical::Project project;
   visit_inputs(definition, [&](Expression& expression) {

@@ -26,7 +26,9 @@ double RowCountCache::get_row_count(const Table& table, TimePoint now) {
     call.add_arguments(range.begin);
     call.add_arguments(range.end);
     for (SiteId site = 1; site <= transactions_.get_site_count(); ++site) {
-      if (table.fixed_site != SiteId{} && table.fixed_site != site) continue;
+      if (table.fixed_site != SiteId{} &&
+          table.get_only_site(transactions_.get_home_site()) != site)
+        continue;
       call.set_site(site);
       // A site that does not answer keeps its last estimate.
       transactions_.call_site(call, [entry, site](Result<proto::TextTable> result) {

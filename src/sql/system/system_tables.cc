@@ -107,8 +107,9 @@ void list_placements(const CatalogSnapshot& snapshot, SystemRows& rows) {
                   {"schema_name", object.name.schema},
                   {"table_name", object.name.name},
                   {"is_mirrored", table.is_mirrored},
+                  {"is_replicated", table.is_replicated},
                   table.fixed_site != 0
-                      ? SystemField("site", Value(table.fixed_site))
+                      ? SystemField("site", table.is_replicated ? Value() : Value(table.fixed_site))
                       : SystemField("site_column",
                                     table.columns[table.get_primary_key().columns.front()].name)});
   }

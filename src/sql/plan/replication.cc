@@ -1,0 +1,51 @@
+#include "sql/plan/replication.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "sql/execute/raw_operations.h"
+
+namespace interlock::sql {
+
+void ReplicationRound::add_operations(const SiteOperations& operations, std::size_t first_index) {
+  for (std::size_t index = 0; index < operations.size(); ++index) {
+    const SiteOperation& added = operations[index];
+    if (!added.operation.has_replicated_writes()) continue;
+    CHECK(writes_.empty() || added.site == source_site_);
+    source_site_ = added.site;
+    writes_.push_back({first_index + index, added.operation.version_checks()});
+  }
+}
+
+bool ReplicationRound::can_share_round(const SiteOperations& operations) const {
+  return writes_.empty() || std::ranges::all_of(operations, [this](const SiteOperation& added) {
+           return added.site == source_site_;
+         });
+}
+
+SiteOperations ReplicationRound::build_operations(const OperationResults& results,
+                                                  SiteId site_count) const {
+  SiteOperations operations;
+  for (const Write& write : writes_) {
+    const std::string& batch = results[write.operation_index].replicated_writes();
+    if (batch.empty()) continue;
+    proto::Operation operation = make_replication_operation(batch);
+    // They keep a concurrent schema change out, and tell the router which tables have changed.
+    *operation.mutable_version_checks() = write.version_checks;
+    for (SiteId site = 1; site <= site_count; ++site) {
+      if (site != source_site_) operations.push_back({site, operation});
+    }
+  }
+  return operations;
+}
+
+PlanTrace::Step ReplicationRound::describe_step(SiteId site_count) const {
+  PlanTrace::Step step{.action = "Replicate the written rows", .lock_mode = "exclusive"};
+  step.is_write = true;
+  for (SiteId site = 1; site <= site_count; ++site) {
+    if (site != source_site_) step.sites.insert(site);
+  }
+  return step;
+}
+
+}  // namespace interlock::sql
