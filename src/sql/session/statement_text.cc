@@ -33,12 +33,12 @@ std::string replace_tokens(std::string_view text,
                            absl::FunctionRef<std::optional<std::string>(const Token&)> replace) {
   std::string result;
   text.remove_prefix(std::min(text.find_first_not_of(" \t\r\n"), text.size()));
-  const char* copied_end = text.data();
+  const char* copied_end = text.begin();
   visit_tokens(text, [&](const Token& token) {
-    result.append(copied_end, token.text.data());
+    result.append(copied_end, token.text.begin());
     const std::optional<std::string> replacement = replace(token);
     result += replacement ? std::string_view(*replacement) : token.text;
-    copied_end = token.text.data() + token.text.size();
+    copied_end = token.text.end();
   });
   return result;
 }
