@@ -1,6 +1,7 @@
 """The web page, in a real browser."""
 import contextlib
 import re
+import subprocess
 
 import psycopg
 import pytest
@@ -11,7 +12,7 @@ from selenium.webdriver.support.select import Select
 from browser import (count_elements, count_line_segments, get_text, list_overflowing_elements,
                      open_web_page, set_viewport, wait_for_health)
 from http_client import fetch_status
-from local_cluster import wait_until
+from local_cluster import EXECUTABLE, wait_until
 
 MARKUP = "<img src=x onerror=alert(1)>"
 
@@ -246,3 +247,15 @@ def test_page_shows_8_sites_with_mirrors_and_a_long_read_over_https(create_clust
         wait_until(lambda: count_points() > 170)
         assert get_text(driver, "#range option:checked") == "30 minutes"
         assert driver.get_log("browser") == []
+
+
+def test_page_shows_the_backup_of_a_replication_user(create_cluster, tmp_path):
+    cluster = create_cluster(site_count=2, nodes_per_site=1)
+    cluster.execute("CREATE USER backups REPLICATION PASSWORD 'secret'")
+    with open_web_page(cluster, cluster.wait_for_leader(1)) as driver:
+        wait_until(lambda: get_text(driver, "#log-readers") == "No backup")
+        login = {"PGUSER": "backups", "PGPASSWORD": "secret"}
+        subprocess.run([EXECUTABLE, "backup", "--output-dir", tmp_path / "backup"], check=True,
+                       env=cluster.get_environment() | login)
+        wait_until(lambda: re.search(r"\nbackup\t.*s\tSite", get_text(driver, "#log-readers")))
+        assert count_elements(driver, "#log-readers tbody tr") == 1

@@ -159,6 +159,17 @@ function renderMirrors(status) {
   ], rows, describeEmpty(status, "No mirrored tables"));
 }
 
+function renderLogReaders(status) {
+  // The last row of each reader is that of the site which it lags most.
+  const rows = getLargestRows(status.views.interlock_log_readers, "lag_ms").reverse();
+  renderTable(getElement("log-readers"), [
+    makeTextColumn("Kind", "kind"),
+    makeTextColumn("Reader", "reader_id"),
+    makeDurationColumn("Largest lag", "lag_ms"),
+    makeSiteColumn("Behind", "site"),
+  ], [...new Map(rows.map(row => [row.kind + row.reader_id, row])).values()], describeEmpty(status, "No backup"));
+}
+
 function renderDetails(status) {
   const {views} = status;
   renderTable(getElement("in-doubt"), [
@@ -210,6 +221,7 @@ async function refreshStatus() {
   renderLongTransactions(status);
   renderHotRows(status);
   renderMirrors(status);
+  renderLogReaders(status);
   renderDetails(status);
   renderTrials(status);
 }
