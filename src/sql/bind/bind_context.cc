@@ -61,6 +61,7 @@ BindContext BindContext::make_nested(std::string_view description,
   context.enclosing_objects.emplace_back(description);
   context.stored_bindings = bindings;
   context.definer_role = context.relation_role = definer_role;
+  context.routine_search_path = routine_search_path;
   if (bindings != nullptr && !bindings->time_zone.empty()) {
     context.literal_environment = {find_time_zone(bindings->time_zone).value_or(TimeZone()),
                                    bindings->timestamp};
@@ -79,7 +80,8 @@ const VirtualTable* BindContext::find_virtual_table(const PgQuery__RangeVar& rel
 }
 
 const SearchPath& BindContext::get_search_path() const {
-  return stored_bindings != nullptr ? stored_bindings->search_path : catalog.get_search_path();
+  if (stored_bindings != nullptr) return stored_bindings->search_path;
+  return routine_search_path ? *routine_search_path : catalog.get_search_path();
 }
 
 std::string BindContext::resolve_relation(const PgQuery__RangeVar& relation) const {

@@ -167,6 +167,8 @@ struct BindContext {
   std::optional<std::string> definer_role;
   // Who needs the privileges on the tables and views of the text, if not the session's role.
   std::optional<std::string> relation_role;
+  std::optional<SearchPath> routine_search_path;  // It replaces the session's.
+  bool is_trigger = false;  // Its creator needed EXECUTE on the function, so its callers do not.
 };
 
 // Returns the key of `relation` in NameBindings::relations.

@@ -31,6 +31,17 @@ void bind_options(NodeList options, Signature& signature) {
       signature.source_text = get_items(argument).front()->string->sval;
     } else if (name == "security") {
       signature.is_security_definer = argument.boolean->boolval != 0;
+    } else if (name == "set" &&
+               std::string_view(argument.variable_set_stmt->name) == "search_path" &&
+               argument.variable_set_stmt->kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE) {
+      signature.search_path.emplace();
+      for (const Node* schema :
+           NodeList(argument.variable_set_stmt->args, argument.variable_set_stmt->n_args)) {
+        refuse_if(schema->a_const->val_case != PG_QUERY__A__CONST__VAL_SVAL,
+                  "a number in search_path");
+        if (is_set(schema->a_const->sval->sval))
+          signature.search_path->emplace_back(schema->a_const->sval->sval);
+      }
     } else if (name == "strict") {
       signature.is_strict = argument.boolean->boolval != 0;
     } else if (name != "parallel" && name != "cost" && name != "rows") {
@@ -340,9 +351,16 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
                               : bind_default_argument(nested, signature, values.size()));
   }
   const OwnedObject object = identify_object(*routine);
-  context.shared->privileges.add_privilege({object, privilege::execute, {}, context.definer_role});
-  if (signature.is_security_definer)
+  if (!context.is_trigger)
+    context.shared->privileges.add_privilege(
+        {object, privilege::execute, {}, context.definer_role});
+  if (signature.is_security_definer) {
     nested.definer_role = nested.relation_role = get_access(context.catalog, object).owner;
+    // With the session's path, a caller could run its own functions with the owner's privileges.
+    nested.routine_search_path = SearchPath{
+        std::string(context.catalog.split_name(routine->name).schema), std::string(public_schema)};
+  }
+  if (signature.search_path) nested.routine_search_path = signature.search_path;
   BoundQuery query = bind_body(nested, node, signature);
   auto& call = *query.node.get_if<logical::Call>();
   call.routine = routine;
@@ -383,8 +401,10 @@ Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunct
     throw_error(error_code::duplicate_function, "\"{}\" is the name of a built-in function", name);
   }
   std::optional<NameBindings> bindings;
-  if (node.sql_body != nullptr) bindings.emplace().search_path = context.get_search_path();
+  if (node.sql_body != nullptr)
+    bindings.emplace().search_path = signature.search_path.value_or(context.get_search_path());
   BindContext nested = context.make_nested("routine " + name, nullptr);
+  nested.routine_search_path = signature.search_path;
   nested.recorded_bindings = bindings ? &*bindings : nullptr;
   for (std::size_t index = 0; index < signature.defaults.size(); ++index) {
     if (signature.defaults[index] != nullptr) bind_default_argument(nested, signature, index);

@@ -29,6 +29,7 @@ struct Signature {
   bool returns_set = false;
   bool is_volatile = true;
   bool is_security_definer = false;
+  std::optional<SearchPath> search_path;
   bool is_strict = false;
   bool is_plpgsql = false;
   const char* source_text = nullptr;  // The body in the form AS '...'.

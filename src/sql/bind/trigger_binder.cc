@@ -202,6 +202,7 @@ class TriggerBinder {
     // Whoever writes the table does not depend on its triggers.
     BindContext nested =
         context_.make_nested(fmt::format("trigger {} on {}", trigger.name, table_.name), nullptr);
+    nested.is_trigger = true;
     BoundQuery query =
         bind_routine_body(nested, context_.catalog.find_routine(trigger.function_name),
                           std::move(arguments), &signature);

@@ -42,6 +42,7 @@ constexpr auto kind_definitions = std::to_array<KindDefinition>({
     {ObjectKind::sequence, "sequence", privilege::select | update | usage},
     {ObjectKind::function, "function", execute, execute},
     {ObjectKind::procedure, "procedure", execute, execute},
+    {ObjectKind::type, "type", usage, usage},
     {ObjectKind::schema, "schema", usage | create, usage},
     {ObjectKind::database, "database", create | temporary | privilege::connect,
      temporary | privilege::connect},
@@ -121,6 +122,10 @@ OwnedObject identify_object(const Routine& routine) {
           make_access_key(make_routine_key(routine.name))};
 }
 
+OwnedObject identify_object(const UserType& type) {
+  return {ObjectKind::type, type.name, make_access_key(make_type_key(type.name))};
+}
+
 OwnedObject identify_schema(std::string_view name) {
   return {ObjectKind::schema, std::string(name),
           name == public_schema ? make_fixed_access_key("schema")
@@ -152,6 +157,7 @@ std::vector<OwnedObject> list_owned_objects(const Catalog& catalog) {
   add_objects(catalog.get_views());
   add_objects(catalog.get_sequences().get_all());
   add_objects(catalog.get_routines());
+  add_objects(catalog.get_types());
   return objects;
 }
 
@@ -242,18 +248,20 @@ const Access& get_access(const Catalog& catalog, const OwnedObject& object) {
 }
 
 std::string DefaultAccessScope::make_key() const {
-  return make_fixed_access_key(std::string{is_in_schema ? '+' : '=', static_cast<char>(kind)} +
-                               owner);
+  return make_fixed_access_key(std::string{'=', static_cast<char>(kind)} + schema + '\0' + owner);
 }
 
 Access DefaultAccessScope::make_initial_value() const {
-  return is_in_schema ? Access{owner} : make_initial_access(kind, owner);
+  return schema.empty() ? make_initial_access(kind, owner) : Access{owner};
 }
 
-std::vector<DefaultAccessScope> list_default_access_scopes(const std::string& owner) {
+std::vector<DefaultAccessScope> list_default_access_scopes(const Catalog& catalog,
+                                                           const std::string& owner) {
   std::vector<DefaultAccessScope> scopes;
   for (const ObjectKind kind : {ObjectKind::table, ObjectKind::sequence, ObjectKind::function}) {
-    for (const bool is_in_schema : {false, true}) scopes.push_back({owner, kind, is_in_schema});
+    scopes.push_back({owner, kind});
+    scopes.push_back({owner, kind, std::string(public_schema)});
+    for (const std::string& schema : catalog.get_schemas()) scopes.push_back({owner, kind, schema});
   }
   return scopes;
 }
@@ -264,10 +272,11 @@ Access make_default_access(const Catalog& catalog, const OwnedObject& object,
   if (kind == ObjectKind::schema) return make_initial_access(object, owner);
   if (kind == ObjectKind::view) kind = ObjectKind::table;
   if (kind == ObjectKind::procedure) kind = ObjectKind::function;
-  const Access* global = catalog.find_access(DefaultAccessScope{owner, kind, false}.make_key());
+  const Access* global = catalog.find_access(DefaultAccessScope{owner, kind}.make_key());
   Access access = global != nullptr ? *global : make_initial_access(kind, owner);
-  if (catalog.split_name(object.name).schema != public_schema) return access;
-  if (const Access* added = catalog.find_access(DefaultAccessScope{owner, kind, true}.make_key())) {
+  const std::string schema(catalog.split_name(object.name).schema);
+  if (const Access* added =
+          catalog.find_access(DefaultAccessScope{owner, kind, schema}.make_key())) {
     for (const Grant& grant : added->grants) access.add_grant(grant);
   }
   return access;

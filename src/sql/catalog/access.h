@@ -62,6 +62,7 @@ enum class ObjectKind : char {
   procedure = 'p',
   schema = 'n',
   database = 'd',
+  type = 'T',
 };
 
 std::string_view get_kind_name(ObjectKind kind);
@@ -80,6 +81,7 @@ OwnedObject identify_object(const Table& table);
 OwnedObject identify_object(const View& view);
 OwnedObject identify_object(const Sequence& sequence);
 OwnedObject identify_object(const Routine& routine);
+OwnedObject identify_object(const UserType& type);
 OwnedObject identify_schema(std::string_view name);
 OwnedObject identify_database(std::string name);
 // Returns the table, view or sequence `name`.
@@ -131,11 +133,12 @@ struct DefaultAccessScope {
   Access make_initial_value() const;
 
   std::string owner;
-  ObjectKind kind{};  // table, sequence or function.
-  bool is_in_schema = false;
+  ObjectKind kind{};   // table, sequence or function.
+  std::string schema;  // Empty for all.
 };
 
-std::vector<DefaultAccessScope> list_default_access_scopes(const std::string& owner);
+std::vector<DefaultAccessScope> list_default_access_scopes(const Catalog& catalog,
+                                                           const std::string& owner);
 // Returns the access of an object that `owner` creates now.
 Access make_default_access(const Catalog& catalog, const OwnedObject& object,
                            const std::string& owner);

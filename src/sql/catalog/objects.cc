@@ -72,6 +72,7 @@ std::optional<OwnedObject> CatalogObject::find_owned_object() const {
   if (view != nullptr) return identify_object(*view);
   if (sequence != nullptr) return identify_object(*sequence);
   if (routine != nullptr) return identify_object(*routine);
+  if (type != nullptr) return identify_object(*type);
   return kind == ObjectClass::schema ? std::optional(identify_schema(name.name)) : std::nullopt;
 }
 

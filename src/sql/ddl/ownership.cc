@@ -28,10 +28,22 @@ std::optional<OwnedObject> find_object(const Catalog& catalog, std::string_view 
   if (kind == CatalogRowKind::schema && catalog.has_schema(suffix)) return identify_schema(suffix);
   if (kind == CatalogRowKind::view) return identify(catalog.find_view(suffix));
   if (kind == CatalogRowKind::routine) return identify(catalog.find_routine(suffix));
+  if (kind == CatalogRowKind::type) return identify(catalog.find_type(suffix));
   if (kind != CatalogRowKind::table) return identify(find_sequence(catalog, key));
   const std::uint64_t table_id = load_big_endian(suffix);
   for (const auto& [name, table] : catalog.get_tables()) {
     if (table->id == table_id && !table->is_internal()) return identify(table);
+  }
+  return std::nullopt;
+}
+
+// Views and types are stored under their names, so renaming one erases a row and adds another.
+std::optional<OwnedObject> find_renamed_object(const SchemaContext& context,
+                                               const CatalogChange& change, ObjectKind kind) {
+  if (context.get_node().node_case != PG_QUERY__NODE__NODE_RENAME_STMT) return std::nullopt;
+  for (const auto& [key, row] : change.writes) {
+    std::optional<OwnedObject> object = find_object(context.get_catalog(), key);
+    if (!row && object && object->kind == kind) return object;
   }
   return std::nullopt;
 }
@@ -68,20 +80,34 @@ bool is_checked_by_ownership(const Node& statement) {
   }
 }
 
+void check_statement_permitted(const SchemaContext& context) {
+  const Node& node = context.get_node();
+  const PgQuery__RangeVar* relation = nullptr;
+  if (node.node_case == PG_QUERY__NODE__NODE_ALTER_TABLE_STMT)
+    relation = node.alter_table_stmt->relation;
+  if (node.node_case == PG_QUERY__NODE__NODE_INDEX_STMT) relation = node.index_stmt->relation;
+  if (relation == nullptr) return;
+  if (const auto object =
+          find_owned_relation(context.get_catalog(), context.resolve_relation(*relation))) {
+    RolePrivileges(context.get_catalog(), context.get_role()).check_owner(*object);
+  }
+}
+
 void check_change_permitted(const SchemaContext& context, const CatalogChange& change) {
   const RolePrivileges privileges(context.get_catalog(), context.get_role());
   if (privileges.is_superuser()) return;
   const Node& node = context.get_node();
+  if (node.node_case == PG_QUERY__NODE__NODE_CREATE_TRIG_STMT) {
+    const auto routine = context.get_catalog().find_routine(context.resolve_name(
+        NameKind::routine, {node.create_trig_stmt->funcname, node.create_trig_stmt->n_funcname}));
+    privileges.check_privilege({identify_object(*routine), privilege::execute});
+  }
   // DROP SEQUENCE changes only the tables that depend on the sequence.
   if (node.node_case == PG_QUERY__NODE__NODE_DROP_STMT &&
       node.drop_stmt->remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE) {
     return;
   }
   for (const auto& [key, row] : change.writes) {
-    // A type has no owner. It belongs to all who may create objects in its schema.
-    if (get_catalog_row_kind(key) == CatalogRowKind::type)
-      check_can_create(privileges,
-                       context.get_catalog().split_name(get_catalog_key_suffix(key)).schema);
     const std::optional<OwnedObject> object = find_object(context.get_catalog(), key);
     if (!object) continue;
     if (node.node_case == PG_QUERY__NODE__NODE_TRUNCATE_STMT && object->kind == ObjectKind::table) {
@@ -118,18 +144,20 @@ void update_access(SchemaContext& context, CatalogChange& change) {
       } else {
         check_can_create(privileges, after.split_name(object->name).schema);
       }
-      // A view is stored under its name.
-      const Node& node = context.get_node();
-      const auto renamed_view =
-          node.node_case == PG_QUERY__NODE__NODE_RENAME_STMT && object->kind == ObjectKind::view
-              ? before.find_view(context.resolve_relation(*node.rename_stmt->relation))
-              : nullptr;
-      const Access access = renamed_view ? get_access(before, identify_object(*renamed_view))
-                                         : make_default_access(before, *object, owner);
+      const std::optional<OwnedObject> renamed = find_renamed_object(context, change, object->kind);
+      const Access access =
+          renamed ? get_access(before, *renamed) : make_default_access(before, *object, owner);
       if (can_store && access != get_access(before, *object))
         writes[object->access_key] = encode_access(access);
     } else if (old_object && !object && before.find_access(old_object->access_key) != nullptr) {
       writes[old_object->access_key] = std::nullopt;
+    }
+    if (!old_object || object || old_object->kind != ObjectKind::schema) continue;
+    for (const std::shared_ptr<const User>& role : list_roles(before)) {
+      for (const DefaultAccessScope& scope : list_default_access_scopes(before, role->name)) {
+        if (scope.schema == old_object->name && before.find_access(scope.make_key()) != nullptr)
+          writes[scope.make_key()] = std::nullopt;
+      }
     }
   }
   for (auto& [key, row] : writes) change.writes[key] = std::move(row);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -33,8 +34,22 @@ plpgsql::Program parse_block(const PgQuery__DoStmt& node) {
   return plpgsql::parse_program(text);
 }
 
+bool is_access_statement(const Node& node) {
+  constexpr std::array kinds = {PG_QUERY__NODE__NODE_CREATE_ROLE_STMT,
+                                PG_QUERY__NODE__NODE_ALTER_ROLE_STMT,
+                                PG_QUERY__NODE__NODE_ALTER_ROLE_SET_STMT,
+                                PG_QUERY__NODE__NODE_DROP_ROLE_STMT,
+                                PG_QUERY__NODE__NODE_GRANT_ROLE_STMT,
+                                PG_QUERY__NODE__NODE_GRANT_STMT,
+                                PG_QUERY__NODE__NODE_ALTER_DEFAULT_PRIVILEGES_STMT,
+                                PG_QUERY__NODE__NODE_REASSIGN_OWNED_STMT,
+                                PG_QUERY__NODE__NODE_DROP_OWNED_STMT};
+  return std::ranges::count(kinds, node.node_case) != 0;
+}
+
 bool has_schema_change(const Step& step) {
-  return (step.kind == StepKind::query && is_schema_statement(*step.sql[0].value().node)) ||
+  return (step.kind == StepKind::query && (is_schema_statement(*step.sql[0].value().node) ||
+                                           is_access_statement(*step.sql[0].value().node))) ||
          std::ranges::any_of(step.body, has_schema_change) ||
          std::ranges::any_of(step.alternatives, has_schema_change);
 }
@@ -112,6 +127,11 @@ Task<> raise_message(SchemaContext& context, const Step& step) {
 
 Task<> run_sql(SchemaContext& context, const Step& step) {
   const ParsedStatement& parsed = step.sql[0].value();
+  if (is_access_statement(*parsed.node)) {
+    Task<> change = context.run_access_statement(parsed);
+    co_await change;
+    co_return;
+  }
   if (!is_schema_statement(*parsed.node)) {
     Task<StatementResult> query = context.run_user_query(std::string(parsed.text));
     co_await query;

@@ -12,6 +12,7 @@
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/sequence_commands.h"
 #include "sql/ddl/type_commands.h"
+#include "sql/parse/quoting.h"
 
 namespace interlock::sql {
 namespace {
@@ -60,9 +61,14 @@ Task<> drop_schema(SchemaContext& context, std::string_view name) {
 
 Task<> create_schema(SchemaContext& context) {
   const PgQuery__CreateSchemaStmt& node = *context.get_node().create_schema_stmt;
-  const std::string_view name = node.schemaname;
+  // Empty for CURRENT_USER.
+  const std::string_view owner = node.authrole != nullptr ? node.authrole->rolename : "";
+  const std::string_view name = is_set(node.schemaname) ? node.schemaname : owner;
   context.require_version_3("CREATE SCHEMA");
-  refuse_if(node.authrole != nullptr, "CREATE SCHEMA AUTHORIZATION");
+  refuse_if(
+      name.empty() || (node.authrole != nullptr &&
+                       node.authrole->roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_SESSION_USER),
+      "this form of CREATE SCHEMA AUTHORIZATION");
   refuse_if(node.n_schema_elts != 0, "a statement inside CREATE SCHEMA");
   if (name.starts_with("pg_"))
     throw_error(error_code::reserved_name, "unacceptable schema name \"{}\"", name);
@@ -83,6 +89,12 @@ Task<> create_schema(SchemaContext& context) {
   CatalogChange change;
   change.writes[make_schema_key(name)] = schema_row;
   co_await context.apply_change(context.get_session(), std::move(change));
+  if (owner.empty()) co_return;
+  Task<> transfer = context.run_access_statement(
+      parse_query(fmt::format("ALTER SCHEMA {} OWNER TO {}", quote_identifier(name),
+                              quote_identifier(owner)))
+          .front());
+  co_await transfer;
 }
 
 Task<> drop_schemas(SchemaContext& context) {

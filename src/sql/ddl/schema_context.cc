@@ -36,6 +36,7 @@ SchemaContext::SchemaContext(StatementContext& session, const ParsedStatement& p
     : session_(session),
       parsed_(parsed),
       role_(environment.role.value_or(std::string(public_role))),
+      run_access_statement_(environment.run_access_statement),
       catalog_(environment.catalog),
       bind_context_{*environment.catalog, *environment.system_objects, budget_, parsed.query} {}
 
@@ -91,6 +92,13 @@ Task<StatementResult> SchemaContext::run_user_query(std::string text) {
   co_return co_await execution;
 }
 
+Task<> SchemaContext::run_access_statement(ParsedStatement parsed) {
+  refuse_if(!run_access_statement_, "changing an owner in this statement");
+  Task<Catalog> change = run_access_statement_(session_, std::move(parsed));
+  Catalog catalog = co_await change;
+  set_catalog(std::move(catalog));
+}
+
 void SchemaContext::check_privileges(const PlanPrivileges* privileges) const {
   if (privileges == nullptr) return;
   for (const RequiredPrivilege& required : privileges->required)
@@ -101,6 +109,7 @@ PrepareEnvironment SchemaContext::make_environment() const {
   return {.catalog = catalog_,
           .system_objects = &bind_context_.system_objects,
           .role = role_,
+          .run_access_statement = run_access_statement_,
           .is_nested = true};
 }
 

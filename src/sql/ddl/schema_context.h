@@ -65,6 +65,7 @@ class SchemaContext {
                                   std::shared_ptr<const Catalog> catalog = nullptr);
   // As run_query(), for the user's own text, which needs the role's privileges.
   Task<StatementResult> run_user_query(std::string text);
+  Task<> run_access_statement(ParsedStatement parsed);
   void check_privileges(const PlanPrivileges* privileges) const;
   PrepareEnvironment make_environment() const;
   // The two halves of apply_change(), for a statement that runs its own transactions. The first
@@ -78,6 +79,7 @@ class SchemaContext {
   StatementContext& session_;
   const ParsedStatement& parsed_;
   const std::string role_;
+  const decltype(PrepareEnvironment::run_access_statement) run_access_statement_;
   std::shared_ptr<const Catalog> catalog_;
   std::vector<Sequence> pending_sequences_;
   BindBudget budget_;

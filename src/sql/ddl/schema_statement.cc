@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "sql/ddl/commands.h"
+#include "sql/ddl/ownership.h"
 #include "sql/ddl/schema_block.h"
 #include "sql/ddl/sequence_commands.h"
 #include "sql/ddl/type_commands.h"
@@ -128,6 +129,7 @@ class SchemaStatement final : public Statement {
 
   Task<StatementResult> execute(StatementContext& session, Row) const override {
     SchemaContext context(session, parsed_, environment_);
+    check_statement_permitted(context);
     co_await command_.execute(context);
     co_return StatementResult{context.row_count};
   }
@@ -151,6 +153,7 @@ bool is_schema_statement(const Node& node) {
 }
 
 Task<> execute_schema_statement(SchemaContext& context) {
+  check_statement_permitted(context);
   return find_command(context.get_node()).value().execute(context);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -79,6 +80,9 @@ struct PrepareEnvironment {
   RowCountEstimator estimate_row_count;  // Called only while the statement is prepared.
   // Who runs the statement. A schema change needs it; other plans without it are for every role.
   std::optional<std::string> role;
+  // For a schema change: runs a statement on roles, owners or privileges as a part of it, and
+  // returns the resulting catalog.
+  std::function<Task<Catalog>(StatementContext&, ParsedStatement)> run_access_statement;
   bool is_nested = false;  // It is a step of a schema change, which continues afterwards.
 };
 

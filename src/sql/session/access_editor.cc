@@ -22,7 +22,7 @@ std::vector<AccessEditor::AccessRow> AccessEditor::list_access_rows() const {
   for (const OwnedObject& object : list_owned_objects(*catalog_))
     rows.push_back(locate_row(object));
   for (const std::shared_ptr<const User>& role : list_roles(*catalog_)) {
-    for (const DefaultAccessScope& scope : list_default_access_scopes(role->name)) {
+    for (const DefaultAccessScope& scope : list_default_access_scopes(*catalog_, role->name)) {
       if (catalog_->find_access(scope.make_key()) != nullptr) rows.push_back(locate_row(scope));
     }
   }
@@ -102,6 +102,13 @@ OwnedObject AccessEditor::resolve_object(PgQuery__ObjectType type, const Node& n
       if (routine && matches_routine(context, object, type, *routine))
         return identify_object(*routine);
       throw_error(error_code::undefined_function, "routine \"{}\" does not exist", routine_name);
+    }
+    case PG_QUERY__OBJECT_TYPE__OBJECT_TYPE:
+    case PG_QUERY__OBJECT_TYPE__OBJECT_DOMAIN: {
+      const std::string type_name =
+          catalog_->resolve_name(NameKind::type, get_qualified_name(get_items(name)));
+      if (const auto found = catalog_->find_type(type_name)) return identify_object(*found);
+      throw_error(error_code::undefined_object, "type \"{}\" does not exist", type_name);
     }
     case PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA:
       if (catalog_->has_schema(get_string(name))) return identify_schema(get_string(name));

@@ -34,8 +34,8 @@ class AccessEditor {
   const RolePrivileges& get_privileges() const { return privileges_; }
   std::vector<AccessRow> list_access_rows() const;
   CatalogChange& get_change() { return change_; }
-  // The statement adds these to the change when it runs.
-  std::vector<SequenceSet::Pointer>& get_dropped_sequences() { return dropped_sequences_; }
+  // DDL that the statement runs after the change.
+  std::vector<std::string>& get_later_statements() { return later_statements_; }
 
   // The role need not exist, and may be public_role.
   std::string name_role(const PgQuery__RoleSpec& role) const;
@@ -66,7 +66,7 @@ class AccessEditor {
   std::shared_ptr<const Catalog> catalog_;
   RolePrivileges privileges_;
   CatalogChange change_;
-  std::vector<SequenceSet::Pointer> dropped_sequences_;
+  std::vector<std::string> later_statements_;
 };
 
 // In user_statements.cc.

@@ -1,12 +1,13 @@
 #include "sql/session/access_statement.h"
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 #include <utility>
 
 #include "sql/catalog/keys.h"
 #include "sql/ddl/schema_context.h"
-#include "sql/ddl/sequence_commands.h"
+#include "sql/ddl/schema_statement.h"
 #include "sql/session/access_editor.h"
 #include "sql/session/session.h"
 #include "sql/session/system_catalog.h"
@@ -79,23 +80,29 @@ void check_enforceable_at_second_version(const CatalogChange& change, std::strin
 class AccessChange final : public Statement {
  public:
   AccessChange(std::string tag, ParsedStatement parsed, PrepareEnvironment environment,
-               AccessEditor& editor)
+               AccessEditor& editor, Continuation continuation)
       : parsed_(std::move(parsed)),
         environment_(std::move(environment)),
         change_(std::move(editor.get_change())),
-        dropped_sequences_(std::move(editor.get_dropped_sequences())) {
+        later_statements_(std::move(editor.get_later_statements())),
+        continuation_(later_statements_.empty() ? continuation : Continuation::more_rounds) {
     description_ = {.command = std::move(tag), .effect = StatementEffect::schema_change};
   }
 
   Task<StatementResult> execute(StatementContext& session, Row) const override {
     SchemaContext context(session, parsed_, environment_);
-    CatalogChange change = change_;
-    for (const SequenceSet::Pointer& sequence : dropped_sequences_)
-      add_sequence_drop(context, *sequence, change);
-    if (change.writes.empty()) co_return StatementResult();
-    SiteOperations operations = context.build_change_operations(change);
-    co_await session.run_operations(std::move(operations), Continuation::cannot_fail);
-    context.set_catalog(context.get_catalog().apply_change(change));
+    if (CatalogChange change = change_; !change.writes.empty()) {
+      SiteOperations operations = context.build_change_operations(change);
+      co_await session.run_operations(std::move(operations), continuation_);
+      context.set_catalog(context.get_catalog().apply_change(change));
+    }
+    for (const std::string& text : later_statements_) {
+      const ParsedStatement parsed = parse_query(text).front();
+      const PrepareEnvironment environment = context.make_environment();
+      SchemaContext nested(session, parsed, environment);
+      co_await execute_schema_statement(nested);
+      context.set_catalog(nested.get_catalog());
+    }
     co_return StatementResult();
   }
 
@@ -103,13 +110,24 @@ class AccessChange final : public Statement {
   ParsedStatement parsed_;
   PrepareEnvironment environment_;
   CatalogChange change_;
-  std::vector<SequenceSet::Pointer> dropped_sequences_;
+  std::vector<std::string> later_statements_;
+  Continuation continuation_;
 };
+
+Task<Catalog> run_nested_statement(Session& session, StatementContext& context,
+                                   ParsedStatement parsed) {
+  const std::shared_ptr<const Statement> statement =
+      prepare_access_statement(parsed, session, Continuation::more_rounds);
+  Task<StatementResult> execution = statement->execute(context, {});
+  co_await execution;
+  co_return *session.get_catalog();
+}
 
 }  // namespace
 
 std::shared_ptr<const Statement> prepare_access_statement(const ParsedStatement& parsed,
-                                                          Session& session) {
+                                                          Session& session,
+                                                          Continuation continuation) {
   std::optional<Command> command = find_command(*parsed.node);
   if (!command) return nullptr;
   AccessEditor editor(session);
@@ -117,10 +135,16 @@ std::shared_ptr<const Statement> prepare_access_statement(const ParsedStatement&
   if (session.get_engine().transactions.get_cluster_version() < ClusterVersion::v3) {
     check_enforceable_at_second_version(editor.get_change(), command->tag);
   }
+  session.record_access_change();
+  return std::make_shared<AccessChange>(std::move(command->tag), parsed,
+                                        make_schema_environment(session), editor, continuation);
+}
+
+PrepareEnvironment make_schema_environment(Session& session) {
   PrepareEnvironment environment = make_prepare_environment(session.get_catalog());
   environment.role = session.get_authorization().get_current_role();
-  return std::make_shared<AccessChange>(std::move(command->tag), parsed, std::move(environment),
-                                        editor);
+  environment.run_access_statement = std::bind_front(run_nested_statement, std::ref(session));
+  return environment;
 }
 
 }  // namespace interlock::sql

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <utility>
 
+#include "sql/session/catalog_tables.h"
 #include "sql/session/cluster_sessions.h"
 #include "sql/session/role_tables.h"
 #include "sql/session/row_builder.h"
@@ -57,7 +58,7 @@ Task<Rows> read_activity(Session& session, const VirtualTable&) {
     };
     const NodeAddress node = kv::get_process_node(process_id);
     rows.push_back(make_row(
-        database_oid, session.get_engine().database_name, process_id, Value(),
+        system_oid::database, session.get_engine().database_name, process_id, Value(),
         visibility.get_user_oid(row.user_name()), row.user_name(), row.application_name(),
         make_field_if(is_visible, row.client_host()), Value(),
         make_field_if(is_visible, row.client_port()), make_time(row.start_time_us()),
@@ -90,14 +91,14 @@ Task<Rows> read_locks(Session& session, const VirtualTable& view) {
     const bool is_on_schema = lock.key == "(schema)";
     const std::shared_ptr<const Table> table = session.get_catalog()->find_table(lock.table_name);
     const std::uint32_t process_id = activity->find_process_id(lock.transaction_id);
-    rows.push_back(
-        make_row(is_on_schema ? "relation" : "tuple", database_oid,
-                 table ? Value(make_oid(table->id)) : Value(), Value(), Value(), Value(), Value(),
-                 Value(), Value(), Value(), std::to_string(to_integer(lock.transaction_id)),
-                 make_field_if(process_id != 0, process_id),
-                 get_postgres_mode_name(lock, is_on_schema), !lock.wait_duration, false,
-                 lock.wait_duration ? Value(to_timestamp(now - *lock.wait_duration)) : Value(),
-                 lock.site, lock.table_name, lock.key, to_integer(lock.transaction_id)));
+    rows.push_back(make_row(
+        is_on_schema ? "relation" : "tuple", system_oid::database,
+        table ? Value(get_catalog_snapshot(session).get_oid(*table)) : Value(), Value(), Value(),
+        Value(), Value(), Value(), Value(), Value(),
+        std::to_string(to_integer(lock.transaction_id)), make_field_if(process_id != 0, process_id),
+        get_postgres_mode_name(lock, is_on_schema), !lock.wait_duration, false,
+        lock.wait_duration ? Value(to_timestamp(now - *lock.wait_duration)) : Value(), lock.site,
+        lock.table_name, lock.key, to_integer(lock.transaction_id)));
   }
   co_await hide_keys(session, view, rows);
   co_return rows;
@@ -126,7 +127,7 @@ Task<Rows> read_statements(Session& session, const VirtualTable&) {
       if (count != 0) causes.push_back(fmt::format("\"{}\":{}", cause, count));
     }
     rows.push_back(make_row(
-        visibility.get_user_oid(row.user_name()), database_oid, true,
+        visibility.get_user_oid(row.user_name()), system_oid::database, true,
         make_field_if(is_visible, row.query_id()),
         is_visible ? std::string_view(row.query()) : hidden_query, row.counters(counter::calls),
         to_ms(row.counters(counter::time_us)), to_ms(row.min_time_us()), to_ms(row.max_time_us()),

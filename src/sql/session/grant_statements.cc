@@ -81,6 +81,7 @@ void apply_to_object(AccessEditor& editor, const PgQuery__GrantStmt& statement,
                      const OwnedObject& object) {
   const RolePrivileges& own = editor.get_privileges();
   const bool is_grant = statement.is_grant != 0;
+  refuse_if(!is_grant && object.kind == ObjectKind::type, "revoking the use of a type");
   for (const auto& [column, privileges] : bind_privileges(statement, object.kind)) {
     const Grant grant =
         own.choose_grantor(object, privileges, find_position(editor.get_catalog(), object, column));
@@ -102,6 +103,7 @@ bool is_of_type(ObjectKind kind, PgQuery__ObjectType type) {
   if (kind == ObjectKind::table || kind == ObjectKind::view)
     return type == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE;
   if (kind == ObjectKind::sequence) return type == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE;
+  if (kind != ObjectKind::function && kind != ObjectKind::procedure) return false;
   return type == PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE ||
          type == (kind == ObjectKind::function ? PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION
                                                : PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE);
@@ -131,8 +133,7 @@ void plan_grant(AccessEditor& editor, const Node& node) {
     const bool is_in_schemas =
         std::ranges::count(get_strings(names),
                            editor.get_catalog().split_name(object.name).schema) != 0;
-    if (is_in_schemas && object.kind != ObjectKind::schema &&
-        is_of_type(object.kind, statement.objtype))
+    if (is_in_schemas && is_of_type(object.kind, statement.objtype))
       apply_to_object(editor, statement, object);
   }
 }
@@ -144,22 +145,22 @@ void plan_default_privileges(AccessEditor& editor, const Node& node) {
                 action.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA,
             "a default privilege on types or schemas");
   std::vector<std::string> owners = {editor.get_role(editor.get_privileges().get_role().name).name};
-  bool is_in_schema = false;
+  std::vector<std::string_view> schemas = {""};
   for (const Node* option : NodeList(statement.options, statement.n_options)) {
     const NodeList items = get_items(*option->def_elem->arg);
     if (std::string_view(option->def_elem->defname) == "roles") {
       owners = editor.resolve_roles(items);
     } else {
       check_schemas(editor, items);
-      refuse_if(items.size() != 1 || get_string(*items.front()) != public_schema,
-                "ALTER DEFAULT PRIVILEGES IN a SCHEMA other than public");
-      is_in_schema = true;
+      schemas = get_strings(items);
     }
   }
   for (const std::string& owner : owners) {
     editor.check_member(owner);
-    for (const DefaultAccessScope& scope : list_default_access_scopes(owner)) {
-      if (scope.is_in_schema != is_in_schema || !is_of_type(scope.kind, action.objtype)) continue;
+    for (const DefaultAccessScope& scope :
+         list_default_access_scopes(editor.get_catalog(), owner)) {
+      if (std::ranges::count(schemas, scope.schema) == 0 || !is_of_type(scope.kind, action.objtype))
+        continue;
       const PrivilegesByColumn privileges = bind_privileges(action, scope.kind);
       if (!privileges.rbegin()->first.empty()) {
         throw Error(error_code::invalid_grant_operation,

@@ -7,7 +7,9 @@
 #include <vector>
 
 #include "sql/catalog/keys.h"
+#include "sql/parse/quoting.h"
 #include "sql/session/access_editor.h"
+#include "sql/session/session.h"
 
 namespace interlock::sql {
 namespace {
@@ -21,7 +23,10 @@ void change_owner(AccessEditor& editor, const OwnedObject& object, const PgQuery
   const std::string owner = editor.get_role(editor.name_role(role)).name;
   editor.get_privileges().check_owner(object);
   editor.check_member(owner);
-  if (!editor.get_privileges().is_superuser()) {
+  if (object.kind == ObjectKind::schema) {
+    editor.get_privileges().check_privilege(
+        {identify_database(editor.get_session().get_engine().database_name), privilege::create});
+  } else if (!editor.get_privileges().is_superuser()) {
     RolePrivileges(catalog, owner)
         .check_privilege(
             {identify_schema(catalog.split_name(object.name).schema), privilege::create});
@@ -125,9 +130,19 @@ void plan_drop_owned(AccessEditor& editor, const Node& node) {
   for (const auto& [name, routine] : catalog.get_routines()) {
     if (is_owned(routine)) change.drop_routine(name);
   }
-  for (const auto& [id, sequence] : catalog.get_sequences().get_all()) {
-    if (is_owned(sequence) && sequence->owner_table_id == 0)
-      editor.get_dropped_sequences().push_back(sequence);
+  // These have dependents of their own kinds, which their DROP statements know.
+  for (const OwnedObject& object : list_owned_objects(catalog)) {
+    const bool is_schema = object.kind == ObjectKind::schema;
+    if ((!is_schema && object.kind != ObjectKind::sequence && object.kind != ObjectKind::type) ||
+        !is_listed(get_access(catalog, object).owner))
+      continue;
+    if (object.kind == ObjectKind::sequence &&
+        catalog.get_sequences().find_by_name(object.name)->owner_table_id != 0)
+      continue;
+    editor.get_later_statements().push_back(fmt::format(
+        "DROP {} IF EXISTS {} {}", get_kind_name(object.kind),
+        is_schema ? quote_identifier(object.name) : catalog.format_qualified_name(object.name),
+        statement.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE ? "CASCADE" : "RESTRICT"));
   }
 }
 

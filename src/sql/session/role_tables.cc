@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "sql/parse/quoting.h"
+#include "sql/session/catalog_tables.h"
 #include "sql/session/row_builder.h"
 #include "sql/session/session.h"
 
@@ -16,8 +17,13 @@ using Rows = std::vector<Row>;
 
 constexpr std::int64_t bootstrap_role_oid = 10;
 constexpr std::int64_t first_predefined_role_oid = 6000;
-constexpr std::int64_t public_schema_oid = 2200;
 constexpr std::string_view hidden_password = "********";
+
+// Maps a random id into PostgreSQL's range for users' objects.
+constexpr std::int64_t make_oid(std::uint64_t id) {
+  constexpr std::uint64_t first_user_oid = 16384;
+  return static_cast<std::int64_t>(first_user_oid + id % (INT32_MAX - first_user_oid));
+}
 
 std::int64_t get_oid(const User& role) {
   if (role.name == bootstrap_role) return bootstrap_role_oid;
@@ -84,13 +90,15 @@ void list_settings(Session&, const User& role, Rows& rows) {
 }
 
 void list_default_privileges(Session& session, const User& role, Rows& rows) {
-  for (const DefaultAccessScope& scope : list_default_access_scopes(role.name)) {
+  for (const DefaultAccessScope& scope :
+       list_default_access_scopes(*session.get_catalog(), role.name)) {
     const Access* access = session.get_catalog()->find_access(scope.make_key());
     if (access == nullptr) continue;
-    rows.push_back(make_row(rows.size() + 1, get_oid(role),
-                            scope.is_in_schema ? public_schema_oid : 0,
-                            std::string(1, static_cast<char>(scope.kind)),
-                            format_access(session, *access, std::nullopt)));
+    rows.push_back(make_row(
+        rows.size() + 1, get_oid(role),
+        scope.schema.empty() ? 0 : get_catalog_snapshot(session).get_schema_oid(scope.schema),
+        std::string(1, static_cast<char>(scope.kind)),
+        format_access(session, *access, std::nullopt)));
   }
 }
 

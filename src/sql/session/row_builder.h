@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstdint>
 #include <string>
 #include <string_view>
 #include <type_traits>
@@ -10,14 +9,6 @@
 
 // Builds the rows of system views.
 namespace interlock::sql {
-
-inline constexpr std::int64_t database_oid = 16383;
-
-// Maps a random id into PostgreSQL's range for users' objects.
-constexpr std::int64_t make_oid(std::uint64_t id) {
-  constexpr std::uint64_t first_user_oid = 16384;
-  return static_cast<std::int64_t>(first_user_oid + id % (INT32_MAX - first_user_oid));
-}
 
 template <typename T>
 Value make_field(const T& field) {

@@ -164,12 +164,8 @@ Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_b
   co_await complete_cursors(false);
   co_await refresh_catalog(InDoubtChange::fail);
   std::shared_ptr<const Statement> plan = prepare_access_statement(parsed, *this);
-  if (plan) {
-    access_transaction_number_ = transaction_.get_number();
-  } else {
-    PrepareEnvironment environment = make_prepare_environment(get_catalog());
-    environment.role = authorization_.get_current_role();
-    plan = prepare_schema_statement(parsed, environment);
+  if (!plan) {
+    plan = prepare_schema_statement(parsed, make_schema_environment(*this));
     if (!plan) throw_unsupported(describe_node(*parsed.node));
     if (!is_checked_by_ownership(*parsed.node))
       authorization_.check_superuser(plan->get_description().command);

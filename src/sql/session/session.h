@@ -121,6 +121,9 @@ class Session {
   void check_writable(const StatementDescription& description) const;
   void send_notice(NoticeLevel level, const Error& notice);
 
+  // Makes the commit of the open transaction notify every gateway; see publish_catalog().
+  void record_access_change() { access_transaction_number_ = transaction_.get_number(); }
+
   Engine& get_engine() { return engine_; }
   SessionClient& get_client() { return client_; }
   Scheduler& get_scheduler() { return scheduler_; }

@@ -47,6 +47,10 @@ const char* find_command_name(const PgQuery__Node& node) {
       return *node.close_portal_stmt->portalname != '\0' ? "CLOSE CURSOR" : "CLOSE CURSOR ALL";
     case PG_QUERY__NODE__NODE_CONSTRAINTS_SET_STMT:
       return "SET CONSTRAINTS";
+    case PG_QUERY__NODE__NODE_CREATE_EXTENSION_STMT:
+      return std::string_view(node.create_extension_stmt->extname) == "pg_stat_statements"
+                 ? "CREATE EXTENSION"
+                 : nullptr;
     case PG_QUERY__NODE__NODE_UNLISTEN_STMT:
       return "UNLISTEN";
     case PG_QUERY__NODE__NODE_VACUUM_STMT:
@@ -206,7 +210,8 @@ Task<> execute_command(Session& session, const PgQuery__Node& node,
     case PG_QUERY__NODE__NODE_VACUUM_STMT:
       execute_vacuum(session, *node.vacuum_stmt);
       break;
-    default:  // UNLISTEN: LISTEN is refused, so there is no channel.
+    default:  // UNLISTEN: LISTEN is refused, so there is no channel. pg_stat_statements is built
+              // in.
       break;
   }
   session.get_client().deliver_result(description, std::move(result));

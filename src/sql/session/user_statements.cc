@@ -289,7 +289,7 @@ void plan_rename_role(AccessEditor& editor, const Node& node) {
     editor.edit_access(row, [&](Access& access) { access.replace_role(role, new_role); });
   }
   // The keys of its default privileges contain its name.
-  for (DefaultAccessScope& scope : list_default_access_scopes(role)) {
+  for (DefaultAccessScope& scope : list_default_access_scopes(editor.get_catalog(), role)) {
     auto& writes = editor.get_change().writes;
     const auto write = writes.find(scope.make_key());
     if (write == writes.end()) continue;

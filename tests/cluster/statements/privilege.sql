@@ -258,6 +258,7 @@ SET SESSION AUTHORIZATION bob;
 GRANT ALL ON t TO carol;
 REVOKE UPDATE ON t FROM alice;
 SET SESSION AUTHORIZATION owner1;
+SELECT unnest(relacl)::text FROM pg_class WHERE relname = 't';
 REVOKE UPDATE ON t FROM alice;
 REVOKE GRANT OPTION FOR UPDATE ON t FROM alice CASCADE;
 SELECT grantor::text, grantee::text, privilege_type::text, is_grantable::text
@@ -309,7 +310,8 @@ ALTER FUNCTION lend_number OWNER TO carol;
 ALTER VIEW v OWNER TO carol;
 SELECT lend_number();
 SELECT * FROM v;
-SELECT sequenceowner::text FROM pg_sequences WHERE sequencename = 'later_id_seq';
+SELECT tableowner::text, sequenceowner::text FROM pg_tables, pg_sequences
+  WHERE tablename = 'later' AND sequencename = 'later_id_seq';
 SET SESSION AUTHORIZATION alice;
 ALTER TABLE later ADD COLUMN note text;
 ALTER TABLE later OWNER TO carol;
@@ -326,3 +328,66 @@ DROP USER dave, agents, alice;
 SELECT tablename::text FROM pg_tables WHERE schemaname = 'public'
   UNION ALL SELECT sequencename::text FROM pg_sequences;
 SELECT * FROM v;
+
+-- Schemas, types, foreign keys and triggers.
+DO $$ BEGIN CREATE USER billing; CREATE USER guest; END $$;
+DO $$ BEGIN CREATE USER guest; EXCEPTION WHEN duplicate_object THEN GRANT pg_monitor TO guest; END $$;
+SELECT pg_has_role('guest', 'pg_read_all_stats', 'USAGE');
+CREATE SCHEMA money AUTHORIZATION billing;
+CREATE SCHEMA own AUTHORIZATION guest;
+SET SESSION AUTHORIZATION billing;
+CREATE SCHEMA refused;
+DO $$ BEGIN CREATE USER refused; END $$;
+ALTER DEFAULT PRIVILEGES IN SCHEMA money GRANT INSERT ON TABLES TO guest;
+CREATE TYPE money.state AS ENUM ('open');
+CREATE TABLE money.parent (id integer PRIMARY KEY, secret text);
+CREATE TABLE money.child (id integer REFERENCES money.parent ON DELETE CASCADE, note text);
+CREATE TABLE money.audit (note text);
+CREATE FUNCTION money.copy_note() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
+  BEGIN INSERT INTO money.audit VALUES (NEW.note); RETURN NEW; END $$;
+REVOKE ALL ON FUNCTION money.copy_note FROM PUBLIC;
+REVOKE ALL ON money.audit FROM guest;
+CREATE TRIGGER early BEFORE INSERT OR UPDATE ON money.child FOR EACH ROW EXECUTE FUNCTION money.copy_note();
+CREATE TRIGGER late AFTER INSERT OR UPDATE ON money.child FOR EACH ROW EXECUTE FUNCTION money.copy_note();
+CREATE FUNCTION money.helper() RETURNS text RETURN 'of billing';
+CREATE FUNCTION money.entry() RETURNS text LANGUAGE sql SECURITY DEFINER SET search_path = money, pg_temp
+  AS 'SELECT helper()';
+INSERT INTO money.parent VALUES (1, 'a'), (2, 'b');
+SET SESSION AUTHORIZATION guest;
+INSERT INTO money.child VALUES (1, 'x');
+SET SESSION AUTHORIZATION billing;
+GRANT USAGE ON SCHEMA money TO guest;
+GRANT DELETE ON money.parent TO guest;
+GRANT UPDATE (note) ON money.child TO guest;
+ALTER TYPE money.state RENAME TO status;
+SET SESSION AUTHORIZATION guest;
+INSERT INTO money.child VALUES (1, 'x');
+INSERT INTO money.child VALUES (3, 'x');
+UPDATE money.child SET note = 'y';
+CREATE FUNCTION own.helper() RETURNS text RETURN 'of guest';
+SET search_path = own, money;
+SELECT entry(), helper();
+RESET search_path;
+CREATE TABLE own.copied AS SELECT * FROM money.parent;
+CREATE TABLE own.probe (id integer REFERENCES money.parent);
+CREATE TABLE own.notes (note text, status money.status);
+CREATE TRIGGER borrowed AFTER INSERT ON own.notes FOR EACH ROW EXECUTE FUNCTION money.copy_note();
+CREATE VIEW own.indirect AS SELECT * FROM money.parent;
+SELECT * FROM own.indirect;
+DO $$ BEGIN CREATE TABLE own.copied (secret text); INSERT INTO own.copied SELECT secret FROM money.parent; END $$;
+CREATE TABLE money.planted (id integer);
+ALTER TYPE money.status ADD VALUE 'paid';
+DROP TYPE money.status CASCADE;
+DROP TRIGGER early ON money.child;
+DROP SCHEMA money CASCADE;
+COMMENT ON TABLE money.parent IS 'x';
+ALTER TABLE money.parent ALTER COLUMN secret TYPE integer USING secret::integer;
+DELETE FROM money.parent;
+RESET SESSION AUTHORIZATION;
+SELECT note FROM money.audit UNION ALL SELECT note FROM money.child;
+SELECT pg_get_userbyid(typowner)::text, pg_get_userbyid(nspowner)::text FROM pg_type, pg_namespace
+  WHERE typname = 'status' AND nspname = 'own';
+DROP OWNED BY billing CASCADE;
+DROP OWNED BY guest;
+DROP USER billing, guest;
+SELECT count(*) FROM pg_namespace WHERE nspname IN ('money', 'own') UNION ALL SELECT count(*) FROM pg_default_acl;
