@@ -20,18 +20,37 @@ constexpr int transactions_per_client = 40;
 constexpr std::string_view commit_label = "column transaction ";
 
 // Like a Scenario, each run has only some kinds of statement.
-std::vector<Kind> draw_kinds(Random& random) {
+ColumnClients::Mix draw_mix(Random& random) {
   using enum Kind;
-  return draw_choice<std::vector<Kind>>(
-      random, {{read, read, read_for_update, read_for_share, assign, assign, copy, add, add_guarded,
-                add_and_assign, add_from_subquery, add_from_join, upsert, insert, erase},
-               {assign},
-               {read, assign, assign, assign, add_and_assign},
-               {read, assign, assign, copy},
-               {read, assign, add, add, add_guarded, add_guarded},
-               {add, add_guarded},
-               {read, assign, add_and_assign, add_from_subquery, add_from_join, upsert},
-               {read, assign, add, upsert, insert, erase}});
+  using enum columns::Column;
+  const std::vector all_kinds = {
+      read,        read,           read_for_update,   read_for_share, assign, assign, copy, add,
+      add_guarded, add_and_assign, add_from_subquery, add_from_join,  upsert, insert, erase};
+  return draw_choice<ColumnClients::Mix>(
+      random, {{.kinds = all_kinds,
+                .read_and_assigned_columns = {a, b, x, y, tag},
+                .scan_probability = 0.3,
+                .large_row_probability = 0.1},
+               {.kinds = {assign},
+                .read_and_assigned_columns = {a, b},
+                .large_row_probability = 0.2,
+                .savepoint_probability = 0},
+               {.kinds = {read, assign, assign, assign, add_and_assign},
+                .read_and_assigned_columns = {a, b}},
+               {.kinds = {read, assign, assign, copy}, .read_and_assigned_columns = {a, b}},
+               {.kinds = {read, assign, assign},
+                .read_and_assigned_columns = {tag},
+                .scan_probability = 0.3},
+               {.kinds = {read, assign, add, add, add_guarded, add_guarded},
+                .read_and_assigned_columns = {a, x, y}},
+               {.kinds = {add, add_guarded},
+                .read_and_assigned_columns = {x},
+                .savepoint_probability = 0.7},
+               {.kinds = {read, assign, add_and_assign, add_from_subquery, add_from_join, upsert},
+                .read_and_assigned_columns = {a, b},
+                .scan_probability = 0.1},
+               {.kinds = {read, assign, add, upsert, insert, erase},
+                .read_and_assigned_columns = {a, b, x, tag}}});
 }
 
 std::string format_statement_result(const StatementResult& result) {
@@ -50,11 +69,7 @@ bool starts_with(const std::vector<std::string>& results, const std::vector<std:
 }  // namespace
 
 ColumnClients::ColumnClients(Context& context, const Scenario& scenario, Cluster& cluster)
-    : context_(context),
-      scenario_(scenario),
-      kinds_(draw_kinds(context.random)),
-      scan_probability_(draw_choice(context.random, {0.0, 0.0, 0.3})),
-      large_row_probability_(draw_choice(context.random, {0.0, 0.0, 0.15})) {
+    : context_(context), scenario_(scenario), mix_(draw_mix(context.random)) {
   const auto draw_site = [&] {
     return SiteId(1 + context.random.draw_below(scenario.get_site_count()));
   };
@@ -76,12 +91,13 @@ std::vector<std::string> ColumnClients::get_setup_statements() const {
   std::vector<std::string> statements = columns::get_setup_statements(initial_state_);
   statements.emplace_back(
       "CREATE TABLE cell_commits (site integer, number integer, label text, "
-      "PRIMARY KEY (site, number)) WITH (site_column = 'site')");
+      "PRIMARY KEY (site, number)) WITH (mirrored = false, site_column = 'site')");
   return statements;
 }
 
 std::vector<Task<>> ColumnClients::create_tasks(TimePoint end_time) {
   std::vector<Task<>> tasks;
+  tasks.reserve(readers_.size() + clients_.size());
   for (SqlClient& reader : readers_) tasks.push_back(read_snapshots(reader, end_time));
   for (std::size_t index = 0; index < clients_.size(); ++index) {
     tasks.push_back(run_transactions(clients_[index], follow_up_clients_[index], end_time));
@@ -92,23 +108,23 @@ std::vector<Task<>> ColumnClients::create_tasks(TimePoint end_time) {
 Operation ColumnClients::draw_operation(columns::Key key) {
   using enum columns::Column;
   Random& random = context_.random;
-  Operation operation{.kind = kinds_[random.draw_below(kinds_.size())],
+  Operation operation{.kind = mix_.kinds[random.draw_below(mix_.kinds.size())],
                       .key = key,
                       .column = draw_choice(random, {a, b}),
                       .value = static_cast<std::int64_t>(random.draw_below(1'000'000)),
                       .amount = draw_choice(random, {-3, -2, -1, -1, 1, 2})};
-  const bool has_counters = std::ranges::count(kinds_, Kind::add) != 0;
   if (operation.kind >= Kind::add) {
     operation.column = draw_choice(random, {x, y});
-  } else if (operation.kind != Kind::copy && has_counters && random.draw_chance(0.5)) {
-    operation.column = draw_choice(random, {x, x, y, y, tag});
-    operation.value %= operation.column == tag ? ids_per_site : 4;
+  } else if (operation.kind != Kind::copy) {
+    operation.column =
+        mix_.read_and_assigned_columns[random.draw_below(mix_.read_and_assigned_columns.size())];
+    if (operation.column > b) operation.value %= 4;
   }
-  if (operation.kind < Kind::upsert && random.draw_chance(scan_probability_)) {
+  if (operation.kind < Kind::upsert && random.draw_chance(mix_.scan_probability)) {
     operation.selection =
         draw_choice(random, {columns::Selection::by_range, columns::Selection::by_index});
   }
-  operation.is_large = random.draw_chance(large_row_probability_);
+  operation.is_large = random.draw_chance(mix_.large_row_probability);
   return operation;
 }
 
@@ -118,7 +134,7 @@ std::vector<Operation> ColumnClients::draw_operations() {
   for (std::uint64_t count = 1 + random.draw_below(4); count > 0; --count) {
     operations.push_back(draw_operation(keys_[random.draw_below(keys_.size())]));
   }
-  if (random.draw_chance(0.25)) {
+  if (random.draw_chance(mix_.savepoint_probability)) {
     const auto last = static_cast<std::ptrdiff_t>(random.draw_below(operations.size()));
     operations.insert(operations.begin() + last + 1, {Kind::rollback_to_savepoint});
     operations.insert(operations.begin() + static_cast<std::ptrdiff_t>(random.draw_below(last + 1)),

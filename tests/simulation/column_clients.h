@@ -18,6 +18,14 @@ namespace interlock::simulation {
 // compare all that clients have seen with a replay of the commits in that order. Throws Violation.
 class ColumnClients {
  public:
+  struct Mix {
+    std::vector<columns::Kind> kinds;
+    std::vector<columns::Column> read_and_assigned_columns;
+    double scan_probability = 0;
+    double large_row_probability = 0;
+    double savepoint_probability = 0.25;
+  };
+
   ColumnClients(Context& context, const Scenario& scenario, Cluster& cluster);
 
   std::vector<std::string> get_setup_statements() const;
@@ -65,11 +73,9 @@ class ColumnClients {
 
   Context& context_;
   const Scenario& scenario_;
-  std::vector<columns::Kind> kinds_;
+  Mix mix_;
   std::vector<columns::Key> keys_;
   columns::State initial_state_;
-  double scan_probability_;
-  double large_row_probability_;
   std::deque<SqlClient> clients_;
   std::deque<SqlClient> follow_up_clients_;
   std::deque<SqlClient> readers_;
