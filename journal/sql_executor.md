@@ -130,3 +130,24 @@ Condition 4, a grouping of all order lines, took 1.35 times; condition 7, their 
 A cross join, a sort and a `DISTINCT` that cannot finish each ended 2 ms after a `statement_timeout` of 1 s.
 
 The sanitizers' fiber annotations were first keyed on GCC's macros, which Clang 19 does not define, so they never ran.
+
+## The cost of a value
+
+Profiles of large queries and of PL/pgSQL loops showed calls that copied, destroyed and visited a `std::variant`. `Value` became a
+tagged union whose small kinds are copied inline. Operands that are columns or constants are read without a call, `numeric` has
+64-bit paths, and short hash keys are not allocated.
+
+A million rows at one node, best of 3, on a machine with a load of 60 to 130. PostgreSQL 15 had no parallel workers. In ms:
+
+| Query | CPU before | CPU after | Elapsed | PostgreSQL, elapsed |
+|---|---|---|---|---|
+| 100 groups | 300 | 240 | 87 | 135 |
+| Groups by text | 590 | 420 | 185 | 207 |
+| 200,000 groups | 1,260 | 1,220 | 1,013 | 488 |
+| 300,000 rows to the client | 280 | 200 | 260 | 225 |
+| The first 10 in order | 290 | 300 | 305 | 93 |
+| Join | 1,330 | 760 | 761 | 654 |
+
+A PL/pgSQL loop of 3 million iterations went from 440 to 270 ms, against 180. Most of what remains of a scan is RocksDB's iterator,
+about 200 ns a row. With bookings by a procedure on mirrored tables (3 sites, 950 commits/s), all of `sql::` was 9.5% of the
+servers' CPU and the interpreter 1.2%, so a compiler for PL/pgSQL would gain little.

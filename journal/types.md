@@ -29,7 +29,7 @@ although the true value is above the tie. The test's operand was changed to one 
 | PCRE2, `std::regex` | The first alternative wins, where PostgreSQL takes the longest match; exponential time |
 | RE2 | No back references or lookaround; `\b` is ASCII only |
 
-RE2 has a longest-match mode and linear time, which the work budget of the replica thread needs. What it cannot
+RE2, since [replaced](regular_expressions.md), has a longest-match mode and linear time, which the work budget of the replica thread needs. What it cannot
 match as PostgreSQL does is refused. The first version kept RE2's ASCII classes; the comparison showed that
 `[[:alpha:]]` matches `ü` in PostgreSQL, so the classes are now translated and `\y` is refused.
 

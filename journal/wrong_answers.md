@@ -27,20 +27,39 @@ The right values are in `tests/cluster/statements/evaluation.sql`, `sequence.sql
 | `setval()` in a routine, after an UPDATE that fails | The sequence moved | The UPDATE was only queued |
 | `DECLARE c CURSOR FOR SELECT w(n) FROM t`, then one FETCH | It wrote for all rows | A query that writes runs to its end. It now gets 0A000 |
 
+## The second comparison
+
+The inputs were the cases left open above, hand-written variants of each, PostgreSQL's regression files, and three generators:
+regular expressions (40,000), `to_char` numbers (20,000) and PL/pgSQL functions (2,500). The right values are in
+`volatility.sql`, `plpgsql_values.sql`, `query.sql`, `cursor.sql` and `ddl.sql`; the generators run in CI with smaller counts.
+
+| Kind | Cause | Now |
+|---|---|---|
+| `PERFORM f()` did not raise | Outputs that nothing reads were removed | A routine's statement computes them, and a query keeps calls of `VOLATILE` routines |
+| A volatile subquery gave two values in one row | Its expression was copied to each use | It is evaluated once |
+| Conditions below `GROUP BY`, a window or `DISTINCT ON` | Equal values can differ, as `1.0` and `1.00` do | A condition that can tell them apart stays above |
+| `ALTER TABLE` with several actions | They ran in the written order | By kind, as in PostgreSQL |
+| READ ONLY refused a write that was never reached | The check was on the whole statement | A routine checks at the write, so `set_config()` counts too |
+| A writing function under a cursor, a row limit or `INTO` | A query that writes runs to its end | `INTO` calls it once; the others get 0A000 |
+| An error in a subquery or a PL/pgSQL branch that is never reached | It was evaluated, or bound, in advance | The error is raised when execution reaches it |
+| `RETURNING currval()`, `lag(w(n))`, a cursor on `nextval()` | Evaluated by page | By row |
+| A `bpchar` key lost its trailing spaces | Keys have none, and the row omitted the column | The row keeps such a value |
+| `clock_timestamp()` was constant | An operation must be deterministic | The gateway reads the clock; an operation carries the time at which it was sent |
+
+Wrong guesses: PostgreSQL draws the defaults of a multi-row `VALUES` after each row's values, not in column order. It does push
+a condition through a window or `DISTINCT ON` although that can change the result; Interlock gives the result without the push.
+
 ## Open
 
 | Input | Interlock | PostgreSQL |
 |---|---|---|
-| `BEGIN; DECLARE c CURSOR FOR SELECT nextval('s') FROM t; FETCH 1 c` | Computes a page at DECLARE, so values are drawn and errors raised early | Computes the fetched row |
-| A cursor on `SELECT w(n) FROM t FOR UPDATE`; from the source, also a portal's row limit on `SELECT w(n) FROM t` | Writes for all rows | Writes for the fetched rows |
-| `WITH c AS (SELECT w(n) FROM t) SELECT * FROM c LIMIT 1`, if `c` is MATERIALIZED, joined or read twice (the last two from the source) | 0A000 | Writes for the rows read |
-| `WITH c AS (UPDATE t ... RETURNING n) SELECT w(n) INTO x FROM c` | Calls `w` for all rows | Calls it once |
-| `SELECT * FROM t WHERE id = 99 AND n = (SELECT w(1))`, without such an id | Writes | Does not, with this plan |
-| In READ ONLY: `DO $$ BEGIN IF false THEN DELETE FROM t; END IF; END $$`, or `SELECT w(1) WHERE false` | 25006, which no handler catches | Succeeds |
-| `SELECT set_config('transaction_read_only', 'on', true), w(1)` | Writes | 25006 |
-| `INSERT INTO t (n) SELECT generate_series(1, 5) RETURNING currval('t_id_seq')` | The last value in each row | Each row's own |
-| `INSERT INTO t (n) VALUES (nextval('t_id_seq')), (nextval('t_id_seq'))` | Draws both `n` before the ids | Draws row by row |
-| `WITH c AS (UPDATE t SET n = 1) UPDATE t SET n = 2` | The WITH query wins | The outer one wins; its manual calls this unpredictable |
+| A cursor on a query that fails at a later row | Computes a page ahead, so the error is early. Once the transaction writes, it computes all rows, `nextval()` included | Computes the fetched row |
+| `WITH c AS (SELECT w(n) FROM t) SELECT * FROM c LIMIT 1`, if `c` is MATERIALIZED, joined or read twice | 0A000 | Writes for the rows read |
+| A failing subquery or call in `ON CONFLICT DO UPDATE` without a conflict, or in a join's condition that has no column | May fail | Succeeds if it is not reached |
+| A failing expression, not volatile, in a row that `OFFSET` or `LIMIT` discards | Succeeds | Fails, with some plans |
+| `WITH c AS (UPDATE t SET n = 1) UPDATE t SET n = n` | The WITH query updates the unchanged rows | The outer one wins; its manual calls this unpredictable |
 | A batch with `SELECT nextval('s')` after a statement that fails | A value is skipped | None is |
-| `SELECT lag(w(n), 1, w(0)) OVER () FROM t` | Evaluates both arguments for every row | Only where it needs them |
 | `SELECT w(1) IN (a, b) FROM t`; `SELECT nextval('s'), generate_series(1, 3)` | One call fewer | A call for each item; one after the last row |
+| `UPDATE t SET at = clock_timestamp()` | One value for a site's rows | One for each row |
+| A field of a PL/pgSQL record that was never assigned | NULL | 55000 |
+| `ROW_COUNT` after `x := (SELECT ...)` | Unchanged | 1 |
