@@ -7,7 +7,7 @@ shortest match, and captures are assigned afterwards. It also could not be inter
 |---|---|
 | Tcl's engine, from which PostgreSQL's descends | Cannot be interrupted; Debian's build has 16-bit characters |
 | TRE, PCRE2, Oniguruma | Other rules for alternatives and non-greedy quantifiers |
-| An engine of our own | 1,500 lines to maintain |
+| An engine of our own | 1,350 lines to maintain |
 
 The libraries were judged from knowledge of them, not tried. The engine (`sql/expression/regex*.cc`) builds a deterministic
 automaton lazily, finds the match with it, and then divides the match among the groups. It charges work as it goes.

@@ -14,8 +14,40 @@
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/sequence_commands.h"
 #include "sql/execute/raw_operations.h"
+#include "sql/expression/builtin_function.h"
 
 namespace interlock::sql {
+namespace {
+
+// True if a node of cluster version 2 cannot decode a call of `function`.
+bool needs_version_3(const BuiltinFunction& function) {
+  const std::string_view name = function.name;
+  const std::vector<TypeId>& types = function.parameter_types;
+  if (name == "regexp_count" || name == "regexp_replace") {
+    return std::ranges::count(types, TypeId::integer) > 0;
+  }
+  if (name == "substring") return std::ranges::count(types, TypeId::text) == 3;
+  return name == "regexp_instr" || name == "regexp_substr" || name == "pg_size_pretty" ||
+         name == record_text_function_name;
+}
+
+// Throws Error if a CHECK or DEFAULT would keep a node of cluster version 2 from loading `catalog`.
+void check_version_2_functions(const Catalog& catalog) {
+  const auto check_node = [](const Expression& node) {
+    if (node.function == nullptr) return;
+    refuse_if(needs_version_3(*node.function),
+              fmt::format("{} in a table's definition before every node is upgraded",
+                          node.function->get_signature()));
+  };
+  for (const auto& [name, table] : catalog.get_tables()) {
+    for (const CheckConstraint& check : table->checks) visit_nodes(check.condition, check_node);
+    for (const Column& column : table->columns) {
+      if (column.default_value) visit_nodes(*column.default_value, check_node);
+    }
+  }
+}
+
+}  // namespace
 
 namespace {
 
@@ -131,6 +163,9 @@ SiteOperations SchemaContext::build_change_operations(CatalogChange& change) {
   }
   update_access(*this, change);
   change.version = catalog_->make_next_version(draw_id());
+  if (session_.get_cluster_version() < ClusterVersion::v3) {
+    check_version_2_functions(catalog_->apply_change(change));
+  }
   add_history_row(*catalog_, session_.get_cluster_version(), change);
   if (session_.is_whole_transaction()) change.writes[make_standalone_marker_key()] = std::nullopt;
   const proto::Operation operation = make_catalog_change_operation(catalog_->get_version(), change);

@@ -25,13 +25,14 @@ class FakeTransactions final : public kv::TransactionService {
                  std::function<void(Result<proto::TextTable>)> on_result) override;
   SiteId get_home_site() const override { return 1; }
   SiteId get_site_count() const override { return 3; }
-  ClusterVersion get_cluster_version() const override { return latest_cluster_version; }
+  ClusterVersion get_cluster_version() const override { return cluster_version; }
 
   // Answers rounds until none is outstanding.
   void run_until_idle();
 
   std::vector<proto::Round> rounds;
   int open_transaction_count = 0;
+  ClusterVersion cluster_version = latest_cluster_version;
   std::optional<Error> commit_error;  // Fails the next round that has commit=true.
 
  private:
