@@ -106,8 +106,11 @@ OperatorPointer GatewayCompiler::compile(const LogicalNode& node, const Demand& 
   OperatorPointer fragment = place_fragment(node, demand);
   OperatorPointer placed = fragment ? std::move(fragment) : compile_in_parts(node, demand);
   const auto point = completion_points_.find(&node);
-  if (point == completion_points_.end() || point->second != CompletionPoint::before_input)
+  // place_write() adds the completion of a write.
+  if (point == completion_points_.end() || node.get_if<logical::Insert>() != nullptr ||
+      node.get_if<logical::Modify>() != nullptr) {
     return placed;
+  }
   return add_completion(std::move(placed), completion_, point->second, false);
 }
 

@@ -179,6 +179,14 @@ void GatewayCompiler::find_completion_points(const LogicalNode& node, bool is_in
   }
   find_completion_points(node.inputs[0], true);
   find_completion_points(node.inputs[1], is_in_common_table);
+
+  const auto& with = *node.get_if<logical::With>();
+  if (!with.is_eager || summarize(node.inputs[1]).free_tables.contains(with.table_index)) return;
+  // A WITH query that nothing reads runs after all of `node.inputs[1]`, so it is the last write.
+  for (const LogicalNode* inner = &node; inner != body; inner = &inner->inputs[1])
+    completion_points_.erase(&inner->inputs[1]);
+  if (find_written_table(source) != nullptr) completion_points_[&source] = CompletionPoint::later;
+  completion_points_[&node] = CompletionPoint::after_input;
 }
 
 OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returning returning,

@@ -76,6 +76,16 @@ WITH child AS (INSERT INTO notes (id, route) VALUES (5, 'R5') RETURNING route),
 WITH child AS (INSERT INTO notes (id, route) VALUES (6, 'R6') RETURNING id) SELECT * FROM child;
 WITH child AS (INSERT INTO notes (id, route) VALUES (6, 'R6') RETURNING id) SELECT id + 1 FROM child ORDER BY 1 LIMIT 0;
 WITH child AS (UPDATE notes SET route = 'R6') UPDATE slots SET available = 1;
+WITH child AS (UPDATE notes SET route = 'R6') SELECT count(*) FROM slots;
+WITH child AS (UPDATE notes SET route = 'R6'), slot AS (UPDATE slots SET available = 1 RETURNING 1) TABLE slot;
+WITH slot AS (UPDATE slots SET available = 1), child AS (UPDATE notes SET route = 'R6') SELECT 1 LIMIT 0;
+DO $$ BEGIN WITH child AS (UPDATE notes SET route = 'R6') UPDATE slots SET available = 1; END $$;
+BEGIN;
+WITH parent AS (INSERT INTO routes VALUES ('R6')), child AS (UPDATE notes SET route = 'R6')
+  INSERT INTO notes (id, route) VALUES (6, 'R6') RETURNING id + 1;
+WITH gone AS (DELETE FROM routes WHERE route = 'R6') SELECT id, route FROM notes;
+TABLE notes;
+ROLLBACK;
 WITH gone AS (DELETE FROM routes WHERE route = 'R1' RETURNING *) INSERT INTO routes SELECT * FROM gone;
 CREATE FUNCTION add_note(note integer, name text) RETURNS integer LANGUAGE plpgsql AS $$
   DECLARE result integer;
