@@ -101,9 +101,10 @@ class KeyTable {
     }
 
     template <typename State>
-    friend State AbslHashValue(State state,
-                               const Key& key) {  // NOLINT(readability-identifier-naming)
-      return State::combine_contiguous(std::move(state), key.get_bytes().data(), key.size_);
+    // NOLINTNEXTLINE(readability-identifier-naming)
+    friend State AbslHashValue(State state, const Key& key) {
+      const std::string_view bytes = key.get_bytes();
+      return State::combine_contiguous(std::move(state), bytes.data(), bytes.size());
     }
 
    private:

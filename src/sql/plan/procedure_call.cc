@@ -444,7 +444,7 @@ class ProcedureRun {
     std::optional<Error> error;
     const std::optional<Error> failure =
         catch_error([&] { error = make_error(next_step->body.front()); });
-    return failure ? failure : std::move(error);
+    return failure ? failure : error;
   }
 
   void finish_pending(std::vector<PendingQuery>::iterator position) {
