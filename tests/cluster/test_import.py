@@ -99,6 +99,15 @@ def test_unclear_convention_is_refused_before_any_row_is_imported(importer, cont
     assert importer.read_rows() == []
 
 
+def test_dates_in_an_array_must_start_with_the_year(importer):
+    importer.cluster.execute(f"ALTER TABLE {importer.table_name} ADD days date[]")
+    result = importer.run("site;id;days\n1;1;{2026-01-02,01/02/2026}\n", "--date-order=dmy",
+                          check=False)
+    assert re.search("line 2, column days: .*YYYY-MM-DD", result.stderr), result.stderr
+    importer.run("site;id;days\n1;1;{2026-02-01, NULL}\n", "--date-order=dmy")
+    assert [row[-1] for row in importer.read_rows()] == [[datetime.date(2026, 2, 1), None]]
+
+
 def test_progress_belongs_to_the_storage_of_a_table(keyless_importer):
     importer, name = keyless_importer, keyless_importer.table_name
     content = HEADER + format_records([1])

@@ -182,8 +182,10 @@ def test_row_must_name_an_existing_site(cluster, table):
     for source in ("VALUES (1, 200), (4, 200)", "SELECT 0, generate_series(200, 201)"):
         with pytest.raises(psycopg.errors.CheckViolation, match="must be from 1 to 3"):
             cluster.execute(f"INSERT INTO {table} {source}")
-    with pytest.raises(psycopg.errors.InvalidTableDefinition, match="first column"):
-        cluster.execute(f"CREATE TABLE {table}_2 (site int, id int PRIMARY KEY) {PLACEMENT}")
+    cluster.execute(f"CREATE TABLE {table}_2 (site int, id int PRIMARY KEY) {PLACEMENT}")
+    with pytest.raises(psycopg.errors.CheckViolation, match="must be from 1 to 3"):
+        cluster.execute(f"INSERT INTO {table}_2 VALUES (4, 1)")
+    cluster.execute(f"DROP TABLE {table}_2")
 
 
 def test_identity_values_are_unique_across_sites(cluster, table_name):

@@ -1,5 +1,6 @@
 #include "cli/import/row_converter.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "base/ascii.h"
@@ -32,6 +33,25 @@ ValueKind get_value_kind(Oid type) {
       return ValueKind::date;
     default:
       return ValueKind::other;
+  }
+}
+
+bool is_date_array(Oid type) {
+  using enum sql::TypeId;
+  const sql::TypeId id{type};
+  return id == date_array || id == timestamp_array || id == timestamptz_array;
+}
+
+// An array is sent unchanged, so the server would read its dates without the file's date order.
+void check_date_array(const CsvCell& cell) {
+  const absl::string_view text(cell.text.data(), cell.text.size());
+  const auto delimiters = absl::ByAnyChar("{},");
+  for (const absl::string_view element :
+       absl::StrSplit(text.substr(text.find('{') + 1), delimiters)) {
+    const std::size_t begin = element.find_first_of("0123456789");
+    if (begin != element.npos && element.find_first_not_of("0123456789", begin) != begin + 4) {
+      throw CsvError(cell.line, cell.column, "write the dates of an array as YYYY-MM-DD");
+    }
   }
 }
 
@@ -75,6 +95,8 @@ void RowConverter::detect_conventions(std::string_view text, SpellingOptions spe
           throw CsvError(cell.line, cell.column, error.what());
         }
         is_regional |= cell.text.find('.') <= 2;
+      } else if (is_date_array(target->type)) {
+        check_date_array(cell);
       } else if (kind == ValueKind::integer || kind == ValueKind::decimal) {
         // It usually stands for a missing value, but would pass CHECK (x >= 0) and make sums NaN.
         if (sql::TypeId{target->type} == sql::TypeId::numeric &&
