@@ -137,7 +137,7 @@ class Replica:
     def apply_upsert(self, table, change):
         self.apply_delete(table, change)
         row = self.get_key(change) | change["row"]
-        if "row_id" in change and change["key"] != {"row_id": change["row_id"]}:
+        if "row_id" in change and change["key"].get("row_id") != change["row_id"]:
             self.apply_delete(table, {"key": change["key"]})  # Another row may have had the key.
         self.execute("INSERT INTO {} ({}) VALUES ({})", table, join_names(row),
                      SQL(", ").join(map(Literal, row.values())))
