@@ -16,6 +16,10 @@ alone would send point operations to workers whenever the machine is overloaded.
 A thread's net allocation is not quite a statement's. The block cache and the row cache are excluded. Pages and operations
 that cross to the gateway's thread are subtracted, or an export would seem to grow without end.
 
+**A plain limit failed statements that each fit.** Of 16 concurrent inserts of 48 MB, 11 got 53200 under a limit of 1 GiB. With
+one statement growing at a time beyond 512 MiB, 3 did, because the waiting ones already hold their first large value. With a
+limit of 1.5 GiB too, none did.
+
 **Workers.** More threads only move the limit from 8 reports to another number. Each task now has a thread, and 8 of them a
 slot, which long tasks pass on every 20 ms. Fibers would have had to move RocksDB's iterators between threads.
 
