@@ -30,3 +30,14 @@ and support in backups, mirrors, `TRUNCATE` and lock reports. The table gets all
   the gateway only sends the row to the site that has its key.
 - A build without optimization crashed on every `WITH`. Two unrelated structures were both named `CommonTable`, and inlining had
   hidden that. One is renamed.
+- The same happened with two classes named `PendingRow`. It corrupted the heap on mirrored tables, only without optimization.
+
+## Cost
+
+`tools/benchmark` with a foreign key from `bookings` to `customers`: 3 sites of one node, 100 ms apart, 10 clients each,
+uniform keys. Each figure is from one run of 10 s on a shared, overloaded machine, so the CPU times are only indications.
+
+| Workload | p50 without, with | Server CPU per booking without, with |
+|---|---|---|
+| `booking` | 113, 113 ms | 2,342, 2,365 µs |
+| `statements --mirrored` | 117, 117 ms | 3,514, 3,900 µs |

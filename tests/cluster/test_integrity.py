@@ -2,6 +2,7 @@
 
 import random
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -18,6 +19,7 @@ SCHEMA = """
         site integer, id bigint, request integer UNIQUE, PRIMARY KEY (site, id),
         customer bigint REFERENCES {0}.customers ON DELETE CASCADE,
         payer bigint REFERENCES {0}.customers) """ + PLACEMENT
+TIMEOUT_SECONDS = 150
 RANDOM_STATEMENTS = [
     *["INSERT INTO bookings VALUES ({site}, {id}, {request}, {customer}, NULL)"] * 3,
     "INSERT INTO bookings VALUES ({site}, {id}, {request}, {customer}) ON CONFLICT DO NOTHING",
@@ -84,7 +86,9 @@ def run_random_statements(cluster, seed, count, progress):
     generator = random.Random(seed)
     commit_count = 0
     connection = None
+    deadline = time.monotonic() + TIMEOUT_SECONDS
     while commit_count < count:
+        assert time.monotonic() < deadline, f"commit_count={commit_count}, expected {count}"
         statement = generator.choice(RANDOM_STATEMENTS).format(
             site=generator.randint(1, 3), id=generator.getrandbits(40),
             request=generator.randint(1, 20), customer=generator.randint(1, 8))
@@ -102,6 +106,7 @@ def run_random_statements(cluster, seed, count, progress):
 
 def read_keys(cluster):
     """Returns the rows that scans find, and those that lookups through the global keys find."""
+    deadline = time.monotonic() + TIMEOUT_SECONDS
     while True:
         try:
             with cluster.connect() as connection, connection.transaction():
@@ -113,7 +118,8 @@ def read_keys(cluster):
                             ("id", "SELECT id FROM customers"),
                             ("request", "SELECT request, customer, payer FROM bookings")]]
         except RETRYABLE_ERRORS:
-            pass
+            if time.monotonic() > deadline:
+                raise
 
 
 @pytest.mark.parametrize("is_mirrored", [False, True])
@@ -128,7 +134,7 @@ def test_constraints_hold_under_contention_and_failovers(create_cluster, is_mirr
         clients = [executor.submit(run_random_statements, cluster, seed, 50, progress)
                    for seed in range(6)]
         for step in range(9):
-            assert all(progress.acquire(timeout=120) for _ in range(30))
+            assert all(progress.acquire(timeout=TIMEOUT_SECONDS) for _ in range(30))
             if step in (2, 5):
                 site = 2 + step // 5
                 cluster.run_command("kill", site=site, node=cluster.wait_for_leader(site)["node"])

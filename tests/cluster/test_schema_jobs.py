@@ -110,7 +110,8 @@ def test_catalogs_converge_after_a_forced_recovery_loses_schema_changes(create_c
     cluster.wait_until_serving()
     cluster.run_command("kill", site=2, node=3)
     for statement in ("ALTER TABLE tickets ADD COLUMN price integer DEFAULT 7", CREATE_INDEX,
-                      "DROP TABLE obsolete", "CREATE USER clerk PASSWORD 'secret'"):
+                      "DROP TABLE obsolete",
+                      "CREATE USER clerk PASSWORD 'secret' IN ROLE pg_read_all_data"):
         execute_with_retries(cluster, statement)
     assert execute_with_retries(cluster, "SELECT max(price) FROM tickets") == [["7"]]
     for node in (1, 2):

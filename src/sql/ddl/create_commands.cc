@@ -46,9 +46,11 @@ std::string read_table_options(SchemaContext& context, NodeList options) {
 Table build_table(SchemaContext& context, const PgQuery__CreateStmt& node,
                   std::span<const ResultColumn> columns = {}) {
   const std::string site_column = read_table_options(context, {node.options, node.n_options});
+  const SiteId home_site = context.get_session().get_home_site();
+  // The layout of a column's sequence depends on fixed_site.
   TableEditor editor(context, {.id = context.draw_id(),
                                .name = context.make_relation_name(*node.relation),
-                               .fixed_site = context.get_session().get_home_site()});
+                               .fixed_site = site_column.empty() ? home_site : SiteId{}});
   editor.get_table().is_mirrored =
       read_mirrored_option({node.options, node.n_options}).value_or(false);
   for (const auto& [name, type] : columns) editor.append_column({name, type});
@@ -69,6 +71,8 @@ Table build_table(SchemaContext& context, const PgQuery__CreateStmt& node,
       constraints.push_back({constraint, column});
     }
   }
+
+  editor.get_table().fixed_site = home_site;  // Until set_site_column(), which needs the key.
 
   // A foreign key may refer to a later key of the same table.
   std::ranges::stable_partition(constraints, [](const auto& declared) {

@@ -228,14 +228,14 @@ class LocalView final : public kv::TransactionView {
   }
 
   // Returns null if `key` has no pending change.
-  PendingRow* find_pending_row(std::string_view key) {
+  UncertainRow* find_pending_row(std::string_view key) {
     if (const auto found = pending_rows_.find(key); found != pending_rows_.end()) {
       charge_work(row_access_work);
       return &found->second;
     }
     const std::vector<const mvcc::Change*> changes = find_pending_changes({key});
     if (changes.empty()) return nullptr;
-    PendingRow& row = pending_rows_.emplace(key, read_stored_row(key)).first->second;
+    UncertainRow& row = pending_rows_.emplace(key, read_stored_row(key)).first->second;
     for (const mvcc::Change* change : changes) row.add_change(change->write);
     return &row;
   }
@@ -262,7 +262,7 @@ class LocalView final : public kv::TransactionView {
   }
 
   OptionalRow read_snapshot_row(std::string_view key, ColumnMask columns) {
-    PendingRow* pending = find_pending_row(key);
+    UncertainRow* pending = find_pending_row(key);
     if (pending == nullptr) return read_stored_row(key);
     OptionalRow row;
     if (!pending->choose_row(columns, choices_, executor_, row)) {
@@ -296,12 +296,12 @@ class LocalView final : public kv::TransactionView {
     if (own != nullptr && own->uncertain.intersects(columns | ColumnMask::existence)) return false;
     if (source_.snapshot != nullptr && (own == nullptr || !own->assigned.intersects(columns))) {
       const std::string_view own_update = own == nullptr ? std::string_view() : own->update;
-      const PendingRow* pending = find_pending_row(key);
+      const UncertainRow* pending = find_pending_row(key);
       return pending != nullptr ? pending->grants_reservation(reservation, own_update, executor_)
-                                : PendingRow(read_stored_row(key))
+                                : UncertainRow(read_stored_row(key))
                                       .grants_reservation(reservation, own_update, executor_);
     }
-    return PendingRow(find_row(key, kv::Access::read_columns(columns)))
+    return UncertainRow(find_row(key, kv::Access::read_columns(columns)))
         .grants_reservation(reservation, {}, executor_);
   }
 
@@ -350,7 +350,7 @@ class LocalView final : public kv::TransactionView {
   OwnWrites& writes_;
   kv::OperationExecutor& executor_;
   kv::Work& budget_;
-  std::map<std::string, PendingRow, std::less<>> pending_rows_;  // `choices_` points into it.
+  std::map<std::string, UncertainRow, std::less<>> pending_rows_;  // `choices_` points into it.
   ChoiceStack choices_;
   std::optional<Refusal> refusal_;
 };

@@ -45,7 +45,7 @@ bool ChoiceStack::advance_combination() {
   return false;
 }
 
-void PendingRow::add_change(const kv::Write& write) {
+void UncertainRow::add_change(const kv::Write& write) {
   if (write.kind == kv::WriteKind::update) return updates_.push_back(write.value);
   std::optional<std::string> row;
   if (write.kind == kv::WriteKind::put) row = write.value;
@@ -53,7 +53,7 @@ void PendingRow::add_change(const kv::Write& write) {
   row_choice_.count = rows_.size();
 }
 
-bool PendingRow::add_column_choices(kv::ColumnMask columns) {
+bool UncertainRow::add_column_choices(kv::ColumnMask columns) {
   absl::btree_map<std::uint32_t, ColumnOutcomes> outcomes;
   absl::btree_map<std::uint32_t, std::string_view> fill_values;
   bool is_bounded = true;
@@ -96,9 +96,9 @@ bool PendingRow::add_column_choices(kv::ColumnMask columns) {
   return true;
 }
 
-bool PendingRow::choose_row(kv::ColumnMask columns, ChoiceStack& choices,
-                            const kv::OperationExecutor& executor,
-                            std::optional<std::string>& row) {
+bool UncertainRow::choose_row(kv::ColumnMask columns, ChoiceStack& choices,
+                              const kv::OperationExecutor& executor,
+                              std::optional<std::string>& row) {
   const kv::ColumnMask new_columns = columns - expanded_columns_ - kv::ColumnMask::existence;
   if (!new_columns.empty() && !add_column_choices(new_columns)) return false;
   row = rows_[choices.choose_alternative(row_choice_)];
@@ -111,8 +111,9 @@ bool PendingRow::choose_row(kv::ColumnMask columns, ChoiceStack& choices,
   return true;
 }
 
-bool PendingRow::grants_reservation(const kv::Reservation& reservation, std::string_view own_update,
-                                    const kv::OperationExecutor& executor) const {
+bool UncertainRow::grants_reservation(const kv::Reservation& reservation,
+                                      std::string_view own_update,
+                                      const kv::OperationExecutor& executor) const {
   return std::ranges::all_of(rows_, [&](std::optional<std::string> row) {
     if (!row) return false;
     if (!own_update.empty()) executor.apply_uncommitted_update(*row, own_update);

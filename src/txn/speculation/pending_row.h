@@ -37,9 +37,9 @@ class ChoiceStack {
 
 // The values that a row may have if any subset of its pending changes takes effect. Assignments
 // win column by column, so each column is a choice of its own.
-class PendingRow {
+class UncertainRow {
  public:
-  explicit PendingRow(std::optional<std::string> stored_row) : rows_{std::move(stored_row)} {}
+  explicit UncertainRow(std::optional<std::string> stored_row) : rows_{std::move(stored_row)} {}
 
   // The views of `write` must outlive this object.
   void add_change(const kv::Write& write);
