@@ -19,7 +19,7 @@ MARKUP = "<img src=x onerror=alert(1)>"
 
 def cause_lock_timeout(cluster):
     """A transaction of site 2 aborts one of site 3, on a row of site 1 whose key is MARKUP."""
-    update = "UPDATE items SET note = 'changed' WHERE site = 1 AND name = %s"
+    update = "UPDATE items SET note = note || '.' WHERE site = 1 AND name = %s"
     with cluster.connect(2) as holder, cluster.connect(3) as waiter, holder.transaction():
         holder.execute(update, [MARKUP])
         waiter.execute("SET lock_timeout = 50")
@@ -161,7 +161,8 @@ def test_page_shows_the_root_blocker_and_whole_keys_at_every_width(create_cluste
         connections = [stack.enter_context(contextlib.closing(cluster.connect(
             site, user="clerk", password="secret", options="-c lock_timeout=24s",
             application_name=MARKUP))) for site in (3, 2, 1, 2)]
-        updates = [f"UPDATE items SET note = '{MARKUP}' WHERE name = '{name}'" for name in names]
+        updates = [f"UPDATE items SET note = note || '{MARKUP}' WHERE name = '{name}'"
+                   for name in names]
         cluster.execute("INSERT INTO items SELECT unnest(%s::text[])", [names])
         ids = []
         for connection, update in zip(connections, updates):
