@@ -126,8 +126,8 @@ def test_page_shows_waiters_trials_and_all_in_doubt_transactions(create_cluster)
             connection.execute("SET lock_timeout = '20s'; BEGIN")
             connection.execute(f"UPDATE items SET value = 1 WHERE id = {row_id}")
             ids.append(connection.execute("SELECT pg_current_xact_id()::text").fetchone()[0])
-        middle.pgconn.send_query(b"UPDATE items SET value = 2 WHERE id = 1")
-        last.pgconn.send_query(b"UPDATE items SET value = 2 WHERE id = 2")
+        middle.pgconn.send_query(b"UPDATE items SET value = 2 * value WHERE id = 1")
+        last.pgconn.send_query(b"UPDATE items SET value = 2 * value WHERE id = 2")
         wait_until(lambda: f"{ids[1]} → {ids[0]}" in get_text(driver, "#lock-waits"))
 
         # Rows that take minutes of load to produce are rendered from a copy of the status.
