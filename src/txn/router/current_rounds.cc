@@ -74,7 +74,7 @@ bool CurrentRounds::start_only_round(const proto::Round& round,
   }
   attempt_->run_round(
       std::move(request), !round.parts().empty(),
-      [part_count = round.parts_size(), on_result = std::move(on_result)](auto reply) {
+      [part_count = round.parts_size(), on_result = std::move(on_result)](const auto& reply) {
         if (reply.has_error()) return on_result(kv::decode_error(reply.error()));
         on_result(decode_results(reply.results(), part_count));
       });
