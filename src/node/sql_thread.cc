@@ -13,9 +13,6 @@ namespace {
 
 // A client whose requests are this far apart does not notice a paced loop.
 constexpr Duration min_delay_tolerant_gap = 20ms;
-// Nor does one that sends a few statements and then waits for a round trip. Such a gap covers this
-// many requests that follow it.
-constexpr int delay_tolerant_request_count = 16;
 // Of each gateway thread. Long statements take turns on them.
 constexpr std::size_t query_worker_count = 2;
 
@@ -50,8 +47,7 @@ class SqlThread::Client final : private net::StreamHandler, private pgwire::Tran
   void receive_bytes(std::string_view bytes) override {
     const TimePoint now = net::read_clock();
     if (last_read_time_ == TimePoint()) owner_.forget_silent_client(id_);
-    if (now - std::exchange(last_read_time_, now) >= min_delay_tolerant_gap) request_count_ = 0;
-    owner_.pacer_.record_event(request_count_++ < delay_tolerant_request_count);
+    owner_.pacer_.record_event(now - std::exchange(last_read_time_, now) >= min_delay_tolerant_gap);
     connection_->receive_bytes(bytes);
   }
 
@@ -85,7 +81,6 @@ class SqlThread::Client final : private net::StreamHandler, private pgwire::Tran
   const std::uint64_t id_;
   bool is_counted_;
   TimePoint last_read_time_;
-  std::int64_t request_count_ = 0;  // Since the last long gap.
   net::Stream stream_;
   std::unique_ptr<pgwire::Connection> connection_;  // Null once the stream is closing.
 };
