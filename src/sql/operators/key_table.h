@@ -104,6 +104,7 @@ class KeyTable {
     // NOLINTNEXTLINE(readability-identifier-naming)
     friend State AbslHashValue(State state, const Key& key) {
       const std::string_view bytes = key.get_bytes();
+      // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage): the size is passed too.
       return State::combine_contiguous(std::move(state), bytes.data(), bytes.size());
     }
 

@@ -216,16 +216,21 @@ namespace {
 
 Value make_void_value() { return Value(std::string()); }
 
+AdvisoryLocks& get_locks_for_change(Session& session) {
+  session.get_scheduler().record_session_change();
+  return session.get_transaction().get_advisory_locks();
+}
+
 Task<Value> call_lock(AdvisoryLocks::Mode mode, bool should_wait, Session& session, Row key) {
   if (std::ranges::any_of(key, &Value::is_null)) co_return Value();
-  const bool is_granted = co_await session.get_transaction().get_advisory_locks().acquire_lock(
+  const bool is_granted = co_await get_locks_for_change(session).acquire_lock(
       session, std::move(key), mode, should_wait);
   co_return should_wait ? make_void_value() : Value(is_granted);
 }
 
 Task<Value> call_unlock(AdvisoryLocks::Mode mode, Session& session, Row key) {
   if (std::ranges::any_of(key, &Value::is_null)) co_return Value();
-  AdvisoryLocks& locks = session.get_transaction().get_advisory_locks();
+  AdvisoryLocks& locks = get_locks_for_change(session);
   const bool was_held = locks.release_lock(key, mode);
   if (!was_held) {
     session.send_notice(
@@ -238,7 +243,7 @@ Task<Value> call_unlock(AdvisoryLocks::Mode mode, Session& session, Row key) {
 }
 
 Task<Value> call_unlock_all(Session& session, Row) {
-  AdvisoryLocks& locks = session.get_transaction().get_advisory_locks();
+  AdvisoryLocks& locks = get_locks_for_change(session);
   locks.release_locks(false);
   co_await locks.wait_for_releases();
   co_return make_void_value();

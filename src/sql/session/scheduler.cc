@@ -350,6 +350,7 @@ void Scheduler::abort() {
   has_sent_round_ = false;
   has_speculated_ = false;
   can_restart_ = true;
+  has_changed_session_ = false;
   is_id_revealed_ = false;
   has_attempt_ended_ = false;
   has_committed_ = false;

@@ -70,6 +70,9 @@ class Scheduler {
   // The client has received something that may rest on speculative results, such as a function's
   // notice.
   void forbid_restart() { can_restart_ = can_restart_ && !has_speculated_; }
+  // A function has changed a setting or an advisory lock, which a repetition would change again.
+  void record_session_change() { has_changed_session_ = true; }
+  bool has_changed_session() const { return has_changed_session_; }
   // Returns 0 unless the attempt holds locks or has been given an id.
   TransactionId get_transaction_id() const {
     return transaction_ ? transaction_->get_id() : TransactionId{};
@@ -138,6 +141,7 @@ class Scheduler {
   // Bit N is set if the pending statements have results of site N that no lock protects.
   std::uint64_t speculative_sites_ = 0;
   bool can_restart_ = true;
+  bool has_changed_session_ = false;
   bool is_id_revealed_ = false;
   bool has_thrown_ = false;
   bool has_committed_ = false;      // Observably, so its statements must not be interrupted.

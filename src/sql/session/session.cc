@@ -232,7 +232,8 @@ Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat
 
 // Returns true if the failed statement may succeed with the reloaded catalog, or with newer rows.
 Task<bool> Session::reload_after_failure(Error& error) {
-  if (error.is_retryable() && scheduler_.has_failed_validation() && scheduler_.can_restart()) {
+  if (error.is_retryable() && scheduler_.has_failed_validation() && scheduler_.can_restart() &&
+      !scheduler_.has_changed_session()) {
     batch_catalog_.reset();
     transaction_.restart_attempt();
     co_return true;

@@ -341,8 +341,9 @@ bool RoundExecutor::acquire_locks(Branch& branch) {
     if (waits_.prioritize_table_lock(branch, step.request)) {
       lock_table_.set_priority(branch.id, get_lock_priority(branch.rank));
     }
-    if (round.part->may_decline() && !check_small_read(branch)) return false;
-    if (!choose_range_mode(branch)) return false;
+    // Both consume is_step_counted, so a step may use only one of them.
+    if (!(round.part->may_decline() ? check_small_read(branch) : choose_range_mode(branch)))
+      return false;
     const LockStatus status = request_lock(branch, step);
     if (status == LockStatus::waiting && round.part->may_decline()) {
       add_wakeups(lock_table_.cancel_wait(branch.id));
@@ -363,7 +364,7 @@ bool RoundExecutor::acquire_locks(Branch& branch) {
           kv::encode_error(Error(error_code::lock_not_available,
                                  fmt::format("could not obtain lock on row in relation \"{}\"",
                                              describe_key(step.request.key).table_name)));
-      finish_round(branch);
+      finish_part(branch);
       return false;
     }
     if (status == LockStatus::waiting) {
@@ -462,7 +463,7 @@ void RoundExecutor::count_step_rows(Branch& branch, std::size_t initial_count,
 void RoundExecutor::decline_round(Branch& branch) {
   *branch.round->result.mutable_error() =
       kv::encode_error(Error(declined_read_code, "the read should use a snapshot"));
-  finish_round(branch);
+  finish_part(branch);
 }
 
 void RoundExecutor::finish_lock_step(Branch& branch, LockStatus status) {

@@ -81,7 +81,8 @@ void RoutedTransaction::cancel() {
   if (activity_ == Activity::delivering) return;
   if (!round_.has_savepoint()) return abort_transaction(make_canceled_error());
   // The transaction survives, so only a read of a snapshot can simply be dropped.
-  if (activity_ == Activity::running_round && mode_ == Mode::snapshot) {
+  if (activity_ == Activity::running_round && mode_ == Mode::snapshot &&
+      !current_.is_round_outstanding()) {
     round_task_ = {};
     return deliver_later(make_part_errors(round_, make_canceled_error()));
   }
@@ -132,6 +133,8 @@ Task<proto::RoundResult> RoutedTransaction::route_round() {
                              : round_.record_outcome() && mode_ != Mode::snapshot) {
     begin_writing();
   }
+  // The switch to a snapshot has validated the results that the session still lists.
+  if (mode_ == Mode::snapshot) round_.clear_speculative_sites();
   // A snapshot needs no validation unless a write follows.
   if (mode_ == Mode::snapshot && round_.commit()) current_.discard_reads();
   if (mode_ == Mode::writing || !has_operations(round_) ||

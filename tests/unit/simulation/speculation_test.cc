@@ -107,6 +107,35 @@ TEST_F(SpeculationTest, SkipLockedAndNowaitSeeLocksOfTheirSite) {
             "55P03");
 }
 
+TEST_F(SpeculationTest, RefusedNowaitAfterSpeculatedWriteFailsItsBatch) {
+  for (const char* text : {"SET interlock.speculation = off", "BEGIN"})
+    run_query(remote_client, text);
+  run_query(remote_client, locking_read);
+  run_at_home("UPDATE items SET amount = 5 WHERE site = 2 AND id = 2");
+  EXPECT_EQ(cluster.run_query(client, std::string(locking_read) + " NOWAIT; COMMIT").error_code,
+            "55P03");
+}
+
+TEST_F(SpeculationTest, StatementFailsInSnapshotAfterSpeculatedSubquery) {
+  run_query(remote_client,
+            "CREATE TABLE plain (site integer PRIMARY KEY, amount integer) "
+            "WITH (site_column = 'site', mirrored = false)");
+  run_query(remote_client, "INSERT INTO plain VALUES (2, 10), (3, 10)");
+  const std::string read = "SELECT amount FROM items WHERE site = 2 AND id = 1";
+  for (const char* text : {"COMMIT", "SELECT * FROM plain", "BEGIN"}) run_query(client, text);
+  for (int count = 0; count < 5; ++count) {  // The router learns that a write follows the read.
+    run_query(client, read);
+    for (const char* text :
+         {"UPDATE items SET note = 'x' WHERE site = 3 AND id = 1", "COMMIT", "BEGIN"})
+      run_query(client, text);
+  }
+  run_at_home(read);
+  run_query(client, "SAVEPOINT s");
+  EXPECT_EQ(
+      cluster.run_query(client, "SELECT sum(1 / (amount - (" + read + "))) FROM plain").error_code,
+      "22012");
+}
+
 TEST_F(SpeculationTest, SoldOutNeedsItsSite) {
   run_query(remote_client, "UPDATE items SET amount = 1 WHERE site = 2 AND id = 2");
   EXPECT_EQ(
@@ -204,6 +233,22 @@ TEST_F(SpeculationTest, ServerRepeatsFunctionAfterFailedValidation) {
   EXPECT_THAT(run_query(client, "SELECT copy_amount()").rows, ElementsAre(Row{"7"}));
   EXPECT_THAT(run_query(client, "SELECT sum(validation_failures) FROM interlock_speculation").rows,
               ElementsAre(Row{"1"}));
+}
+
+TEST_F(SpeculationTest, ServerDoesNotRepeatFunctionThatChangedSetting) {
+  for (const char* text : {"ROLLBACK", "SET application_name = 'a'"}) run_query(client, text);
+  run_query(
+      client,
+      "CREATE FUNCTION copy_amount() RETURNS integer LANGUAGE plpgsql AS $$DECLARE v integer; "
+      "BEGIN "
+      "PERFORM set_config('application_name', current_setting('application_name') || 'b', false); "
+      "SELECT amount INTO v FROM items WHERE site = 2 AND id = 1; "
+      "UPDATE items SET amount = v WHERE site = 3 AND id = 1; RETURN v; END$$");
+  cluster.get_context().loop.run_for(1s);
+  run_query(remote_client, "UPDATE items SET amount = 7 WHERE site = 2 AND id = 1");
+  EXPECT_EQ(cluster.run_query(client, "SELECT copy_amount()").error_code,
+            error_code::serialization_failure);
+  EXPECT_THAT(run_query(client, "SHOW application_name").rows, ElementsAre(Row{"a"}));
 }
 
 TEST_F(SpeculationTest, ForUpdateLocksRowThatWasUpdatedAtHome) {
