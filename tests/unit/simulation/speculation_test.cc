@@ -20,6 +20,10 @@ Scenario make_scenario() {
   return scenario;
 }
 
+Task<> send_batch(SqlClient& client, std::vector<Statement> statements, Response& response) {
+  response = co_await client.execute_batch(std::move(statements));
+}
+
 class SpeculationTest : public testing::Test {
  protected:
   SpeculationTest() {
@@ -112,8 +116,11 @@ TEST_F(SpeculationTest, RefusedNowaitAfterSpeculatedWriteFailsItsBatch) {
     run_query(remote_client, text);
   run_query(remote_client, locking_read);
   run_at_home("UPDATE items SET amount = 5 WHERE site = 2 AND id = 2");
-  EXPECT_EQ(cluster.run_query(client, std::string(locking_read) + " NOWAIT; COMMIT").error_code,
-            "55P03");
+  Response response;
+  cluster.start_task(
+      send_batch(client, {{std::string(locking_read) + " NOWAIT", {}}, {"COMMIT", {}}}, response));
+  cluster.get_context().loop.run_for(1s);
+  EXPECT_EQ(response.error_code, "55P03");
 }
 
 TEST_F(SpeculationTest, StatementFailsInSnapshotAfterSpeculatedSubquery) {
