@@ -125,9 +125,9 @@ TEST_F(SpeculationTest, RefusedNowaitAfterSpeculatedWriteFailsItsBatch) {
 
 TEST_F(SpeculationTest, StatementFailsInSnapshotAfterSpeculatedSubquery) {
   run_query(remote_client,
-            "CREATE TABLE plain (site integer PRIMARY KEY, amount integer) "
+            "CREATE TABLE plain (site integer, id integer, amount integer, PRIMARY KEY (site, id)) "
             "WITH (site_column = 'site', mirrored = false)");
-  run_query(remote_client, "INSERT INTO plain VALUES (2, 10), (3, 10)");
+  run_query(remote_client, "INSERT INTO plain VALUES (1, 1, 10), (2, 1, 10), (3, 1, 10)");
   const std::string read = "SELECT amount FROM items WHERE site = 2 AND id = 1";
   for (const char* text : {"COMMIT", "SELECT * FROM plain", "BEGIN"}) run_query(client, text);
   for (int count = 0; count < 5; ++count) {  // The router learns that a write follows the read.
