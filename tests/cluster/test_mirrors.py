@@ -66,7 +66,7 @@ def test_mirror_is_built_and_dropped_online(create_cluster):
     check_mirror(cluster, 12 * ROW_COUNT)
 
     with connect_to_site(cluster, 1) as connection:
-        for options, code in (("mirrored = 'sometimes'", "22023"), ("site_column = 'id'", "0A000")):
+        for options, code in (("mirrored = 'sometimes'", "22023"), ("site_column = 'id'", "23514")):
             assert connection.execute_batch(
                 [f"ALTER TABLE slots SET ({options})"]).error_code == code
 

@@ -25,7 +25,8 @@ def three_sites(create_cluster):
     return cluster
 
 
-def build_update(site, row_id, assignment="holder = 'changed'"):
+def build_update(site, row_id, assignment="holder = holder || 'changed'"):
+    """The default assignment reads its column, so it conflicts with every other write of it."""
     return f"UPDATE slots SET {assignment} WHERE site = {site} AND id = {row_id}"
 
 
@@ -96,7 +97,7 @@ def test_in_doubt_transaction_blocks_only_its_rows_and_amounts(three_sites, faul
             server_id, answer, blocker), connect_to_site(cluster, 1) as connection):
         with FAULTS[fault_name](Injector(cluster), 3):
             wait_for_refusal(connection, build_update(1, WRITTEN_ROW))
-            wait_for_refusal(connection, "SELECT count(*) FROM slots WHERE site = 1")
+            wait_for_refusal(connection, "SELECT max(holder) FROM slots WHERE site = 1")
             (*identity, age_ms, rows), = wait_until(lambda: connection.fetch_rows(
                 "SELECT site, transaction_id, coordinator_site, row_count, age_ms, rows "
                 "FROM interlock_in_doubt"))

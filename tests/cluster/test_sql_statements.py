@@ -258,6 +258,17 @@ def test_generated_routines_have_the_results_of_postgresql(comparison, is_mirror
     assert success_count > count
 
 
+def test_upsert_by_expression_after_writing_with_query_is_refused(comparison):
+    results = [comparison.actual.exec_(statement.encode()) for statement in (
+        "CREATE TABLE labels (id integer PRIMARY KEY, name text)",
+        "CREATE UNIQUE INDEX ON labels (lower(name))",
+        "WITH added AS (INSERT INTO labels VALUES (1, 'a') RETURNING id) INSERT INTO labels "
+        "SELECT id + 1, 'A' FROM added ON CONFLICT (lower(name)) DO UPDATE SET id = 3",
+        "DROP TABLE labels")]
+    assert [bool(result.error_message) for result in results] == [False, False, True, False]
+    assert describe_result(results[2], False)[0] == b"0A000"
+
+
 def test_unsupported_constructs_are_refused_by_name(comparison):
     for line in read_statements(SCRIPT_DIRECTORY / "unsupported.sql"):
         statement, construct = line.split(" => ")

@@ -6,6 +6,7 @@
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/node_builder.h"
 #include "sql/logical/tree_summary.h"
+#include "sql/parse/nodes.h"
 
 namespace interlock::sql {
 namespace {
@@ -65,6 +66,8 @@ void visit_statement(LogicalPlan& plan, LogicalNode& statement,
     const TableColumns* target = write.get_if<logical::Insert>();
     if (modify != nullptr && !modify->assignments.empty()) target = modify;
     if (target == nullptr || target->table->id != insert->table->id) continue;
+    refuse_if(!index.is_plain(),
+              "an upsert by a partial or expression index on a table that its WITH query writes");
     auto& with = *writer->get_if<logical::With>();
     for (const std::uint32_t position : index.columns)
       with.columns.push_back(target->first_column + position);

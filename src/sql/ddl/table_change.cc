@@ -107,7 +107,7 @@ class IndexAddition {
     change.put_table(table_);
     const std::shared_ptr<const Table> original = schema_.get_catalog().find_table(table_.name);
     proto::IndexJob job = make_initial_job(table_, context_.get_site_count());
-    for (const std::uint32_t column : index_.columns) {
+    for (const std::uint32_t column : index_.list_used_columns()) {
       if (table_.columns[column].is_not_null && !original->columns[column].is_not_null) {
         job.add_nullable_columns(column);
       }
