@@ -77,3 +77,23 @@ A pgbench script of its 45 statements, with 10 clients on one warehouse at anoth
 A lock that is held but not prepared is in no mirror, so a speculating client queued behind it only to fail. And a retry that stopped speculating held its
 district for 30 round trips. What remains is the queue: whoever reads the next order number holds the district for two round trips, and ten clients share ten districts.
 The retries are lock timeouts in that queue, and cost 3%.
+
+## One machine
+
+With all 24 nodes and 2,400 clients on 32 cores, `statements` commits about 10,000/s and `service` 6,200 to 7,000. The machine has no idle time.
+The SQL threads take 10 cores, or 85 to 95 us a statement, and the replica threads 5.4, down from 8. On separate machines the same code commits
+about 13,000/s of either, with about one busy core a node.
+
+I tried to pace the gateway's turns, so that each would serve more statements. It lost: `statements` 8,741 to 9,547/s with 0.17 to 0.21 retries a commit, and
+`procedure` 5,358 to 6,260/s against up to 14,066. The attempt and its revert are in the history.
+
+## Found by independent checks
+
+| Defect | Cause | Found by |
+|---|---|---|
+| A refused `NOWAIT` returned an earlier statement's result. With COMMIT in its batch, an acknowledged update was lost | Two early exits of a part skipped the removal of validated results | Reading the code |
+| A range read in a block hung for 25 s | Two row counts shared one flag, and restarted each other | 89 of 15,520 fresh `--generated` seeds |
+| A node aborted on an error in a snapshot, after a speculated subquery | The session still asked for validation | Reading |
+| A node could abort after a cancel of `pg_current_xact_id()` in a savepoint | Its outstanding round was destroyed. Traced only; no test reaches it | Reading |
+| The server's repetition ran `set_config()` twice | It counted only results as effects. Such a call, or an advisory lock, now gives 40001 instead | Reading |
+| `CREATE INDEX` on an expression sometimes crashed | An expression's number indexed the table's columns. One sibling is now refused | One run of the dump test |
