@@ -77,9 +77,11 @@ def test_learned_table_survives_a_restart(create_cluster):
     with ThreadPoolExecutor(8) as executor:
         clients = [executor.submit(run_client, index) for index in range(8)]
         try:
+            # A site that misses the winning trial takes its result from the other site.
             wait_until(lambda: cluster.execute(
                 "SELECT DISTINCT site FROM interlock_trials WHERE kind = 'joint' "
                 "AND (verdict LIKE 'accepted%' OR verdict = 'restored') "
+                "OR kind = 'peers' AND verdict = 'applied' "
                 "ORDER BY 1") == [(1,), (2,)] or None,
                 timeout_seconds=120)
         finally:
