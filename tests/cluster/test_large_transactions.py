@@ -1,5 +1,6 @@
 """Transactions at and beyond the size limits of docs/large_transactions.md."""
 import contextlib
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -34,26 +35,44 @@ def test_oversized_batch_is_refused_whole(two_sites, site):
     assert two_sites.execute("SELECT count(*) FROM items") == [(0,)]
 
 
-def test_prepared_writes_are_limited_but_small_transactions_continue(two_sites):
-    """Each writer prepares 48 MB at site 2, and waits for a lock at site 1. Five fit."""
-    def run_writer(index):
-        with two_sites.connect() as connection:
-            connection.execute("SET lock_timeout = '20s'")
-            try:
-                connection.execute(build_inserts(2, 3 * index, 3)
-                                   + f"; INSERT INTO items VALUES (1, {index}, '')")
-            except psycopg.errors.SerializationFailure as error:
-                return str(error)
+def run_writer(cluster, index):
+    """Prepares 48 MB at site 2, and inserts row `index` at site 1. Returns the text of a 40001."""
+    with cluster.connect() as connection:
+        connection.execute("SET lock_timeout = '20s'")
+        try:
+            connection.execute(build_inserts(2, 3 * index, 3)
+                               + f"; INSERT INTO items VALUES (1, {index}, '')")
+        except psycopg.errors.SerializationFailure as error:
+            return str(error)
 
+
+def test_prepared_writes_are_limited_but_small_transactions_continue(two_sites):
+    """Each writer waits for its lock at site 1. Five fit."""
     with two_sites.connect() as blocker, ThreadPoolExecutor(6) as executor:
         blocker.execute("BEGIN; INSERT INTO items SELECT 1, n, '' FROM generate_series(0, 5) n")
-        writers = [executor.submit(run_writer, index) for index in range(6)]
+        writers = [executor.submit(run_writer, two_sites, index) for index in range(6)]
         refused = wait_until(lambda: [writer for writer in writers if writer.done()])
         assert "limit of 256 MiB" in refused[0].result()
         two_sites.execute("INSERT INTO items VALUES (2, 100, 'small')")
         blocker.execute("ROLLBACK")
     assert sum(writer.result() is None for writer in writers) == 5
     assert two_sites.execute("SELECT count(*) FROM items") == [(5 * 4 + 1,)]
+
+
+def test_wait_for_capacity_continues_while_the_queue_advances(two_sites):
+    """The last of five queued writers waits for more than 5 s, but one is admitted every 1.3 s."""
+    with ThreadPoolExecutor(10) as executor, contextlib.ExitStack() as stack:
+        blockers = [stack.enter_context(two_sites.connect()) for _ in range(10)]
+        for index, blocker in enumerate(blockers):
+            blocker.execute(f"BEGIN; INSERT INTO items VALUES (1, {index}, '')")
+        writers = [executor.submit(run_writer, two_sites, index) for index in range(5)]
+        wait_until(lambda: two_sites.execute(
+            "SELECT 1 FROM interlock_sites WHERE site = 2 AND prepared_transactions = 5"))
+        writers += [executor.submit(run_writer, two_sites, index) for index in range(5, 10)]
+        for index, blocker in enumerate(blockers):
+            time.sleep(1.3 if index < 5 else 0)
+            blocker.execute("ROLLBACK")
+    assert [writer.result() for writer in writers] == [None] * 10
 
 
 def test_large_writes_and_results_pass_through_a_follower(create_cluster):

@@ -297,11 +297,14 @@ bool RoundExecutor::charge_sealed_writes(Branch& branch) {
   const std::size_t byte_count = branch.workspace->writes.get_byte_count();
   if (write_account_.can_seal(byte_count)) {
     write_account_.set_charge(branch.write_charge, {.sealed_bytes = byte_count});
+    if (byte_count > WriteAccount::max_small_transaction_bytes) large_seal_time_ = context_.now;
     return true;
   }
   TimePoint& deadline = branch.round->seal_deadline;
   deadline = std::min(deadline, context_.now + seal_timeout);
-  if (context_.now < deadline) {
+  // While other large transactions are admitted, the queue is only slow.
+  if (context_.now <
+      std::max(deadline, std::min(large_seal_time_ + seal_timeout, branch.round->deadline))) {
     apply_backpressure(branch, &RoundExecutor::finish_round);
   } else {
     listener_.on_round_aborted(branch, make_capacity_error(context_.site, "committing and in-doubt",

@@ -139,6 +139,7 @@ class RoundExecutor {
   std::deque<lock::Wakeup> wakeups_;
   std::vector<DelayedRound> delayed_rounds_;  // Under backpressure, oldest first.
   TimePoint next_resume_time_;
+  TimePoint large_seal_time_;  // When the WriteAccount last admitted a large transaction.
   TimePoint next_large_record_time_;
   std::size_t worker_operation_count_ = 0;
   WriteAccount write_account_;
