@@ -20,7 +20,8 @@ ITEM_COLUMNS = "id bigint NOT NULL, owner bigint NOT NULL, kind integer NOT NULL
 # Each owner has 10 items, far apart in the table.
 ITEM_VALUES = "n, n * 7919 % 100000, n * 31 % 1000, 'item ' || (n * 2654435761 % 4294967291)"
 BOOKING_OPTIONS = argparse.Namespace(rows_per_site=400_000, remote_share=0, pool_scale=1000, skew=1,
-                                     skip_load=False, skip_schema=False, placement="")
+                                     skip_load=False, skip_schema=False, placement="",
+                                     workload="booking", mirrored=False)
 
 
 @dataclass
