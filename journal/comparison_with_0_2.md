@@ -3,7 +3,7 @@
 ## Problem
 
 Snapshots, priorities, mirrors and the new executor were each measured against the commit before them. That does not
-show their total cost on the `booking` path. [docs/performance.md](../docs/performance.md#against-version-020) has the summary.
+show their total cost on the `booking` path.
 
 ## Method
 
