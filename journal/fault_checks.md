@@ -275,3 +275,68 @@ Both now have scripted tests, because the seeds give other runs after any change
 The simulation now bounds the age of stale and speculative reads in every seed, from the last time without a fault. The far
 site of a cut link is excused only if its leader really hands over. `checkpoint_entries=100` in the sanitizers' test was no
 weakening by choice: it is the setting's minimum.
+
+## The check of general speculation and locks by column
+
+An engineer who wrote none of the code checked 5d30f6e. No check found a wrong result or a lost write. One promise,
+no starvation, is still missed by clients that reconnect for each retry.
+
+**Separate machines:** 4 sites of 3 virtual servers, 80 to 120 ms apart, with 400,000 rows a site and all tables mirrored. The
+history clients used every feature, beside 300 `service` clients a site (about 5,000 bookings/s). In 170 s, two leaders, three
+whole sites and, twice, all servers lost power; a leader and a site were paused; a leader and two sites were cut off, and a third
+site one way. One site lost power while another was cut off. Each fault record was widened by 0.15 s for clock differences, which was
+decided before the first run. The partition of a whole site excused nothing.
+
+| Promise | Evidence, from 76,941 transactions and 587,621 acknowledged bookings |
+|---|---|
+| Acknowledged commits survive | No lost write. The bookings' count and sums match |
+| Serializable, whole and fresh reads | No anomaly, with 9,150 aborted transactions that had read and 12,776 that allowed staleness |
+| An answer within 30 s | The slowest took 2.7 s, or 8.2 s on a node with a fault; the longest pause was 8 s. Only such nodes left outcomes unknown, 67 in all |
+| Work on reachable sites continues | From 3 s into four single-site outages, 56 to 58% of it committed, against 54% without a fault. None of 861 transactions that appended at the absent site committed. A site that was cut off committed 81 to 82% of its local ones |
+| In-doubt transactions resolve whole | No partial write, leftover lock or wrong status, in 46,123 answers of `pg_xact_status()` |
+| No starvation | The slowest booking took 14.5 s, with outages of up to 12 s. From 10 s after the last fault, it took 1.1 s. **The simulation found misses** |
+
+After a leader failed, its site booked nothing for 0.50 to 0.59 s. The same faults on e3c885f and b00f1ef gave 147,095 more transactions and
+1,159,406 bookings, no anomaly, and gaps of 0.47 to 0.71 s. After all servers lost power, bookings resumed only 3 to 5 s after the nodes served,
+while the history clients committed across sites at once. The 1,200 booking clients were reconnecting, but the cause was not established.
+
+**One machine,** 3 sites, with all fault kinds: three runs each beside `service`, `procedure` and `orm`, and three rolling upgrades from
+e16a5e8. Their 305,484 transactions and 2,420,943 bookings had no anomaly. Twelve runs on each of the two earlier commits had none either.
+
+| Simulation, all modes | Fresh seeds | Failures |
+|---|---|---|
+| b33820c | 111,160 | 89 of 15,520 with `--generated` |
+| e3c885f | 122,500 | `starvation` with `--progress-clients`: 407580007, 500660485, 500720688, 500780465 |
+| b00f1ef | 102,900 | None |
+| 5d30f6e | 48,020 | `starvation` with `--mirrors --progress-clients`: 710620003, 710680039, 710800007. They fail on b00f1ef too |
+
+- **The `--generated` failures were a hang, which is fixed.** They were reported as `not serializable`, so the first guess was a wrong
+  result. In all 17 traces that were examined, the serial reference run got no answer to a range read for 25 s. `check_small_read()` and
+  `choose_range_mode()` consumed the same flag, and so counted the range without end. After 0309a46, the 74 seeds that were replayed pass, and so do
+  41,440 new ones. One of five histories on b33820c had range reads that waited up to 25 s, presumably for the same reason. The history checker
+  passed it, because a 40001 at the deadline keeps the promise; only the slowest answer in its summary showed it. At about 1 seed in 170, CI's 200 seeds missed it.
+- **Starvation is not fixed:** 7 of 24,360 seeds with progress clients on the last three commits. Each time the client opened a new connection for every retry,
+  where recognition is a guess. The worst had not committed after 134 attempts, 77 s after the last fault. Why these retries did not gain priority was not traced.
+
+**Throughput** was measured on 8 sites of 3 virtual servers with 8 cores, 80 to 120 ms apart, with default settings and mirrored tables. Such machines' speeds
+differ by a factor of 2 or more. Each server also ran a third of its site's 300 clients. A run lasted 25 s after 6 s of warm-up, and every count and sum matched.
+
+| Workload | b33820c, 4 million rows a site: commits/s | p99, ms | e3c885f, 40 million rows a site: commits/s | p99, ms |
+|---|---|---|---|---|
+| `booking` | | | 14,618, 14,888, 15,313 | 444 to 463 |
+| `statements` | 12,784, 13,099, 13,204 | 457 to 473 | 13,916, 13,029, 13,639 | 433 to 459 |
+| `service` | 11,768, 12,429, 12,802 | 435 to 460 | 13,133, 12,532, 13,214 | 420 to 437 |
+| `procedure` | 12,606, 12,963, 13,339 | 443 to 473 | 13,219, 13,226, 13,533 | 440 to 459 |
+| `statements`, 12,000/s offered | 11,929 | 1,754 | 12,019 | 375 |
+| `statements` for 4 minutes | 13,669, without decay | 448 | | |
+| `service --skew 1`; `procedure --skew 1` | 12,578; 12,954 | 441; 464 | | |
+| `orm` | 9,099, 9,333, 9,675 | 1,131 to 1,191 | | |
+| `orm --pool-scale 10` | 13,619 | 552 | | |
+| `upgrade` | 9,377 | 1,173 | | |
+| `corridor`, 200 clients | 7,864; the slowest took 15 s | 2,064 | | |
+
+An offered 12,000/s is within 10% of what 300 clients a site reach here, and its latency includes time behind schedule.
+
+**Not covered:** faults with 8 sites or full-size tables; slow, full or damaged disks, packet loss and clock jumps on real machines; a rolling upgrade on
+separate machines; foreign keys, replicated tables, `NOWAIT`, archives and the change feed under faults. With real processes, only the bookings' sums
+check locks by column; the order of blind assignments is checked by the simulation alone.
