@@ -314,7 +314,7 @@ e16a5e8. Their 305,484 transactions and 2,420,943 bookings had no anomaly. Twelv
   result. In all 17 traces that were examined, the serial reference run got no answer to a range read for 25 s. `check_small_read()` and
   `choose_range_mode()` consumed the same flag, and so counted the range without end. After 0309a46, the 74 seeds that were replayed pass, and so do
   41,440 new ones. One of five histories on b33820c had range reads that waited up to 25 s, presumably for the same reason. The history checker
-  passed it, because a 40001 at the deadline keeps the promise; only the slowest answer in its summary showed it. At about 1 seed in 170, CI's 200 seeds missed it.
+  passed it, because a 40001 at the deadline keeps the promise; only the slowest answer in its summary showed it. At about 1 seed in 170, CI's 200 seeds can miss such a defect.
 - **Starvation is not fixed:** 7 of 24,360 seeds with progress clients on the last three commits. Each time the client opened a new connection for every retry,
   where recognition is a guess. The worst had not committed after 134 attempts, 77 s after the last fault. Why these retries did not gain priority was not traced.
 
