@@ -23,3 +23,10 @@ The limits on writes are constants, and are not part of the node's memory budget
 
 Seed 2860 once committed a write that `ROLLBACK TO` had undone. A retry's predicted locks arrive in a part without a
 savepoint, which the site took as the release of all savepoints. It was the only failure in 3,000 seeds, and beyond the 2,000 that CI runs.
+
+## A slow queue for capacity
+
+Sixteen writes of 48 MB drain at about 0.35 s each, so the last waited about 5 s for its seal, and on a busy machine 7 of 16 got 40001. The timeout exists to break
+a cycle across sites, so it now counts from the last admission of a large transaction.
+
+Open: one of eight concurrent COPYs of 300,000 rows into a keyless table got 40P01 after 1 s. Overlapping range locks are a guess; it was not traced.

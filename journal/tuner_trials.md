@@ -88,3 +88,8 @@ five sloped tables gives 3,988 and flat 40 ms gives 3,864.
   retries keep overtaking the tariff's writer with shared locks, and new readers queue behind the writer.
 - With priority, fixed 1 ms timeouts keep 94% of the tuned rate on `interactive`, with 6.6 times its aborts. The test of 0.2.0 required
   1.1 and 10 times, which now hold only without priority.
+
+## The restart test's timeouts
+
+`test_learned_table_survives_a_restart` timed out in 3 of 100 runs with a limit of 40 s. Wrong guess: noise from having only 8 clients; it also failed with 24.
+One site had missed the winning trial, and applied the other's result. The test now accepts that as learning.
