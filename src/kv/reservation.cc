@@ -16,7 +16,8 @@ namespace {
 
 ColumnMask get_columns(const LinearExpression& expression) {
   ColumnMask columns;
-  for (const LinearTerm& term : expression) columns |= ColumnMask::from_column(term.column);
+  for (const LinearTerm& term : expression)
+    columns |= ColumnMask::from_column(term.column & ~scale_flag);
   return columns;
 }
 

@@ -23,6 +23,10 @@ bool is_within_key_space(std::string_view key, std::string_view end_key) {
   return end_key <= prefix;
 }
 
+KeySpace::Target make_target(std::string_view key, std::string_view end_key) {
+  return {key, end_key, absl::HashOf(key, end_key)};
+}
+
 void add_to_tree(KeySpace& space, LockEntry& entry) {
   if (space.range_count > 0) {
     space.insertions_since_range = 0;
@@ -49,7 +53,7 @@ LockEntry& EntryIndex::find_or_create_entry(std::string_view key, std::string_vi
     end_key = {};
   }
   KeySpace& space = key_spaces_[get_key_space_prefix(key)];
-  const KeySpace::Target target{key, end_key, absl::HashOf(key, end_key)};
+  const KeySpace::Target target = make_target(key, end_key);
   const std::size_t earlier_count = space.entries.size();
   LockEntry& entry = **space.entries.lazy_emplace(target, [&](const auto& construct) {
     construct(std::make_unique<LockEntry>(space, key, end_key, target.hash));
@@ -63,6 +67,17 @@ LockEntry& EntryIndex::find_or_create_entry(std::string_view key, std::string_vi
   }
   add_to_tree(space, entry);
   return entry;
+}
+
+void EntryIndex::prefetch_request(TransactionId id, std::string_view key,
+                                  bool is_shared_widely) const {
+  const auto space = key_spaces_.find(get_key_space_prefix(key));
+  if (space == key_spaces_.end()) return;
+  const auto& entries = space->second.entries;
+  const KeySpace::Target target = make_target(key, {});
+  if (!is_shared_widely) return entries.prefetch(target);
+  if (const auto entry = entries.find(target); entry != entries.end())
+    (*entry)->holders.prefetch_holder(id);
 }
 
 void EntryIndex::erase_if_unused(LockEntry& entry) {

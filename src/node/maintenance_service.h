@@ -1,8 +1,6 @@
 #pragma once
 
-#include <cstdint>
 #include <optional>
-#include <vector>
 
 #include "node/local_gateway.h"
 #include "sql/session/schema_maintenance.h"
@@ -21,7 +19,6 @@ class MaintenanceService {
 
  private:
   void poll_replica();
-  void scan_changed_jobs(const kv::RowReader& store);
 
   net::EventLoop& loop_;
   ReplicaThread& replica_;
@@ -29,9 +26,7 @@ class MaintenanceService {
   std::optional<sql::SchemaMaintenance> maintenance_;
   Term term_{};  // Of `maintenance_`.
   TimePoint next_poll_time_;
-  // These belong to the replica thread.
-  std::optional<std::uint64_t> scanned_batch_count_;
-  std::vector<sql::KeyValue> job_rows_;
+  sql::MaintenanceRows rows_;  // Belongs to the replica thread.
 };
 
 }  // namespace interlock::node

@@ -231,3 +231,47 @@ def test_copy_of_many_chunks_is_atomic(cluster, table_name):
             copy.write(data)
         assert cursor.rowcount == 30000
         assert connection.execute(f"SELECT count(*) FROM {table_name}").fetchone() == (30000,)
+
+
+def test_repetition_after_a_schema_change_undoes_session_changes(cluster, table):
+    """Site 2 plans with its old catalog, and learns of the new column after the functions ran."""
+    cluster.execute(f"""
+        CREATE FUNCTION {table}_enter() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
+          PERFORM set_config('app.calls', current_setting('app.calls') || 'x', false);
+          PERFORM pg_advisory_lock(7101);
+          RETURN (SELECT count(*) FROM {table});
+        END $$;
+        CREATE FUNCTION {table}_leave() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
+          PERFORM pg_advisory_unlock(7101);
+          RETURN (SELECT count(*) FROM {table});
+        END $$""")
+
+    def add_column(name):
+        cluster.execute(f"ALTER TABLE {table} ADD COLUMN {name} integer")
+
+    with cluster.connect(2) as connection, cluster.connect(3) as other:
+        def is_lock_free():
+            return other.execute("SELECT pg_try_advisory_xact_lock(7101)").fetchone()[0]
+
+        connection.execute(f"SET app.calls = ''; SELECT FROM {table}")
+        add_column("a")
+        assert connection.execute(f"SELECT {table}_enter()").fetchall() == [(2,)]
+        assert connection.execute("SHOW app.calls").fetchall() == [("x",)]
+        assert not is_lock_free()
+        connection.execute("SELECT pg_advisory_unlock(7101)")
+        wait_until(is_lock_free)
+
+        # A repetition would release the second hold too.
+        connection.execute("SELECT pg_advisory_lock(7101), pg_advisory_lock(7101)")
+        add_column("b")
+        with contextlib.suppress(errors.SerializationFailure):
+            connection.execute(f"SELECT {table}_leave()")
+        assert not is_lock_free()
+
+        # A delivered statement is not repeated, so its change stays and prevents nothing.
+        with connection.transaction():
+            connection.execute("SELECT set_config('app.calls', 'y', true), "
+                               "pg_advisory_unlock_all()")
+            add_column("c")
+            assert connection.execute(
+                f"SELECT current_setting('app.calls') FROM {table}").fetchall() == [("y",)] * 2

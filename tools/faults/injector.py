@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from faults.history import Fault, get_time
-from local_cluster import EXECUTABLE, LocalCluster, get_endpoint
+from local_cluster import EXECUTABLE, LocalCluster, get_endpoint, wait_until
 
 Node = dict[str, Any]  # An entry of `interlock local status`.
 
@@ -20,7 +20,8 @@ def list_endpoints(cluster: LocalCluster) -> list[list[str]]:
 
 
 def export_credentials(cluster: LocalCluster) -> None:
-    os.environ.update({name: value for name, value in cluster.get_environment().items()
+    environment = cluster.get_environment(cluster.sites[0])
+    os.environ.update({name: value for name, value in environment.items()
                        if name in ("PGUSER", "PGPASSWORD", "PGDATABASE")})
 
 
@@ -29,18 +30,27 @@ class Injector:
         self.cluster = cluster
         self.faults: list[Fault] = []
         self._upgraded_endpoints: set[str] = set()
+        self.retiring_site: int | None = None  # Its nodes may exit before a fault finds them.
+
+    def list_sites(self) -> list[int]:
+        return [site for site in self.cluster.sites if site != self.retiring_site]
 
     def get_follower(self, site: int) -> Node:
         self.cluster.wait_for_leader(site)
-        return self.cluster.get_nodes(site)[-1]
+        return wait_until(lambda: [node for node in self.cluster.get_nodes(site)[1:]
+                                   if node["is_serving"]])[-1]
 
     def run_command(self, command: str, *nodes: Node) -> None:
-        """Runs `interlock local COMMAND` for all `nodes` at once."""
+        """Runs `interlock local COMMAND` for all `nodes` at once, unless they have been removed."""
         def run_for_node(node: Node) -> None:
             cluster = self.cluster
             if get_endpoint(node) in self._upgraded_endpoints:
                 cluster = dataclasses.replace(cluster, executable=EXECUTABLE)
-            cluster.run_command(command, site=node["site"], node=node["node"])
+            try:
+                cluster.run_command(command, site=node["site"], node=node["node"])
+            except RuntimeError:
+                if get_endpoint(node) in map(get_endpoint, cluster.get_nodes(node["site"])):
+                    raise
 
         with ThreadPoolExecutor(len(nodes)) as executor:
             list(executor.map(run_for_node, nodes))

@@ -6,12 +6,12 @@
 #include <deque>
 #include <exception>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <stop_token>
 #include <thread>
 #include <utility>
-#include <vector>
 
 #include "cli/common/log_follower.h"
 
@@ -24,10 +24,14 @@ using FollowerFactory = std::function<LogFollower(SiteId, std::stop_token)>;
 // another site, blocks the feed. The methods are for one thread.
 class PageFetcher {
  public:
-  // `positions` has one for each site.
-  PageFetcher(const FollowerFactory& create_follower,
-              const std::vector<proto::LogPosition>& positions);
+  explicit PageFetcher(FollowerFactory create_follower)
+      : create_follower_(std::move(create_follower)) {}
   ~PageFetcher();
+
+  // Starts to read `site` after `position`, unless it has been added before.
+  void add_site(SiteId site, const proto::LogPosition& position);
+  // From now on, it only reports the progress to `site`, until that is retired. It may be new.
+  void close_site(SiteId site);
 
   // Returns the next page of any site that `is_needed`, or nullopt after `timeout`. Rethrows the
   // exception of a thread.
@@ -42,16 +46,20 @@ class PageFetcher {
     proto::LogPosition position;  // After `pages`.
     std::deque<proto::LogPage> pages;
     ReaderProgress progress;
+    bool is_closed = false;
+    std::jthread thread;
   };
 
+  // The caller holds mutex_.
+  Site& start_site(SiteId site_id, const proto::LogPosition& position);
   void fetch_pages(LogFollower follower, Site& site, const std::stop_token& stop_token);
 
-  std::mutex mutex_;  // Guards the members up to threads_.
+  const FollowerFactory create_follower_;
+  std::mutex mutex_;  // Guards the members below.
   std::condition_variable_any has_changed_;
-  std::vector<Site> sites_;
-  std::size_t last_taken_index_ = 0;
+  SiteId last_taken_site_ = 0;
   std::exception_ptr failure_;
-  std::vector<std::jthread> threads_;
+  std::map<SiteId, Site> sites_;
 };
 
 }  // namespace interlock::cli

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "node/config.h"
 
@@ -25,5 +26,9 @@ class ClusterDirectory {
  private:
   std::filesystem::path path_;
 };
+
+// Returns libpq's parameters `host` and `port` for the nodes at `addresses`.
+std::string format_hosts_and_ports(const node::ClusterConfig& config,
+                                   const std::vector<NodeAddress>& addresses);
 
 }  // namespace interlock::cli

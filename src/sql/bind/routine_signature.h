@@ -21,11 +21,12 @@ struct Signature {
   std::vector<std::size_t> input_numbers;
   std::vector<std::size_t> output_numbers;
   std::vector<const Node*> defaults;  // For each of `parameters`; nullptr if it has none.
-  bool returns_row = false;           // `results` are the columns of a table or view.
+  std::string row_type;               // The table or view whose columns `results` are, if any.
   bool returns_trigger = false;
   // Of the table whose trigger calls it. The first parameters are then the fields of OLD and NEW.
   std::size_t trigger_column_count = 0;
-  std::string_view null_record;  // "old" for an INSERT, and "new" for a DELETE.
+  std::string_view null_record;   // "old" for an INSERT, and "new" for a DELETE.
+  bool is_after_trigger = false;  // Its result is ignored.
   bool returns_set = false;
   bool is_volatile = true;
   bool is_security_definer = false;

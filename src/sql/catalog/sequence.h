@@ -12,20 +12,26 @@
 #include "base/ids.h"
 #include "proto/sequence.pb.h"
 #include "sql/catalog/descriptors.h"
+#include "sql/catalog/site_map.h"
 
 namespace interlock::sql {
 
 // Each site hands out a sequence's values from a counter of its own, so none waits for the WAN. The
-// values from `origin` on are dealt in blocks of `block_size` to `site_count` sites in turn. A
-// counter's *position* counts the values of its site. A site above `site_count` would share another
-// one's counter, so the values do not depend on how many sites the cluster has later.
+// values from `origin` on are dealt in blocks of `block_size` to `modulus` residue classes in turn.
+// A site uses the class of its number. Sites that were added later share a class with an earlier
+// one, and take its blocks in turn, so the earlier site's values keep their residue and thus the
+// site of their global key entries. A counter's *position* counts the values of its site.
 struct Sequence {
-  // Chooses the layout of a new counter. `owner` is the table of owner_table_id, or null.
-  void choose_layout(const Table* owner, SiteId cluster_site_count);
+  bool is_implicit() const;  // See SequenceSet.
+  // Returns whether every site should have a counter. `owner` is the table of owner_table_id, or
+  // null.
+  bool is_distributed(const Table* owner) const;
+  // Chooses the layout of new counters. A single one is at `first_site`, if that is active.
+  void choose_layout(const Table* owner, const SiteMap& sites, SiteId first_site);
   // Returns the origin whose first value is `value`, or follows it if `is_called`.
   proto::SequenceOrigin make_origin(std::int64_t value, bool is_called, SiteId home_site) const;
 
-  std::vector<SiteId> get_counter_sites() const;
+  // Returns `home_site` if that has a counter.
   SiteId get_counter_site(SiteId home_site) const;
   // `counter` is the state at `site`. Throws Error (2200H) past the end of the sequence.
   std::int64_t get_value(SiteId site, const proto::CounterState& counter,
@@ -34,7 +40,7 @@ struct Sequence {
   std::uint64_t find_position_after(SiteId site, const proto::CounterState& counter,
                                     std::int64_t value) const;
   // Returns the origin that continues after every value handed out. `counters` has the state at
-  // each of get_counter_sites().
+  // each of counter_sites.
   proto::SequenceOrigin find_last_value(const std::vector<proto::CounterState>& counters) const;
 
   std::uint64_t id = 0;  // Random.
@@ -52,9 +58,10 @@ struct Sequence {
 
   // Changes with the layout and the options, so that a rollback restores the old counters.
   std::string counter_key;
-  // With one site, first_site has the counter. setval() overrides the origin in each counter.
+  // setval() overrides the origin in each counter.
   proto::SequenceOrigin origin;
-  SiteId site_count = 1;  // In an implicit sequence, 0 stands for that of the cluster.
+  SiteSet counter_sites;  // See sql/ddl/counter_move.h for how they follow the topology.
+  SiteId modulus = 1;
   std::uint64_t block_size = 1;
 
   // The catalog row that defines the sequence, which operations on its counters check.
@@ -62,7 +69,6 @@ struct Sequence {
   std::string defining_row;
 };
 
-std::string make_sequence_descriptor_key(std::uint64_t sequence_id);
 std::string encode_sequence(const Sequence& sequence);
 // Returns the id of the sequence of an identity column.
 std::uint64_t get_sequence_id(const Table& table, std::uint32_t column);
@@ -79,7 +85,7 @@ class SequenceSet {
   const absl::btree_map<std::uint64_t, Pointer>& get_all() const { return by_id_; }
 
   void add_row(std::string_view row);  // Throws Error.
-  void add_implicit_sequences(const Table& table);
+  void add_implicit_sequences(const Table& table, SiteId founding_site_count);
   // Removes the sequences that the catalog row at `key` defines.
   void remove_row(std::string_view key);
 
@@ -89,8 +95,5 @@ class SequenceSet {
   absl::btree_map<std::uint64_t, Pointer> by_id_;
   absl::btree_map<std::string, Pointer> by_name_;
 };
-
-// Returns `sequence`, with the cluster's `site_count` if it is implicit.
-Sequence resolve_site_count(Sequence sequence, SiteId site_count);
 
 }  // namespace interlock::sql

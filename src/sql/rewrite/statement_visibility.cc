@@ -69,8 +69,7 @@ class ReadHoister {
  public:
   explicit ReadHoister(LogicalPlan& plan) : plan_(plan) {}
 
-  void hoist_reads(LogicalNode& statement) {
-    const WriteCounts writes = find_effects(plan_, statement).write_counts;
+  void hoist_reads(LogicalNode& statement, const WriteCounts& writes) {
     if (writes.empty()) return;
     visit_node(statement, writes);
     for (; !hoisted_.empty(); hoisted_.pop_back()) {
@@ -187,7 +186,19 @@ void infer_volatility(LogicalPlan& plan) {
 }
 
 void hoist_reads_before_writes(LogicalPlan& plan) {
-  for (LogicalNode* statement : list_statements(plan)) ReadHoister(plan).hoist_reads(*statement);
+  for (LogicalNode* statement : list_statements(plan))
+    ReadHoister(plan).hoist_reads(*statement, find_effects(plan, *statement).write_counts);
+}
+
+const LogicalNode& hoist_all_reads(LogicalPlan& plan) {
+  WriteCounts writes;
+  for (const std::uint64_t table_id : find_effects(plan, plan.root).read_tables)
+    writes[table_id] = 1;
+  ReadHoister(plan).hoist_reads(plan.root, writes);
+  const LogicalNode* rest = &plan.root;
+  while (rest->get_if<logical::With>() != nullptr && rest->get_if<logical::With>()->is_eager)
+    rest = &rest->inputs[1];
+  return *rest;
 }
 
 }  // namespace interlock::sql

@@ -10,6 +10,7 @@
 #include "proto/lock_report.pb.h"
 #include "proto/operation.pb.h"
 #include "txn/speculation/own_writes.h"
+#include "txn/speculation/recent_aborts.h"
 
 namespace interlock::txn {
 
@@ -26,7 +27,8 @@ struct RowSource {
 // What the runs for one round share.
 struct RunContext {
   kv::OperationExecutor& executor;
-  kv::Work budget;  // Runs are refused once it is negative.
+  const RecentAborts& aborts;  // Their prepares are no pending changes.
+  kv::Work budget;             // Runs are refused once it is negative.
 };
 
 struct RunOptions {

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+
+#include "proto/raft.pb.h"
+#include "raft/node_state.h"
+
+namespace interlock::raft {
+
+// Detects logs that lack a committed change of the voters.
+//
+// The quorums are safe unless all voters of an earlier configuration return with disks from its
+// time. But that takes just one old disk if the site once had one node. Such nodes cannot tell by
+// themselves, so this class collects outside evidence: the cluster file, and the generations in the
+// messages of other nodes.
+class GenerationGuard {
+ public:
+  explicit GenerationGuard(const NodeState& node) : node_(node) {}
+
+  void record_message(const proto::RaftMessage& message);
+  // True if `message` is from a leader that lacks a change which this node knows to be committed.
+  bool is_from_outdated_leader(const proto::RaftMessage& message) const;
+
+  // True if another node has reported a committed change that this node's log lacks.
+  bool has_heard_later_generation() const;
+  // True if such a node is still running, so that a forced recovery has a better log to use.
+  bool is_later_generation_running() const;
+  // True if Membership::known_voters has a node whose promotion this node's log lacks.
+  bool lacks_known_voter() const;
+  bool is_log_outdated() const { return has_heard_later_generation() || lacks_known_voter(); }
+
+ private:
+  const NodeState& node_;
+  // The latest report. Generations are comparable only between the same forced recoveries.
+  Term forced_recovery_term_ = 0;
+  std::uint64_t committed_generation_ = 0;
+  TimePoint report_time_;
+};
+
+}  // namespace interlock::raft
