@@ -1,6 +1,6 @@
 # Baseline
 
-The baseline is commit `513e9b16d45a3a0f1a36fec8846946b1de092779`, the first on which the `booking` workload was
+The tag `baseline` is commit `513e9b16d45a3a0f1a36fec8846946b1de092779`, the first on which the `booking` workload was
 run, and passed, on 8 sites of 3 nodes. The lock table already had the reservation mode, but no statement
 used it, so every counter update took an exclusive lock. Timeouts were a fixed table.
 

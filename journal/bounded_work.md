@@ -29,26 +29,4 @@ savepoint, which the site took as the release of all savepoints. It was the only
 Sixteen writes of 48 MB drain at about 0.35 s each, so the last waited about 5 s for its seal, and on a busy machine 7 of 16 got 40001. The timeout exists to break
 a cycle across sites, so it now counts from the last admission of a large transaction.
 
-## Concurrent COPYs into a keyless table
-
-One of eight concurrent COPYs of 300,000 rows got 40P01 after 1 s. Four runs of the benchmark did not repeat it; eight processes
-behind a barrier did, in 2 of 25 rounds, always with `locks_held=0`. So lock escalation, the first guess, was not the cause. A hidden key was the statement's
-microsecond, a row counter and 48 random bits. Two sessions that began in one microsecond thus interleaved their keys, and each chunk locks the range
-from its least to its greatest key. Now the random bits are drawn once for a run of keys, which counts up from there.
-
-Rejected: a session tag before the counter leaves too few random bits, which alone separate two operations of one statement at a site.
-
-## Delays beside large work
-
-One run of `tools/measure_stalls`, on a machine whose processors and disk were overloaded by other work. Nothing caused an election.
-
-| Work | Longest update |
-|---|---|
-| 100,000 single-row updates in one transaction | 38 ms |
-| 80,000 range reads in one transaction | 57 ms |
-| An UPDATE of a million rows, at the home site or at another | 522 ms, 95 ms |
-| 32 reads of 16 MB | 123 ms |
-| 8 concurrent `COPY` statements | 795 ms |
-| 8 concurrent inserts of 48 MB | 975 ms |
-
-The long ones wait for a large log entry to be written.
+Open: one of eight concurrent COPYs of 300,000 rows into a keyless table got 40P01 after 1 s. Overlapping range locks are a guess; it was not traced.

@@ -19,15 +19,3 @@ rolling upgrade.
 `TaggedInteger` converts to and from plain integers, and only refuses another tag. That took about 30 edits, where explicit
 conversions would have taken hundreds at the protobuf boundary. The implicit conversion has one trap, which the backup tests
 caught: `Value(SiteId)` chose the `double` constructor over the template for integers. `Value` now has its own overload.
-
-## The rolling upgrade from e16a5e8, repeated
-
-The hidden row id had changed its format, and an operation's environment its first field. `test_rolling_upgrade.py` now runs a client on each
-of 9 nodes while they are replaced, with a table without a key, serial keys, indexes, a function and stamped updates, with and without mirrors.
-Every acknowledged write was there, also after all nodes were killed. Both id formats begin with the statement's time and end in at least 47 random
-bits, and a site locks any key outside the range that a gateway of the other release predicts, so nothing needed a fix.
-One run of `check_history --upgrade-from` with all fault kinds, 6,710 committed transactions and 4,337 bookings had no anomaly.
-
-The statement generators and seven scripts also ran against PostgreSQL on a cluster that stayed mixed. A new gateway with old sites had no
-difference. An old gateway with new sites differed in `query.sql` and in the generated routines; the first differences were the old release's own
-binder and rewrites, and the rest were not examined.

@@ -60,28 +60,3 @@ fails for an expression that is first bounded later: -5 on x and a revocable +5 
 - A condition on a counter that is not a conjunction of linear comparisons, such as `cap IS NULL OR n <= cap`, or whose other column is NULL, reads the counter.
 - A transaction at one site that assigns a cell beside remote prepares waits for a round trip, even if their decisions arrive sooner.
 - Equal timestamps are too rare in the simulation for a planted defect, so a unit test covers the tie-break.
-
-## Shapes from applications that were written from the manual
-
-24 clients at 4 sites, 100 ms apart, change one mirrored row and insert two others. One run of 4 s each, on a busy machine.
-A plain reserved update gives about 220 to 240/s.
-
-| Statement | Cause | Change | Before, /s (retries each) | After |
-|---|---|---|---|---|
-| `amount = amount + 1.5` on `numeric` without a scale | A delta needs a unit | The unit is the scale of the row's value, and the reservation has a bound on that scale | 19 (7.4) | 220 (0) |
-| `SELECT price ... AND n > 0`, then the decrement | The query read `n` | By key, the condition is a reservation without deltas | 21 (7.0) | 251 (0) |
-| `UPDATE ... AND n >= 5` on a sold-out row, with no inserts | A reservation waited for the previous refusal's read, only to be refused | It is refused at once if no holder can change the counter | 61 (0.4) | 558 (0) |
-
-A `numeric` of more than 18 declared digits is now reserved while its value has at most 18.
-
-These still exclude each other, at 10 to 20/s: `float8` sums, which do not commute; an indexed `updated_at`; `greatest()`, `CASE` or `||` over a changed column;
-assigning a column that the condition reads; a range scan that filters on a counter; and `SELECT *` before the decrement, which is what an ORM's `get()` sends.
-Not built: a bound for each row of a range, since rows that do not match need one too; and dropping an assignment that leaves its value unchanged.
-
-## `coalesce()` of a counter, and advisory locks
-
-`SET n = coalesce(n, 0) + 1` read its counter, and so excluded its like. No reservation is granted on NULL, so the rule can treat `coalesce()` as its first operand.
-
-`BEGIN; SELECT pg_advisory_xact_lock(k); UPDATE ...; COMMIT` took three round trips if another site kept the key: 314 to 332 ms at 100 ms, in two alternating runs.
-COMMIT now marks the lock as ending during its own round, and releases it afterwards: 208 to 218 ms. Only a `pg_try_advisory_lock()` that meets the mark waits, for up to 2 s.
-A plain asynchronous release would let that function return false after COMMIT had returned. Releasing inside the transaction would let the waiters' polls abort it.

@@ -123,19 +123,6 @@ overlap, and parses each part just before it runs.
 Shorter turns were meant to keep the sites from starving each other, since no replica thread showed more than 88%.
 The rest was steal time and interrupts, not idleness, and long turns are what makes a saturated thread efficient.
 
-## Prefetching on the leader
-
-The changes of `replica_thread.md`, on top of 4d382d6. 8 sites of 3 nodes on a shared 32-core machine, 400,000 rows a site, `booking` with
-`--skew 1 --pool-scale 100`, 300 clients a site, three alternations of 12 s:
-
-| | Before | After |
-|---|---|---|
-| CPU, us | 567, 517, 440 | 514, 462, 472 |
-| Commits/s | 20,028, 20,343, 20,637 | 20,403, 20,565, 20,485 |
-
-That is within the noise, which is larger than the 25 us that the leader's benchmark predicts. The target of 450 us is missed.
-By thread, in a profile on top of b6757cc: replicas 59%, gateways 28%, log writers 9%. System calls took 27%, and TLS 8%.
-
 ## Not tried
 
 - A flat wire format. Protobuf and allocation are about 15% of what is left.

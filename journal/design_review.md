@@ -55,6 +55,11 @@ key, and any allowed `DROP NOT NULL` and was listed as `UNIQUE`. Indexes now rec
 - **Exceptions to the layering.** `sql` reads the time zone database, a failed `CHECK` prints, and
   `node/node.cc` assembles `node/monitor`.
 
+## Open
+
+- Binary `COPY TO` frames a row much as `DataRow` does, in separate code.
+- Only tests call `LockTable::get_held_locks` and `get_waiting_request`.
+
 ## Second round: replication, transactions and locks
 
 An independent reading of the changes since 19adfda to `raft`, `txn`, `site`, `lock`, `node` and `pgwire`.
@@ -82,41 +87,4 @@ second. Now the gateway marks a change that is all of its transaction, and only 
 
 **Edits to tests.** `tools/measure_faults` gained a minimum. The dropped-user test accepts a closed connection,
 which is now the documented behaviour, and also checks that the new user's password is unchanged. The random
-simulation keeps its share of slow workers.
-
-## Third round: before 0.3.0
-
-A model that had written none of it read `txn`, `lock`, `mvcc`, `mirror`, `tuner`, `pgwire`, the benchmark and measuring tools, and the
-steps of a change of the topology. A clone detector listed 24 pairs there, of which one was real logic. Reading found the others below.
-
-**One wrong answer.** A replicated table kept its version from the step that made a new site `copying` through its activation. A block with
-`interlock.max_staleness` takes the oldest resolved timestamp of all sites. At the new site that could precede the last chunk, and still pass
-the version check. Its first reads missed rows in 9 of 24 additions of a site. Activation now changes the version: 0 of 24. Current reads
-were never affected, and a speculative one sees the chunks as pending changes. The reading found no other such schedule. It missed
-one that the simulation then found: a restarted follower read home rows at its checkpoint's clock bound, which lies in the future.
-
-| Finding | Now |
-| --- | --- |
-| Bit masks of sites in about 30 files, beside the newer `SiteSet` | `SiteSet` |
-| Three copies of the loop that merges changed keys into a scan; two each of the range that a `LIMIT` visited, and of the split key | `kv/row_reads.h` |
-| Constants that two roles must agree on, defined in each: the retry timeout, the compared rounds, the hold interval | `txn/protocol.h` |
-| Two copies each of the 40P01 error, of a gateway's key, and of the framing of `DataRow` and binary `COPY` | One function each |
-| Half of `LockTable` forwarded to a private class, and the other half reached into it | One class, with `wait_graph.cc` and `queue_rules.h` |
-| The workspace and three system views lived in files with other jobs | `workspace.h`, `system_views.cc` |
-| Requests without a rank, and messages without a send time, which only 0.2.0 sent | Removed |
-| Left by earlier designs: the gateway's timed wake-ups, `allows_live_reads()`, `has_read()`, `visit_conflicts()` | Removed |
-| Comments that put the participant on the replica thread, the backoff in the gateway, and snapshot executors on followers | Corrected |
-| Six tools set up a cluster separately, and four had no handler to stop it after SIGTERM | `tools/measurement.py` |
-
-**Behaviour is unchanged** by that table. 100 seeds in each of seven modes of the simulation print identical counts before and after. In 11
-alternating runs on a busy machine, `leader_benchmark` took a median of 72.8 µs a booking before (64.1 to 80.0), and 71.2 after (67.5 to 77.7).
-
-**Kept on purpose.**
-
-- Whole-row locks, `logged_reservations` and `convert_reservations()`. They serve a rolling upgrade from cluster version 2 and stored logs, and are the
-  largest special case left. The writing half can go with the next release.
-- Commits without a timestamp, in mirrors. A transaction that was in doubt when 0.2.0 stopped is decided without one.
-- Two echoes between leaders. The one in heartbeats subtracts the time for which it was held, so it measures a round trip. The one in every message does not, so it
-  proves what has arrived.
-- `coordinator.cc` and `round_executor.cc`, of about 750 lines. Each is one state machine.
-- `RetryTracker` and `StatementHistory` both recognize retries. The gateway must know before it contacts the coordinator.
+simulation keeps its share of slow workers. `docs/guarantees.md` still lists 68 to 78% against the new 90% target.

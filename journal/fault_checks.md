@@ -316,7 +316,7 @@ e16a5e8. Their 305,484 transactions and 2,420,943 bookings had no anomaly. Twelv
   41,440 new ones. One of five histories on b33820c had range reads that waited up to 25 s, presumably for the same reason. The history checker
   passed it, because a 40001 at the deadline keeps the promise; only the slowest answer in its summary showed it. At about 1 seed in 170, CI's 200 seeds can miss such a defect.
 - **Starvation is not fixed:** 7 of 24,360 seeds with progress clients on the last three commits. Each time the client opened a new connection for every retry,
-  where recognition is a guess. The worst had not committed after 134 attempts, 77 s after the last fault. Why these retries did not gain priority was not traced then; `progress.md` has the later rewrite.
+  where recognition is a guess. The worst had not committed after 134 attempts, 77 s after the last fault. Why these retries did not gain priority was not traced.
 
 **Throughput** was measured on 8 sites of 3 virtual servers with 8 cores, 80 to 120 ms apart, with default settings and mirrored tables. Such machines' speeds
 differ by a factor of 2 or more. Each server also ran a third of its site's 300 clients. A run lasted 25 s after 6 s of warm-up, and every count and sum matched.
@@ -340,77 +340,3 @@ An offered 12,000/s is within 10% of what 300 clients a site reach here, and its
 **Not covered:** faults with 8 sites or full-size tables; slow, full or damaged disks, packet loss and clock jumps on real machines; a rolling upgrade on
 separate machines; foreign keys, replicated tables, `NOWAIT`, archives and the change feed under faults. With real processes, only the bookings' sums
 check locks by column; the order of blind assignments is checked by the simulation alone.
-
-## Commit `a008300`
-
-An independent check. Two runs of 220 s on 3 sites of 3 nodes, with and without mirrored history tables, had 63 kills, partitions, pauses
-and restarts, with empty and old disks among them. They recorded 37,034 committed transactions beside 744,360 acknowledged bookings, and no anomaly.
-The slowest answer took 2.8 s. Thirteen modes of the simulation passed 400 fresh seeds each, which is too few to show that starvation is fixed.
-Three transactions on a partitioned node got 57014, which the manual lists only for a cancel or `statement_timeout`.
-The timer that closes an isolated node's connections canceled their statements; they now get its 57P01.
-Not covered on real processes: separate machines, power loss, 8 sites, peak load, mirrored booking tables, and an upgrade.
-
-## The check of topology changes
-
-An engineer who wrote none of the server checked c0c997f on separate machines, and 017a88a, which differs by two lines of the event loop, on one machine.
-No run found a wrong result or a lost write. **One of the four runs failed, because a site took too long to become active.**
-
-### Promises
-
-The promises are the table of `docs/guarantees.md`, and those below. The checker would have missed a breach of three, so it was extended first.
-
-| Promise of a change | Checked by |
-|---|---|
-| An added site has complete and current replicated tables | New: lists in a replicated table, with reads of old groups |
-| A moved row exists once, and its global key stays unique | New: `duplicate_write` and `lost_write` for rows. The checker had merged duplicates, and ignored a missing stock |
-| A sequence repeats no value | New: `reused_value` |
-| A moved site loses no commit, and keeps its outcomes | `lost_write`, `wrong_status` |
-| Only clients of leaving nodes are disconnected | `non_retryable_error` |
-| A change ends despite failovers, and removed nodes exit with status 78 | The commands' and nodes' exit statuses |
-| Cancellation, `--force`, advisory locks, log readers, and removed nodes that return with old disks | Only their own tests or the simulation |
-
-### Runs
-
-Sites had 3 nodes and 400,000 rows, and were 80 to 120 ms apart. The separate machines were 15 virtual servers with 2 cores, with all tables mirrored and
-150 booking clients a site. Each node's fault record came from a heartbeat outside the server, and was widened by 0.15 s, which was decided beforehand.
-
-| Run | Faults | Transactions (committed) | Acknowledged bookings | Result |
-|---|---|---|---|---|
-| Separate machines, 3 sites, 185 s | Power loss of 2 leaders, each site, and twice all servers; 4 partitions | 54,453 (22,038) | 355,497 | No anomaly |
-| The same, 340 s, with 4 moves of a site, 2 additions and 2 retirements | 38 power losses, which hit 113 running nodes, 25 of them leaders; 4 partitions | 62,509 (21,353) | 668,235 | No anomaly |
-| `check_history local`, 8 sites, 300 booking clients a site | 24, of all kinds | 71,036 (39,523) | 2,167,785 | No anomaly |
-| The same with `--topology` | 1 killed leader | 49,474 (22,224) | Not recorded | **Failed** |
-
-In the first three, the slowest answer of a node without a fault took 3.0 s. All servers lost power during a move, an addition and a retirement.
-The added sites committed only 576 transactions, 103 of them on the replicated table.
-
-**The failure is not fixed, and the run was not repeated.** The step that activates site 9 timed out behind clients' table locks for 74 s. The injector waits 60 s
-for every node to serve after a fault, so it stopped the run, and no final state was read. The changes did finish under load: `draining` took 27 s, and `closed` 39 s.
-A barrier waits about 0.5 s for older transactions, and then backs off for up to 8 s. Of the 96 history clients' transactions, 14% took longer than 0.5 s, so few attempts
-can succeed. That limit is documented, but nothing bounds the number of attempts. On separate machines, with faults, one addition took 95 s and one retirement 100 s.
-On c4f96e1, on an overloaded machine without faults, a retirement was still draining when it was stopped after 57 s. The new replicated table adds deadlocks to this workload;
-its share was not measured. A timeout that grows with each attempt would bound the wait, at the cost of longer pauses.
-
-That run's reads were then checked against the longest observed value of each list. They had no cycle, and no stale, partial or uncommitted read. The longest
-time without a committed append was 0.59 s. Its stocks, bookings, statuses and unread writes are unchecked.
-
-`test_history_has_no_anomaly_while_topology_changes_under_every_fault` had failed 3 of 16 times during development, once with an anomaly whose details were lost.
-On c245f39 it passed 24 of 24 times, half of them with the extended checker. The lost anomaly remains unexplained.
-
-**Not covered:** faults during changes with 8 sites; full-size tables; pauses, packet loss, slow or erased disks and clock jumps on separate machines; the retirement of a
-founding site; a rolling upgrade; starvation of clients.
-
-### Reviews of changed tests
-
-| Change | Was the old test wrong? | Is the new one as strict? |
-|---|---|---|
-| `test_reads_need_only_their_site_and_writes_need_all` retries a read after healing | Yes: the aborted write's prepare arrives late, and 40001 for a row in doubt is documented | Yes. All assertions remain, and a wrong sum is not retried |
-| `test_new_site_has_mirrors_and_is_mirrored_until_it_retires` reads one remote site at a time | Yes: stale reads were never promised to be monotonic, as the manual now says | Slightly weaker. It checks the same three mirrors across the partition, but no read of all sites, which `test_mirrors.py` has only for founding sites. It still expects two reads of one mirror to be monotonic |
-| The stopped feed's last process keeps running | Yes: it resumed from a cursor older than `--consumer-delay` | The same comparison of all rows, but no restart after the retirement |
-| The fixture of 0.3.0 expects no activation of version 3 | Yes: it starts at that version | Yes, for older fixtures |
-| An aborted batch with `FOR UPDATE` on global keys may have speculated | Yes, by the documented limit | Yes, except for that 1 s of other sites' commits |
-| The simulation's availability probe retries for 3 s with `--topology` | Yes, while a step runs | Weaker than necessary: it also retries while none runs |
-| That probe may meet a catalog change in doubt | Only by a new limit: work on reachable sites then stops | Weaker than necessary: any fault and any schema lock in doubt excuse it |
-| Removed nodes with old disks are exempt from Raft's invariants | Only by a new limit: such nodes can serve old rows and lose their writes | No. Ordinary clients avoid them; a probe checks that a retired site's writes never reach the cluster |
-
-The last two are exceptions to the design's promises, not mistakes of the tests. `docs/guarantees.md` lists both.

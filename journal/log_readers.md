@@ -39,35 +39,6 @@ then sees no growth, so they stay plain.
 ended the command. That cause comes from reading the code; the failure was not reproduced. Snapshots now have their own thread, the
 next page is read ahead, and the command waits by time.
 
-## Changes of the topology
-
-Every reader assumed the sites 1 to N, site 1's catalog, and logs that outlive it.
-
-**The feed's sites change at one point of its order.** It follows a site from the transaction that activates it to the one that closes
-it; both are in the other sites' logs. Copies to a joining site are then never read, and need no marker. Following from `copying` was
-rejected: after a canceled addition the feed would wait for a dead site, and never reach the cancellation. A new site logs the last index
-at which it was inactive, and feeds start there. Index 0 would fail for a feed that starts after the copy's log was truncated.
-
-**Retention at a new site.** Each reader states the highest site that it follows, and the sites pass it on to any higher one. Copying the
-list once, during the addition, would miss a reader that registers between that copy and the activation.
-
-**A closed site waits for its readers,** and a feed releases it only `--consumer-delay` after it has printed a cursor without that site.
-Handing the log's tail to the successor would spare the wait for a stopped reader, but needs a second kind of log storage. Not built.
-A leaving node waits likewise, because its replacement starts from a snapshot. The first design overlooked that case.
-
-**A restore ends the running change.** Letting it continue would need machines for a site that is about to go. Omitting a closed site
-loses the decisions that it has not delivered, so `closed` now waits for those deliveries; reading them from that site's backup would
-make every node need its file. A step that is in doubt keeps its prepare, with the new row in place of the old one.
-
-**The archive lists the steps** in its manifest. The sites of a restore depend on its timestamp, and the timestamp on those sites' logs, so
-the search tries the topologies backwards. Without the list, every node would read every site's whole archive.
-
-**What the tests found.** After one site had moved and the other had retired, no `--url` was left, and the retirement waited for an archive
-that could not connect. Pages now carry the newest topology, and readers fall back to its nodes. The position at which a new site starts a feed
-first lacked the history id, so it was refused as a cursor of cluster version 2.
-
-**Not solved.** If nodes are only added and one of them leads, a reader that is behind its snapshot fails until an older node leads again.
-
 ## Figures
 
 `tools/measure_log_readers --nodes-per-site 1 --rows-per-site 1000000 --rate 12000 --warmup 4 --seconds 14`, one run on 32 cores with a

@@ -72,27 +72,3 @@ and the final table. Two new tests assert the refusal and that read locks surviv
 
 It lost one comparison: that the same transaction sees and can update the rows of its undone DELETE.
 A step that ends in ROLLBACK restores it. With that step the replacement is as strict.
-
-## Second run: before 0.3.0
-
-Another model ran the manual's SQL examples and `examples/` (but `replicate.py`) on a local cluster of 8 sites. It then ran the demo, an import, a backup, the
-change feed, a restore to a time and `pg_dump`. On nodes from `interlock init` it added a site, retired it, and moved another to new nodes.
-Not repeated: the installation on a fresh system, and the steps that need systemd.
-
-| What got in the way | Change |
-|---|---|
-| On 2 cores that other work also used, the demo ended with a 40001 while it loaded its tables | It retries aborts in every phase, and now outlasts a partition during its load |
-| On those 2 cores it still failed in 7 of 7 runs, as starved nodes lost their leaders. Its 24 nodes use 3 cores at only 70 bookings/s | Below 8 cores it starts one node a site, which books about 450/s on 2. It still does not reconnect |
-| `sql.md` updated columns that its `slots` lacked | Added |
-| The PL/pgSQL example's parameter `station` was ambiguous with the `wagons` of `sql.md` | Renamed |
-| The manual denied PL/pgSQL triggers, reservations through a primary key that was added later, and `idle_in_transaction_session_timeout` above 0. All work | Corrected |
-| `interlock.speculation`, `SET search_path` on a routine, and two views were in no list | Listed |
-| `clients.md` first said that a separate statement costs a round trip, and named mirrors only at the end | It starts with both ways |
-| "Change stream" also stood for the change feed | One name for each |
-| Single runs and comparisons with targets interrupted the pages on mirrors, tuning, snapshots and large transactions | Moved to the journal |
-| Nothing checked the links | `tests/test_links.py` |
-| A misspelled `SET interlock.speculaton = off` succeeded, like any name with a dot | Refused |
-
-**The manual of 0.2.0** (commit 9cc0c6b). These run unchanged: its SQL examples, `examples/` with all four drivers, its cluster file with local
-addresses, and `import`, `backup`, `init`, `bootstrap`, `certify`, `node` and `status`. Every setting, view, function and metric that it names with
-a dot or the prefix `interlock_` still exists. Its `CREATE USER` needs the `GRANT` that the changelog gives before that user can read a table.

@@ -97,46 +97,3 @@ I tried to pace the gateway's turns, so that each would serve more statements. I
 | A node could abort after a cancel of `pg_current_xact_id()` in a savepoint | Its outstanding round was destroyed. Traced only; no test reaches it | Reading |
 | The server's repetition ran `set_config()` twice | It counted only results as effects. Such a call, or an advisory lock, now gives 40001 instead | Reading |
 | `CREATE INDEX` on an expression sometimes crashed | An expression's number indexed the table's columns. One sibling is now refused | One run of the dump test |
-
-## The first statement's wait
-
-On 24 separate machines, a booking's first statement took 22 ms at a leader and 34 ms at a follower, and each later one 1 to 2.5 ms.
-The guess was that it waited for a mirror. Timers around each wait showed otherwise: on quiet machines the read position took 4 to 6 ms
-a transaction, the mirrors 1 ms, and the home copy nothing. That was after the first two changes below.
-
-| Change | Effect |
-|---|---|
-| A gateway had one request in flight, so a transaction waited for one and a half. It now sends another after 1 ms | Together with the next: 15 ms at leaders and followers, and 9,900 to 10,303 bookings/s. One run each, on hosts with heavy steal time |
-| A follower's request counts as its confirmation, which saves a round trip within the site | Not timed apart |
-| A leader whose own disk was behind its commit index logged a barrier. It now waits only until it has applied that index | Not timed apart |
-
-Not built:
-
-- Asking for the position at BEGIN. A write that is acknowledged between BEGIN and the first statement would be missed.
-- No position for a single call of a function. Its notices and streamed rows reach the client before the validation, and a client's
-  next call would often fail validation on its own last write.
-- Applying committed entries before this node's own sync. It would take the slowest disk off every commit, but the rows could then be ahead
-  of the log from which a forced recovery starts.
-
-The profile of the gateway threads under `service` is flat: sockets and epoll 24%, TLS 9%, speculation 25%, of which row reads 10% and
-indexing of recent versions 6%. They are half of the server's CPU.
-
-Huge pages for the executable's text gained nothing: 1,550 against 1,565 us, and 1,939 against 2,185 us of gateway time a `service` booking, with both
-versions running at once. In call graphs, sending takes 30% of a gateway thread, receiving and waiting 20%, TLS 12%, and all of SQL and speculation about 35%.
-PostgreSQL spends 85 to 96 us on a point read on the same machine, so a booking of 10 statements cannot approach 1,000 us here.
-
-## Nine applications written from the manual
-
-A model that had not read the code wrote them for psycopg, SQLAlchemy, Django, node-postgres, PL/pgSQL and pgbench, and found no wrong answer.
-On `f8e1cb7`, with 20 clients at each of 4 sites, seven took 1.0 to 1.3 round trips with their retries. One took 1.9, because its search filters on a counter.
-One took over 20, because the planner chose an index on a status column, whose range every booking then locked.
-[Popular rows](column_locks.md#shapes-from-applications-that-were-written-from-the-manual) had further losses.
-
-A retry paid a round trip for the prepare of its own aborted attempt, in 380 of 816 retries. A node now remembers the aborts that it has reported. These costs remain:
-
-| Case | Cost | Why it was left |
-|---|---|---|
-| A client reads what it committed at another site within the last round trip | One round trip | The result is true only at a timestamp that the mirror closes half a round trip later, so knowing the decision would save at most half |
-| A write that changes no row, such as `ON CONFLICT DO NOTHING` of an existing one | One | The cost rule: the client may roll back |
-| An insert into a table that is not mirrored and has a UUID as its global key | One | The entry's site has no copy here |
-| A block that only reads, and begins by scanning all sites | Two, not one | It collects the clocks first. Reading at the home site's clock would make later statements of a report abort |

@@ -44,31 +44,6 @@ nodes, alternately, for 2 s each, on a machine that other work saturated. The tw
 Each INSERT now waits for a second exchange with the leader, and its confirmation of leadership. Taking the value inside the
 INSERT's operation, when the row is at the home site, would remove both.
 
-## Deferring the confirmation
-
-An INSERT now takes its value without a confirmation of leadership, and its transaction may commit only in that leader's term. A commit in the
-term shows that the leader still led when it answered. Uniqueness never depended on the confirmation, since a lease is durable before its first use.
-`nextval()` still waits for one, because its result may leave the database without any commit.
-
-One site of 3 nodes, 32 clients on the leader, four alternations of 2 s, on a machine with a load average near 80. Figures are inserts/s.
-
-| Data on | Key | Confirmed at once | Deferred |
-|---|---|---|---|
-| Disk | `bigserial` | 3,508, 3,775, 3,809, 4,533 | 4,233, 4,623, 4,721, 4,434 |
-| | From the client | 6,438, 5,530, 6,018, 6,019 | 5,645, 4,615, 7,233, 5,806 |
-| tmpfs | `bigserial` | 10,686, 11,495, 10,350, 12,253 | 12,939, 11,864, 12,772, 13,083 |
-| | From the client | 21,589, 19,279, 20,938, 21,183 | 16,092, 19,653, 21,594, 20,180 |
-
-That gains 15 to 20%, and reaches 65 to 80% of the rate with client keys. 0.2.0 cached its values, so client keys stand for it; it was not run again.
-**The target is still missed.** With one client there was no visible gain.
-
-Wrong guess: that the confirmation was most of the cost. Half of the gateway threads' remaining time is in the kernel, mostly to sleep and wake for the
-exchange with the replica thread. Not built: on the leader's node, a gateway could take from the lease itself, under its mutex, with the token and
-term of its last exchange. Every other command on the counter would have to close that path, and every `ALTER SEQUENCE` would have to send one.
-
-For up to a second, a deposed leader may give a low value to a transaction that then fails with 40001. Its `currval()`, a speculative `RETURNING`
-or an error may show that value, and it may report a sequence as exhausted that the new leader has restarted.
-
 ## Left open
 
 - An identity column of 0.2.0 has an implicit sequence, whose stride is still the current site count. Whatever adds a site

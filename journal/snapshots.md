@@ -62,42 +62,3 @@ paged has no planted defect.
 - A statement that streamed rows and then reached a further site got 40001 on every try under load, because it could no
   longer start over. A join now withholds its first 2 MiB, and then starts over with every site's clock. One that ends in a
   sort or a grouping does so only if it ran a round while withholding; otherwise it can still get that error.
-
-## Bookings beside reports
-
-Their p99 was 456 to 474 ms against a target of 400, and their median 25 ms higher, with no more retries than without reports. At that time
-each of the 8 sites scanned on 8 threads, on 32 cores. Later a scan got 2 threads on such a host, but only the second had a low priority:
-the worker that began the scan did half of it at the priority of the replica thread.
-
-The machine had a load of 40 to 140 from other work, and the p99 was 463 ms without reports and 417 ms with them, which shows nothing.
-So the cluster and its clients ran under `chrt --rr`, with or without the scans' threads. 12,000/s, 4 million rows a site, 14 to 16 s:
-
-| Scans | Bookings/s | p50, ms | p99, ms | Mean wait of a leader's replica thread for a core, µs |
-|---|---|---|---|---|
-| None | 12,027; 12,004; 12,008 | 127 to 128 | 314; 303; 329 | 5 to 7 |
-| At the priority of all other threads | 10,349; 10,850; 10,333 | 731 to 1,529 | 2,910; 1,873; 2,559 | 13 to 18 |
-| Below them | 12,037; 11,990; 12,013 | 126 | 309; 315; 357 | 4 to 11 |
-
-So the cause is competition for cores. Pins, the caches and the WAN connection are the same in the last two rows. The second row exaggerates:
-a real-time slice is 100 ms, and the other load was higher. In the third, the scans also competed with that load, and a report took 5 s instead of 3.
-
-A snapshot read now lowers its thread's priority after 20 ms. A thread cannot raise it again, so that worker ends with its task.
-A local cluster's nodes are separate sessions, between which Linux's autogroups weaken priorities, so there the limit of 2 threads does the rest.
-With normal scheduling, once the other load had fallen to about 8 cores, the p99 was 321, 308 and 303 ms, against 301 without reports.
-The priority and the limit were not measured apart. A report takes 4 s, and took 1.8 s on 8 threads a site.
-
-## The targets
-
-| Target | Evidence | Verdict |
-|---|---|---|
-| Beside reports: 11,800/s, p99 400 ms, all balanced; 4 million rows on one machine | 12,019, 11,989 and 12,001/s; 303 to 321 ms; 16 of 16 balanced | Met |
-| The same at 40 million rows on separate machines | 11,814/s, 5 of 5 balanced, p99 8.4 s, [before the priorities and on oversubscribed hosts](targets.md) | p99 missed, and not repeated. Those hosts gave a p99 of 7 s at 9,000/s with mirrors and no reports |
-| The known defects of reports | Both tests pass | Met |
-| An idle analyst, or an idle reader of a hot row, costs under 5% | 12,009 and 11,989/s against 12,030 ([figures](../docs/snapshots.md#measured-figures)) | Met |
-| Hot searches cost under 5%, and never abort | 12,006/s; 11,993/s in blocks. None failed | Met |
-| One state for 10 minutes under load, in bounded memory | 605 s, 11 equal reports, 828 MiB; at 2 million rows a site. The error after 30 s names `READ ONLY DEFERRABLE` | Met |
-| Reads see acknowledged writes through failovers and clock jumps | The simulation's checker, with planted defects for snapshots, switches, followers and limits; [the fault checks](fault_checks.md) | Met. Clock jumps ran only in the simulation |
-| Stale reads succeed while a site is cut off | 24 of 24 in 15 s; a test outlasts the retention of versions. The error for a row in doubt names the setting | Met |
-| `booking` keeps 98% of its rate, with 5% more CPU | 99.6% and 0.6% for [versions alone](#where-versions-live); 5.4% before their batches | Met. [The whole release](comparison_with_0_2.md) took 5 to 18% more than 0.2.0 |
-| Data of 0.2.0 opens, and a rolling upgrade is clean | `test_stored_releases.py` and `test_rolling_upgrade.py` pass. The rolling upgrade [from 0.2.0](fault_checks.md) was clean when snapshots arrived | Met. Today's release upgrades 0.2.0 only with a full stop |
-| Remove `WriteTracker` and the in-doubt downgrade | [Both are still needed](#kept-or-left-out). Pins now also use the tracker to read through the row cache | Not removed |

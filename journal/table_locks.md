@@ -17,6 +17,3 @@ The last step was a surprise. Bookings that began earlier, and that the statemen
 whole-table writes above all retries, like schema changes, would let a series of them starve the bookings.
 
 A range that is large but not the whole table, and a shared lock on a whole table, still get priority only as a retry.
-
-One `DELETE` of 12 failed again after an unrelated change of the schedule: jitter had cut its `lock_timeout` of 2 s to 1.55 s.
-Jitter no longer shortens a timeout that the client chose. The wait itself, for a chain of bookings' timeouts, remains.

@@ -5,11 +5,10 @@ import os
 import subprocess
 import sys
 import time
-import tomllib
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, ClassVar, TypeVar
+from typing import Any, TypeVar
 
 from port_reservation import reserve_ports
 
@@ -51,21 +50,10 @@ class LocalCluster:
     rtt_ms: str = "80:120"
     settings: tuple[str, ...] = ()  # KEY=VALUE
     executable: Path = EXECUTABLE  # Also of the nodes that a command starts.
-    # The nodes of each active site, as of the last start or change of the topology.
-    members: dict[int, list[int]] = field(default_factory=dict)
-    port_reservations: contextlib.ExitStack = field(default_factory=contextlib.ExitStack)
-    command_timeout_seconds: ClassVar[float | None] = None
 
     @property
-    def sites(self) -> Sequence[int]:
-        """The active sites. `site_count` stays the number of founding sites."""
-        return list(self.members) or range(1, self.site_count + 1)
-
-    def load_members(self) -> None:
-        config = tomllib.loads((self.directory / "cluster.toml").read_text())
-        self.members = {
-            site["site"]: [node["node"] for node in site["nodes"] if node.get("state") != "removed"]
-            for site in config["sites"] if "state" not in site}
+    def sites(self) -> range:
+        return range(1, self.site_count + 1)
 
     def run_command(self, command: str, *arguments: object, site: int | None = None,
                     node: int | None = None) -> str:
@@ -74,8 +62,7 @@ class LocalCluster:
                      if value is not None]
         result = subprocess.run(
             [self.executable, "local", command, "--data-dir", self.directory, *selection,
-             *map(str, arguments)], capture_output=True, text=True,
-            timeout=self.command_timeout_seconds)
+             *map(str, arguments)], capture_output=True, text=True)
         if result.returncode != 0:
             raise RuntimeError(f"interlock local {command} failed: {result.stderr}")
         return result.stdout
@@ -85,38 +72,6 @@ class LocalCluster:
         self.run_command("up", "--sites", self.site_count, "--nodes-per-site", self.nodes_per_site,
                          "--rtt-ms", self.rtt_ms, "--base-port", self.base_port,
                          *(f"--set={setting}" for setting in self.settings))
-        self.load_members()
-
-    def reserve_node_ports(self, node_count: int) -> int:
-        """Returns the base port for `node_count` new nodes. The SQL ports come first."""
-        return self.port_reservations.enter_context(reserve_ports(3 * node_count))
-
-    def change_topology(self, command: str, *arguments: object, added_node_count: int = 0,
-                        base_port: int | None = None) -> None:
-        if added_node_count:
-            base_port = base_port or self.reserve_node_ports(added_node_count)
-            arguments += ("--nodes", added_node_count, "--base-port", base_port)
-        self.run_command(command, *arguments)
-        self.load_members()
-
-    def add_site(self, node_count: int | None = None) -> int:
-        """Adds a site, waits until it serves, and returns its number."""
-        self.change_topology("add-site", added_node_count=node_count or self.nodes_per_site)
-        return max(self.members)
-
-    def remove_site(self, site: int) -> None:
-        self.change_topology("remove-site", "--site", site)
-
-    def add_nodes(self, site: int, node_count: int = 1,
-                  replaced_nodes: Iterable[int] = ()) -> list[int]:
-        """Adds nodes and removes `replaced_nodes` in one change. Returns the new nodes' numbers."""
-        self.change_topology("add-node", "--site", site,
-                             *(f"--replace={node}" for node in replaced_nodes),
-                             added_node_count=node_count)
-        return self.members[site][-node_count:]
-
-    def remove_nodes(self, site: int, *nodes: int) -> None:
-        self.change_topology("remove-node", "--site", site, *(f"--node={node}" for node in nodes))
 
     def stop(self) -> None:
         self.run_command("down")

@@ -4,16 +4,15 @@ import random
 import re
 import subprocess
 import tempfile
-import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol
 
 import workload
 from local_cluster import EXECUTABLE
-from process_usage import read_cpu_seconds
 
 ITEM_COUNT = 1_000_000
 LOAD_CHUNK_ROWS = 100_000
@@ -22,7 +21,7 @@ ITEM_COLUMNS = "id bigint NOT NULL, owner bigint NOT NULL, kind integer NOT NULL
 ITEM_VALUES = "n, n * 7919 % 100000, n * 31 % 1000, 'item ' || (n * 2654435761 % 4294967291)"
 BOOKING_OPTIONS = argparse.Namespace(rows_per_site=400_000, remote_share=0, pool_scale=1000, skew=1,
                                      skip_load=False, skip_schema=False, placement="",
-                                     workload="booking", mirrored=False, foreign_keys=False)
+                                     workload="booking", mirrored=False)
 
 
 @dataclass
@@ -59,30 +58,13 @@ class Target:
         return argparse.Namespace(**vars(BOOKING_OPTIONS), endpoints=[self.endpoint])
 
 
-@dataclass
-class Timer:
-    """Measures the elapsed time and the server's CPU time of one block."""
-    pids: list[int]
-    seconds: float = 0
-    cpu_seconds: float = 0
-
-    def __enter__(self) -> None:
-        self.cpu_seconds = sum(map(read_cpu_seconds, self.pids))
-        self.seconds = time.monotonic()
-
-    def __exit__(self, *_: object) -> None:
-        self.seconds = time.monotonic() - self.seconds
-        time.sleep(0.1)  # Backends exit and followers apply.
-        self.cpu_seconds = sum(map(read_cpu_seconds, self.pids)) - self.cpu_seconds
-
-
 @dataclass(frozen=True)
 class Run:
     target: Target
     client_count: int
     seconds: int  # For the cases that repeat an operation for a fixed time.
     seed: int  # The same for both servers.
-    timer: Timer  # Encloses the timed part.
+    timer: AbstractContextManager[object]  # Encloses the timed part.
 
 
 @dataclass(frozen=True)
@@ -104,14 +86,12 @@ def check_equal(description: str, actual: object, expected: object) -> None:
 
 
 def run_pgbench(run: Run, script: str, *flags: str, sslmode: str = "disable") -> int:
-    """Returns the number of transactions. The initial connections' time does not count."""
+    """Returns the number of transactions."""
     (run.target.directory / "script.sql").write_text(script)
     with run.timer:
         output = run.target.run_client(
             "pgbench", "-n", "-f", "script.sql", "-c", run.client_count, "-T", run.seconds,
             "-j", min(run.client_count, 8), "--max-tries=0", *flags, sslmode=sslmode)
-    for milliseconds in re.findall(r"initial connection time = ([\d.]+)", output):
-        run.timer.seconds -= float(milliseconds) / 1000
     return int(re.findall(r"actually processed: (\d+)", output)[0])
 
 

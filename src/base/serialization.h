@@ -7,7 +7,6 @@
 #include <string_view>
 
 #include "base/error.h"
-#include "base/varint.h"
 
 // The only callers of Protocol Buffers' serializers and parsers; tests/test_layering.py checks
 // that. The library writes nothing for a message above 2 GiB, and an empty encoding is a valid
@@ -34,16 +33,6 @@ void append_measured_message(const Message& message, std::size_t byte_count, std
 template <typename Message>
 void append_message(const Message& message, std::string& output) {
   append_measured_message(message, message.ByteSizeLong(), output);
-}
-
-// As append_message(), as the field `field_number` of an enclosing message.
-template <typename Message>
-void append_message_field(int field_number, const Message& message, std::string& output) {
-  constexpr std::uint64_t length_delimited_type = 2;
-  const std::size_t byte_count = message.ByteSizeLong();
-  append_varint(output, static_cast<std::uint64_t>(field_number) << 3 | length_delimited_type);
-  append_varint(output, byte_count);
-  append_measured_message(message, byte_count, output);
 }
 
 // As append_message(), into a new string.

@@ -19,7 +19,7 @@
 namespace interlock::cli {
 namespace {
 
-// A change of a leader or of the sites makes the backup start again from a new cut.
+// A leader's change discards its snapshot, so the backup starts again from a new cut.
 constexpr int max_cut_count = 20;
 constexpr Duration first_cut_timeout = 10s;
 // Under load, a site may need long to flush its rows for the first page.
@@ -30,16 +30,11 @@ struct BackupArguments {
   std::string output_directory;
 };
 
-struct SiteCopy {
-  SiteFileSummary file;
-  std::string topology_row;
-};
-
-SiteCopy copy_site(SiteClient client, const std::string& backup_id,
-                   const std::filesystem::path& directory, const std::stop_token& stop_token) {
+SiteFileSummary copy_site(SiteClient client, const std::string& backup_id,
+                          const std::filesystem::path& directory,
+                          const std::stop_token& stop_token) {
   const SiteId site = client.get_site();
   SiteFile file(directory, site, O_WRONLY | O_CREAT | O_TRUNC);
-  std::string topology_row;
   for (std::uint64_t page_index = 0; !stop_token.stop_requested(); ++page_index) {
     const std::string text =
         client.call_site(kv::site_call::read_backup_page, backup_id, std::to_string(page_index));
@@ -50,87 +45,73 @@ SiteCopy copy_site(SiteClient client, const std::string& backup_id,
       throw_error(error_code::protocol_violation, "page {} of site {} is malformed", page_index,
                   site);
     }
-    if (page_index == 0) topology_row = page.topology_row();
     file.append_page(page);
   }
   file.sync_pages();
-  return {file.get_summary(), topology_row};
+  return file.get_summary();
 }
 
 // Returns each site's value.
-std::map<SiteId, std::string> call_sites(ConnectionList& connections, SiteSet sites,
-                                         Duration timeout, std::string_view name,
-                                         const std::string& argument = {}) {
-  return collect_from_sites(sites, [&](SiteId site, const std::stop_token& stop_token) {
-    return SiteClient(connections, site, stop_token, timeout).call_site(name, argument);
+std::vector<std::string> call_sites(const std::vector<std::string>& connection_strings,
+                                    SiteId site_count, Duration timeout, std::string_view name,
+                                    const std::string& argument = {}) {
+  std::vector<std::string> values(site_count);
+  run_until_failure(site_count, [&](std::size_t index, const std::stop_token& stop_token) {
+    values[index] =
+        SiteClient(connection_strings, index + 1, stop_token, timeout).call_site(name, argument);
   });
+  return values;
 }
 
-void remove_site_files(const std::filesystem::path& directory, SiteSet sites) {
-  for (const SiteId site : sites) std::filesystem::remove(get_site_file_path(directory, site));
-}
-
-// Copies the catalog sites of `topology`, and advances it to that of the cut.
-BackupManifest copy_cut(ConnectionList& connections, kv::Topology& topology, Duration cut_timeout,
-                        const std::filesystem::path& directory) {
-  const SiteSet sites = topology.get_catalog_sites();
+std::vector<SiteFileSummary> copy_cut(const std::vector<std::string>& connection_strings,
+                                      SiteId site_count, Duration cut_timeout,
+                                      const std::filesystem::path& directory) {
   // A failed backup may have marked only some sites. Its id would give their old state, so the new
   // id is above that of every site.
   std::uint64_t backup_id = 0;
-  for (const auto& [site, id] :
-       call_sites(connections, sites, cut_timeout, kv::site_call::get_next_backup_id)) {
+  for (const std::string& id :
+       call_sites(connection_strings, site_count, cut_timeout, kv::site_call::get_next_backup_id)) {
     backup_id = std::max<std::uint64_t>(backup_id, std::stoull(id));
   }
   storage::create_durable_directory(directory);
-  const auto copies =
-      collect_from_sites(sites, [&](SiteId site, const std::stop_token& stop_token) {
-        return copy_site({connections, site, stop_token, progress_timeout},
-                         std::to_string(backup_id), directory, stop_token);
-      });
-  // A step may be in doubt at some sites. If it is committed, its coordinator's site has the row.
-  for (const auto& [site, copy] : copies) {
-    if (copy.topology_row.empty()) continue;
-    kv::Topology stored = kv::parse_topology_row(copy.topology_row);
-    if (stored.epoch > topology.epoch) topology = std::move(stored);
-  }
-  if (const SiteId site = (topology.get_catalog_sites() - sites).get_min(); site != 0)
-    throw_error(error_code::object_not_in_prerequisite_state, "site {} was added", site);
-  BackupManifest manifest{topology};
-  for (const SiteId site : topology.get_catalog_sites())
-    manifest.files[site] = copies.at(site).file;
-  remove_site_files(directory, sites - topology.get_catalog_sites());
-  return manifest;
+  std::vector<SiteFileSummary> sites(site_count);
+  run_until_failure(site_count, [&](std::size_t index, const std::stop_token& stop_token) {
+    sites[index] = copy_site({connection_strings, index + 1, stop_token, progress_timeout},
+                             std::to_string(backup_id), directory, stop_token);
+  });
+  return sites;
 }
 
 // Any one site that hears of the backup is enough for the alert on its age.
-void record_backup(ConnectionList& connections, SiteSet sites, Duration age) {
+void record_backup(const std::vector<std::string>& connection_strings, SiteId site_count,
+                   Duration age) {
   try {
-    call_sites(connections, sites, first_cut_timeout, kv::site_call::record_backup,
+    call_sites(connection_strings, site_count, first_cut_timeout, kv::site_call::record_backup,
                std::to_string(age / 1ms));
   } catch (const Error& error) {
     fmt::print(stderr, "warning: not every site has recorded the backup: {}\n", error.message);
   }
 }
 
-BackupManifest copy_cluster(const std::vector<std::string>& urls,
-                            const std::filesystem::path& directory) {
-  kv::Topology topology = fetch_topology(urls);
-  ConnectionList connections(urls, topology);
+std::vector<SiteFileSummary> copy_cluster(const std::vector<std::string>& connection_strings,
+                                          const std::filesystem::path& directory) {
+  const SiteId site_count = fetch_site_count(connection_strings);
   for (int cut_count = 1;; ++cut_count) {
-    const SiteSet sites = topology.get_catalog_sites();
     try {
       const TimePoint cut_time = net::read_clock();
-      BackupManifest manifest = copy_cut(
-          connections, topology, cut_count == 1 ? first_cut_timeout : progress_timeout, directory);
-      write_manifest(directory, manifest);
-      record_backup(connections, topology.get_catalog_sites(), net::read_clock() - cut_time);
-      return manifest;
+      std::vector<SiteFileSummary> sites =
+          copy_cut(connection_strings, site_count,
+                   cut_count == 1 ? first_cut_timeout : progress_timeout, directory);
+      write_manifest(directory, sites);
+      record_backup(connection_strings, site_count, net::read_clock() - cut_time);
+      return sites;
     } catch (const Error& error) {
-      remove_site_files(directory, sites);  // The directory stays usable for another command.
-      const bool can_restart =
-          error.code == error_code::object_not_in_prerequisite_state || error.code == site_retired;
-      if (!can_restart || cut_count == max_cut_count) throw;
-      if (error.code == site_retired) topology = fetch_topology(urls);
+      // The directory stays usable for another command.
+      for (SiteId site = 1; site <= site_count; ++site) {
+        std::filesystem::remove(get_site_file_path(directory, site));
+      }
+      if (error.code != error_code::object_not_in_prerequisite_state || cut_count == max_cut_count)
+        throw;
       fmt::print(stderr, "The backup was interrupted, and starts again: {}\n", error.message);
     }
   }
@@ -141,15 +122,15 @@ void create_backup(const BackupArguments& arguments) {
   if (std::filesystem::exists(directory) && !std::filesystem::is_empty(directory)) {
     throw std::runtime_error(fmt::format("--output-dir {} is not empty", directory.native()));
   }
-  BackupManifest manifest;
+  std::vector<SiteFileSummary> sites;
   try {
-    manifest = copy_cluster(arguments.connection.list_connection_strings(), directory);
+    sites = copy_cluster(arguments.connection.list_connection_strings(), directory);
   } catch (const storage::StorageError& error) {
     throw_error(error.code, "cannot write the backup: {}", error.cause);
   }
   std::uint64_t byte_count = 0;
-  for (const auto& [site, file] : manifest.files) byte_count += file.byte_count;
-  fmt::print("Wrote a backup of {} sites, {} bytes, to {}.\n", manifest.files.size(), byte_count,
+  for (const SiteFileSummary& site : sites) byte_count += site.byte_count;
+  fmt::print("Wrote a backup of {} sites, {} bytes, to {}.\n", sites.size(), byte_count,
              directory.native());
 }
 

@@ -19,11 +19,6 @@ void add_changes_command(CLI::App& application) {
       ->add_flag("--initial-scan", options->has_initial_scan,
                  "First print every table and row, as of the timestamp at which the feed starts")
       ->excludes(cursor);
-  command
-      ->add_option("--consumer-delay", options->consumer_delay_seconds,
-                   "The most seconds between a line and the storing of its cursor. A retiring site "
-                   "waits this long. Default: 60")
-      ->check(CLI::Range(1, 3600));
   command->callback(
       [connection, options] { print_changes(connection->list_connection_strings(), *options); });
 }

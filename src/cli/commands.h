@@ -4,8 +4,6 @@
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 
-#include "base/id_set.h"
-
 // Each function adds subcommands to `application`. A subcommand runs as a callback of the parser,
 // and reports failure by throwing.
 namespace interlock::cli {
@@ -15,7 +13,6 @@ struct RecoveryOptions;
 
 void add_node_commands(CLI::App& application);  // init, certify, bootstrap, restore, node
 void add_local_commands(CLI::App& application);
-void add_topology_commands(CLI::App& application);
 void add_proxy_command(CLI::App& application);
 void add_demo_command(CLI::App& application);
 void add_import_command(CLI::App& application);
@@ -26,10 +23,6 @@ void add_status_command(CLI::App& application);
 
 // Adds the options that `local up` and `demo` share. `options` must outlive `command`.
 void add_local_cluster_options(CLI::App& command, LocalClusterOptions& options);
-
-// Adds an option that takes node numbers with commas between them. `nodes` must outlive `command`.
-CLI::Option* add_node_set_option(CLI::App& command, const char* name, NodeSet& nodes,
-                                 const char* help);
 
 // Adds --archive and --to-time, which need the option `backup`. `options` must outlive `command`.
 void add_recovery_options(CLI::App& command, CLI::Option* backup, RecoveryOptions& options);

@@ -6,7 +6,6 @@
 
 #include "cli/commands.h"
 #include "cli/local/connection_help.h"
-#include "cli/local/local_changes.h"
 #include "cli/local/local_cluster.h"
 
 namespace interlock::cli {
@@ -17,8 +16,6 @@ struct LocalArguments {
   LocalClusterOptions options;
   SiteId site = 0;
   std::optional<NodeId> node;
-  LocalAddition addition;
-  NodeSet removed_nodes;
   bool is_wan_only = false;
   bool is_json = false;
   bool is_recovery_forced = false;
@@ -51,7 +48,7 @@ void print_status_table(const LocalCluster& cluster) {
   print_health_table(cluster.get_config(), cluster.get_status());
   const PartitionSet partitions = cluster.open_partitions();
   const auto is_cut = [&](NodeAddress node) { return partitions.is_cut_from_wan(node); };
-  for (const SiteId site : cluster.get_config().topology.get_connected_sites()) {
+  for (SiteId site = 1; site <= cluster.get_config().sites.size(); ++site) {
     const std::vector<NodeAddress> nodes = cluster.select_nodes(site);
     const bool is_site_cut = std::ranges::all_of(nodes, is_cut);
     if (is_site_cut) fmt::print("Site {} is partitioned.\n", site);
@@ -80,8 +77,9 @@ class LocalCommandBuilder {
                             "Start the new cluster from the backup in this directory");
     add_recovery_options(*command, backup, arguments_->options.recovery);
     command->callback([arguments = arguments_] {
-      LocalCluster::configure(arguments->data_directory, arguments->options).start();
-      print_connection_help(LocalCluster(arguments->data_directory));
+      const auto cluster = LocalCluster::configure(arguments->data_directory, arguments->options);
+      cluster.start();
+      print_connection_help(cluster);
     });
   }
 
@@ -115,48 +113,13 @@ class LocalCommandBuilder {
   std::shared_ptr<LocalArguments> arguments_ = std::make_shared<LocalArguments>();
 };
 
-void add_change_commands(const LocalCommandBuilder& builder) {
-  LocalArguments& values = builder.get_arguments();
-  const auto add_addition_options = [&](CLI::App* command, const char* count_help) {
-    command->add_option("--nodes", values.addition.node_count, count_help)
-        ->check(CLI::Range(NodeId{1}, NodeId{kv::max_nodes_per_site}));
-    command
-        ->add_option("--base-port", values.addition.base_port,
-                     "The first of 3 ports for each new node. Default: after the cluster's last")
-        ->check(CLI::Range(1, UINT16_MAX));
-    return command;
-  };
-  add_addition_options(
-      builder.add_cluster_command(
-          "add-site", "Add a site with the next number, and wait until it serves",
-          [](auto& cluster, auto& arguments) { add_local_site(cluster, arguments.addition); }),
-      "The number of its nodes. Default: the cluster's --nodes-per-site");
-  builder.add_site_command(
-      "remove-site", "Retire a site that has no rows",
-      [](auto& cluster, auto& arguments) { remove_local_site(cluster, arguments.site); });
-  CLI::App* add_node = builder.add_site_command(
-      "add-node", "Add a node to a site, and wait until it serves",
-      [](auto& cluster, auto& arguments) {
-        add_local_nodes(cluster, arguments.site, arguments.addition, arguments.removed_nodes);
-      });
-  add_addition_options(add_node, "The number of new nodes. Default: 1");
-  add_node_set_option(*add_node, "--replace", values.removed_nodes,
-                      "The nodes to remove in the same change: NODE,...");
-  CLI::App* remove_node = builder.add_site_command(
-      "remove-node", "Remove a node from its site", [](auto& cluster, auto& arguments) {
-        remove_local_nodes(cluster, arguments.site, arguments.removed_nodes);
-      });
-  add_node_set_option(*remove_node, "--node", values.removed_nodes, "One or more nodes: NODE,...")
-      ->required();
-}
-
 }  // namespace
 
 void add_local_cluster_options(CLI::App& command, LocalClusterOptions& options) {
   command.add_option("--sites", options.site_count, "Default: 8")
       ->check(CLI::Range(SiteId{1}, max_site_count));
   command.add_option("--nodes-per-site", options.nodes_per_site, "Default: 3")
-      ->check(CLI::Range(NodeId{1}, NodeId{kv::max_nodes_per_site}));
+      ->check(CLI::Range(NodeId{1}, node::max_nodes_per_site));
   command.add_option_function<std::string>(
       "--rtt-ms",
       [&](const std::string& text) { options.round_trip_range = parse_round_trip_range(text); },
@@ -181,7 +144,6 @@ void add_local_commands(CLI::App& application) {
       ->add_flag("--json", builder.get_arguments().is_json, "Print JSON, with the password");
   builder.add_cluster_command("down", "Stop all processes, and keep the data",
                               [](auto& cluster, auto&) { cluster.stop(); });
-  add_change_commands(builder);
   builder
       .add_node_command("partition", "Silently drop a site's WAN traffic, or all of a node's",
                         [](auto& cluster, auto& arguments) {

@@ -1,7 +1,7 @@
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "cli/backup/restore.h"
-#include "cli/backup/restored_topology.h"
 #include "cli/commands.h"
 #include "cli/common/address_parser.h"
 #include "cli/common/cluster_directory.h"
@@ -12,12 +12,12 @@
 namespace interlock::cli {
 namespace {
 
+constexpr std::uint16_t default_sql_port = 6400;
+
 struct InitArguments {
   std::string output_directory;
   std::vector<std::string> sites;
   std::vector<std::string> settings;
-  std::optional<std::string> backup_directory;
-  RecoveryOptions recovery;
 };
 
 struct NodeArguments {
@@ -34,23 +34,21 @@ struct NodeArguments {
   }
 };
 
-kv::Topology::Site parse_site(const std::string& text) {
-  kv::Topology::Site site;
-  for (const kv::NodeEndpoints& node : parse_nodes(text)) site.nodes.push_back({.endpoints = node});
-  site.founding_node_count = site.nodes.size();
+node::SiteConfig parse_site(const std::string& text) {
+  node::SiteConfig site;
+  for (const auto address : absl::StrSplit(text, ',')) {
+    const net::Endpoint endpoint = parse_endpoint(std::string(address), default_sql_port);
+    site.nodes.push_back({.host = endpoint.host,
+                          .sql_port = endpoint.port,
+                          .peer_port = static_cast<std::uint16_t>(endpoint.port + 2),
+                          .http_port = static_cast<std::uint16_t>(endpoint.port + 1)});
+  }
   return site;
 }
 
 void initialize_cluster(const InitArguments& arguments) {
   node::ClusterConfig config;
-  for (const std::string& site : arguments.sites) config.topology.sites.push_back(parse_site(site));
-  config.topology.founding_site_count = arguments.sites.size();
-  if (arguments.backup_directory) {
-    const RestoreSource source(*arguments.backup_directory, arguments.recovery);
-    config.topology = make_restored_topology(source.get_topology(), config.topology.sites);
-    fmt::print("The sites have the numbers {}.\n",
-               fmt::join(config.topology.get_active_sites(), ", "));
-  }
+  for (const std::string& site : arguments.sites) config.sites.push_back(parse_site(site));
   for (const std::string& setting : arguments.settings) {
     node::assign_setting(config.settings, setting);
   }
@@ -59,9 +57,9 @@ void initialize_cluster(const InitArguments& arguments) {
   fmt::print(
       "Wrote {} and the certificates of {} nodes.\n"
       "The password of user {} is in {}.\n"
-      "On each node, run `interlock {}` once, then `interlock node`.\n",
+      "On each node, run `interlock bootstrap` once, then `interlock node`.\n",
       directory.get_config_path().string(), config.list_nodes().size(), config.administrator_name,
-      directory.get_password_path().string(), arguments.backup_directory ? "restore" : "bootstrap");
+      directory.get_password_path().string());
 }
 
 void add_init_command(CLI::App& application) {
@@ -76,10 +74,6 @@ void add_init_command(CLI::App& application) {
                    "SQL, PORT+1 for HTTP and PORT+2 for peers. Repeat for each site")
       ->required();
   command->add_option("--set", arguments->settings, "A setting: KEY=VALUE");
-  CLI::Option* backup =
-      command->add_option("--backup", arguments->backup_directory,
-                          "Number the sites as a restore of the backup in this directory needs");
-  add_recovery_options(*command, backup, arguments->recovery);
   command->callback([arguments] { initialize_cluster(*arguments); });
 }
 
@@ -103,7 +97,7 @@ void run_node(const NodeArguments& arguments) {
       return peer.site == address.site && partitions->is_link_cut(address, peer);
     };
   }
-  if (const int exit_status = node::run_node(options)) throw CLI::RuntimeError(exit_status);
+  node::run_node(options);
 }
 
 void issue_certificate(const NodeArguments& arguments) {
@@ -134,7 +128,7 @@ void add_node_commands(CLI::App& application) {
   certify->callback([arguments] { issue_certificate(*arguments); });
 
   CLI::App* bootstrap = application.add_subcommand(
-      "bootstrap", "Create the data directory of a new site's node; never for a later node");
+      "bootstrap", "Create the data directory of a new cluster's node; never for a replacement");
   add_node_options(*bootstrap, *arguments);
   bootstrap->callback([arguments] { node::initialize_data_directory(arguments->load_options()); });
 
@@ -147,7 +141,8 @@ void add_node_commands(CLI::App& application) {
   add_recovery_options(*restore, backup, arguments->recovery);
   restore->callback([arguments] {
     const node::NodeOptions options = arguments->load_options();
-    RestoreSource(arguments->backup_directory, arguments->recovery).restore_node(options);
+    restore_node(arguments->backup_directory, options,
+                 arguments->recovery.find_target(options.config.sites.size()));
   });
 
   CLI::App* run = application.add_subcommand("node", "Run one node until SIGTERM or SIGINT");

@@ -11,10 +11,6 @@ namespace interlock::kv {
 // machine; no key starts with 0xff.
 inline constexpr std::size_t key_space_size = 8;
 
-// A key of the catalog that never has a row. A transaction that is about to lock many tables locks
-// it exclusively first. See "Barriers" in docs/contention.md.
-inline constexpr std::string_view barrier_key{"\1\0\0\0\0\0\0\1d", 9};
-
 // The keys in [begin, end). Both bounds are always present.
 struct KeyRange {
   std::string begin;

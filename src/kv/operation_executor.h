@@ -66,7 +66,7 @@ class TransactionView : public WorkMeter {
   // Adds the deltas of `reservation` to the row at `key`, which the operation has found present.
   // That reads no counter: the result depends only on the bounds being true. Returns false, and
   // changes nothing, unless they are certain to be. A view may always return false. The program
-  // then reads and assigns the counters instead. Without deltas it is no write.
+  // then reads and assigns the counters instead.
   virtual bool reserve_row(std::string_view key, const Reservation& reservation) = 0;
   // Assigns columns of the row at `key`, which the operation last read as `old_row`. `update` has
   // no deltas (kv/column_update.h).
@@ -96,21 +96,6 @@ class TransactionView : public WorkMeter {
   }
 };
 
-// A view that takes no locks, so that peeking and claiming are plain reads, and nothing waits.
-class LocklessView : public TransactionView {
- public:
-  bool peek_row(std::string_view key, std::string& row) final {
-    return read_row(key, Access::shared, row);
-  }
-  void peek_rows(const KeyRange& range, ScanOrder order, RowVisitor visitor) final {
-    scan_rows(range, Access::shared, order, visitor);
-  }
-  bool claim_row(std::string_view key, Access access, std::string& row) final {
-    return read_row(key, access, row);
-  }
-  void refuse_waits() final {}
-};
-
 struct KeyDescription {
   std::string table_name;
   std::string key_text;  // For example "(3, 1042)".
@@ -131,11 +116,8 @@ class OperationExecutor {
   virtual proto::OperationResult execute_operation(const proto::Operation& operation,
                                                    TransactionView& view) = 0;
 
-  // True if running `operation` has no effect outside its view, so that it may run on stale rows.
-  virtual bool is_pure(const proto::Operation& /*operation*/) const { return false; }
-
   // Returns a column of `row` in units of its last digit, or nullopt if it is NULL or exceeds 64
-  // bits. `column` may have scale_flag.
+  // bits.
   virtual std::optional<std::int64_t> get_counter(std::string_view row,
                                                   std::uint32_t column) const = 0;
   // Applies the `update` of the commit `stamp` to `row`. An assignment has no effect if the row

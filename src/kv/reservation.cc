@@ -16,8 +16,7 @@ namespace {
 
 ColumnMask get_columns(const LinearExpression& expression) {
   ColumnMask columns;
-  for (const LinearTerm& term : expression)
-    columns |= ColumnMask::from_column(term.column & ~scale_flag);
+  for (const LinearTerm& term : expression) columns |= ColumnMask::from_column(term.column);
   return columns;
 }
 

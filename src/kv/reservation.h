@@ -28,10 +28,6 @@ struct CounterDelta {
 };
 using CounterDeltas = absl::InlinedVector<CounterDelta, 1>;
 
-// Added to a column in a bound, it names the column's number of fractional digits instead of its
-// value. Only an assignment changes that number, which is the unit of a delta.
-inline constexpr std::uint32_t scale_flag = std::uint32_t{1} << 31;
-
 struct LinearTerm {
   bool operator==(const LinearTerm&) const = default;
 
@@ -50,7 +46,7 @@ struct CounterBound {
 
 // Adds to counters of one row without reading them, provided that all `bounds` hold. The bounds
 // combine CHECK constraints, WHERE conditions and the types' ranges, so each column of `deltas` has
-// one of its own. One without deltas only keeps its bounds true.
+// one of its own.
 struct Reservation {
   Access get_access() const;
   // Returns the deltas as an update (kv/column_update.h).

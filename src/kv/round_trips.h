@@ -21,14 +21,12 @@ enum class RoundTripCause : std::uint8_t {
   too_large,          // Running it twice would take longer than a round trip.
   earlier_result,     // An earlier result could not be shown to hold together with a locked one.
   speculation_off,
-  advisory_lock,
 };
 
 // In the order of RoundTripCause.
 inline constexpr auto round_trip_cause_names = std::to_array<std::string_view>(
     {"commit", "read", "not_mirrored", "mirror_behind", "pending_change", "failed_validation",
-     "error_or_no_write", "lock_dependent", "too_large", "earlier_result", "speculation_off",
-     "advisory_lock"});
+     "error_or_no_write", "lock_dependent", "too_large", "earlier_result", "speculation_off"});
 
 // Counts of round trips between sites, by RoundTripCause.
 struct RoundTripCounts {

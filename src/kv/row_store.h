@@ -43,9 +43,6 @@ class RowReader {
       if (!visitor(key, is_present ? std::optional<std::string_view>(row) : std::nullopt)) return;
     }
   }
-  // Loads those of `keys` that are in memory into the processor's cache; see base/prefetch.h.
-  virtual void prefetch_rows(std::span<const std::string_view> /*keys*/) const {}
-
   // True if reads of uncached rows currently take too long for the replica thread. A read on
   // another thread caches its row. Only a hint; called on the replica thread.
   virtual bool needs_prefetch() const { return false; }
@@ -128,10 +125,6 @@ class RowStore : public RowReader {
   // Returns the number of rows in `range`, to within a small factor, or 0 if it is not known.
   // Unlike the other methods it is thread-safe, and may block on I/O.
   virtual std::size_t estimate_row_count(const KeyRange& /*range*/) const { return 0; }
-  // A rougher estimate_row_count() that reads no row, so that an event loop can call it.
-  virtual std::size_t estimate_row_count_from_metadata(const KeyRange& /*range*/) const {
-    return 0;
-  }
   // As estimate_row_count(), for the bytes that the rows take on disk or wait to be written.
   virtual std::size_t estimate_byte_count(const KeyRange& /*range*/) const { return 0; }
 

@@ -10,10 +10,10 @@
 
 namespace interlock::kv {
 
-// A session's process id is unique in the cluster. Its decimal digits are the site, two for the
-// node, and five for a sequence number.
-inline constexpr std::uint32_t process_ids_per_node = 100'000;
-inline constexpr std::uint32_t process_ids_per_site = 100 * process_ids_per_node;
+// A session's process id is unique in the cluster. Its decimal digits are the site, one for the
+// node, and six for a sequence number.
+inline constexpr std::uint32_t process_ids_per_node = 1'000'000;
+inline constexpr std::uint32_t process_ids_per_site = 10 * process_ids_per_node;
 
 constexpr std::uint32_t get_first_process_id(NodeAddress node) {
   return node.site * process_ids_per_site + node.node * process_ids_per_node;

@@ -9,7 +9,6 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "kv/round_trips.h"
-#include "kv/topology.h"
 #include "proto/operation.pb.h"
 
 namespace interlock::kv {
@@ -81,14 +80,7 @@ class TransactionService {
                          std::function<void(Result<proto::TextTable>)> on_result) = 0;
 
   virtual SiteId get_home_site() const = 0;
-  // Returns the topology of the cluster file, which may be outdated. The catalog has the current
-  // one.
-  virtual const Topology& get_initial_topology() const = 0;
-  // Returns the newest topology that this node has received, without a transaction. It is for site
-  // calls: a statement's rows are at the sites of its catalog.
-  virtual std::shared_ptr<const Topology> get_known_topology() const {
-    return std::make_shared<Topology>(get_initial_topology());
-  }
+  virtual SiteId get_site_count() const = 0;
   // May be too low until a round or a call has completed, such as the first read of the catalog.
   virtual ClusterVersion get_cluster_version() const = 0;
 };

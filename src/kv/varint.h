@@ -5,7 +5,6 @@
 #include <string_view>
 
 #include "base/error.h"
-#include "base/varint.h"
 
 // The fields of write batches and updates. A function that consumes `input` removes the field from
 // its front, and throws Error if `input` ends inside it.
@@ -13,6 +12,11 @@ namespace interlock::kv {
 
 [[noreturn]] inline void throw_truncated_field() {
   throw Error(error_code::data_corrupted, "write batch ends inside a field");
+}
+
+inline void append_varint(std::string& output, std::uint64_t value) {
+  for (; value >= 0x80; value >>= 7) output.push_back(static_cast<char>(value | 0x80));
+  output.push_back(static_cast<char>(value));
 }
 
 inline std::uint64_t consume_varint(std::string_view& input) {

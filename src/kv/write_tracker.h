@@ -36,10 +36,6 @@ class WriteTracker {
     }
     return false;
   }
-  // The same for the key space of `key`.
-  bool has_later_write(std::string_view key, std::uint64_t batch_count) const {
-    return last_batches_[get_slot(key)] > batch_count;
-  }
 
  private:
   static std::size_t get_slot(std::string_view key) {

@@ -23,10 +23,6 @@ bool is_within_key_space(std::string_view key, std::string_view end_key) {
   return end_key <= prefix;
 }
 
-KeySpace::Target make_target(std::string_view key, std::string_view end_key) {
-  return {key, end_key, absl::HashOf(key, end_key)};
-}
-
 void add_to_tree(KeySpace& space, LockEntry& entry) {
   if (space.range_count > 0) {
     space.insertions_since_range = 0;
@@ -53,7 +49,7 @@ LockEntry& EntryIndex::find_or_create_entry(std::string_view key, std::string_vi
     end_key = {};
   }
   KeySpace& space = key_spaces_[get_key_space_prefix(key)];
-  const KeySpace::Target target = make_target(key, end_key);
+  const KeySpace::Target target{key, end_key, absl::HashOf(key, end_key)};
   const std::size_t earlier_count = space.entries.size();
   LockEntry& entry = **space.entries.lazy_emplace(target, [&](const auto& construct) {
     construct(std::make_unique<LockEntry>(space, key, end_key, target.hash));
@@ -67,17 +63,6 @@ LockEntry& EntryIndex::find_or_create_entry(std::string_view key, std::string_vi
   }
   add_to_tree(space, entry);
   return entry;
-}
-
-void EntryIndex::prefetch_request(TransactionId id, std::string_view key,
-                                  bool is_shared_widely) const {
-  const auto space = key_spaces_.find(get_key_space_prefix(key));
-  if (space == key_spaces_.end()) return;
-  const auto& entries = space->second.entries;
-  const KeySpace::Target target = make_target(key, {});
-  if (!is_shared_widely) return entries.prefetch(target);
-  if (const auto entry = entries.find(target); entry != entries.end())
-    (*entry)->holders.prefetch_holder(id);
 }
 
 void EntryIndex::erase_if_unused(LockEntry& entry) {

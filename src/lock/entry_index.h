@@ -52,14 +52,6 @@ class EntryIndex {
   // Destroys `entry` if it has neither holders nor waiters.
   void erase_if_unused(LockEntry& entry);
 
-  // Prefetches what a request of `id` for the single `key` reads first: its slot in the index, or,
-  // if `is_shared_widely`, its slot among the holders, because such an entry is cached already.
-  void prefetch_request(TransactionId id, std::string_view key, bool is_shared_widely) const;
-  // Prefetches what erase_if_unused() reads besides `entry`.
-  static void prefetch_slot(const LockEntry& entry) {
-    entry.key_space.entries.prefetch(KeySpace::Target{{}, {}, entry.hash});
-  }
-
  private:
   absl::node_hash_map<std::string, KeySpace> key_spaces_;
 };

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
@@ -13,7 +13,6 @@
 #include <utility>
 #include <vector>
 
-#include "base/id_map.h"
 #include "lock/escrow.h"
 #include "lock/interval_tree.h"
 #include "lock/lock_table.h"
@@ -71,11 +70,8 @@ class HolderMap {
   Holder get_holder(TransactionId id) const {
     if (is_first(id)) return first_;
     if (!others_) return {};
-    const Holder* holder = others_->holders.find(id);
-    return holder == nullptr ? Holder() : *holder;
-  }
-  void prefetch_holder(TransactionId id) const {
-    if (others_ && !is_first(id)) others_->holders.prefetch_slot(id);
+    const auto position = others_->holders.find(id);
+    return position == others_->holders.end() ? Holder() : position->second;
   }
   bool contains(TransactionId id) const { return !get_holder(id).mode.empty(); }
 
@@ -84,15 +80,17 @@ class HolderMap {
     if (is_first(id)) return std::exchange(first_, holder);
     Holder previous;
     if (others_) {
-      previous = others_->holders.extract(id);
-      if (!previous.mode.empty()) others_->modes.remove_mode(previous.mode);
+      if (const auto node = others_->holders.extract(id)) {
+        previous = node.mapped();
+        others_->modes.remove_mode(previous.mode);
+      }
     }
     if (first_.mode.empty()) {
       first_id_ = id;
       first_ = holder;
     } else if (!holder.mode.empty()) {
       if (!others_) others_ = std::make_unique<Others>();
-      others_->holders[id] = holder;
+      others_->holders.emplace(id, holder);
       others_->modes.add_mode(holder.mode);
     }
     return previous;
@@ -109,8 +107,8 @@ class HolderMap {
   // Tests the holders, in no particular order, until `predicate` is true.
   bool has_holder(absl::FunctionRef<bool(TransactionId, const LockMode&)> predicate) const {
     if (!first_.mode.empty() && predicate(first_id_, first_.mode)) return true;
-    return others_ && std::ranges::any_of(others_->holders.get_elements(), [&](const auto& holder) {
-             return predicate(holder.id, holder.value.mode);
+    return others_ && std::ranges::any_of(others_->holders, [&](const auto& holder) {
+             return predicate(holder.first, holder.second.mode);
            });
   }
 
@@ -124,7 +122,7 @@ class HolderMap {
 
  private:
   struct Others {
-    IdMap<Holder> holders;
+    absl::flat_hash_map<TransactionId, Holder> holders;
     ModeCounts modes;
   };
 
@@ -161,21 +159,20 @@ struct LockEntry {
   LockEntry(KeySpace& space, std::string_view key, std::string_view end_key,
             std::size_t bounds_hash)
       : key_space(space), hash(bounds_hash), key_size(key.size()), is_range(!end_key.empty()) {
-    bounds.resize(key.size() + (is_range ? end_key.size() : 1));
-    std::ranges::copy(end_key, std::ranges::copy(key, bounds.begin()).out);
+    bounds.reserve(key.size() + end_key.size() + 1);
+    bounds.append(key).append(is_range ? end_key : std::string_view("\0", 1));
   }
 
-  std::string_view get_bounds() const { return {bounds.data(), bounds.size()}; }
-  std::string_view get_key() const { return get_bounds().substr(0, key_size); }
+  std::string_view get_key() const { return std::string_view(bounds).substr(0, key_size); }
   std::string_view get_end_key() const {
-    return is_range ? get_bounds().substr(key_size) : std::string_view();
+    return is_range ? std::string_view(bounds).substr(key_size) : std::string_view();
   }
   // The interval of a single key ends at its successor, the key followed by a zero byte.
-  Interval get_interval() const { return {get_key(), is_range ? get_end_key() : get_bounds()}; }
+  Interval get_interval() const { return {get_key(), is_range ? get_end_key() : bounds}; }
 
   KeySpace& key_space;
-  std::size_t hash;                      // Of the key and the end key.
-  absl::InlinedVector<char, 32> bounds;  // The key, followed by the end key or a zero byte.
+  std::size_t hash;    // Of the key and the end key.
+  std::string bounds;  // The key, followed by the end key or a zero byte.
   std::size_t key_size;
   bool is_range;
   bool is_marked = false;  // Scratch space for visiting each entry once.
@@ -185,17 +182,6 @@ struct LockEntry {
   ModeCounts waiter_modes;
   int waiting_holder_count = 0;
   std::unique_ptr<Escrow> escrow;  // Set while reservations are outstanding.
-};
-
-// What one transaction holds and waits for.
-struct TransactionLocks {
-  Priority priority = no_priority;
-  // False only if each of its locks reads every column that it may assign.
-  bool may_assign_blindly = false;
-  EntryList held_entries;  // In order of first acquisition.
-  LockEntry* waiting_entry = nullptr;
-  std::list<Waiter>::iterator waiter;                    // Valid with waiting_entry.
-  std::unique_ptr<kv::Reservation> waiting_reservation;  // What waiter->reservation points to.
 };
 
 }  // namespace interlock::lock

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <cstddef>
@@ -11,7 +10,6 @@
 #include <string_view>
 #include <vector>
 
-#include "base/id_map.h"
 #include "base/ids.h"
 #include "kv/access.h"
 #include "kv/reservation.h"
@@ -19,6 +17,7 @@
 namespace interlock::lock {
 
 using LockMode = kv::Access;
+inline const char* get_mode_name(const LockMode& mode) { return kv::get_access_name(mode); }
 
 enum class LockStatus : std::uint8_t {
   granted,
@@ -56,12 +55,6 @@ struct Wakeup {
 using CounterReader =
     std::function<std::optional<std::int64_t>(std::string_view key, std::uint32_t column)>;
 
-class EntryIndex;
-struct LockEntry;
-struct TransactionLocks;
-struct Waiter;
-using EntryList = absl::InlinedVector<LockEntry*, 12>;
-
 // The locks of one site; docs/locks.md states the grant rules. A transaction has at most one
 // waiting request. Not thread-safe. Performs no I/O and reads no clock: the caller owns the timers.
 // Returned string_views are valid until the next non-const call.
@@ -71,52 +64,54 @@ class LockTable {
   ~LockTable();
 
   // Applies to the transaction's later requests. It must not be waiting.
-  void set_priority(TransactionId id, Priority priority);
+  void set_priority(TransactionId transaction, Priority priority);
 
   // request.mode has no reservation. Requesting a held lock again is granted at once.
-  [[nodiscard]] LockStatus acquire_lock(TransactionId id, const LockRequest& request);
+  [[nodiscard]] LockStatus acquire_lock(TransactionId transaction, const LockRequest& request);
 
   // Grants `reservation` if its conditions, and those of the key's other holders, are true under
   // every outcome of the outstanding reservations. Each grant adds to the transaction's earlier
   // deltas on the key, which are certain to it.
-  [[nodiscard]] LockStatus acquire_reservation(TransactionId id, std::string_view key,
+  [[nodiscard]] LockStatus acquire_reservation(TransactionId transaction, std::string_view key,
                                                const kv::Reservation& reservation);
 
   // Undoes the deltas of the transaction's newest reservation on `key`. The transaction keeps its
   // lock and the reservation's bounds.
-  [[nodiscard]] std::vector<Wakeup> revoke_reservation(TransactionId id, std::string_view key);
+  [[nodiscard]] std::vector<Wakeup> revoke_reservation(TransactionId transaction,
+                                                       std::string_view key);
 
   // Reinstate a prepared transaction's logged locks on a new leader, without checking for
   // conflicts. Like reads, bounds are not restored: they last only as long as the lease.
-  void restore_lock(TransactionId id, const LockRequest& request);
-  void restore_deltas(TransactionId id, std::string_view key, const kv::CounterDeltas& deltas);
+  void restore_lock(TransactionId transaction, const LockRequest& request);
+  void restore_deltas(TransactionId transaction, std::string_view key,
+                      const kv::CounterDeltas& deltas);
 
   // The transaction's deltas have become visible to the CounterReader, but it keeps its locks until
   // its commit is durable.
-  void begin_commit(TransactionId id);
+  void begin_commit(TransactionId transaction);
 
   // Must end every transaction that made a request, even a refused one.
   // Cancels the transaction's wait and releases all its locks. If it has committed, its writes must
   // already be visible to the CounterReader. An unknown transaction is ignored.
-  [[nodiscard]] std::vector<Wakeup> release_locks(TransactionId id);
+  [[nodiscard]] std::vector<Wakeup> release_locks(TransactionId transaction);
 
   // Releases the transaction's reads, except those that were requested with is_logged, and those
   // that its writes depend on: the existence of their rows, and all of a row that is locked as by
   // FOR UPDATE. The transaction must not be waiting.
-  [[nodiscard]] std::vector<Wakeup> release_unlogged_locks(TransactionId id);
+  [[nodiscard]] std::vector<Wakeup> release_unlogged_locks(TransactionId transaction);
 
   // Gives up the right to assign from each lock of the transaction that overlaps `request`, and for
   // which `may_release` returns true.
   using LockPredicate = absl::FunctionRef<bool(const LockRequest& held)>;
-  [[nodiscard]] std::vector<Wakeup> release_assignments(TransactionId id,
+  [[nodiscard]] std::vector<Wakeup> release_assignments(TransactionId transaction,
                                                         const LockRequest& request,
                                                         LockPredicate may_release);
 
   // Turns the transaction's exclusive lock on the single `key`, if any, into a logged shared lock.
-  [[nodiscard]] std::vector<Wakeup> downgrade_lock(TransactionId id, std::string_view key);
+  [[nodiscard]] std::vector<Wakeup> downgrade_lock(TransactionId transaction, std::string_view key);
 
   // Removes the transaction's waiting request, if any. It keeps the locks that it holds.
-  [[nodiscard]] std::vector<Wakeup> cancel_wait(TransactionId id);
+  [[nodiscard]] std::vector<Wakeup> cancel_wait(TransactionId transaction);
 
   // Returns the holders that `waiter` waits for, in id order. For a reservation whose answer
   // depends on outstanding reservations, these are the key's other reservation holders. The result
@@ -124,50 +119,29 @@ class LockTable {
   std::vector<TransactionId> get_blocking_holders(TransactionId waiter) const;
   // Returns the earlier waiters that `waiter` may not overtake, in id order.
   std::vector<TransactionId> get_blocking_waiters(TransactionId waiter) const;
-  // False if no other transaction waits for a key that `id` has locked.
-  bool may_hold_awaited_lock(TransactionId id) const;
   // Returns transactions of which each waits for the next, and the last for the first, which is
   // `waiter`. The result is empty if a search of bounded length finds no such cycle.
   std::vector<TransactionId> find_cycle(TransactionId waiter) const;
 
-  // Returns the columns of `key` that other transactions than `id` may assign.
-  kv::ColumnMask get_columns_assigned_by_others(TransactionId id, std::string_view key);
-  // Visits the other transactions that may assign a column of a row that `id` may assign,
-  // with repetitions, until `visitor` returns false. Returns false if `id` reads every
+  // Returns the columns of `key` that other transactions than `transaction` may assign.
+  kv::ColumnMask get_columns_assigned_by_others(TransactionId transaction, std::string_view key);
+  // Visits the other transactions that may assign a column of a row that `transaction` may assign,
+  // with repetitions, until `visitor` returns false. Returns false if `transaction` reads every
   // column that it may assign, which excludes other assigners for as long as it keeps its reads.
-  bool visit_concurrent_assigners(TransactionId id,
+  bool visit_concurrent_assigners(TransactionId transaction,
                                   absl::FunctionRef<bool(TransactionId)> visitor) const;
 
-  std::optional<LockRequest> get_waiting_request(TransactionId id) const;
+  std::optional<LockRequest> get_waiting_request(TransactionId transaction) const;
   // Returns one element for each key or range, in order of first acquisition.
-  std::vector<LockRequest> get_held_locks(TransactionId id) const;
+  std::vector<LockRequest> get_held_locks(TransactionId transaction) const;
   // Returns the number of keys and ranges that the transaction holds in any mode.
-  std::size_t get_lock_count(TransactionId id) const;
+  std::size_t get_lock_count(TransactionId transaction) const;
   // Returns the sum of get_lock_count() over all transactions.
   std::size_t get_total_lock_count() const;
 
-  // These load memory for later calls; see base/prefetch.h. The first two depths of
-  // prefetch_locks() are the transaction's own state, and the next two are its locks.
-  void prefetch_request(TransactionId id, const LockRequest& request) const;
-  void prefetch_locks(TransactionId id, int depth) const;
-
  private:
-  TransactionLocks* find_transaction(TransactionId id) const;
-  TransactionLocks& get_transaction(TransactionId id);
-  LockStatus acquire_entry(std::string_view key, std::string_view end_key, Waiter request);
-  void restore_entry(std::string_view key, std::string_view end_key, const Waiter& request);
-  bool is_certain_refusal(LockEntry& entry, const Waiter& request) const;
-  LockStatus try_grant(LockEntry& entry, const Waiter& request, TransactionLocks& transaction);
-  LockStatus try_reserve(LockEntry& entry, const Waiter& request, TransactionLocks& transaction);
-  void add_holder(LockEntry& entry, const Waiter& request, TransactionLocks& transaction);
-  std::vector<Wakeup> grant_waiters(EntryList changed_entries);
-  bool examine_queue(LockEntry& entry, std::vector<Wakeup>& wakeups);
-
-  CounterReader read_counter_;
-  const std::unique_ptr<EntryIndex> index_;
-  IdMap<std::unique_ptr<TransactionLocks>> transactions_;
-  std::uint64_t last_sequence_ = 0;
-  std::size_t total_lock_count_ = 0;
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
 };
 
 }  // namespace interlock::lock

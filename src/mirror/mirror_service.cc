@@ -1,12 +1,8 @@
 #include "mirror/mirror_service.h"
 
-#include <absl/functional/function_ref.h>
-
 #include <algorithm>
-#include <array>
 #include <utility>
 
-#include "base/error.h"
 #include "base/random.h"
 #include "mirror/site_mirror.h"
 
@@ -16,7 +12,12 @@ namespace {
 class Service final : public MirrorService {
  public:
   Service(const MirrorOptions& options, MirrorSet& views, MirrorEnvironment& environment)
-      : options_(options), views_(views), environment_(environment), random_(options.seed) {}
+      : options_(options), views_(views), environment_(environment), random_(options.seed) {
+    mirrors_.resize(options.site_count + 1);
+    for (SiteId site = 1; site <= options.site_count; ++site) {
+      if (site != options.own_site) reset_mirror(site);
+    }
+  }
 
   void configure_mirrors(MirrorConfiguration configuration) override {
     environment_.post_task([this, configuration = std::move(configuration)] {
@@ -25,23 +26,17 @@ class Service final : public MirrorService {
       }
       environment_.set_standby(configuration.urgency == proto::Subscription::STANDBY);
       key_spaces_ = configuration.key_spaces;
-      for (const SiteId site : configuration.retired_sources - deleted_sources_) {
-        deleted_sources_.insert(site);
-        views_.publish_view(site, {});
-        mirrors_[site].reset();
-        environment_.discard_store(site);
-      }
-      for (const SiteId site : configuration.sources) {
-        if (!mirrors_[site]) reset_mirror(site);
+      for (SiteId site = 1; site <= options_.site_count; ++site) {
+        if (site == options_.own_site) continue;
         if (key_spaces_.empty()) environment_.discard_store(site);
-        use_mirror(site, [&](SiteMirror& mirror) { mirror.configure_mirror(configuration); });
+        if (!release_discarded_store(site)) mirrors_[site]->configure_mirror(configuration);
       }
     });
   }
 
   void receive_message(NodeAddress source, proto::StreamMessage message) override {
-    if (source.site >= mirrors_.size() || !mirrors_[source.site]) return;
-    use_mirror(source.site, [&](SiteMirror& mirror) { mirror.receive_message(message); });
+    if (source.site == options_.own_site || release_discarded_store(source.site)) return;
+    mirrors_.at(source.site)->receive_message(message);
   }
 
  private:
@@ -51,17 +46,10 @@ class Service final : public MirrorService {
         std::make_unique<SiteMirror>(source, options_, views_, environment_, random_);
   }
 
-  // Skips `action` if the store is discarded, and discards it if `action` meets malformed data.
-  void use_mirror(SiteId source, absl::FunctionRef<void(SiteMirror&)> action) {
-    if (environment_.is_store_discarded(source)) return reset_mirror(source);
-    try {
-      action(*mirrors_[source]);
-    } catch (const Error& error) {
-      environment_.log_event(
-          fmt::format("rebuilding the mirror of site {}: {}", source, error.message));
-      environment_.discard_store(source);
-      reset_mirror(source);
-    }
+  bool release_discarded_store(SiteId source) {
+    if (!environment_.is_store_discarded(source)) return false;
+    reset_mirror(source);
+    return true;
   }
 
   const MirrorOptions options_;
@@ -69,8 +57,7 @@ class Service final : public MirrorService {
   MirrorEnvironment& environment_;
   Random random_;
   kv::KeySpaceSet key_spaces_;
-  SiteSet deleted_sources_;
-  std::array<std::unique_ptr<SiteMirror>, max_site_count + 1> mirrors_;  // By SiteId.
+  std::vector<std::unique_ptr<SiteMirror>> mirrors_;  // By SiteId.
 };
 
 }  // namespace

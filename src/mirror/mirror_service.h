@@ -18,6 +18,7 @@ inline constexpr Duration configuration_interval = 100ms;
 
 struct MirrorOptions {
   SiteId own_site;
+  SiteId site_count;
   mvcc::VersionStoreOptions versions;  // For each source.
   // A checkpoint starts after this much of the source's log. It must be well below what the source
   // retains, or a restart rebuilds the mirror.
@@ -50,8 +51,6 @@ class MirrorEnvironment {
 
 struct MirrorConfiguration {
   kv::KeySpaceSet key_spaces;  // The rows of all others are erased.
-  SiteSet sources;
-  SiteSet retired_sources;  // Their mirrors are deleted.
   // By SiteId: the node to follow, or 0 to leave that mirror as it is.
   std::vector<NodeId> source_nodes;
   proto::Subscription::Urgency urgency = proto::Subscription::ACTIVE;

@@ -6,7 +6,8 @@
 
 namespace interlock::mirror {
 
-MirrorSet::MirrorSet(SiteId own_site) : own_site_(own_site), slots_(max_site_count + 1) {
+MirrorSet::MirrorSet(SiteId own_site, SiteId site_count)
+    : own_site_(own_site), slots_(site_count + 1) {
   publish_mirrored_key_spaces({});
 }
 

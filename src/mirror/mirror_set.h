@@ -6,12 +6,10 @@
 #include <mutex>
 #include <vector>
 
-#include "base/id_set.h"
 #include "base/ids.h"
 #include "base/published.h"
 #include "base/time.h"
 #include "kv/key_space_set.h"
-#include "kv/topology.h"
 #include "mvcc/version_view.h"
 
 namespace interlock::mirror {
@@ -49,16 +47,7 @@ struct SiteView {
 // docs/mirrors.md. No method waits for a publisher's work. Thread-safe.
 class MirrorSet {
  public:
-  explicit MirrorSet(SiteId own_site);
-
-  // Returns the sites that may have a view, including the own one. It can lag behind the catalog.
-  SiteSet get_sites() const { return sites_.load(std::memory_order_relaxed); }
-  void publish_sites(SiteSet sites) { sites_ = sites | SiteSet{own_site_}; }
-  // Returns the newest topology that the replica has, or null before it has started.
-  std::shared_ptr<const kv::Topology> get_topology() const { return topology_.load(); }
-  void publish_topology(const kv::Topology& topology) {
-    topology_.store(std::make_shared<kv::Topology>(topology));
-  }
+  MirrorSet(SiteId own_site, SiteId site_count);
 
   // Returns null if nothing of `site`, which may be the own one, is readable. A call is *demand*: a
   // node without any keeps its views only roughly current, and catches up in about a round trip.
@@ -93,9 +82,7 @@ class MirrorSet {
   };
 
   const SiteId own_site_;
-  std::atomic<SiteSet> sites_ = SiteSet{own_site_};
   mutable std::vector<Slot> slots_;  // By SiteId.
-  Published<kv::Topology> topology_;
   Published<kv::KeySpaceSet> mirrored_key_spaces_;
   mutable std::atomic<bool> has_demand_ = false;
 };

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/check.h"
-#include "base/error.h"
 #include "base/serialization.h"
 #include "mirror/compression.h"
 
@@ -16,11 +15,6 @@ namespace {
 constexpr std::uint32_t state_format_version = 1;
 // Copied rows count less toward a checkpoint, because the source keeps them for ever.
 constexpr std::uint64_t copied_bytes_divisor = 8;
-
-void decode_message(std::string_view encoded, google::protobuf::MessageLite& message) {
-  if (!parse_message(encoded, message))
-    throw_error(error_code::data_corrupted, "an encoded {} is malformed", message.GetTypeName());
-}
 
 }  // namespace
 
@@ -72,7 +66,7 @@ void SiteMirror::restore_checkpoint() {
     copier_->restore_state(state);
     for (const std::string& encoded : state.prepares()) {
       proto::PrepareRecord prepare;
-      decode_message(encoded, prepare);
+      CHECK(parse_message(encoded, prepare));
       add_prepare(prepare);
     }
     versions_->finish_entry(0, {}, environment_.get_time());
@@ -120,7 +114,7 @@ void SiteMirror::receive_batch(const proto::ChangeBatch& batch) {
 
   google::protobuf::Arena arena;
   auto& entry = *google::protobuf::Arena::CreateMessage<proto::EntryPayload>(&arena);
-  decode_message(batch.entry(), entry);
+  CHECK(parse_message(batch.entry(), entry));
   if (batch.kind() != proto::ChangeBatch::CHANGES) {
     for (const proto::Record& record : entry.records())
       listed_prepares_.push_back(record.prepare());
@@ -144,7 +138,6 @@ void SiteMirror::apply_changes(const proto::ChangeBatch& batch, proto::EntryPayl
   }
   versions_->set_log_index(batch.position().index());
   if (batch.lacks_versions()) versions_->discard_history(batch.max_timestamp());
-  versions_->prefetch_prepares(entry.records());
   for (proto::Record& record : *entry.mutable_records()) {
     if (batch.lacks_versions() && record.has_commit()) {
       copier_->record_writes(record.commit().writes());
@@ -188,10 +181,6 @@ void SiteMirror::apply_record(proto::Record& record, LogicalTime max_timestamp) 
 }
 
 void SiteMirror::add_prepare(proto::PrepareRecord& prepare) {
-  if (versions_->get_prepares().contains(TransactionId{prepare.transaction_id()})) {
-    throw_error(error_code::data_corrupted, "transaction_id={} is prepared twice",
-                prepare.transaction_id());
-  }
   versions_->add_prepare(
       TransactionId{prepare.transaction_id()}, prepare.vote_time(),
       {std::move(*prepare.mutable_writes()), std::move(*prepare.mutable_locks())});
@@ -278,10 +267,7 @@ void SiteMirror::update_ready_key_spaces() {
     // The history's bases lack the copied rows, and those have no versions.
     versions_->discard_history(start_timestamp_);
     versions_->start_history(environment_.get_time());
-    if (complete.size() == key_spaces_.size()) {
-      unsaved_bytes_ = options_.checkpoint_log_bytes;
-      environment_.log_event(fmt::format("the mirror of site {} is ready", source_));
-    }
+    if (complete.size() == key_spaces_.size()) unsaved_bytes_ = options_.checkpoint_log_bytes;
   }
   ready_key_spaces_ =
       complete.empty() ? nullptr : std::make_shared<const kv::KeySpaceSet>(std::move(complete));

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <functional>
 
-#include "kv/row_reads.h"
 #include "mvcc/change.h"
 
 namespace interlock::mvcc {
@@ -22,6 +21,11 @@ bool Snapshot::is_conflict(const Version& version) const {
   }
   return version.owner->decision_entry.load(std::memory_order_relaxed) > sources_.entry_count &&
          (version.vote <= point_.timestamp || point_.is_uncertain(version));
+}
+
+void Snapshot::visit_conflicts(
+    KeySpan span, absl::FunctionRef<void(const Version&, std::string_view key)> visitor) const {
+  for (const Change* change : find_conflicts(span)) visitor(*change->version, change->write.key);
 }
 
 Snapshot::SpanChanges Snapshot::collect_changes(
@@ -137,25 +141,34 @@ std::vector<Snapshot::Changes> Snapshot::SpanChanges::group_by_key() const {
 void Snapshot::scan_rows(const kv::KeyRange& range, kv::ScanOrder order,
                          kv::RowVisitor visitor) const {
   if (range.begin >= range.end) return;
+  const bool is_ascending = order == kv::ScanOrder::ascending;
   const SpanChanges visible = find_visible_changes({range.begin, range.end});
-  if (visible.is_empty()) return sources_.base->scan_rows(range, order, visitor);
-
   std::vector<Changes> groups = visible.group_by_key();
-  if (order == kv::ScanOrder::descending) std::ranges::reverse(groups);
-  auto next_group = groups.begin();
+  if (visible.is_empty()) {
+    return sources_.base->scan_rows(range, order, visitor);
+  }
+  if (is_ascending) std::ranges::reverse(groups);  // The next one is last.
+
   std::string buffer;
+  bool should_continue = true;
   const auto visit_row = [&](std::string_view key, std::optional<std::string_view> row) {
-    return !row || visible.is_erased(key) || visitor(key, *row);
+    should_continue = !row || visible.is_erased(key) || visitor(key, *row);
   };
-  const auto peek_changed_key = [&] {
-    return next_group == groups.end() ? std::nullopt : std::optional(get_key(*next_group));
+  const auto visit_next_group = [&](std::optional<std::string_view> stored_row) {
+    visit_row(get_key(groups.back()), apply_changes(groups.back(), stored_row, buffer));
+    groups.pop_back();
   };
-  const auto visit_changed_key = [&](std::optional<std::string_view> stored_row) {
-    const Changes group = *next_group++;
-    return visit_row(get_key(group), apply_changes(group, stored_row, buffer));
-  };
-  kv::scan_with_overlay(*sources_.base, range, order, peek_changed_key, visit_changed_key,
-                        visit_row);
+  sources_.base->scan_rows(range, order, [&](std::string_view key, std::string_view row) {
+    while (should_continue && !groups.empty()) {
+      const int comparison = get_key(groups.back()).compare(key);
+      if (is_ascending ? comparison > 0 : comparison < 0) break;
+      visit_next_group(comparison == 0 ? std::optional(row) : std::nullopt);
+      if (comparison == 0) return should_continue;
+    }
+    if (should_continue) visit_row(key, row);
+    return should_continue;
+  });
+  while (should_continue && !groups.empty()) visit_next_group(std::nullopt);
 }
 
 void Snapshot::scan_partitions(const kv::KeyRange& range, std::size_t partition_count,

@@ -9,7 +9,6 @@
 #include <span>
 #include <vector>
 
-#include "base/id_set.h"
 #include "base/ids.h"
 #include "kv/operation_executor.h"
 #include "kv/row_store.h"
@@ -24,16 +23,17 @@ struct ReadPoint {
   // read began. It was not if it voted here after that, or if its home site's clock, read after
   // that, is at most `timestamp`. The read must not miss an uncertain write.
   bool is_uncertain(const Version& version) const {
-    return version.vote <= observed_clock && !collected_sites.contains(get_home_site(version.id));
+    return version.vote <= observed_clock &&
+           (collected_sites >> get_home_site(version.id) & 1) == 0;
   }
 
   LogicalTime timestamp = 0;
-  LogicalTime observed_clock = 0;  // This site's clock after the read began; 0 for a stale read.
-  SiteSet collected_sites;         // Those whose clocks count toward `timestamp`.
+  LogicalTime observed_clock = 0;     // This site's clock after the read began; 0 for a stale read.
+  std::uint64_t collected_sites = 0;  // Bit N is set if site N's clock counts toward `timestamp`.
 };
 
 // One site's rows at a timestamp: a base that has no later commit, under the versions up to that
-// timestamp that were applied after it. The rows are right except where find_conflicts() reports
+// timestamp that were applied after it. The rows are right except where visit_conflicts() reports
 // a conflict. Immutable, and thread-safe unless it is live.
 class Snapshot final : public kv::RowReader {
  public:
@@ -53,9 +53,12 @@ class Snapshot final : public kv::RowReader {
   const ReadPoint& get_read_point() const { return point_; }
   bool is_live() const { return sources_.base != sources_.epochs.front()->base.get(); }
 
-  // Returns the changes to `span` whose versions are undecided, uncertain, or above the timestamp
-  // of a live snapshot: by key, for each key the prepares before the commits, and last the erased
-  // ranges. They are valid as long as this object.
+  // Visits the versions that change `span` and are undecided, uncertain, or above the timestamp of
+  // a live snapshot. `key` is the changed key, or the start of an erased range.
+  void visit_conflicts(KeySpan span,
+                       absl::FunctionRef<void(const Version&, std::string_view key)> visitor) const;
+  // Returns the changes that visit_conflicts() reports: by key, for each key the prepares before
+  // the commits, and last the erased ranges. They are valid as long as this object.
   std::vector<const Change*> find_conflicts(KeySpan span) const;
   // Visits every undecided or committed version that is uncertain, whatever it changes.
   void visit_uncertain_versions(absl::FunctionRef<void(const Version&)> visitor) const;

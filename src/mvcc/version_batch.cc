@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/check.h"
-#include "base/prefetch.h"
 #include "kv/query_meter.h"
 #include "kv/reservation.h"
 
@@ -76,14 +75,9 @@ bool Version::visit_keys(absl::FunctionRef<void(std::string_view key)> visitor) 
   bool has_only_keys = true;
   kv::visit_writes(writes, [&](const kv::Write& write) {
     has_only_keys = has_only_keys && write.kind != kv::WriteKind::erase_range;
-    if (write.kind != kv::WriteKind::updated_row) visitor(write.key);
+    visitor(write.key);
   });
   return has_only_keys;
-}
-
-void Version::prefetch_bytes() const {
-  interlock::prefetch_bytes(writes);
-  interlock::prefetch_bytes(locks);
 }
 
 void VersionBatch::add_shared(std::shared_ptr<const WriteSet> writes, LogicalTime timestamp) {

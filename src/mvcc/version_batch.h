@@ -70,7 +70,6 @@ struct Version {
   const VersionContents& get_contents() const;
   // Visits the changed keys without decoding the version. Returns false if it erases a range too.
   bool visit_keys(absl::FunctionRef<void(std::string_view key)> visitor) const;
-  void prefetch_bytes() const;
   std::size_t get_byte_count() const { return writes.size() + locks.size(); }
 
   TransactionId id;

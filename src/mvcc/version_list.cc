@@ -1,12 +1,9 @@
 #include "mvcc/version_list.h"
 
 #include <algorithm>
-#include <bit>
-#include <span>
 
 #include "base/check.h"
 #include "base/hash.h"
-#include "base/sort_unique.h"
 #include "kv/key_space_set.h"
 #include "kv/query_meter.h"
 
@@ -67,22 +64,14 @@ void VersionList::update_index() const {
   if (indexed_batch_count_ == batch_count_) return;
   const kv::QueryMeter::Scope unmetered(nullptr);  // The index outlives the statement.
   const std::lock_guard lock(index_mutex_);
-  absl::InlinedVector<const VersionBatch*, 8> batches;
-  {
-    const std::lock_guard batches_lock(batches_mutex_);
-    for (const auto& batch : std::span(batches_).subspan(indexed_batch_count_))
-      batches.push_back(batch.get());
-  }
+  const Batches batches = list_batches(indexed_batch_count_);
   std::size_t byte_count = 0;
-  for (const VersionBatch* batch : batches) {
-    // Another core has written them.
-    for (const Version& version : batch->get_versions()) version.prefetch_bytes();
+  for (const auto& batch : batches) {
     for (const Version& version : batch->get_versions()) {
       index_version(version);
       if (!is_large(version)) byte_count += version.get_byte_count();
     }
   }
-  link_postings();
   unindexed_bytes_ -= byte_count;
   indexed_batch_count_ += batches.size();
 }
@@ -91,31 +80,22 @@ void VersionList::index_version(const Version& version) const {
   const auto ordinal = static_cast<std::uint32_t>(index_.versions.size());
   index_.versions.push_back(&version);
   const auto add_key = [&](std::string_view key) {
-    index_.postings.push_back({hash_key(key), ordinal});
+    std::uint32_t& last_posting = index_.last_postings[hash_key(key)];
+    index_.postings.push_back({ordinal, last_posting});
+    last_posting = index_.postings.size() - 1;
+    index_.key_spaces[kv::get_key_space(key)].unsorted_keys.emplace_back(key, ordinal);
   };
   if (is_large(version) || !version.visit_keys(add_key)) index_.wide_versions.push_back(ordinal);
 }
 
-void VersionList::link_postings() const {
-  std::vector<std::uint32_t>& buckets = index_.last_postings;
-  std::size_t& linked_count = index_.linked_posting_count;
-  if (buckets.size() < 2 * index_.postings.size()) {
-    buckets.assign(std::bit_ceil(4 * index_.postings.size()), 0);
-    linked_count = 1;
-  }
-  for (; linked_count < index_.postings.size(); ++linked_count) {
-    Posting& posting = index_.postings[linked_count];
-    posting.previous_posting =
-        std::exchange(buckets[posting.hash & (buckets.size() - 1)], linked_count);
-  }
-}
-
 void VersionList::find_key(std::string_view key, Matches& matches) const {
   Ordinals ordinals;
-  const std::uint32_t hash = hash_key(key);
-  for (std::uint32_t index = index_.last_postings[hash & (index_.last_postings.size() - 1)];
-       index != 0; index = index_.postings[index].previous_posting) {
-    if (index_.postings[index].hash == hash) ordinals.push_back(index_.postings[index].ordinal);
+  if (const auto last = index_.last_postings.find(hash_key(key));
+      last != index_.last_postings.end()) {
+    for (std::uint32_t posting = last->second; posting != 0;
+         posting = index_.postings[posting].previous_posting) {
+      ordinals.push_back(index_.postings[posting].ordinal);
+    }
   }
   append_matches(ordinals, matches);
 }
@@ -124,14 +104,6 @@ void VersionList::find_range(KeySpan span, Matches& matches) const {
   Ordinals ordinals;
   const std::uint64_t last_key_space = kv::get_key_space(span.end);
   const std::lock_guard lock(index_mutex_);
-  for (std::uint32_t& ordinal = index_.scanned_version_count; ordinal < index_.versions.size();
-       ++ordinal) {
-    const kv::QueryMeter::Scope unmetered(nullptr);
-    if (is_large(*index_.versions[ordinal])) continue;
-    index_.versions[ordinal]->visit_keys([&](std::string_view key) {
-      index_.key_spaces[kv::get_key_space(key)].unsorted_keys.emplace_back(key, ordinal);
-    });
-  }
   for (auto entry = index_.key_spaces.lower_bound(kv::get_key_space(span.begin));
        entry != index_.key_spaces.end() && entry->first <= last_key_space; ++entry) {
     auto& [unsorted_keys, sorted_keys] = entry->second;
@@ -148,7 +120,8 @@ void VersionList::find_range(KeySpan span, Matches& matches) const {
 void VersionList::append_matches(Ordinals& ordinals, Matches& matches) const {
   if (ordinals.empty() && index_.wide_versions.empty()) return;
   ordinals.insert(ordinals.end(), index_.wide_versions.begin(), index_.wide_versions.end());
-  sort_unique(ordinals);
+  std::ranges::sort(ordinals);
+  ordinals.erase(std::ranges::unique(ordinals).begin(), ordinals.end());
   for (const std::uint32_t ordinal : ordinals) matches.push_back(index_.versions[ordinal]);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <atomic>
@@ -42,9 +43,8 @@ class VersionList {
   using Ordinals = absl::InlinedVector<std::uint32_t, 8>;  // Indexes into Index::versions.
 
   struct Posting {
-    std::uint32_t hash;
     std::uint32_t ordinal;
-    std::uint32_t previous_posting;  // In the same bucket; 0 ends the chain.
+    std::uint32_t previous_posting;  // With the same hash; 0 ends the chain.
   };
   // Most key spaces are never scanned, so their keys stay unsorted.
   struct KeySpaceIndex {
@@ -53,13 +53,9 @@ class VersionList {
   };
   struct Index {
     std::vector<const Version*> versions;
-    // One for each key of each version. The first `linked_posting_count` are in their buckets.
+    absl::flat_hash_map<std::uint32_t, std::uint32_t> last_postings;  // By the hash of a key.
     std::vector<Posting> postings{1};
-    std::size_t linked_posting_count = 1;
-    std::vector<std::uint32_t> last_postings;  // By bucket: the low bits of a key's hash.
-    // Only a search for a range extends these two.
     absl::btree_map<std::uint64_t, KeySpaceIndex> key_spaces;
-    std::uint32_t scanned_version_count = 0;
     // Every search returns these: large versions, which sort their own keys once for all lists, and
     // those that erase a range.
     Ordinals wide_versions;
@@ -67,7 +63,6 @@ class VersionList {
 
   void update_index() const;
   void index_version(const Version& version) const;
-  void link_postings() const;
   void find_key(std::string_view key, Matches& matches) const;
   void find_range(KeySpan span, Matches& matches) const;
   void append_matches(Ordinals& ordinals, Matches& matches) const;

@@ -1,14 +1,12 @@
 #include "mvcc/version_store.h"
 
 #include <absl/container/flat_hash_set.h>
-#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 #include <ranges>
 #include <utility>
 
 #include "base/check.h"
-#include "base/prefetch.h"
 
 namespace interlock::mvcc {
 namespace {
@@ -21,28 +19,6 @@ constexpr std::size_t max_merged_bytes = std::size_t{128} << 10;
 constexpr std::size_t large_batch_bytes = std::size_t{1} << 20;
 
 }  // namespace
-
-void VersionStore::prefetch_prepares(
-    const google::protobuf::RepeatedPtrField<proto::Record>& records) const {
-  for (const proto::Record& record : records) {
-    if (record.has_prepare()) prepares_.prefetch(TransactionId{record.prepare().transaction_id()});
-    if (record.has_decision())
-      prepares_.prefetch(TransactionId{record.decision().transaction_id()});
-  }
-  absl::InlinedVector<const WriteSet*, 32> decided;
-  for (const proto::Record& record : records) {
-    if (!record.has_decision()) continue;
-    const auto prepare = prepares_.find(TransactionId{record.decision().transaction_id()});
-    if (prepare == prepares_.end()) continue;
-    const WriteSet* writes = decided.emplace_back(prepare->second.get());
-    __builtin_prefetch(writes);
-    __builtin_prefetch(&writes->decision_entry);
-  }
-  for (const WriteSet* writes : decided) {
-    prefetch_bytes(writes->sealed.writes);
-    prefetch_bytes(writes->sealed.locks);
-  }
-}
 
 void VersionStore::add_prepare(TransactionId id, LogicalTime vote, kv::SealedWrites sealed) {
   std::shared_ptr<const WriteSet>& writes = prepares_[id];

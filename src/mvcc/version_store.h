@@ -47,9 +47,6 @@ class VersionStore {
                         std::shared_ptr<const void> store_owner = nullptr)
       : rows_(rows), options_(options), store_owner_(std::move(store_owner)) {}
 
-  // Overlaps the cache misses of the decisions among `records`, whose prepares are a round trip
-  // old.
-  void prefetch_prepares(const google::protobuf::RepeatedPtrField<proto::Record>& records) const;
   // The records of one log entry, in order, followed by finish_entry().
   void add_prepare(TransactionId id, LogicalTime vote, kv::SealedWrites sealed);
   void abort_prepared(TransactionId id);

@@ -4,13 +4,10 @@
 
 #include "base/serialization.h"
 #include "net/framing.h"
-#include "net/stream_pacer.h"
 
 namespace interlock::net {
 namespace {
 
-// The batches that clients wait for are smaller.
-constexpr std::size_t min_bulk_frame_bytes = std::size_t{192} << 10;
 // Further messages are dropped while this much is unsent.
 constexpr std::size_t max_queued_bytes = std::size_t{96} << 20;
 // The backlog is encoded while less than this is unsent.
@@ -40,7 +37,6 @@ class OutboundLink::Connection final : public StreamHandler {
   // Returns the buffer to which the caller appends `size` bytes.
   std::string& prepare_output(std::size_t size) {
     sent_byte_count_ += size;
-    if (size >= min_bulk_frame_bytes) bulk_end_offset_ = sent_byte_count_;
     return stream_.get_output_buffer();
   }
 
@@ -58,12 +54,6 @@ class OutboundLink::Connection final : public StreamHandler {
       deadline_ = now + acknowledgement_timeout;
     }
     return now >= deadline_;
-  }
-
-  void update_max_rate(TimePoint now) {
-    const std::uint32_t rate = pacer_.update_rate(stream_.get_transfer_sample(),
-                                                  acknowledged_byte_count_ < bulk_end_offset_, now);
-    if (std::exchange(max_rate_, rate) != rate) stream_.set_max_rate(rate);
   }
 
   void handle_tls_established() override {
@@ -99,9 +89,6 @@ class OutboundLink::Connection final : public StreamHandler {
   std::uint64_t sent_byte_count_ = 0;
   std::uint64_t acknowledged_byte_count_ = 0;
   bool has_new_acknowledgement_ = false;
-  std::uint64_t bulk_end_offset_ = 0;  // `sent_byte_count_` after the last bulk frame.
-  StreamPacer pacer_;
-  std::uint32_t max_rate_ = StreamPacer::unlimited_rate;
 };
 
 OutboundLink::OutboundLink(EventLoop& loop, const TlsContext& tls, LinkOptions options)
@@ -116,30 +103,16 @@ std::size_t OutboundLink::send_message(const google::protobuf::MessageLite& mess
   const std::size_t payload_size = message.ByteSizeLong();
   const std::size_t frame_size = frame_header_size + payload_size;
   if (payload_size > max_payload_size || get_queued_byte_count() >= max_queued_bytes) return 0;
-  append_measured_message(message, payload_size, start_frame(payload_size));
-  has_new_frame_ = true;
-  connect_if_due();
-  return frame_size;
-}
 
-void OutboundLink::keep_connected() {
-  if (std::exchange(has_new_frame_, false)) return;
-  start_frame(0);
-  connect_if_due();
-}
-
-std::string& OutboundLink::start_frame(std::size_t payload_size) {
-  std::string& buffer = is_established_
-                            ? connections_.front().prepare_output(frame_header_size + payload_size)
-                            : waiting_frames_;
+  std::string& buffer =
+      is_established_ ? connections_.front().prepare_output(frame_size) : waiting_frames_;
   append_frame_header(buffer, payload_size);
-  return buffer;
-}
-
-void OutboundLink::connect_if_due() {
-  if (is_established_) return;
-  last_waiting_frame_time_ = read_clock();
-  if (last_waiting_frame_time_ >= next_attempt_time_) start_attempt(last_waiting_frame_time_);
+  append_measured_message(message, payload_size, buffer);
+  if (!is_established_) {
+    last_waiting_frame_time_ = read_clock();
+    if (last_waiting_frame_time_ >= next_attempt_time_) start_attempt(last_waiting_frame_time_);
+  }
+  return frame_size;
 }
 
 std::size_t OutboundLink::queue_message(std::unique_ptr<google::protobuf::MessageLite> message) {
@@ -172,7 +145,6 @@ void OutboundLink::run_timers(TimePoint now) {
   while (!connections_.empty() && connections_.front().check_timeout(now)) {
     remove_connection(connections_.front(), "it does not answer");
   }
-  if (is_established_ && options_.is_background) connections_.front().update_max_rate(now);
   const bool is_in_use = now < last_waiting_frame_time_ + connect_timeout;
   if (!is_established_ && is_in_use && now >= next_attempt_time_) start_attempt(now);
 }

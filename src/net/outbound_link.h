@@ -21,7 +21,6 @@ struct LinkOptions {
   Endpoint endpoint;
   std::string expected_identity;
   StreamOptions stream;
-  bool is_background = false;  // It yields to other traffic; see StreamPacer.
 };
 
 // The sending side of one stream to one peer. It connects on demand and drops what it cannot
@@ -47,8 +46,6 @@ class OutboundLink {
   }
   // Totals over all of the link's connections, except the most recent segments of one that failed.
   LinkCounters read_counters();
-  // Sends an empty frame, unless there was another since the last call.
-  void keep_connected();
   // Call it about every 100 ms.
   void run_timers(TimePoint now);
 
@@ -56,9 +53,6 @@ class OutboundLink {
   class Connection;
 
   std::size_t get_queued_byte_count() const;
-  // Returns the buffer to which the caller appends the payload.
-  std::string& start_frame(std::size_t payload_size);
-  void connect_if_due();
   void send_backlog();
   void start_attempt(TimePoint now);
   void adopt_connection(Connection& connection);
@@ -74,7 +68,6 @@ class OutboundLink {
   std::list<Connection> connections_;
   bool is_established_ = false;
   bool is_failure_logged_ = false;
-  bool has_new_frame_ = false;  // Since the last keep_connected().
   // Queued since the last attempt started. Each attempt holds the frames from before its start, so
   // a frame is dropped only when an attempt that is younger than the frame fails.
   std::string waiting_frames_;

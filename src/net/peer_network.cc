@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration timer_interval = 100ms;
 constexpr Duration acknowledgement_interval = 300ms;
-constexpr Duration keepalive_interval = 2s;
 constexpr Duration handshake_timeout = 5s;
 constexpr Duration rejection_log_interval = 10s;
 // Past this count a new connection replaces the oldest, so a flood cannot lock peers out.
@@ -54,7 +53,6 @@ class PeerNetwork::InboundConnection final : public StreamHandler {
     received_byte_count_ += bytes.size();
     network_.counters_.received_bytes += bytes.size();
     const bool is_valid = reader_.read_frames(bytes, [&](std::string_view payload) {
-      if (payload.empty()) return;  // From OutboundLink::keep_connected().
       ++network_.counters_.received_messages;
       network_.on_message_(preamble_.source, payload);
     });
@@ -86,7 +84,7 @@ class PeerNetwork::InboundConnection final : public StreamHandler {
     if (!preamble.has_value()) return network_.reject_connection(*this, preamble.error().message);
     preamble_ = *preamble;
     if (preamble_.destination != network_.options_.address ||
-        preamble_.source == preamble_.destination) {
+        !network_.options_.peers.contains(preamble_.source)) {
       return network_.reject_connection(
           *this, fmt::format("it connects site {} node {} to site {} node {}",
                              preamble_.source.site, preamble_.source.node,
@@ -139,11 +137,10 @@ OutboundLink* PeerNetwork::open_link(NodeAddress destination, std::uint8_t strea
     if (peer == options_.peers.end()) return nullptr;
     LinkOptions options{
         .preamble = {options_.address, destination, stream_index},
-        .endpoint = peer->second.endpoint,
+        .endpoint = peer->second,
         .expected_identity = format_node_identity(options_.cluster_id, destination)};
     if (destination.site != options_.address.site) {
       options.stream.congestion_control = options_.wan_congestion_control;
-      options.is_background = options_.is_background;
     }
     link = links_
                .try_emplace({destination, stream_index},
@@ -184,13 +181,6 @@ LinkCounters PeerNetwork::read_link_counters(NodeAddress destination, std::uint8
 TimePoint PeerNetwork::run_timers(TimePoint now) {
   if (now < next_timer_time_) return next_timer_time_;
   next_timer_time_ = now + timer_interval;
-  if (standing_stream_index_ && now >= next_keepalive_time_) {
-    next_keepalive_time_ = now + keepalive_interval;
-    for (const auto& [address, peer] : options_.peers) {
-      if (address.site != options_.address.site && !peer.is_removed)
-        open_link(address, *standing_stream_index_)->keep_connected();
-    }
-  }
   for (const auto& [key, link] : links_) link->run_timers(now);
   for (InboundConnection& connection : authenticated_) connection.send_acknowledgement(now);
   while (!unauthenticated_.empty() &&

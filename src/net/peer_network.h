@@ -20,21 +20,12 @@ namespace interlock::net {
 
 class PeerNetwork;
 
-struct Peer {
-  Endpoint endpoint;        // Where this node connects to it.
-  bool is_removed = false;  // It gets no standing stream.
-};
-using PeerMap = absl::btree_map<NodeAddress, Peer>;
-
 struct PeerNetworkOptions {
   std::string cluster_id;
   NodeAddress address;
   std::optional<Endpoint> listen_endpoint;
-  // The possible destinations. Any node with a certificate of the cluster may be a source: it may
-  // have been added while this one was down.
-  PeerMap peers;
-  std::string wan_congestion_control;  // For connections to other sites.
-  bool is_background = false;          // Those connections yield to other traffic.
+  absl::btree_map<NodeAddress, Endpoint> peers;  // Where this node connects to each other node.
+  std::string wan_congestion_control;            // For connections to other sites.
   // If set, it may return a network on another loop, which then takes that inbound connection.
   std::function<PeerNetwork*(const Preamble&)> find_receiver;
 };
@@ -56,7 +47,7 @@ struct PeerCounters {
 // the thread of its loop.
 class PeerNetwork {
  public:
-  // `source` is authenticated. `payload` is valid during the call, and is not empty.
+  // `source` is authenticated. `payload` is valid during the call.
   using MessageHandler = std::function<void(NodeAddress source, std::string_view payload)>;
 
   // Throws Error if it cannot listen.
@@ -75,15 +66,6 @@ class PeerNetwork {
   // Both return zeros for a stream that has not been used.
   std::size_t get_backlog_byte_count(NodeAddress destination, std::uint8_t stream_index) const;
   LinkCounters read_link_counters(NodeAddress destination, std::uint8_t stream_index);
-
-  // While it is set, this stream stays connected to every node of the other sites, so that a
-  // failover does not wait two round trips for its handshakes.
-  void set_standing_stream(std::optional<std::uint8_t> stream_index) {
-    standing_stream_index_ = stream_index;
-  }
-
-  // A peer's endpoint must not change.
-  void set_peers(PeerMap peers) { options_.peers = std::move(peers); }
 
   // Runs the timers that are due, and returns the next deadline.
   TimePoint run_timers(TimePoint now);
@@ -105,15 +87,13 @@ class PeerNetwork {
 
   EventLoop& loop_;
   const TlsContext tls_;
-  PeerNetworkOptions options_;
+  const PeerNetworkOptions options_;
   const MessageHandler on_message_;
   absl::btree_map<std::pair<NodeAddress, std::uint8_t>, std::unique_ptr<OutboundLink>> links_;
   std::list<InboundConnection> unauthenticated_;  // Oldest first.
   std::list<InboundConnection> authenticated_;
   std::optional<Listener> listener_;
   PeerCounters counters_;
-  std::optional<std::uint8_t> standing_stream_index_;
-  TimePoint next_keepalive_time_;
   TimePoint next_timer_time_;
   TimePoint next_rejection_log_time_;
 };

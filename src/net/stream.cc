@@ -98,7 +98,6 @@ class Stream::State : public std::enable_shared_from_this<State> {
     return unencrypted_.get_size() + unwritten_.get_size();
   }
 
-  int get_descriptor() { return socket_.native_handle(); }
   LinkCounters get_link_counters() {
     return is_connected_ ? read_link_counters(socket_.native_handle()) : LinkCounters();
   }
@@ -317,13 +316,6 @@ Stream::~Stream() { state_->close(); }
 std::string& Stream::get_output_buffer() { return state_->get_output_buffer(); }
 std::size_t Stream::get_unsent_byte_count() const { return state_->get_unsent_byte_count(); }
 LinkCounters Stream::get_link_counters() const { return state_->get_link_counters(); }
-TransferSample Stream::get_transfer_sample() const {
-  return read_transfer_sample(state_->get_descriptor());
-}
-void Stream::set_max_rate(std::uint32_t bytes_per_second) {
-  set_socket_option(state_->get_descriptor(), SOL_SOCKET, SO_MAX_PACING_RATE,
-                    static_cast<int>(bytes_per_second));
-}
 void Stream::request_drain_notification() { state_->request_drain_notification(); }
 void Stream::set_reading_paused(bool is_paused) { state_->set_reading_paused(is_paused); }
 std::string Stream::get_peer_identity() const { return state_->get_peer_identity(); }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstddef>
-#include <cstdint>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -11,7 +10,6 @@
 #include "net/endpoint.h"
 #include "net/event_loop.h"
 #include "net/listener.h"
-#include "net/tcp_statistics.h"
 #include "net/tls.h"
 
 namespace interlock::net {
@@ -56,9 +54,6 @@ class Stream {
   std::string& get_output_buffer();
   std::size_t get_unsent_byte_count() const;
   LinkCounters get_link_counters() const;
-  // These two require an established connection.
-  TransferSample get_transfer_sample() const;
-  void set_max_rate(std::uint32_t bytes_per_second);
   // Asks for one StreamHandler::handle_output_drained(), once all output is written.
   void request_drain_notification();
 

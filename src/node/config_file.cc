@@ -4,7 +4,6 @@
 #include <toml++/toml.h>
 
 #include <algorithm>
-#include <boost/crc.hpp>
 #include <sstream>
 
 #include "base/error.h"
@@ -48,27 +47,13 @@ class TableReader {
     return value.as_string()->get();
   }
 
-  std::int64_t get_integer(std::string_view key, std::int64_t minimum, std::int64_t maximum) const {
-    const toml::node& value = get_value(key);
-    const std::optional<std::int64_t> number = value.value_exact<std::int64_t>();
-    if (!number || *number < minimum || *number > maximum)
-      reject_value(value,
-                   fmt::format("{} must be an integer from {} to {}", key, minimum, maximum));
-    return *number;
-  }
-
   std::uint16_t get_port(std::string_view key) const {
-    return static_cast<std::uint16_t>(get_integer(key, 1, UINT16_MAX));
-  }
-
-  // Returns the value of the key `state`, which is absent for an active site or node.
-  template <typename State>
-  State get_state(State last) const {
-    if (!contains("state")) return State::active;
-    for (int value = 1; value <= static_cast<int>(last); ++value) {
-      if (kv::get_state_name(State{value}) == get_string("state")) return State{value};
+    const toml::node& value = get_value(key);
+    const std::int64_t port = value.value_exact<std::int64_t>().value_or(0);
+    if (port < 1 || port > UINT16_MAX) {
+      reject_value(value, fmt::format("{} must be an integer from 1 to {}", key, UINT16_MAX));
     }
-    reject_value(get_value("state"), "unknown state " + get_string("state"));
+    return static_cast<std::uint16_t>(port);
   }
 
   const toml::array& get_array(std::string_view key) const {
@@ -104,80 +89,22 @@ void read_settings(const toml::node& node, const std::string& key, SettingValues
   }
 }
 
-// Covers what only a change of the topology may alter. Hosts and ports can be edited.
-std::string compute_checksum(const kv::Topology& topology) {
-  std::string text = fmt::format("{} {}", topology.epoch, topology.founding_site_count);
-  for (const kv::Topology::Site& site : topology.sites) {
-    text += fmt::format("\n{} {} {}", kv::get_state_name(site.state), site.founding_node_count,
-                        site.successor);
-    for (const kv::Topology::Node& node : site.nodes)
-      text += fmt::format(" {}", kv::get_state_name(node.state));
-  }
-  boost::crc_32_type checksum;
-  checksum.process_bytes(text.data(), text.size());
-  return fmt::format("{:08x}", checksum.checksum());
-}
-
-// Appends a node to the last site of `config`.
-void read_node(const toml::node& value, ClusterConfig& config) {
-  const TableReader table(value, {"node", "state", "host", "sql_port", "peer_port", "http_port",
+NodeConfig read_node(const toml::node& value, std::int64_t number) {
+  const TableReader table(value, {"node", "host", "sql_port", "peer_port", "http_port",
                                   "listen_host", "wan_host", "wan_port"});
-  std::vector<kv::Topology::Node>& nodes = config.topology.sites.back().nodes;
-  kv::Topology::Node& node = nodes.emplace_back();
-  table.check_integer("node", std::ssize(nodes));
-  node.state = table.get_state(kv::NodeState::removed);
-  const NodeAddress address{config.topology.sites.size(), nodes.size()};
-  if (config.topology.is_removed(address) && !table.contains("host")) return;
-  node.endpoints = {table.get_string("host"), table.get_port("sql_port"),
-                    table.get_port("peer_port"), table.get_port("http_port")};
-  if (table.contains("listen_host")) config.listen_hosts[address] = table.get_string("listen_host");
+  table.check_integer("node", number);
+  NodeConfig node{table.get_string("host"), table.get_port("sql_port"), table.get_port("peer_port"),
+                  table.get_port("http_port")};
+  if (table.contains("listen_host")) node.listen_host = table.get_string("listen_host");
   if (table.contains("wan_host") || table.contains("wan_port")) {
-    node.endpoints.wan_host = table.get_string("wan_host");
-    node.endpoints.wan_port = table.get_port("wan_port");
+    node.wan_address = {table.get_string("wan_host"), table.get_port("wan_port")};
   }
-}
-
-void read_site(const toml::node& value, ClusterConfig& config) {
-  const TableReader table(value, {"site", "state", "founding_node_count", "successor", "nodes"});
-  kv::Topology::Site& site = config.topology.sites.emplace_back();
-  table.check_integer("site", std::ssize(config.topology.sites));
-  site.state = table.get_state(kv::SiteState::retired);
-  for (const toml::node& node : table.get_array("nodes")) read_node(node, config);
-  site.founding_node_count = table.contains("founding_node_count")
-                                 ? table.get_integer("founding_node_count", 0, kv::max_node_id)
-                                 : std::ssize(site.nodes);
-  if (table.contains("successor"))
-    site.successor = table.get_integer("successor", 1, max_site_count);
-}
-
-// A file without the table `topology` is at epoch 0. The data directories check its counts.
-void read_topology(const TableReader& root, ClusterConfig& config) {
-  kv::Topology& topology = config.topology;
-  std::vector<NodeId> node_counts;
-  for (const toml::node& site : root.get_array("sites")) {
-    read_site(site, config);
-    node_counts.emplace_back(topology.sites.back().nodes.size());
-  }
-  topology.founding_site_count = topology.sites.size();
-  std::string expected_checksum = compute_checksum(kv::Topology::make_founding(node_counts));
-  if (root.contains("topology")) {
-    const TableReader table(root.get_value("topology"),
-                            {"epoch", "founding_site_count", "checksum"});
-    topology.epoch = table.get_integer("epoch", 1, INT64_MAX);
-    topology.founding_site_count = table.get_integer("founding_site_count", 1, max_site_count);
-    expected_checksum = table.get_string("checksum");
-  }
-  if (compute_checksum(topology) != expected_checksum) {
-    throw Error(error_code::invalid_parameter_value,
-                "its sites, nodes or epoch were edited by hand. Undo the edit, and use `interlock "
-                "topology` to change the cluster");
-  }
+  return node;
 }
 
 ClusterConfig read_cluster(const toml::table& document) {
-  const TableReader root(document,
-                         {"format_version", "cluster_id", "database", "certificate_directory",
-                          "administrator", "settings", "topology", "sites"});
+  const TableReader root(document, {"format_version", "cluster_id", "database",
+                                    "certificate_directory", "administrator", "settings", "sites"});
   root.check_integer("format_version", format_version);
   const TableReader administrator(root.get_value("administrator"), {"name", "verifier"});
   ClusterConfig config{.cluster_id = root.get_string("cluster_id"),
@@ -186,7 +113,14 @@ ClusterConfig read_cluster(const toml::table& document) {
                        .administrator_verifier = administrator.get_string("verifier"),
                        .certificate_directory = root.get_string("certificate_directory")};
   if (root.contains("settings")) read_settings(root.get_value("settings"), "", config.settings);
-  read_topology(root, config);
+  for (const toml::node& value : root.get_array("sites")) {
+    const TableReader site(value, {"site", "nodes"});
+    site.check_integer("site", std::ssize(config.sites) + 1);
+    std::vector<NodeConfig>& nodes = config.sites.emplace_back().nodes;
+    for (const toml::node& node : site.get_array("nodes")) {
+      nodes.push_back(read_node(node, std::ssize(nodes) + 1));
+    }
+  }
   return config;
 }
 
@@ -196,35 +130,16 @@ std::string quote_string(const std::string& text) {
   return quoted.str();
 }
 
-std::string format_node(const ClusterConfig& config, NodeAddress address) {
-  const auto& [state, endpoints] = *config.topology.find_node(address);
-  std::string text = fmt::format("  {{ node = {}", address.node);
-  if (state != kv::NodeState::active)
-    text += fmt::format(", state = \"{}\"", kv::get_state_name(state));
-  if (endpoints.host.empty()) return text + " },\n";
-  text += fmt::format(", host = {}, sql_port = {}, peer_port = {}, http_port = {}",
-                      quote_string(endpoints.host), endpoints.sql_port, endpoints.peer_port,
-                      endpoints.http_port);
-  if (config.listen_hosts.contains(address))
-    text += ", listen_host = " + quote_string(config.listen_hosts.at(address));
-  if (!endpoints.wan_host.empty()) {
-    text += fmt::format(", wan_host = {}, wan_port = {}", quote_string(endpoints.wan_host),
-                        endpoints.wan_port);
+std::string format_node(const NodeConfig& node, NodeId number) {
+  std::string text =
+      fmt::format("  {{ node = {}, host = {}, sql_port = {}, peer_port = {}, http_port = {}",
+                  number, quote_string(node.host), node.sql_port, node.peer_port, node.http_port);
+  if (node.listen_host) text += ", listen_host = " + quote_string(*node.listen_host);
+  if (node.wan_address) {
+    text += fmt::format(", wan_host = {}, wan_port = {}", quote_string(node.wan_address->host),
+                        node.wan_address->port);
   }
   return text + " },\n";
-}
-
-std::string format_site(const ClusterConfig& config, SiteId id) {
-  const kv::Topology::Site& site = config.topology.get_site(id);
-  std::string text = fmt::format("\n[[sites]]\nsite = {}\n", id);
-  if (site.state != kv::SiteState::active)
-    text += fmt::format("state = \"{}\"\n", kv::get_state_name(site.state));
-  if (site.founding_node_count != site.nodes.size())
-    text += fmt::format("founding_node_count = {}\n", site.founding_node_count);
-  if (site.successor != 0) text += fmt::format("successor = {}\n", site.successor);
-  text += "nodes = [\n";
-  for (NodeId node = 1; node <= site.nodes.size(); ++node) text += format_node(config, {id, node});
-  return text + "]\n";
 }
 
 }  // namespace
@@ -260,14 +175,13 @@ void save_config(const ClusterConfig& config, const std::filesystem::path& path)
   for (const auto& [key, value] : config.settings) {
     text += fmt::format("{} = {}\n", quote_string(key), quote_string(value));
   }
-  const kv::Topology& topology = config.topology;
-  if (topology.epoch != 0) {
-    text += fmt::format(
-        "\n# `interlock topology` writes the rest. Only hosts and ports may be edited.\n"
-        "[topology]\nepoch = {}\nfounding_site_count = {}\nchecksum = \"{}\"\n",
-        topology.epoch, topology.founding_site_count, compute_checksum(topology));
+  for (SiteId site = 1; site <= config.sites.size(); ++site) {
+    text += fmt::format("\n[[sites]]\nsite = {}\nnodes = [\n", site);
+    for (NodeId node = 1; node <= config.sites[site - 1].nodes.size(); ++node) {
+      text += format_node(config.get_node({site, node}), node);
+    }
+    text += "]\n";
   }
-  for (SiteId site = 1; site <= topology.sites.size(); ++site) text += format_site(config, site);
   storage::replace_file(path, text);
 }
 

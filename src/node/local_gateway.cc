@@ -9,7 +9,7 @@ LocalGateway::LocalGateway(net::EventLoop& loop, ReplicaThread& replica, const N
           loop, [this](proto::GatewayReply reply) { gateway_->receive_reply(std::move(reply)); })),
       requests_(replica.create_request_channel()) {
   gateway_ = txn::create_gateway({.address = options.address,
-                                  .topology = options.config.topology,
+                                  .site_count = static_cast<SiteId>(options.config.sites.size()),
                                   .gateway_index = index_,
                                   .seed = generate_seed(),
                                   .mirrors = &replica.get_views(),

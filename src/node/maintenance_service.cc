@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "sql/catalog/keys.h"
+
 namespace interlock::node {
 
 TimePoint MaintenanceService::finish_turn(TimePoint now) {
@@ -26,9 +28,25 @@ void MaintenanceService::poll_replica() {
                          [](std::string_view message) { spdlog::info("{}", message); });
   }
   replica_.read_local_rows([this](const kv::RowReader& store) {
-    loop_.post([this, rows = rows_.read_rows(store)] {
-      if (maintenance_) maintenance_->observe_rows(rows);
+    scan_changed_jobs(store);
+    loop_.post([this, rows = job_rows_] {
+      if (maintenance_) maintenance_->observe_jobs(rows);
     });
+  });
+}
+
+// A scan sorts the store's recent writes, which takes milliseconds under load.
+void MaintenanceService::scan_changed_jobs(const kv::RowReader& store) {
+  const kv::KeyRange range = sql::get_job_range();
+  const kv::WriteTracker& tracker = *store.get_write_tracker();
+  if (scanned_batch_count_ &&
+      !tracker.has_later_write(kv::WriteTracker::get_slot_mask(range.begin), *scanned_batch_count_))
+    return;
+  scanned_batch_count_ = tracker.get_batch_count();
+  job_rows_.clear();
+  store.scan_rows(range, kv::ScanOrder::ascending, [&](std::string_view key, std::string_view row) {
+    job_rows_.push_back({std::string(key), std::string(row)});
+    return true;
   });
 }
 

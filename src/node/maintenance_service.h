@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "node/local_gateway.h"
 #include "sql/session/schema_maintenance.h"
@@ -19,6 +21,7 @@ class MaintenanceService {
 
  private:
   void poll_replica();
+  void scan_changed_jobs(const kv::RowReader& store);
 
   net::EventLoop& loop_;
   ReplicaThread& replica_;
@@ -26,7 +29,9 @@ class MaintenanceService {
   std::optional<sql::SchemaMaintenance> maintenance_;
   Term term_{};  // Of `maintenance_`.
   TimePoint next_poll_time_;
-  sql::MaintenanceRows rows_;  // Belongs to the replica thread.
+  // These belong to the replica thread.
+  std::optional<std::uint64_t> scanned_batch_count_;
+  std::vector<sql::KeyValue> job_rows_;
 };
 
 }  // namespace interlock::node

@@ -24,22 +24,17 @@ struct NodeOptions {
 storage::NodeIdentity make_identity(const NodeOptions& options);
 
 // Makes options.data_directory, which must be missing or empty, the directory of a founding node
-// of a new site. Call it once for each such node. Without it, a node that starts on an empty
+// of a new cluster. Call it once for each node. Without it, a node that starts on an empty
 // directory waits until it can copy its site's data. Throws Error.
 void initialize_data_directory(const NodeOptions& options);
 
-// EX_CONFIG. packaging/interlock.service does not restart a node that exits with it.
-inline constexpr int removed_exit_status = 78;
-
-// Runs a node until SIGTERM, SIGINT or its removal from the cluster, then stops it gracefully.
-// Returns the exit status. Logs to standard error. Throws Error if it cannot start. The process
-// must ignore SIGPIPE.
+// Runs a node until SIGTERM or SIGINT, then stops it gracefully. Logs to standard error. Throws
+// Error if it cannot start. The process must ignore SIGPIPE.
 //
 // GET /health on the node's HTTP port needs no authentication, and no TLS on loopback. Its status
 // is 200 if the node is serving and 503 otherwise, and its body is
 //   {"site": 1, "node": 2, "role": "leader", "is_serving": true}
-// with a "problem" if an operator's mistake keeps the node from serving, and its "state" and
-// "epoch" once the topology has changed.
-int run_node(const NodeOptions& options);
+// with a "problem" if an operator's mistake keeps the node from serving.
+void run_node(const NodeOptions& options);
 
 }  // namespace interlock::node

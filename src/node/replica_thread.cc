@@ -13,45 +13,28 @@ namespace {
 constexpr std::size_t prefetch_thread_count = 8;
 constexpr std::size_t serialization_thread_count = 4;
 constexpr auto control_stream = static_cast<std::uint8_t>(site::StreamKind::control);
-constexpr auto change_stream = static_cast<std::uint8_t>(site::StreamKind::changes);
 constexpr auto bulk_stream = static_cast<std::uint8_t>(site::StreamKind::bulk);
 
-net::PeerMap list_peers(const kv::Topology& topology, NodeAddress own_address) {
-  net::PeerMap peers;
-  for (SiteId site = 1; site <= topology.sites.size(); ++site) {
-    for (NodeId node = 1; node <= topology.get_site(site).nodes.size(); ++node) {
-      const NodeAddress address{site, node};
-      const kv::NodeEndpoints& peer = topology.find_node(address)->endpoints;
-      if (address == own_address || peer.host.empty()) continue;
-      const bool uses_wan_address = !peer.wan_host.empty() && site != own_address.site;
-      peers[address] = {uses_wan_address ? net::Endpoint{peer.wan_host, peer.wan_port}
-                                         : net::Endpoint{peer.host, peer.peer_port},
-                        topology.is_removed(address)};
-    }
-  }
-  return peers;
-}
-
 net::PeerNetworkOptions make_network_options(const NodeOptions& options, const Settings& settings) {
-  return {.cluster_id = options.config.cluster_id,
-          .address = options.address,
-          .peers = list_peers(options.config.topology, options.address),
-          .wan_congestion_control = settings.wan_congestion_control};
-}
-
-net::PeerNetworkOptions make_publisher_options(const NodeOptions& options,
-                                               const Settings& settings) {
-  net::PeerNetworkOptions result = make_network_options(options, settings);
-  result.is_background = true;
+  net::PeerNetworkOptions result{.cluster_id = options.config.cluster_id,
+                                 .address = options.address,
+                                 .wan_congestion_control = settings.wan_congestion_control};
+  for (const NodeAddress address : options.config.list_nodes()) {
+    if (address == options.address) continue;
+    const NodeConfig& peer = options.config.get_node(address);
+    const bool uses_wan_address = peer.wan_address && address.site != options.address.site;
+    result.peers[address] =
+        uses_wan_address ? *peer.wan_address : net::Endpoint{peer.host, peer.peer_port};
+  }
   return result;
 }
 
 net::PeerNetworkOptions make_listening_options(
     const NodeOptions& options, const Settings& settings,
     std::function<net::PeerNetwork*(const net::Preamble&)> find_receiver) {
-  const kv::NodeEndpoints& self = options.config.get_node(options.address);
+  const NodeConfig& self = options.config.get_node(options.address);
   net::PeerNetworkOptions result = make_network_options(options, settings);
-  result.listen_endpoint = {options.config.get_listen_host(options.address), self.peer_port};
+  result.listen_endpoint = {self.get_listen_host(), self.peer_port};
   result.find_receiver = std::move(find_receiver);
   return result;
 }
@@ -60,7 +43,6 @@ site::ReplicaOptions make_replica_options(const NodeOptions& options, const Sett
                                           mirror::MirrorSet& views,
                                           mirror::MirrorService& mirrors) {
   site::ReplicaOptions result{.address = options.address,
-                              .topology = options.config.topology,
                               .raft = settings.raft,
                               .tuner = settings.tuner,
                               .contention = settings.contention,
@@ -70,6 +52,9 @@ site::ReplicaOptions make_replica_options(const NodeOptions& options, const Sett
                               .worker_thread_count = settings.worker_thread_count,
                               .seed = generate_seed()};
   result.raft.force_recovery = options.is_recovery_forced;
+  for (const SiteConfig& site : options.config.sites) {
+    result.node_counts.push_back(static_cast<NodeId>(site.nodes.size()));
+  }
   return result;
 }
 
@@ -84,20 +69,20 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
     : address_(options.address),
       settings_(settings),
       is_link_cut_(options.is_link_cut),
-      topology_(std::make_shared<const kv::Topology>(options.config.topology)),
       pacer_(settings.turn_interval),
-      directory_(options.data_directory, make_identity(options)),
+      directory_(options.data_directory, make_identity(options), options.is_recovery_forced),
       log_store_(storage::open_log_store(directory_.get_log_path(), {}, make_post_function(loop_))),
       row_store_(storage::open_row_store(directory_.get_rows_path(), settings.row_store,
                                          make_post_function(loop_))),
       query_resources_(settings.query_memory_bytes, options.data_directory),
       executor_(sql::create_operation_executor(query_resources_)),
-      views_(address_.site),
-      mirror_thread_({tls, make_network_options(options, settings),
-                      topology_->get_connected_sites().size(), directory_.get_mirrors_path(),
-                      views_, std::bind_front(&ReplicaThread::post_stream_message, this)},
-                     settings),
-      publisher_thread_(tls, make_publisher_options(options, settings), nullptr),
+      views_(address_.site, options.config.sites.size()),
+      mirror_thread_(
+          {tls, make_network_options(options, settings),
+           static_cast<SiteId>(options.config.sites.size()), directory_.get_mirrors_path(), views_,
+           std::bind_front(&ReplicaThread::post_stream_message, this)},
+          settings),
+      publisher_thread_(tls, make_network_options(options, settings), nullptr),
       wan_thread_(
           *settings.has_wan_thread
               ? std::make_unique<WanThread>(tls, make_network_options(options, settings), loop_,
@@ -111,11 +96,9 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
                    receive_message({source, std::move(*message)});
                }),
       workers_(settings.worker_thread_count),
-      // No transaction waits for a snapshot read, which holds no locks.
-      snapshot_workers_(settings.worker_thread_count, storage::ThreadPriority::long_statement),
+      snapshot_workers_(settings.worker_thread_count),
       prefetch_workers_(prefetch_thread_count),
-      serialization_workers_(serialization_thread_count),
-      participant_thread_(*settings.participant_thread_percent) {
+      serialization_workers_(serialization_thread_count) {
   replica_ = site::create_replica(
       make_replica_options(options, settings, views_, mirror_thread_.get_service()), *log_store_,
       *row_store_, *executor_, *this);
@@ -145,20 +128,9 @@ void ReplicaThread::post_message(NodeAddress destination, site::StreamKind strea
 
 void ReplicaThread::start() {
   mirror_thread_.start();
-  publisher_thread_.start("publisher", [this](TimePoint) {
-    publisher_thread_.get_network().set_standing_stream(
-        views_.get_mirrored_key_spaces()->empty() ? std::nullopt : std::optional(change_stream));
-  });
-  (wan_thread_ ? wan_thread_->get_thread().get_network() : network_)
-      .set_standing_stream(control_stream);
+  publisher_thread_.start("publisher");
   if (wan_thread_) wan_thread_->start();
   thread_ = start_thread("replica", [this] { loop_.run([this] { return finish_turn(); }); });
-}
-
-void ReplicaThread::announce_stop(std::function<void()> on_peers_ready) {
-  loop_.post([this, on_peers_ready = std::move(on_peers_ready)] {
-    replica_->announce_stop(on_peers_ready);
-  });
 }
 
 void ReplicaThread::stop_gracefully(std::function<void()> on_stopped) {
@@ -188,23 +160,6 @@ ReplicaReport ReplicaThread::get_report() const {
   report.peer_counters += publisher_thread_.get_counters();
   if (wan_thread_) report.peer_counters += wan_thread_->get_thread().get_counters();
   return report;
-}
-
-std::shared_ptr<const kv::Topology> ReplicaThread::get_topology() const {
-  const std::lock_guard lock(report_mutex_);
-  return topology_;
-}
-
-void ReplicaThread::set_topology(const std::shared_ptr<const kv::Topology>& topology) {
-  auto merged = std::make_shared<const kv::Topology>(merge_endpoints(*topology, *topology_));
-  const net::PeerMap peers = list_peers(*merged, address_);
-  network_.set_peers(peers);
-  publisher_thread_.set_peers(peers);
-  mirror_thread_.get_thread().set_peers(peers);
-  if (wan_thread_) wan_thread_->get_thread().set_peers(peers);
-  spdlog::info("the topology is at epoch={}", merged->epoch);
-  const std::lock_guard lock(report_mutex_);
-  topology_ = std::move(merged);
 }
 
 void ReplicaThread::send_message(NodeAddress destination, site::StreamKind stream_kind,
@@ -263,13 +218,11 @@ WorkerPool& ReplicaThread::get_pool(txn::WorkKind kind) {
 
 void ReplicaThread::run_in_background(txn::WorkKind kind, std::function<void()> work,
                                       std::function<void()> on_done) {
-  auto task = [this, work = std::move(work), on_done = std::move(on_done)]() mutable {
+  get_pool(kind).add_task([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
     work();
     // What `work` captured is destroyed on the replica thread too.
     loop_.post([work = std::move(work), on_done = std::move(on_done)] { on_done(); });
-  };
-  if (kind == txn::WorkKind::participant) return participant_thread_.add_task(std::move(task));
-  get_pool(kind).add_task(std::move(task));
+  });
 }
 
 void ReplicaThread::log_event(std::string_view message) { spdlog::info("{}", message); }
@@ -285,8 +238,7 @@ net::PeerNetwork* ReplicaThread::find_receiver(const net::Preamble& preamble) {
 void ReplicaThread::receive_message(WanThread::Envelope envelope) {
   auto& [source, message] = envelope;
   if (is_link_cut_ && is_link_cut_(source)) return;
-  if (message.has_session() && topology_->is_connected(source))
-    return session_handler_(source, std::move(*message.mutable_session()));
+  if (message.has_session()) return session_handler_(source, std::move(*message.mutable_session()));
   if (!message.has_node_report() && !message.has_stream())
     pacer_.record_event(source.site != address_.site);
   replica_->receive_message(source, std::move(message));
@@ -304,7 +256,6 @@ TimePoint ReplicaThread::finish_turn() {
   const Duration turn_interval = pacer_.update_interval(now);
   loop_.set_turn_interval(turn_interval);
   if (wan_thread_) wan_thread_->finish_turn(turn_interval);
-  replica_->set_participant_mode(participant_thread_.update_mode(now));
   replica_->set_log_flush_interval(turn_interval > 0us ? settings_.loaded_log_flush_interval
                                                        : settings_.raft.flush_interval);
   {

@@ -10,7 +10,6 @@
 #include "node/message_channel.h"
 #include "node/mirror_thread.h"
 #include "node/node.h"
-#include "node/participant_thread.h"
 #include "node/query_resources.h"
 #include "node/threads.h"
 #include "node/turn_pacer.h"
@@ -48,8 +47,6 @@ class ReplicaThread final : private site::ReplicaEnvironment {
                     proto::PeerMessage message);
 
   void start();
-  // Thread-safe. As in site::Replica. `on_peers_ready` runs on the replica thread.
-  void announce_stop(std::function<void()> on_peers_ready);
   // Thread-safe. `on_stopped` runs on the replica thread, which goes on until stop().
   void stop_gracefully(std::function<void()> on_stopped);
   // Ends the thread and waits for it.
@@ -64,18 +61,12 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   }
   kv::OperationExecutor& get_executor() { return *executor_; }
   kv::QueryResources& get_query_resources() { return query_resources_; }
-  // Thread-safe, and does not block.
-  std::size_t estimate_row_count(const kv::KeyRange& range) const {
-    return row_store_->estimate_row_count_from_metadata(range);
-  }
   // Thread-safe. Runs `work` on a thread for snapshot reads.
   void post_snapshot_work(std::function<void()> work) {
     snapshot_workers_.post_task(std::move(work));
   }
   // Thread-safe. The report is as of the last turn.
   ReplicaReport get_report() const;
-  // Thread-safe. Returns the newest topology that this node knows.
-  std::shared_ptr<const kv::Topology> get_topology() const;
 
  private:
   TimePoint get_time() const override { return net::read_clock(); }
@@ -88,7 +79,6 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   void send_gateway_reply(proto::GatewayReply reply) override;
   void run_in_background(txn::WorkKind kind, std::function<void()> work,
                          std::function<void()> on_done) override;
-  void set_topology(const std::shared_ptr<const kv::Topology>& topology) override;
   void log_event(std::string_view message) override;
 
   net::PeerNetwork* find_receiver(const net::Preamble& preamble);
@@ -101,10 +91,6 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   const NodeAddress address_;
   const Settings settings_;
   const std::function<bool(NodeAddress)> is_link_cut_;
-  mutable std::mutex report_mutex_;
-  ReplicaReport report_;  // Guarded by report_mutex_.
-  // Written under report_mutex_. The replica thread, its only writer, reads it without.
-  std::shared_ptr<const kv::Topology> topology_;
   SessionHandler session_handler_;
   net::EventLoop loop_;
   TurnPacer pacer_;
@@ -126,8 +112,10 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   WorkerPool snapshot_workers_;
   WorkerPool prefetch_workers_;
   WorkerPool serialization_workers_;
-  ParticipantThread participant_thread_;
   std::jthread thread_;
+
+  mutable std::mutex report_mutex_;
+  ReplicaReport report_;  // Guarded by report_mutex_.
 };
 
 }  // namespace interlock::node

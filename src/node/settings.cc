@@ -133,10 +133,6 @@ constexpr auto definitions = std::to_array<Definition>({
      [](Settings& settings, Value value) {
        settings.has_wan_thread = value.parse_boolean();
      }},
-    {"node.participant_thread_percent",
-     [](Settings& settings, Value value) {
-       settings.participant_thread_percent = static_cast<int>(value.parse_integer(0, 100));
-     }},
     {"mirror.on_followers",
      [](Settings& settings, Value value) {
        settings.has_mirrors_on_followers = value.parse_boolean();
@@ -152,10 +148,6 @@ constexpr auto definitions = std::to_array<Definition>({
     {"node.worker_threads",
      [](Settings& settings, Value value) {
        settings.worker_thread_count = value.parse_integer(1, 64);
-     }},
-    {"node.scan_threads",
-     [](Settings& settings, Value value) {
-       settings.scan_thread_count = value.parse_integer(1, 8);
      }},
     {"node.batch_interval_us",
      [](Settings& settings, Value value) {

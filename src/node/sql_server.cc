@@ -53,9 +53,8 @@ SqlServer::SqlServer(net::EventLoop& loop, ReplicaThread& replica, const NodeOpt
       is_tls_required_on_loopback_(settings.is_tls_required_on_loopback),
       session_directory_(loop, replica, options,
                          std::bind_front(&SqlServer::serve_session_request, this)) {
-  const kv::NodeEndpoints& self = options.config.get_node(options.address);
-  listener_.emplace(loop,
-                    net::Endpoint{options.config.get_listen_host(options.address), self.sql_port},
+  const NodeConfig& self = options.config.get_node(options.address);
+  listener_.emplace(loop, net::Endpoint{self.get_listen_host(), self.sql_port},
                     std::bind_front(&SqlServer::accept_client, this));
   const auto broadcast_cancel = [this](pgwire::CancelKey key) {
     for (const auto& thread : threads_) thread->cancel_request(key);
@@ -80,10 +79,9 @@ void SqlServer::start() {
   for (const auto& thread : threads_) thread->start();
 }
 
-void SqlServer::shut_down_clients(Duration duration) {
-  for (const auto& thread : threads_) {
-    thread->shut_down_clients(duration / std::max<std::int64_t>(thread->get_socket_count(), 1));
-  }
+void SqlServer::shut_down_clients() {
+  listener_.reset();
+  for (const auto& thread : threads_) thread->shut_down_clients();
 }
 
 void SqlServer::set_isolated(bool is_isolated) {
@@ -137,7 +135,6 @@ void SqlServer::accept_client(const net::AcceptedSocket& socket) {
                       {.is_tls_available = true,
                        .is_tls_required = !socket.is_loopback || is_tls_required_on_loopback_,
                        .is_over_connection_limit = is_over_limit && !is_replacement,
-                       .refusal = refusal_,
                        .client_host = socket.remote_host,
                        .client_port = socket.remote_port}});
 }

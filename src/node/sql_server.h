@@ -28,13 +28,8 @@ class SqlServer {
   ~SqlServer();
 
   void start();
-  void close_port() { listener_.reset(); }
-  // While `refusal` is set, new connections fail with it.
-  void set_refusal(std::optional<Error> refusal) { refusal_ = std::move(refusal); }
-  bool is_refusing() const { return refusal_.has_value(); }
-  // Tells the connections, evenly over `duration`, to close as soon as they are outside a
-  // transaction.
-  void shut_down_clients(Duration duration);
+  // Closes the port, and each connection as soon as it is outside a transaction.
+  void shut_down_clients();
   // See pgwire::Server::set_isolated().
   void set_isolated(bool is_isolated);
   // Ends the SQL threads and waits for them.
@@ -55,7 +50,6 @@ class SqlServer {
   SessionDirectory session_directory_;
   std::vector<std::unique_ptr<SqlThread>> threads_;
   std::optional<net::Listener> listener_;
-  std::optional<Error> refusal_;
   std::uint64_t accepted_count_ = 0;
   std::uint64_t refused_count_ = 0;
 };

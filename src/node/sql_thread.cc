@@ -7,7 +7,6 @@
 #include "base/check.h"
 #include "net/secrets.h"
 #include "net/stream.h"
-#include "storage/io/thread_priority.h"
 
 namespace interlock::node {
 namespace {
@@ -90,7 +89,7 @@ SqlThread::SqlThread(ReplicaThread& replica, const NodeOptions& options, const S
                      net::TlsContext tls, NodeServices services)
     : tls_(std::move(tls)),
       services_(std::move(services)),
-      replica_(replica),
+      query_resources_(replica.get_query_resources()),
       pacer_(settings.turn_interval),
       gateway_(loop_, replica, options),
       workers_(query_worker_count) {
@@ -179,22 +178,10 @@ void SqlThread::set_isolated(bool is_isolated) {
   });
 }
 
-void SqlThread::shut_down_clients(Duration interval) {
-  loop_.post([this, interval] {
-    const TimePoint now = get_time();
-    shutdowns_.clear();
-    for (const auto& [id, client] : clients_)
-      shutdowns_.emplace_back(now + interval * std::ssize(shutdowns_), id);
-    shut_down_due_clients(now);
+void SqlThread::shut_down_clients() {
+  loop_.post([this] {
+    for (const auto& [id, client] : clients_) client->shut_down();
   });
-}
-
-TimePoint SqlThread::shut_down_due_clients(TimePoint now) {
-  for (; !shutdowns_.empty() && shutdowns_.front().first <= now; shutdowns_.pop_front()) {
-    const auto entry = clients_.find(shutdowns_.front().second);
-    if (entry != clients_.end()) entry->second->shut_down();
-  }
-  return shutdowns_.empty() ? TimePoint::max() : shutdowns_.front().first;
 }
 
 void SqlThread::fill_secure_random(std::span<char> bytes) {
@@ -203,7 +190,7 @@ void SqlThread::fill_secure_random(std::span<char> bytes) {
 
 void SqlThread::run_on_worker(std::function<void()> work, std::function<void()> on_done) {
   workers_.add_task([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
-    storage::lower_thread_priority(storage::ThreadPriority::long_statement);
+    lower_thread_priority();
     // What the work owns is usually freed by the gateway's thread, which then holds the last copy.
     std::exchange(work, nullptr)();
     loop_.post(std::move(on_done));
@@ -213,11 +200,10 @@ void SqlThread::run_on_worker(std::function<void()> work, std::function<void()> 
 
 TimePoint SqlThread::finish_turn() {
   const TimePoint now = get_time();
-  const TimePoint shutdown_time = shut_down_due_clients(now);
   gateway_.run_timers(now);
   if (now >= server_->get_next_deadline()) server_->run_timers();
   loop_.set_turn_interval(pacer_.update_interval(now));
-  return std::min({gateway_.flush_requests(), server_->get_next_deadline(), shutdown_time});
+  return std::min(gateway_.flush_requests(), server_->get_next_deadline());
 }
 
 }  // namespace interlock::node

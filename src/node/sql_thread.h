@@ -4,7 +4,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
-#include <deque>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -54,8 +53,8 @@ class SqlThread final : private pgwire::ServerEnvironment {
   void serve_session_request(const proto::SessionRequest& request,
                              std::function<void(proto::SessionReport)> on_report);
   void set_isolated(bool is_isolated);
-  // Tells one connection after each `interval` to close as soon as it is outside a transaction.
-  void shut_down_clients(Duration interval);
+  // Closes each connection as soon as it is outside a transaction.
+  void shut_down_clients();
 
   // Returns when the oldest connection that has sent nothing was admitted, or TimePoint::max().
   TimePoint get_oldest_silent_time() const;
@@ -79,20 +78,15 @@ class SqlThread final : private pgwire::ServerEnvironment {
   void log_event(std::string_view message) override;
 
   void forget_silent_client(std::uint64_t id);
-  kv::QueryResources& get_query_resources() override { return replica_.get_query_resources(); }
-  std::size_t estimate_home_row_count(const kv::KeyRange& range) const override {
-    return replica_.estimate_row_count(range);
-  }
+  kv::QueryResources& get_query_resources() override { return query_resources_; }
   void run_on_worker(std::function<void()> work, std::function<void()> on_done) override;
 
-  // Returns the time of the next shutdown.
-  TimePoint shut_down_due_clients(TimePoint now);
   TimePoint finish_turn();
 
   net::EventLoop loop_;
   const net::TlsContext tls_;
   const NodeServices services_;
-  ReplicaThread& replica_;
+  kv::QueryResources& query_resources_;
   TurnPacer pacer_;
   std::atomic<std::size_t> socket_count_ = 0;
   std::atomic<std::size_t> connection_count_ = 0;
@@ -105,7 +99,6 @@ class SqlThread final : private pgwire::ServerEnvironment {
   // The admission times of counted clients that have sent nothing, by id. Guarded by silent_mutex_.
   absl::btree_map<std::uint64_t, TimePoint> silent_clients_;
   absl::flat_hash_map<std::uint64_t, std::unique_ptr<Client>> clients_;
-  std::deque<std::pair<TimePoint, std::uint64_t>> shutdowns_;  // The due time and the client's id.
   WorkerPool workers_;  // Destroyed before the loop, to which its work posts.
   std::jthread thread_;
 };

@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <cstring>
 #include <utility>
@@ -20,6 +22,12 @@ std::jthread start_thread(const char* name, std::function<void()> body) {
       std::abort();
     }
   });
+}
+
+void lower_thread_priority() {
+  constexpr int niceness = 5;  // A third of another thread's share, so that it still progresses.
+  thread_local bool is_lowered = false;
+  if (!std::exchange(is_lowered, true)) setpriority(PRIO_PROCESS, gettid(), niceness);
 }
 
 std::uint64_t generate_seed() {

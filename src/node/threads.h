@@ -10,6 +10,9 @@ namespace interlock::node {
 // logged and aborts the process.
 std::jthread start_thread(const char* name, std::function<void()> body);
 
+// Makes the calling thread yield the processor to those that serve short transactions.
+void lower_thread_priority();
+
 // Returns a seed from a secure source. Thread-safe.
 std::uint64_t generate_seed();
 

@@ -21,7 +21,6 @@ struct WorkerPool::Worker {
   WorkerPool& pool;
   Clock::time_point slice_end;
   bool is_resumed = false;  // It has yielded, and has a slot again.
-  bool has_low_priority = false;
   std::condition_variable has_turn;
 };
 
@@ -70,17 +69,9 @@ bool WorkerPool::assign_slots() {
   }
   if (used_slot_count_ == slot_count_ || !has_new_tasks) return false;
   if (idle_thread_count_ > 0) return true;
-  // A new thread would inherit the low priority. The caller's replacement will take the task.
-  if (current_worker == nullptr || !current_worker->has_low_priority) start_worker();
-  return false;
-}
-
-void WorkerPool::start_worker() {
-  for (const std::thread::id id : std::exchange(ended_thread_ids_, {})) {
-    threads_.erase(std::ranges::find(threads_, id, &std::jthread::get_id));
-  }
   ++idle_thread_count_;
   threads_.push_back(start_thread("worker", [this] { run_worker(); }));
+  return false;
 }
 
 void WorkerPool::release_slot(Worker& worker) {
@@ -109,13 +100,8 @@ void WorkerPool::run_worker() {
     std::exchange(task, nullptr)();
 
     lock.lock();
-    release_slot(worker);
-    if (worker.has_low_priority) {
-      if (assign_slots()) has_new_task_.notify_one();
-      ended_thread_ids_.push_back(std::this_thread::get_id());
-      break;
-    }
     ++idle_thread_count_;
+    release_slot(worker);
     (void)assign_slots();  // This thread takes the next new task itself.
   }
   current_worker = nullptr;
@@ -124,7 +110,6 @@ void WorkerPool::run_worker() {
 void WorkerPool::yield_slot() {
   Worker* worker = current_worker;
   if (worker == nullptr || Clock::now() < worker->slice_end) return;
-  worker->pool.lower_priority(*worker);
   worker->pool.wait_for_turn(*worker);
   worker->slice_end = Clock::now() + time_slice;
 }
@@ -132,17 +117,6 @@ void WorkerPool::yield_slot() {
 void WorkerPool::pause_task() {
   if (current_worker != nullptr) std::this_thread::sleep_for(std::chrono::milliseconds(1));
   yield_slot();
-}
-
-void WorkerPool::lower_priority(Worker& worker) {
-  if (long_task_priority_ == storage::ThreadPriority::normal || worker.has_low_priority) return;
-  {
-    const std::lock_guard lock(mutex_);
-    // The pool must keep a thread of normal priority, which can start more.
-    if (idle_thread_count_ == 0 && !is_stopping_) start_worker();
-  }
-  worker.has_low_priority = true;
-  storage::lower_thread_priority(long_task_priority_);
 }
 
 void WorkerPool::wait_for_turn(Worker& worker) {

@@ -9,8 +9,6 @@
 #include <utility>
 #include <vector>
 
-#include "storage/io/thread_priority.h"
-
 namespace interlock::node {
 
 // Runs tasks on threads, of which a fixed number hold a *slot* and may use a processor.
@@ -19,15 +17,10 @@ namespace interlock::node {
 // task, and its thread sleeps until its next turn. So any number of long tasks delay a short one by
 // at most one slice. New tasks go first, except that long ones may keep half of the slots.
 //
-// After its first slice, a task runs at `long_task_priority`. A thread cannot raise its priority
-// again, so it then ends with its task.
-//
 // add_task() and start_tasks() belong to one thread.
 class WorkerPool {
  public:
-  explicit WorkerPool(std::size_t slot_count,
-                      storage::ThreadPriority long_task_priority = storage::ThreadPriority::normal)
-      : slot_count_(slot_count), long_task_priority_(long_task_priority) {}
+  explicit WorkerPool(std::size_t slot_count) : slot_count_(slot_count) {}
   ~WorkerPool() { stop(); }
 
   void add_task(std::function<void()> task) { added_tasks_.push_back(std::move(task)); }
@@ -45,17 +38,14 @@ class WorkerPool {
   struct Worker;
 
   void run_worker();
-  void lower_priority(Worker& worker);
   void wait_for_turn(Worker& worker);
   // These require mutex_.
-  void start_worker();
   void release_slot(Worker& worker);
   [[nodiscard]] bool assign_slots();
 
   static thread_local Worker* current_worker;
 
   const std::size_t slot_count_;
-  const storage::ThreadPriority long_task_priority_;
   std::vector<std::function<void()>> added_tasks_;
 
   std::mutex mutex_;  // Guards the members below.
@@ -67,7 +57,6 @@ class WorkerPool {
   std::size_t idle_thread_count_ = 0;
   bool is_stopping_ = false;
   std::vector<std::jthread> threads_;
-  std::vector<std::thread::id> ended_thread_ids_;  // Of `threads_`. Not yet joined.
 };
 
 }  // namespace interlock::node

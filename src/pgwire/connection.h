@@ -11,7 +11,6 @@
 #include <utility>
 
 #include "base/time.h"
-#include "kv/key_range.h"
 #include "kv/query_resources.h"
 #include "kv/session_survey.h"
 #include "kv/transaction_service.h"
@@ -53,8 +52,6 @@ class ServerEnvironment {
   }
   virtual void log_event(std::string_view /*message*/) {}
   virtual kv::QueryResources& get_query_resources() { return kv::get_unlimited_resources(); }
-  // See sql::EngineEnvironment.
-  virtual std::size_t estimate_home_row_count(const kv::KeyRange& /*range*/) const { return 0; }
   // Runs `work` on another thread, and then `on_done` on this one. A simulation needs no thread.
   virtual void run_on_worker(std::function<void()> work, std::function<void()> on_done) {
     std::exchange(work, nullptr)();
@@ -87,7 +84,7 @@ struct ConnectionOptions {
   bool is_tls_required = false;  // Set it for peers that are not on loopback.
   // Refuses the start-up with 53300. A CancelRequest is still served.
   bool is_over_connection_limit = false;
-  std::optional<Error> refusal;  // If set, the start-up fails with it.
+  bool is_node_isolated = false;  // The server sets it; see Server::set_isolated().
   std::string client_host;
   std::uint16_t client_port = 0;
 };

@@ -65,7 +65,7 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
   // The client sends the data only once, so the plan must be right the first time.
   co_await session_.refresh_catalog(sql::InDoubtChange::ignore);
   const std::shared_ptr<const sql::Statement> plan = sql::prepare_copy_from(
-      *parsed.node->copy_stmt, parsed, sql::make_prepare_environment(session_));
+      *parsed.node->copy_stmt, parsed, sql::make_prepare_environment(session_.get_catalog()));
   const sql::StatementDescription& description = plan->get_description();
   session_.check_writable(description);
   session_.get_authorization().check_plan(description);
@@ -109,7 +109,7 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
 Task<> CommandProcessor::copy_to_client(const sql::ParsedStatement& parsed) {
   CopyOptions options = parse_copy_options(*parsed.node->copy_stmt);
   std::shared_ptr<const sql::Statement> plan = sql::prepare_copy_to(
-      *parsed.node->copy_stmt, parsed, sql::make_prepare_environment(session_));
+      *parsed.node->copy_stmt, parsed, sql::make_prepare_environment(session_.get_catalog()));
   expect_result([this, options = std::move(options)](ResultPage& page) {
     std::string& output = stream_.get_output();
     const std::vector<sql::ResultColumn>& columns = page.description.columns;

@@ -70,9 +70,16 @@ void write_binary_rows(std::string& output, std::span<const sql::ResultColumn> c
   slice.visit_rows(output, [&](const sql::Row& row) {
     MessageWriter writer(output, Backend::copy_data);
     write_header(writer);
-    write_row_fields(writer, row, columns.size(), [&](std::string& field, std::size_t index) {
-      sql::append_binary(field, row[index], columns[index].type);
-    });
+    writer.write_int16(std::ssize(columns));
+    for (std::size_t index = 0; index < columns.size(); ++index) {
+      const sql::Value& value = row[index];
+      if (value.is_null()) {
+        writer.write_int32(-1);
+      } else {
+        writer.write_sized_field(
+            [&](std::string& field) { sql::append_binary(field, value, columns[index].type); });
+      }
+    }
   });
   if (!is_last_page || !slice.unread.empty()) return;
   MessageWriter trailer(output, Backend::copy_data);

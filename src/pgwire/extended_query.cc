@@ -296,15 +296,13 @@ Task<> CommandProcessor::execute_portal(MessageReader reader) {
     return {};
   }
   // A read with a row limit produces rows only as the client asks for them. That ends the round,
-  // so if other statements follow, its whole result is buffered instead, unless that could be
-  // noticed.
-  const sql::StatementDescription& description = portal.prepared->get_description();
+  // so if other statements follow, its whole result is buffered instead.
   const std::span<const Message> unread = stream_.get_batch().subspan(next_step_);
-  const bool is_lazy =
-      row_limit != 0 && portal.prepared->statement->get_kind() == sql::StatementKind::planned &&
-      description.effect == sql::StatementEffect::read && description.returns_rows &&
-      (description.has_side_effects || description.has_fallible_outputs ||
-       std::ranges::find(unread, frontend::execute, &Message::type) == unread.end());
+  const bool is_lazy = row_limit != 0 &&
+                       portal.prepared->statement->get_kind() == sql::StatementKind::planned &&
+                       portal.prepared->get_description().effect == sql::StatementEffect::read &&
+                       portal.prepared->get_description().returns_rows &&
+                       std::ranges::find(unread, frontend::execute, &Message::type) == unread.end();
   return portal.was_executed || is_lazy ? continue_portal(portal, name, row_limit)
                                         : start_portal(portal, row_limit);
 }

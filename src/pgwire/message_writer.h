@@ -9,6 +9,24 @@
 
 namespace interlock::pgwire {
 
+// The type bytes of the messages that a client sends after its start-up message.
+namespace frontend {
+inline constexpr char bind = 'B';
+inline constexpr char close = 'C';
+inline constexpr char copy_data = 'd';
+inline constexpr char copy_done = 'c';
+inline constexpr char copy_fail = 'f';
+inline constexpr char describe = 'D';
+inline constexpr char execute = 'E';
+inline constexpr char flush = 'H';
+inline constexpr char function_call = 'F';
+inline constexpr char parse = 'P';
+inline constexpr char query = 'Q';
+inline constexpr char sasl_response = 'p';
+inline constexpr char sync = 'S';
+inline constexpr char terminate = 'X';
+}  // namespace frontend
+
 enum class Backend : char {
   authentication = 'R',
   backend_key_data = 'K',

@@ -22,18 +22,26 @@ void format_data_rows(std::string& output, RowSlice slice,
                       const sql::TimeZone& time_zone, bool has_iso_intervals) {
   slice.visit_rows(output, [&](const sql::Row& row) {
     MessageWriter writer(output, Backend::data_row);
-    write_row_fields(writer, row, columns.size(), [&](std::string& field, std::size_t index) {
-      if (formats.is_binary(index)) {
-        sql::append_binary(field, row[index], columns[index].type);
-      } else if (const sql::Type type = columns[index].type;
-                 has_iso_intervals &&
-                 (type.id == sql::TypeId::interval || type.id == sql::TypeId::interval_array)) {
-        sql::append_text(field, sql::convert_to_iso_8601(row[index]),
-                         type.is_array() ? sql::TypeId::text_array : sql::TypeId::text, time_zone);
-      } else {
-        sql::append_text(field, row[index], columns[index].type, time_zone);
+    writer.write_int16(std::ssize(columns));
+    for (std::size_t index = 0; index < columns.size(); ++index) {
+      if (row[index].is_null()) {
+        writer.write_int32(-1);
+        continue;
       }
-    });
+      writer.write_sized_field([&](std::string& field) {
+        if (formats.is_binary(index)) {
+          sql::append_binary(field, row[index], columns[index].type);
+        } else if (const sql::Type type = columns[index].type;
+                   has_iso_intervals &&
+                   (type.id == sql::TypeId::interval || type.id == sql::TypeId::interval_array)) {
+          sql::append_text(field, sql::convert_to_iso_8601(row[index]),
+                           type.is_array() ? sql::TypeId::text_array : sql::TypeId::text,
+                           time_zone);
+        } else {
+          sql::append_text(field, row[index], columns[index].type, time_zone);
+        }
+      });
+    }
   });
 }
 

@@ -11,7 +11,6 @@
 
 #include "pgwire/client_stream.h"
 #include "pgwire/message_reader.h"
-#include "pgwire/message_writer.h"
 #include "sql/plan/statement.h"
 #include "sql/session/settings.h"
 #include "sql/types/environment.h"
@@ -46,20 +45,6 @@ void write_data_rows(ClientStream& stream, sql::RowPage rows,
                      const sql::Settings& settings);
 void write_command_complete(std::string& output, const sql::StatementDescription& description,
                             std::uint64_t row_count);
-
-// Writes the first `column_count` values of `row` as DataRow and binary COPY frame them.
-// `append_value(field, index)` encodes one that is not NULL.
-void write_row_fields(MessageWriter& writer, const sql::Row& row, std::size_t column_count,
-                      const auto& append_value) {
-  writer.write_int16(static_cast<std::int64_t>(column_count));
-  for (std::size_t index = 0; index < column_count; ++index) {
-    if (row[index].is_null()) {
-      writer.write_int32(-1);
-    } else {
-      writer.write_sized_field([&](std::string& field) { append_value(field, index); });
-    }
-  }
-}
 
 // Some consecutive rows of a page.
 struct RowSlice {

@@ -69,9 +69,6 @@ class GatewayServer final : public Server, private sql::EngineEnvironment {
     environment_.fill_secure_random(bytes);
   }
   kv::QueryResources& get_query_resources() override { return environment_.get_query_resources(); }
-  std::size_t estimate_home_row_count(const kv::KeyRange& range) const override {
-    return environment_.estimate_home_row_count(range);
-  }
   void run_on_worker(std::function<void()> work, std::function<void()> on_done) override {
     environment_.run_on_worker(std::move(work), std::move(on_done));
   }
@@ -166,11 +163,8 @@ class ClientConnection final : public Connection {
   }
 
   void start_shutdown_timer(Duration timeout) {
-    shutdown_timer_ = server_.get_engine().start_timer(timeout, [this] {
-      // The client of an isolated node needs the cause, and not that of a cancel request.
-      if (is_isolated_ && processor_) processor_->terminate(make_shutdown_error());
-      interrupt_session(make_shutdown_error());
-    });
+    shutdown_timer_ = server_.get_engine().start_timer(
+        timeout, [this] { interrupt_session(make_shutdown_error()); });
   }
 
   void interrupt_session(Error fatal_error) {
@@ -274,8 +268,7 @@ class ClientConnection final : public Connection {
 std::unique_ptr<Connection> GatewayServer::accept_connection(Transport& transport,
                                                              const ConnectionOptions& options) {
   ConnectionOptions current_options = options;
-  if (is_isolated_ && !options.refusal)
-    current_options.refusal = make_isolation_error(error_code::cannot_connect_now);
+  current_options.is_node_isolated = is_isolated_;
   return std::make_unique<ClientConnection>(*this, transport, current_options);
 }
 

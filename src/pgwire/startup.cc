@@ -255,7 +255,8 @@ Task<Login> run_startup(ClientStream& stream, StartupContext context) {
   if (context.connection_options.is_over_connection_limit) {
     throw Error(error_code::too_many_connections, "sorry, too many clients already");
   }
-  if (context.connection_options.refusal) throw Error(*context.connection_options.refusal);
+  if (context.connection_options.is_node_isolated)
+    throw make_isolation_error(error_code::cannot_connect_now);
   const ServerOptions& options = context.server_options;
   sql::User user{.is_administrator = true};
   if (options.is_authentication_enabled) {

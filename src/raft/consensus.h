@@ -9,7 +9,6 @@
 #include "raft/applier.h"
 #include "raft/campaign.h"
 #include "raft/follower.h"
-#include "raft/generation_guard.h"
 #include "raft/leader.h"
 #include "raft/node_state.h"
 #include "raft/status.h"
@@ -49,7 +48,7 @@ class Consensus {
     proto::RaftMessage response;
   };
 
-  // The latest sender that was a voter and not recovering.
+  // The latest sender that was not recovering.
   struct Contact {
     NodeId node = 0;
     Incarnation incarnation = 0;
@@ -73,13 +72,10 @@ class Consensus {
   void reset_election_deadline(Duration timeout);
   Duration get_pre_vote_interval() const;
   void start_campaign(Campaign::Phase phase);
-  bool can_force_recovery() const;
   void advance_campaign();
-  void advance_leader();
   void handle_election_timeout();
   void report_blocked_recovery();
 
-  void reject_leader(NodeId leader) const;
   void receive_leader_message(NodeId source, proto::RaftMessage& message);
   void receive_vote_request(NodeId source, const proto::RaftMessage& message);
   bool should_grant_vote(NodeId source, const proto::RaftMessage& message) const;
@@ -91,7 +87,6 @@ class Consensus {
   std::optional<Campaign> campaign_;
   std::optional<Leader> leader_;
   StopWitness witness_;
-  GenerationGuard generation_guard_;
   Contact contact_;
   std::optional<Stop> stop_;  // Once set, the node takes no further step of the protocol.
 

@@ -18,8 +18,7 @@ std::size_t get_entry_size(const LogEntry& entry) {
   return entry.payload->size() + entry_overhead_bytes;
 }
 
-Log::Log(LogStore& store, LogPosition checkpoint, const Configuration& configuration)
-    : store_(store), configurations_{configuration} {
+Log::Log(LogStore& store, LogPosition checkpoint) : store_(store) {
   const RecoveredLog recovered = store.take_recovered_log();
   hard_state_ = recovered.hard_state;
   hard_state_.term = std::max(hard_state_.term, checkpoint.term);
@@ -36,10 +35,6 @@ Log::Log(LogStore& store, LogPosition checkpoint, const Configuration& configura
   last_index_ = base.index;
   for (; term != recovered.terms.end(); ++term) append_term(*term);
   flushed_index_ = durable_index_ = last_index_;
-  for (const auto& [index, payload] : recovered.configurations) {
-    if (index <= checkpoint.index) continue;
-    configurations_.push_back(decode_configuration(payload).configuration);
-  }
   if (contains(checkpoint)) return;
 
   if (recovered.first_index > checkpoint.index + 1) {
@@ -49,7 +44,7 @@ Log::Log(LogStore& store, LogPosition checkpoint, const Configuration& configura
     set_hard_state(hard_state);
     flush();
   }
-  reset(checkpoint, configuration);
+  reset(checkpoint);
 }
 
 void Log::set_hard_state(const HardState& hard_state) {
@@ -74,15 +69,6 @@ bool Log::contains(LogPosition position) const {
          get_term(position.index) == position.term;
 }
 
-const Configuration& Log::get_configuration(LogIndex index) const {
-  CHECK(index >= configurations_.front().index);
-  return *std::prev(std::ranges::upper_bound(configurations_, index, {}, &Configuration::index));
-}
-
-LogIndex Log::get_implied_commit_index() const {
-  return configurations_.size() < 2 ? LogIndex{} : configurations_.rbegin()[1].index;
-}
-
 void Log::append_term(Term term) {
   ++last_index_;
   if (term != term_starts_.back().term) term_starts_.push_back({term, last_index_});
@@ -90,9 +76,6 @@ void Log::append_term(Term term) {
 
 LogIndex Log::append(LogEntry entry) {
   append_term(entry.term);
-  if (starts_with_configuration(*entry.payload)) {
-    configurations_.push_back(decode_configuration(*entry.payload).configuration);
-  }
   cache_bytes_ += get_entry_size(entry);
   cache_.push_back(std::move(entry));
   return last_index_;
@@ -106,7 +89,6 @@ void Log::truncate_suffix(LogIndex first_index) {
   }
   last_index_ = std::min(last_index_, first_index - 1);
   while (term_starts_.back().index > last_index_) term_starts_.pop_back();
-  while (configurations_.back().index > last_index_) configurations_.pop_back();
   flushed_index_ = std::min(flushed_index_, last_index_);
   durable_index_ = std::min(durable_index_, last_index_);
   // The completion of an earlier write says nothing about the entries that replace its own.
@@ -126,8 +108,7 @@ void Log::truncate_prefix(LogIndex base_index) {
   store_.truncate_prefix(base_index);  // The base entry stays, for its term.
 }
 
-void Log::reset(LogPosition base, const Configuration& configuration) {
-  configurations_ = {configuration};
+void Log::reset(LogPosition base) {
   term_starts_ = {base};
   last_index_ = flushed_index_ = durable_index_ = base.index;
   cache_.clear();
@@ -163,13 +144,6 @@ void Log::shrink_cache(LogIndex last_index, std::size_t max_bytes) {
 }
 
 const LogEntry* LogCursor::fetch_entry(LogIndex index) {
-  const LogEntry* entry = fetch_stored_entry(index);
-  if (entry == nullptr || !starts_with_configuration(*entry->payload)) return entry;
-  empty_entry_ = {entry->term, std::make_shared<const std::string>()};
-  return &empty_entry_;
-}
-
-const LogEntry* LogCursor::fetch_stored_entry(LogIndex index) {
   CHECK(index > log_.get_base_index());
   CHECK(index <= log_.last_index_);
   const LogIndex first_cached_index = log_.get_first_cached_index();

@@ -27,8 +27,8 @@ std::size_t get_entry_size(const LogEntry& entry);
 // entries, and the changes that are not durable yet. It holds the entries after the base index.
 class Log {
  public:
-  // Discards the stored entries unless they continue `checkpoint`, at which `configuration` holds.
-  Log(LogStore& store, LogPosition checkpoint, const Configuration& configuration = {});
+  // Discards the stored entries unless they continue `checkpoint`.
+  Log(LogStore& store, LogPosition checkpoint);
   Log(const Log&) = delete;
   Log& operator=(const Log&) = delete;
 
@@ -50,19 +50,12 @@ class Log {
   LogPosition get_term_start(LogIndex index) const;
   bool contains(LogPosition position) const;
 
-  const Configuration& get_latest_configuration() const { return configurations_.back(); }
-  // Returns the one in effect at `index`, which must not precede the node's checkpoint.
-  const Configuration& get_configuration(LogIndex index) const;
-  // Returns an index that is certain to be committed: a leader appends a configuration only after
-  // the previous one has committed.
-  LogIndex get_implied_commit_index() const;
-
   LogIndex append(LogEntry entry);
   // Removes the entries from `first_index`. The store removes them with the next appended entry.
   void truncate_suffix(LogIndex first_index);
   void truncate_prefix(LogIndex base_index);
   // Removes every entry. `base` must be a durable checkpoint.
-  void reset(LogPosition base, const Configuration& configuration);
+  void reset(LogPosition base);
   // Passes the changes since the last call to the store, as one write.
   void flush();
   // Evicts durable entries through at most `last_index` while the cache exceeds `max_bytes`.
@@ -82,8 +75,7 @@ class Log {
   LogStore& store_;
   HardState hard_state_;
   bool is_hard_state_flushed_ = true;
-  std::vector<LogPosition> term_starts_;       // The base, then the first entry of each later term.
-  std::vector<Configuration> configurations_;  // That of a checkpoint, then each later one.
+  std::vector<LogPosition> term_starts_;  // The base, then the first entry of each later term.
   LogIndex last_index_ = 0;
   LogIndex flushed_index_ = 0;
   LogIndex durable_index_ = 0;
@@ -101,8 +93,6 @@ class LogCursor {
 
   // Returns null while the store reads the entry. `index` must be above the base index and at most
   // the last index. The result is valid until the next call or change of the log.
-  const LogEntry* fetch_stored_entry(LogIndex index);
-  // The same, but all of Raft's own entries have an empty payload.
   const LogEntry* fetch_entry(LogIndex index);
   bool is_reading() const { return read_ahead_ && !read_ahead_->entries; }
 
@@ -115,7 +105,6 @@ class LogCursor {
 
   const Log& log_;
   std::shared_ptr<ReadAhead> read_ahead_;
-  LogEntry empty_entry_;  // Returned for a configuration entry.
 };
 
 }  // namespace interlock::raft

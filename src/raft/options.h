@@ -3,7 +3,6 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "base/id_set.h"
 #include "base/ids.h"
 #include "base/time.h"
 
@@ -50,14 +49,10 @@ struct Options {
   Duration forced_recovery_delay = 3s;
 };
 
+// The members are the nodes 1 to `node_count`.
 struct Membership {
   NodeId node = 1;  // This node.
-  // The voters at the bootstrap or restore, which hold until the log's first configuration entry.
-  // Any other node starts with an empty disk, and waits for a leader.
-  NodeSet founding_voters = {1};
-  // Nodes that are known, from outside the disk, to have become voters. A log in which one of them
-  // never did is outdated, and wins only a forced election.
-  NodeSet known_voters;
+  NodeId node_count = 1;
 };
 
 }  // namespace interlock::raft

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "base/serialization.h"
-#include "kv/topology.h"
 
 namespace interlock::site {
 namespace {
@@ -31,14 +30,13 @@ void BackupSource::mark_log(std::uint64_t backup_id) {
   session_ = std::make_unique<Session>(Session{context_.now + session_timeout});
   proto::Record record;
   record.set_backup_id(backup_id);
-  log_.append_final_record(std::move(record), [this, backup_id] {
+  log_.append_record(std::move(record), [this, backup_id] {
     if (!session_ || backup_id != marked_id_) return;
     session_->reader = row_store_.create_snapshot(
         {log_.get_applied_index(), context_.term, {}, state_.capture_state()});
-    if (std::string row; row_store_.read_row(kv::topology_key, row))
-      session_->next_page.set_topology_row(std::move(row));
     fill_next_page();
   });
+  log_.propose_records();
 }
 
 void BackupSource::read_page(std::uint64_t backup_id, std::uint64_t page_index,

@@ -1,7 +1,6 @@
 #include "site/change_publisher.h"
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 #include "base/serialization.h"
@@ -20,8 +19,6 @@ constexpr Duration unversioned_interval = 500ms;
 constexpr int unscaled_site_count = 8;
 constexpr Duration unknown_age = 24h * 365;
 constexpr int max_queued_batch_count = 4;
-// Above this backlog of the publisher thread, it gets only the batches that clients wait for.
-constexpr std::size_t max_queued_log_bytes = std::size_t{512} << 10;
 constexpr Duration subscription_timeout = 3s;
 constexpr Duration retention_interval = 100ms;
 constexpr Duration retention_timeout = 15min;
@@ -42,8 +39,7 @@ TimePoint find_next_multiple(TimePoint now, Duration interval) {
   return now - now.time_since_epoch() % interval + interval;
 }
 
-Duration scale_interval(Duration interval, SiteSet sites) {
-  const int site_count = static_cast<int>(sites.size());
+Duration scale_interval(Duration interval, int site_count) {
   return std::clamp(interval * site_count / unscaled_site_count, interval, standby_interval);
 }
 
@@ -165,15 +161,7 @@ void ChangePublisher::publish_changes() {
       (group == groups.end() ? groups.emplace_back() : *group).push_back(stream);
     }
   }
-  // Readers that catch up, after a restart or during a bulk load, take turns.
-  std::ranges::stable_sort(groups, {}, [this](const StreamList& group) {
-    const Stream& first = *group.front();
-    return std::tuple(!is_urgent(first), first.sent_time);
-  });
-  for (const StreamList& group : groups) {
-    if (is_urgent(*group.front()) || *queued_log_bytes_ <= max_queued_log_bytes)
-      publish_entries(group);
-  }
+  for (const StreamList& group : groups) publish_entries(group);
   for (const auto& [reader, stream] : streams_) {
     if (stream->is_started) next_publish_time_ = std::min(next_publish_time_, stream->due_time);
   }
@@ -251,7 +239,7 @@ void ChangePublisher::publish_entries(const StreamList& streams) {
     }
   }
   // The margin is for timers that run late.
-  if (byte_count == 0 && elapsed < scale_interval(idle_interval, context_.get_sites()) * 4 / 5)
+  if (byte_count == 0 && elapsed < scale_interval(idle_interval, context_.get_site_count()) * 4 / 5)
     return;
 
   const LogicalTime closed_timestamp =
@@ -267,14 +255,10 @@ void ChangePublisher::publish_entries(const StreamList& streams) {
     stream->position = position;
     if (position.index == applied_index) stream->current_time = context_.now;
   }
-  *queued_log_bytes_ += byte_count;
   send_batch(streams, batch,
-             [queued_log_bytes = queued_log_bytes_, byte_count, encoder = encoder_, request,
-              output = first.output, payloads = std::move(payloads), now = context_.now] {
-               EncodedEntry entry =
-                   encoder->encode_entries(request, output->key_spaces, payloads, now);
-               *queued_log_bytes -= byte_count;
-               return entry;
+             [encoder = encoder_, request, output = first.output, payloads = std::move(payloads),
+              now = context_.now] {
+               return encoder->encode_entries(request, output->key_spaces, payloads, now);
              });
 }
 
@@ -283,7 +267,7 @@ Duration ChangePublisher::get_batch_interval(const Stream& stream) const {
   if (stream.urgency == proto::Subscription::STANDBY) return standby_interval;
   return scale_interval(
       stream.urgency == proto::Subscription::ACTIVE ? active_interval : idle_interval,
-      context_.get_sites());
+      context_.get_site_count());
 }
 
 void ChangePublisher::send_batch(const StreamList& streams, const proto::ChangeBatch& batch,
@@ -335,11 +319,6 @@ void ChangePublisher::send_message(NodeAddress reader, StreamKind stream_kind,
       [reader, stream_kind, message = std::move(message)](MessageSender send) {
         send(reader, stream_kind, message);
       });
-}
-
-bool ChangePublisher::is_urgent(const Stream& stream) const {
-  return stream.urgency != proto::Subscription::STANDBY &&
-         context_.now - stream.current_time < max_required_age;
 }
 
 bool ChangePublisher::is_standby(NodeAddress reader) const {

@@ -104,8 +104,6 @@ class ChangePublisher {
   void send_batch(const StreamList& streams, const proto::ChangeBatch& batch,
                   std::function<EncodedEntry()> make_entry);
   void send_message(NodeAddress reader, StreamKind stream_kind, proto::PeerMessage message) const;
-  // True if the reader keeps up, and its clients may be waiting for the next batch.
-  bool is_urgent(const Stream& stream) const;
   bool is_standby(NodeAddress reader) const;
   void start_copies();
   void measure_load();
@@ -122,9 +120,6 @@ class ChangePublisher {
   std::deque<std::pair<NodeAddress, proto::CopyRequest>> copy_requests_;  // One for each reader.
   std::size_t running_copy_count_ = 0;
   TimePoint next_copy_time_;
-  // The log bytes of the batches that the publisher thread has yet to encode.
-  const std::shared_ptr<std::atomic<std::size_t>> queued_log_bytes_ =
-      std::make_shared<std::atomic<std::size_t>>(0);
   const std::shared_ptr<BatchEncoder> encoder_ =
       std::make_shared<BatchEncoder>();  // For the publisher thread.
 };

@@ -1,15 +1,14 @@
 #include "site/leader.h"
 
-#include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/check.h"
 #include "kv/error_conversion.h"
 #include "txn/errors.h"
-#include "txn/inquiry.h"
 
 namespace interlock::site {
 namespace {
@@ -20,16 +19,11 @@ constexpr Duration min_clock_bound_lead = 2500ms;
 constexpr Duration max_clock_bound_lead = 3s;
 constexpr std::size_t max_bulk_backlog_bytes = std::size_t{128} << 20;
 
-using IdList = absl::InlinedVector<TransactionId, 64>;
-
-TransactionId get_id(const auto& body) { return TransactionId{body.transaction_id()}; }
-
 }  // namespace
 
 Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
     : resources_(resources),
-      log_(resources.raft_log, resources.state, resources.row_store, resources.environment,
-           [this] { participant_.finish_batches(); }),
+      log_(resources.raft_log, resources.state, resources.row_store, resources.environment),
       context_{
           .site = resources.options.address.site,
           .term = term,
@@ -50,24 +44,21 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
           .contention = resources.options.contention,
           .mirrors = resources.options.mirrors != nullptr ? resources.options.views : nullptr,
           .random = Random(seed),
-          .round_trip_times = txn::RoundTripTimes(resources.failure_detector.get_all_sites(), term),
+          .outbox = txn::Outbox(resources.failure_detector.get_site_count()),
+          .round_trip_times =
+              txn::RoundTripTimes(resources.failure_detector.get_site_count(), term),
           .now = resources.environment.get_time(),
           // A commit's votes precede its timestamp, which is within this site's bound.
-          .vote_times = std::vector(resources.topology.get_known()->sites.size(),
+          .vote_times = std::vector(resources.failure_detector.get_site_count().get_value(),
                                     resources.state.get_clock_bound()),
       },
-      tuner_(resources.options.tuner, context_.site,
-             resources.topology.get_known()->get_active_sites(), resources.state.get_tuner_state(),
-             context_.random.draw_bits(), context_.now),
-      participant_(context_, log_, resources.state.get_versions(), resources.row_store,
-                   resources.executor),
+      tuner_(resources.options.tuner, context_.site, resources.failure_detector.get_site_count(),
+             resources.state.get_tuner_state(), context_.random.draw_bits(), context_.now),
+      participant_(context_, resources.row_store, resources.executor),
       delivery_(context_),
-      coordinator_(context_, std::bind_front(&ParticipantStage::append_commit, &participant_),
-                   delivery_, tuner_, resources.send_to_gateway),
+      coordinator_(context_, participant_, delivery_, tuner_, resources.send_to_gateway),
       snapshots_(context_, resources.state.get_versions(), resources.row_store, resources.executor,
                  resources.send_to_gateway),
-      positions_({context_, resources.raft_log, log_, std::bind_front(&Leader::close_clock, this),
-                  resources.send_to_gateway}),
       backup_(context_, log_, resources.state, resources.row_store),
       publisher_(
           {context_, resources.raft_log, resources.state.get_versions(), resources.row_store,
@@ -77,51 +68,32 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
            resources.options.min_unversioned_bytes_per_second}),
       exporter_(
           {context_, resources.raft_log, resources.state, resources.row_store, resources.executor,
-           resources.environment, resources.topology,
+           resources.environment,
            [this] { return log_.has_unapplied_records() ? LogicalTime() : close_timestamp(); }}),
       call_handler_{resources.options.address.node,
                     resources.node_monitor,
                     context_,
                     coordinator_,
                     participant_,
-                    resources.executor,
                     tuner_,
                     backup_,
                     resources.row_store,
                     resources.mirror_controller,
-                    exporter_,
-                    delivery_,
-                    resources.topology,
-                    resources.raft_log} {
+                    exporter_} {
   resources.failure_detector.record_leadership_start(term, context_.now);
   // A new cluster has no nodes of an earlier release to wait for.
   log_.activate_cluster_version(resources.state.is_initial() ? resources.options.supported_version
                                                              : min_active_cluster_version);
   context_.clock.start_at(resources.state.get_clock_bound() + 1, context_.now);
   renew_clock_bound();
+  participant_.restore_prepared(resources.state.list_prepared_ids());
   for (const auto& [id, commit] : resources.state.get_unacknowledged_commits()) {
     delivery_.deliver_commit(id, commit.prepared_sites, commit.timestamp);
   }
   // No earlier term can commit anything more, and each site's first message holds those commits.
-  for (const SiteId site : context_.get_other_sites()) {
-    context_.outbox.get_message(site).set_lists_earlier_commits(true);
+  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+    if (site != context_.site) context_.outbox.get_message(site).set_lists_earlier_commits(true);
   }
-  on_topology_changed();
-}
-
-void Leader::on_topology_changed() {
-  update_time();
-  const kv::Topology& topology = *resources_.topology.get_known();
-  context_.round_trip_times.set_sites(context_.get_sites());
-  context_.vote_times.resize(topology.sites.size());
-  context_.joining_sites = topology.get_sites(kv::SiteState::joining, kv::SiteState::joining);
-  tuner_.set_sites(topology.get_active_sites());
-  for (const SiteId site : topology.get_sites(kv::SiteState::retired, kv::SiteState::retired)) {
-    delivery_.forget_site(site);
-    participant_.add_input(
-        [site](txn::Participant& participant) { participant.abort_retired_site(site); });
-  }
-  reported_unreachable_sites_ = reported_unreachable_sites_ & context_.get_sites();
 }
 
 void Leader::update_time() {
@@ -130,7 +102,7 @@ void Leader::update_time() {
 }
 
 void Leader::renew_clock_bound() {
-  const LogicalTime clock = context_.read_clock();
+  const txn::LogicalTime clock = context_.read_clock();
   if (clock + min_clock_bound_lead.count() <= proposed_clock_bound_) return;
   proposed_clock_bound_ = clock + max_clock_bound_lead.count();
   proto::Record record;
@@ -144,7 +116,6 @@ void Leader::receive_site_message(SiteId source, proto::SiteMessage message, boo
   context_.clock.move_past(message.clock(), context_.now);
   renew_clock_bound();
   backup_.mark_log(message.backup_id());
-  exporter_.inherit_readers(message);
   if (message.has_heartbeat()) {
     context_.round_trip_times.record_heartbeat(source, context_.now, message);
     resources_.failure_detector.set_round_trip_time(source,
@@ -154,49 +125,31 @@ void Leader::receive_site_message(SiteId source, proto::SiteMessage message, boo
   if (is_new_leader) {
     send_heartbeat(source);
     delivery_.schedule_resend(source);
-    schedule_inquiries(source);
+    participant_.schedule_inquiries(source);
     next_sweep_time_ = context_.now;
   }
   dispatch_message(source, message);
   coordinator_.receive_clock(source, message);
 }
 
-// Moves the participant's bodies out of `message`.
-void Leader::pass_to_participant(SiteId source, proto::SiteMessage& message) {
-  std::vector<TransactionId> ending_ids;
-  ending_ids.reserve(message.decisions_size() + message.execute_replies_size());
-  for (const proto::Decision& decision : message.decisions())
-    ending_ids.push_back(get_id(decision));
-  for (const proto::ExecuteReply& reply : message.execute_replies()) {
-    if (coordinator_.is_last_vote(source, get_id(reply))) ending_ids.push_back(get_id(reply));
-  }
-  proto::SiteMessage bodies;
-  bodies.set_term(message.term());
-  bodies.set_watermark(message.watermark());
-  bodies.set_lists_earlier_commits(message.lists_earlier_commits());
-  bodies.mutable_decisions()->Swap(message.mutable_decisions());
-  bodies.mutable_executes()->Swap(message.mutable_executes());
-  bodies.mutable_lease_requests()->Swap(message.mutable_lease_requests());
-  bodies.mutable_timeout_notices()->Swap(message.mutable_timeout_notices());
-  participant_.add_input([source, ending_ids = std::move(ending_ids),
-                          bodies = std::move(bodies)](txn::Participant& participant) mutable {
-    participant.prefetch_commits(ending_ids);
-    participant.receive_message(source, bodies);
-  });
-}
-
 void Leader::dispatch_message(SiteId source, proto::SiteMessage& message) {
-  IdList replied_ids;
-  for (const proto::ExecuteReply& reply : message.execute_replies())
-    replied_ids.push_back(get_id(reply));
-  coordinator_.prefetch_transactions(replied_ids);
-  for (const proto::Decision& decision : message.decisions()) forward_decision(decision);
-  pass_to_participant(source, message);
+  const auto is_from_home = [&](const auto& body) {
+    return get_home_site(TransactionId{body.transaction_id()}) == source;
+  };
+  participant_.receive_watermark(source, message.term(), message.watermark());
+  for (const proto::Decision& decision : message.decisions()) receive_decision(decision);
+  if (message.lists_earlier_commits()) participant_.abort_earlier_terms(source, message.term());
+  for (proto::Execute& execute : *message.mutable_executes()) {
+    if (is_from_home(execute)) participant_.receive_execute(std::move(execute));
+  }
   for (proto::ExecuteReply& reply : *message.mutable_execute_replies()) {
     coordinator_.receive_execute_reply(source, reply);
   }
   for (const std::uint64_t id : message.acknowledged_ids()) {
     delivery_.receive_acknowledgement(source, TransactionId{id});
+  }
+  for (const proto::LeaseRequest& request : message.lease_requests()) {
+    if (is_from_home(request)) participant_.receive_lease_request(request);
   }
   for (const proto::LeaseReply& reply : message.lease_replies()) {
     coordinator_.receive_lease_reply(source, reply);
@@ -205,6 +158,9 @@ void Leader::dispatch_message(SiteId source, proto::SiteMessage& message) {
   for (const std::uint64_t id : message.blocking_ids()) {
     coordinator_.abort_if_stalled(TransactionId{id});
   }
+  for (const proto::TimeoutNotice& notice : message.timeout_notices()) {
+    participant_.receive_timeout_notice(notice);
+  }
   snapshots_.receive_site_message(source, message);
   for (const proto::RemoteCall& call : message.calls()) receive_call(source, call);
   for (const proto::TunerMessage& tuner_message : message.tuner_messages()) {
@@ -212,7 +168,9 @@ void Leader::dispatch_message(SiteId source, proto::SiteMessage& message) {
   }
 }
 
-void Leader::forward_decision(const proto::Decision& decision) {
+void Leader::receive_decision(const proto::Decision& decision) {
+  if (!context_.is_valid_site(get_home_site(TransactionId{decision.transaction_id()}))) return;
+  if (decision.forward_to() == 0) return participant_.receive_decision(decision);
   if (!context_.is_valid_site(decision.forward_to())) return;
   proto::Decision& forwarded = *context_.outbox.get_message(decision.forward_to()).add_decisions();
   forwarded = decision;
@@ -223,19 +181,30 @@ void Leader::forward_decision(const proto::Decision& decision) {
 void Leader::receive_inquiry(SiteId source, const proto::Inquiry& inquiry) {
   const TransactionId id{inquiry.transaction_id()};
   const SiteId home_site = get_home_site(id);
+  const SiteId forward_to = inquiry.origin_site() == source ? 0 : inquiry.origin_site();
+  const auto send_decision = [this, source, id, forward_to](bool is_committed,
+                                                            LogicalTime timestamp) {
+    proto::Decision& decision = *context_.outbox.get_message(source).add_decisions();
+    decision.set_transaction_id(to_integer(id));
+    decision.set_outcome(is_committed ? proto::OUTCOME_COMMIT : proto::OUTCOME_ABORT);
+    decision.set_timestamp(timestamp);
+    decision.set_forward_to(forward_to);
+  };
   if (home_site == context_.site) {
     // Past the horizon, a commit would still be on record until the inquirer acknowledged it.
     return coordinator_.resolve_status(
-        id, [this, id, source, inquiry](proto::TransactionStatus status) {
-          if (status == proto::TRANSACTION_PENDING) return;
-          txn::answer_inquiry(context_.outbox, source, inquiry,
-                              status == proto::TRANSACTION_COMMITTED, delivery_.get_timestamp(id));
+        id, [this, id, send_decision](proto::TransactionStatus status) {
+          if (status != proto::TRANSACTION_PENDING) {
+            send_decision(status == proto::TRANSACTION_COMMITTED, delivery_.get_timestamp(id));
+          }
         });
   }
   if (!context_.is_valid_site(home_site)) return;
-  participant_.add_input([source, inquiry](txn::Participant& participant) {
-    participant.receive_inquiry(source, inquiry);
-  });
+  if (const std::optional<proto::Decision> decision = participant_.find_decision(id)) {
+    send_decision(decision->outcome() == proto::OUTCOME_COMMIT, decision->timestamp());
+  } else if (context_.is_reachable(home_site)) {
+    *context_.outbox.get_message(home_site).add_inquiries() = inquiry;
+  }
 }
 
 void Leader::receive_gateway_request(proto::GatewayRequest request) {
@@ -245,7 +214,7 @@ void Leader::receive_gateway_request(proto::GatewayRequest request) {
     return snapshots_.receive_gateway_request(request.gateway(),
                                               std::move(*request.mutable_snapshot()));
   }
-  if (request.has_position_request_number()) return positions_.receive_request(request);
+  if (request.has_position_request_number()) return answer_position_request(request);
   if (!request.has_call()) return coordinator_.receive_gateway_request(std::move(request));
   const SiteId site = request.call().call().site();
   const bool is_reachable = context_.is_valid_site(site) && context_.is_reachable(site);
@@ -261,6 +230,32 @@ void Leader::receive_gateway_request(proto::GatewayRequest request) {
       context_.is_valid_site(site) ? txn::make_unreachable_error(site)
                                    : Error(error_code::invalid_parameter_value,
                                            fmt::format("site {} does not exist", site)));
+}
+
+// A follower may have applied an entry, and acknowledged its commits, before this node. A barrier
+// then both catches up and confirms the leadership.
+void Leader::answer_position_request(const proto::GatewayRequest& request) {
+  const auto make_reply = [this, number = request.position_request_number()] {
+    proto::GatewayReply reply;
+    proto::ReadPosition& position = *reply.mutable_position();
+    position.set_request_number(number);
+    position.set_log_index(log_.get_applied_index());
+    position.mutable_vote_times()->Add(context_.vote_times.begin(), context_.vote_times.end());
+    // A prepare that is not applied has not voted yet, and will do so with a later clock.
+    const LogicalTime closed_timestamp = close_timestamp();
+    if (!log_.has_unapplied_commit(closed_timestamp))
+      position.set_closed_timestamp(closed_timestamp);
+    return reply;
+  };
+  const raft::Status status = resources_.raft_log.get_status();
+  if (log_.get_applied_index() == 0 || status.applied_index < status.commit_index) {
+    return log_.append_barrier([this, make_reply, gateway = request.gateway()] {
+      resources_.send_to_gateway(gateway, make_reply());
+    });
+  }
+  log_.confirm_leadership([this, reply = make_reply(), gateway = request.gateway()] {
+    resources_.send_to_gateway(gateway, reply);
+  });
 }
 
 void Leader::receive_stream_message(NodeAddress source, proto::StreamMessage message) {
@@ -287,15 +282,10 @@ void Leader::receive_call(SiteId source, const proto::RemoteCall& call) {
   });
 }
 
-void Leader::on_entry_applied(LogIndex index, const proto::EntryPayload& entry) {
+void Leader::on_entry_applied(LogIndex index, std::size_t record_count) {
   update_time();
-  IdList committed_ids;
-  for (const proto::Record& record : entry.records()) {
-    if (record.has_commit()) committed_ids.push_back(get_id(record.commit()));
-  }
-  coordinator_.prefetch_transactions(committed_ids);
-  log_.complete_entry(index, entry.records_size());
-  participant_.on_entry_applied();
+  participant_.on_records_applied(log_.get_applied_count() + record_count);
+  log_.complete_entry(index, record_count);
   snapshots_.on_entry_applied();
 }
 
@@ -310,7 +300,9 @@ void Leader::run_pending_work() {
   if (context_.now >= next_sweep_time_) sweep_timeouts();
   if (context_.now >= next_heartbeat_time_) {
     next_heartbeat_time_ = context_.now + txn::heartbeat_interval;
-    for (const SiteId site : context_.get_other_sites()) send_heartbeat(site);
+    for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+      if (site != context_.site) send_heartbeat(site);
+    }
   }
   // The coordinator and the participant of this site exchange messages without the network.
   const auto dispatch = [this](SiteId site, proto::SiteMessage message, bool /*is_bulk*/) {
@@ -321,8 +313,7 @@ void Leader::run_pending_work() {
     coordinator_.admit_transactions();
     coordinator_.start_due_home_parts();
     participant_.run_pending_work();
-  } while (context_.outbox.take_messages({context_.site}, context_.now, dispatch));
-  positions_.answer_requests();
+  } while (context_.outbox.take_messages(txn::get_site_bit(context_.site), context_.now, dispatch));
   advance_tuner();
   exporter_.advance_reads();
   propose_records();
@@ -334,24 +325,16 @@ void Leader::propose_records() {
 }
 
 // Later terms start above the logged bound, and this one takes timestamps only from its clock.
-LogicalTime Leader::close_clock() {
+LogicalTime Leader::close_timestamp() {
   const LogicalTime closed_timestamp = std::min(context_.read_clock(), log_.get_clock_bound());
   context_.clock.move_past(closed_timestamp, context_.now);
   return closed_timestamp;
 }
 
-// Returns a timestamp up to which no record that is encoded later has a vote or a commit.
-LogicalTime Leader::close_timestamp() { return log_.limit_closed_timestamp(close_clock()); }
-
-void Leader::schedule_inquiries(SiteId home_site) {
-  participant_.add_input(
-      [home_site](txn::Participant& participant) { participant.schedule_inquiries(home_site); });
-}
-
 void Leader::sweep_timeouts() {
   next_sweep_time_ = context_.now + txn::sweep_interval;
   log_.activate_cluster_version(resources_.supported_versions.get_cluster_version());
-  for (const SiteId site : context_.get_sites()) {
+  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
     // Even an empty message keeps `site` from suspecting this one.
     if (site != context_.site) context_.outbox.get_message(site);
     tuner_.set_site_reachable(
@@ -359,7 +342,7 @@ void Leader::sweep_timeouts() {
   }
   coordinator_.sweep_timeouts();
   delivery_.sweep_timeouts();
-  participant_.add_input(&txn::Participant::sweep_timeouts);
+  participant_.sweep_timeouts();
   snapshots_.sweep_timeouts();
   backup_.sweep_timeouts();
   exporter_.sweep_timeouts();
@@ -378,29 +361,26 @@ void Leader::abort_node_transactions(NodeId node) {
 
 // Results travel to the leader of another site, and to any node of this one.
 bool Leader::is_congested(SiteId home_site) const {
-  return std::ranges::any_of(get_nodes(home_site), [&](NodeId node) {
-    return resources_.environment.get_bulk_backlog_bytes({home_site, node}) >
-           max_bulk_backlog_bytes;
-  });
-}
-
-NodeSet Leader::get_nodes(SiteId site) const {
-  return resources_.topology.get_known()->get_site(site).get_connected_nodes();
+  for (NodeId node = 1; node <= resources_.options.node_counts[home_site - 1]; ++node) {
+    if (resources_.environment.get_bulk_backlog_bytes({home_site, node}) > max_bulk_backlog_bytes)
+      return true;
+  }
+  return false;
 }
 
 // Any change starts a sweep, which acts on it and tells the other site.
 void Leader::update_site_health() {
-  if (!resources_.failure_detector.update_health(context_.now).empty())
-    next_sweep_time_ = context_.now;
-  const SiteSet unreachable_sites =
+  if (resources_.failure_detector.update_health(context_.now) != 0) next_sweep_time_ = context_.now;
+  const txn::SiteMask unreachable_sites =
       context_.failure_detector.get_sites(txn::SiteHealth::unreachable);
-  const SiteSet reported_sites = std::exchange(reported_unreachable_sites_, unreachable_sites);
-  for (const SiteId site :
-       (unreachable_sites - reported_sites) | (reported_sites - unreachable_sites)) {
+  for (txn::SiteMask sites =
+           unreachable_sites ^ std::exchange(reported_unreachable_sites_, unreachable_sites);
+       sites != 0; sites &= sites - 1) {
+    const SiteId site = std::countr_zero(sites);
     const bool is_reachable = context_.is_reachable(site);
     if (is_reachable) {
       delivery_.schedule_resend(site);
-      schedule_inquiries(site);
+      participant_.schedule_inquiries(site);
     }
     resources_.environment.log_event(
         fmt::format("site {} is {}", site, is_reachable ? "reachable" : "unreachable"));
@@ -410,8 +390,11 @@ void Leader::update_site_health() {
 void Leader::advance_tuner() {
   tuner_.set_cluster_version(log_.get_cluster_version());
   tuner::TunerOutput output = tuner_.advance_time(context_.now);
-  for (const SiteId site : output.broadcast ? context_.get_other_sites() : SiteSet())
-    *context_.outbox.get_message(site).add_tuner_messages() = *output.broadcast;
+  for (SiteId site = 1; output.broadcast && context_.is_valid_site(site); ++site) {
+    if (site != context_.site) {
+      *context_.outbox.get_message(site).add_tuner_messages() = *output.broadcast;
+    }
+  }
   if (output.state) {
     proto::Record record;
     *record.mutable_tuner_state() = std::move(*output.state);
@@ -423,13 +406,13 @@ void Leader::advance_tuner() {
 void Leader::send_heartbeat(SiteId site) {
   proto::SiteMessage message;
   message.mutable_heartbeat()->set_heard_sites(
-      context_.failure_detector.get_heard_sites(context_.now).get_mask());
+      context_.failure_detector.get_heard_sites(context_.now));
   message.mutable_heartbeat()->set_heard_nodes(resources_.node_monitor.get_heard_nodes(site));
   message.mutable_heartbeat()->set_site_supported_version(
       to_integer(resources_.supported_versions.get_site_version()));
   context_.round_trip_times.stamp_heartbeat(site, context_.now, *message.mutable_heartbeat());
   *context_.outbox.get_message(site).mutable_heartbeat() = message.heartbeat();
-  for (const NodeId node : get_nodes(site)) {
+  for (NodeId node = 1; node <= resources_.options.node_counts[site - 1]; ++node) {
     if (node != context_.failure_detector.get_leader(site)) {
       send_to_node({site, node}, StreamKind::control, message);
     }
@@ -437,9 +420,8 @@ void Leader::send_heartbeat(SiteId site) {
 }
 
 void Leader::send_messages() {
-  participant_.submit_batch();
   publisher_.publish_changes();
-  context_.outbox.take_messages(txn::every_site - SiteSet{context_.site}, context_.now,
+  context_.outbox.take_messages(~txn::get_site_bit(context_.site), context_.now,
                                 [this](SiteId site, auto message, bool is_bulk) {
                                   const NodeId leader = context_.failure_detector.get_leader(site);
                                   if (leader == 0) return;
@@ -472,6 +454,9 @@ void Leader::check_invariants() const {
   coordinator_.check_invariants();
   participant_.check_invariants();
   CHECK(resources_.state.get_clock_bound() <= proposed_clock_bound_);
+  // Whatever the log holds in doubt has a branch, and so its locks.
+  for (const TransactionId id : resources_.state.list_prepared_ids())
+    CHECK(participant_.has_branch(id));
 }
 
 TimePoint Leader::get_next_deadline() const {

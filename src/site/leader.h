@@ -13,17 +13,15 @@
 #include "site/log_exporter.h"
 #include "site/mirror_controller.h"
 #include "site/node_monitor.h"
-#include "site/participant_stage.h"
-#include "site/position_service.h"
 #include "site/replica.h"
 #include "site/replicated_state.h"
 #include "site/site_call_handler.h"
 #include "site/supported_versions.h"
-#include "site/topology_tracker.h"
 #include "tuner/tuner.h"
 #include "txn/coordinator/commit_delivery.h"
 #include "txn/coordinator/coordinator.h"
 #include "txn/leader_context.h"
+#include "txn/participant/participant.h"
 #include "txn/snapshot/snapshot_service.h"
 
 namespace interlock::site {
@@ -37,7 +35,6 @@ struct LeaderResources {
   kv::RowStore& row_store;
   kv::OperationExecutor& executor;
   txn::FailureDetector& failure_detector;
-  TopologyTracker& topology;
   const NodeMonitor& node_monitor;
   const SupportedVersions& supported_versions;
   LineageGuard& lineage_guard;
@@ -55,16 +52,13 @@ class Leader {
   void receive_site_message(SiteId source, proto::SiteMessage message, bool is_new_leader);
   void receive_gateway_request(proto::GatewayRequest request);
   void receive_stream_message(NodeAddress source, proto::StreamMessage message);
-  void on_entry_applied(LogIndex index, const proto::EntryPayload& entry);
+  void on_entry_applied(LogIndex index, std::size_t record_count);
   void on_leadership_confirmed(std::uint64_t sequence);
-  void on_topology_changed();
 
   // Runs timers and the work within this site, and proposes the resulting records.
   void run_pending_work();
-  // Sends to the other sites, and to the participant's thread.
   void send_messages();
   TimePoint get_next_deadline() const;
-  void set_participant_mode(ParticipantMode mode) { participant_.set_mode(mode); }
 
   ClusterVersion get_cluster_version() const { return log_.get_cluster_version(); }
   LogIndex get_needed_index() const { return exporter_.get_needed_index(); }
@@ -76,24 +70,21 @@ class Leader {
   // Interrupts the operations on worker threads. Only destruction may follow.
   void cancel_operations() { participant_.cancel_operations(); }
   void stop_admission(TimePoint deadline) { coordinator_.stop_admission(deadline); }
-  bool has_running_transactions() const { return coordinator_.get_running_count() != 0; }
-  bool has_undelivered_commits() const { return !delivery_.empty(); }
+  // True if no transaction of this site is running, and every commit has been acknowledged.
+  bool is_drained() const { return coordinator_.get_running_count() == 0 && delivery_.empty(); }
 
  private:
   void update_time();
   void renew_clock_bound();
-  void pass_to_participant(SiteId source, proto::SiteMessage& message);
   void dispatch_message(SiteId source, proto::SiteMessage& message);
-  void forward_decision(const proto::Decision& decision);
+  void receive_decision(const proto::Decision& decision);
   void receive_inquiry(SiteId source, const proto::Inquiry& inquiry);
   void receive_call(SiteId source, const proto::RemoteCall& call);
+  void answer_position_request(const proto::GatewayRequest& request);
   void sweep_timeouts();
   bool is_congested(SiteId home_site) const;
-  NodeSet get_nodes(SiteId site) const;
   void update_site_health();
   void advance_tuner();
-  void schedule_inquiries(SiteId home_site);
-  LogicalTime close_clock();
   LogicalTime close_timestamp();
   void propose_records();
   void send_heartbeat(SiteId site);
@@ -106,18 +97,17 @@ class Leader {
   LeaderLog log_;
   txn::LeaderContext context_;
   tuner::Tuner tuner_;
-  ParticipantStage participant_;
+  txn::Participant participant_;
   txn::CommitDelivery delivery_;
   txn::Coordinator coordinator_;
   txn::SnapshotService snapshots_;
-  PositionService positions_;
   BackupSource backup_;
   ChangePublisher publisher_;
   LogExporter exporter_;
   const SiteCallHandler call_handler_;
 
-  LogicalTime proposed_clock_bound_ = 0;
-  SiteSet reported_unreachable_sites_;  // As last logged.
+  txn::LogicalTime proposed_clock_bound_ = 0;
+  txn::SiteMask reported_unreachable_sites_ = 0;  // As last logged.
   TimePoint next_sweep_time_;
   TimePoint next_heartbeat_time_;
 };

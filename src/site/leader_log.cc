@@ -1,7 +1,5 @@
 #include "site/leader_log.h"
 
-#include <algorithm>
-
 #include "base/check.h"
 #include "base/serialization.h"
 
@@ -20,42 +18,6 @@ std::size_t estimate_size(const proto::Record& record) {
 }  // namespace
 
 void LeaderLog::append_record(proto::Record record, std::function<void()> on_applied) {
-  if (batches_.empty()) return encode_record(record, std::move(on_applied));
-  batches_.back().later_records.push_back({std::move(record), std::move(on_applied)});
-}
-
-void LeaderLog::append_final_record(proto::Record record, std::function<void()> on_applied) {
-  finish_batches_();
-  append_record(std::move(record), std::move(on_applied));
-  propose_records();
-}
-
-void LeaderLog::announce_commit(LogicalTime timestamp) {
-  std::optional<LogicalTime>& first_timestamp = batches_.back().first_commit_timestamp;
-  if (!first_timestamp) first_timestamp = timestamp;
-}
-
-void LeaderLog::finish_batch(std::span<PendingRecord> records) {
-  for (auto& [record, on_applied] : records) encode_record(record, std::move(on_applied));
-  for (auto& [record, on_applied] : batches_.front().later_records) {
-    encode_record(record, std::move(on_applied));
-  }
-  batches_.pop_front();
-}
-
-LogicalTime LeaderLog::limit_closed_timestamp(LogicalTime timestamp) const {
-  if (batches_.empty()) return timestamp;
-  return std::min<LogicalTime>(timestamp, batches_.front().min_timestamp - 1);
-}
-
-bool LeaderLog::has_unapplied_commit(LogicalTime timestamp) const {
-  if (!unapplied_commits_.empty()) return unapplied_commits_.front().second <= timestamp;
-  return std::ranges::any_of(batches_, [timestamp](const UnfinishedBatch& batch) {
-    return batch.first_commit_timestamp && *batch.first_commit_timestamp <= timestamp;
-  });
-}
-
-void LeaderLog::encode_record(const proto::Record& record, std::function<void()> on_applied) {
   const std::size_t byte_count = estimate_size(record);
   if (entry_bytes_ + byte_count > max_entry_bytes) propose_records();
   entry_bytes_ += byte_count;
@@ -63,12 +25,7 @@ void LeaderLog::encode_record(const proto::Record& record, std::function<void()>
   if (!record.commit().writes().empty()) {
     unapplied_commits_.emplace_back(get_next_record_number(), record.commit().timestamp());
   }
-  if (encoded_records_.empty()) {
-    proto::EntryPayload header;
-    header.set_format_version(to_integer(cluster_version_));
-    append_message(header, encoded_records_);
-  }
-  append_message_field(proto::EntryPayload::kRecordsFieldNumber, record, encoded_records_);
+  *entry_.add_records() = std::move(record);
   apply_callbacks_.push_back(std::move(on_applied));
 }
 
@@ -79,9 +36,7 @@ void LeaderLog::confirm_leadership(std::function<void()> on_confirmed) {
 
 void LeaderLog::activate_cluster_version(ClusterVersion version) {
   if (version <= cluster_version_) return;
-  // Earlier records keep the format in which they were built.
-  finish_batches_();
-  propose_records();
+  propose_records();  // Earlier records keep the format in which they were built.
   cluster_version_ = version;
   append_barrier(nullptr);
 }
@@ -89,14 +44,11 @@ void LeaderLog::activate_cluster_version(ClusterVersion version) {
 void LeaderLog::propose_records(LogicalTime closed_timestamp) {
   if (!has_unproposed_records()) return;
   entry_.set_closed_timestamp(closed_timestamp);
+  entry_.set_format_version(to_integer(cluster_version_));
   if (cluster_version_ >= ClusterVersion::v3) {
     entry_.set_proposal_time_us(environment_.get_wall_time().time_since_epoch().count());
   }
-  append_message(entry_, encoded_records_);
-  // A small entry is copied, so the buffer stays in the cache and the log has no spare capacity.
-  raft_log_.propose(encoded_records_.size() > max_entry_bytes ? std::move(encoded_records_)
-                                                              : std::string(encoded_records_));
-  encoded_records_.clear();
+  raft_log_.propose(serialize_message(entry_));
   entry_.Clear();
   unapplied_entry_bytes_.push_back(std::exchange(entry_bytes_, 0));
 }

@@ -3,10 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
-#include <optional>
-#include <span>
 #include <utility>
-#include <vector>
 
 #include "kv/row_store.h"
 #include "raft/replicated_log.h"
@@ -16,28 +13,18 @@
 
 namespace interlock::site {
 
-// Implements txn::SiteLog for one term, on the replica thread. The records of one event-loop turn
-// form one Raft entry.
+// Implements txn::SiteLog for one term. The records of one event-loop turn form one Raft entry.
 class LeaderLog final : public txn::SiteLog {
  public:
-  struct PendingRecord {
-    proto::Record record;
-    std::function<void()> on_applied;
-  };
-
-  // `finish_batches` must call finish_batch() for every batch that has begun.
   LeaderLog(raft::ReplicatedLog& raft_log, const ReplicatedState& state,
-            const kv::RowStore& row_store, const ReplicaEnvironment& environment,
-            std::function<void()> finish_batches)
+            const kv::RowStore& row_store, const ReplicaEnvironment& environment)
       : raft_log_(raft_log),
         state_(state),
         row_store_(row_store),
         environment_(environment),
-        finish_batches_(std::move(finish_batches)),
         cluster_version_(state.get_cluster_version()) {}
 
   void append_record(proto::Record record, std::function<void()> on_applied) override;
-  // Ignores unfinished batches, so it is the number of the first record of the oldest one.
   std::uint64_t get_next_record_number() const override {
     return applied_count_ + apply_callbacks_.size() + 1;
   }
@@ -50,8 +37,10 @@ class LeaderLog final : public txn::SiteLog {
   }
   std::size_t get_unapplied_bytes() const override { return unapplied_bytes_; }
   ClusterVersion get_cluster_version() const override { return cluster_version_; }
-  LogicalTime get_clock_bound() const override { return state_.get_clock_bound(); }
-  bool has_unapplied_commit(LogicalTime timestamp) const override;
+  txn::LogicalTime get_clock_bound() const override { return state_.get_clock_bound(); }
+  bool has_unapplied_commit(LogicalTime timestamp) const override {
+    return !unapplied_commits_.empty() && unapplied_commits_.front().second <= timestamp;
+  }
   void append_held_timestamp(LogicalTime timestamp) override {
     entry_.add_held_timestamps(timestamp);
   }
@@ -65,19 +54,7 @@ class LeaderLog final : public txn::SiteLog {
   // Does nothing unless `version` is newer than the current one. Every node must support it.
   void activate_cluster_version(ClusterVersion version);
 
-  // Reserves the next position in the log for the records of a batch of the ParticipantStage, which
-  // do not exist yet. Their votes and commits are at least `min_timestamp`.
-  void begin_batch(LogicalTime min_timestamp) { batches_.push_back({min_timestamp}); }
-  // The newest batch will have a commit record with writes at `timestamp`.
-  void announce_commit(LogicalTime timestamp);
-  // Appends the `records` of the oldest batch, and then those that have waited for it.
-  void finish_batch(std::span<PendingRecord> records);
-  // Appends `record` after all batches, as the last of its entry.
-  void append_final_record(proto::Record record, std::function<void()> on_applied);
-  // Returns the highest timestamp up to `timestamp` that no unfinished batch can use.
-  LogicalTime limit_closed_timestamp(LogicalTime timestamp) const;
-
-  bool has_unproposed_records() const { return !encoded_records_.empty(); }
+  bool has_unproposed_records() const { return !entry_.records().empty(); }
   bool has_unapplied_records() const { return !apply_callbacks_.empty(); }
   // No record that is appended after this call may have a vote or a commit up to
   // `closed_timestamp`.
@@ -90,24 +67,12 @@ class LeaderLog final : public txn::SiteLog {
   void complete_confirmations(std::uint64_t sequence);
 
  private:
-  struct UnfinishedBatch {
-    LogicalTime min_timestamp;
-    std::optional<LogicalTime> first_commit_timestamp;
-    std::vector<PendingRecord> later_records;  // Appended before the next batch began.
-  };
-
-  void encode_record(const proto::Record& record, std::function<void()> on_applied);
-
   raft::ReplicatedLog& raft_log_;
   const ReplicatedState& state_;
   const kv::RowStore& row_store_;
   const ReplicaEnvironment& environment_;
-  const std::function<void()> finish_batches_;
   ClusterVersion cluster_version_;
-  std::deque<UnfinishedBatch> batches_;  // Oldest first.
-  // The next entry. A record is encoded at once, while it is still in the processor's cache.
-  std::string encoded_records_;
-  proto::EntryPayload entry_;  // The fields after the records.
+  proto::EntryPayload entry_;
   std::size_t entry_bytes_ = 0;
   std::deque<std::size_t> unapplied_entry_bytes_;  // Of each proposed entry.
   std::size_t unapplied_bytes_ = 0;

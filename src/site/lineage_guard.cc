@@ -59,13 +59,12 @@ std::string describe_site_conflict(SiteId site, SiteId refusing_site,
 }  // namespace
 
 LineageGuard::LineageGuard(const Options& options, const ReplicatedState& state,
-                           const TopologyTracker& topology,
                            std::function<void(std::string_view)> log_event)
     : options_(options),
       state_(state),
-      topology_(topology),
       log_event_(std::move(log_event)),
-      peers_(max_site_count) {}
+      peers_(options.site_count),
+      is_accepted_(options.site_count == 1) {}
 
 void LineageGuard::record_leadership_start(const raft::Status& status, TimePoint now) {
   leadership_ = {status.term, status.applied_index, status.forced_recovery_term, now};
@@ -73,33 +72,17 @@ void LineageGuard::record_leadership_start(const raft::Status& status, TimePoint
   next_record_time_ = now;
 }
 
-std::uint64_t LineageGuard::get_site_origin() const {
+std::uint64_t LineageGuard::get_origin() const {
   const std::uint64_t fingerprint = state_.get_lineage().backup_fingerprint();
   if (fingerprint != 0) return fingerprint;
   return state_.is_initial() && !leadership_ ? 0 : bootstrap_origin;
-}
-
-std::uint64_t LineageGuard::get_origin() const {
-  const std::uint64_t joined_origin = state_.get_lineage().joined_origin();
-  return joined_origin != 0 || is_awaiting_origin() ? joined_origin : get_site_origin();
-}
-
-// A new site may join a restored cluster, so it takes its origin from the first site that it hears.
-// It ignores the other sites until it has logged that, and therefore has it before any data.
-bool LineageGuard::is_awaiting_origin() const {
-  return topology_.get_own_site().state == kv::SiteState::joining &&
-         state_.get_lineage().joined_origin() == 0;
-}
-
-bool LineageGuard::is_foreign_origin(std::uint64_t origin) const {
-  return are_known_and_different(origin, get_origin());
 }
 
 void LineageGuard::stamp_message(SiteId destination, proto::PeerMessage& message) const {
   proto::LineageStamp& stamp = *message.mutable_lineage();
   stamp.set_site_count(options_.site_count);
   stamp.set_node_count(options_.node_count);
-  stamp.set_origin(destination == options_.address.site ? get_site_origin() : get_origin());
+  stamp.set_origin(get_origin());
   proto::SitePosition& position = *stamp.mutable_position();
   position.set_site_id(state_.get_lineage().site_id());
   if (destination == options_.address.site || !leadership_) return;
@@ -118,11 +101,10 @@ bool LineageGuard::admit_message(NodeAddress source, const proto::PeerMessage& m
   const bool is_own_site = source.site == options_.address.site;
   if (!message.has_lineage()) return true;
   const proto::LineageStamp& stamp = message.lineage();
-  if (!is_own_site && is_awaiting_origin()) {
-    if (std::exchange(heard_origin_, stamp.origin()) == 0) next_record_time_ = now;
-    return false;
+  if (!is_own_site) {
+    return source.site >= 1 && source.site <= options_.site_count &&
+           admit_site_message(source.site, stamp, status, now);
   }
-  if (!is_own_site) return admit_site_message(source.site, stamp, status, now);
   const proto::LineageConflict conflict = find_node_conflict(stamp);
   if (conflict == proto::CONFLICT_NONE) return true;
   const bool is_count =
@@ -146,7 +128,7 @@ bool LineageGuard::admit_message(NodeAddress source, const proto::PeerMessage& m
 proto::LineageConflict LineageGuard::find_node_conflict(const proto::LineageStamp& stamp) const {
   if (stamp.site_count() != options_.site_count) return proto::CONFLICT_SITE_COUNT;
   if (stamp.node_count() != options_.node_count) return proto::CONFLICT_NODE_COUNT;
-  if (are_known_and_different(stamp.origin(), get_site_origin())) return proto::CONFLICT_BACKUP;
+  if (are_known_and_different(stamp.origin(), get_origin())) return proto::CONFLICT_BACKUP;
   if (are_known_and_different(stamp.position().site_id(), state_.get_lineage().site_id())) {
     return proto::CONFLICT_SITE_ID;
   }
@@ -201,7 +183,7 @@ proto::LineageConflict LineageGuard::find_site_conflict(Peer& peer,
   const proto::SitePosition& position = stamp.position();
   if (stamp.site_count() != options_.site_count) return proto::CONFLICT_SITE_COUNT;
   if (are_known_and_different(position.site_id(), known.site_id())) return proto::CONFLICT_SITE_ID;
-  if (is_foreign_origin(stamp.origin())) return proto::CONFLICT_BACKUP;
+  if (are_known_and_different(stamp.origin(), get_origin())) return proto::CONFLICT_BACKUP;
 
   if (position.term() < known.term()) {
     // Usually a late message. But a site on old disks goes on committing in an old term.
@@ -236,11 +218,11 @@ void LineageGuard::receive_verdict(SiteId source, const proto::LineageStamp& sta
       stamp.site_count() < options_.site_count ||
       (stamp.conflict() == proto::CONFLICT_BACKUP &&
        (get_origin() == bootstrap_origin || peers_[source - 1].position.term() != 0));
+  const txn::SiteMask bit = txn::get_site_bit(source);
   if (stamp.conflict() == proto::CONFLICT_NONE || is_source_wrong) {
     is_accepted_ = true;
-    refusing_sites_.erase(source);
-  } else if (!refusing_sites_.contains(source)) {
-    refusing_sites_.insert(source);
+    refusing_sites_ &= ~bit;
+  } else if ((std::exchange(refusing_sites_, refusing_sites_ | bit) & bit) == 0) {
     problem_ = describe_site_conflict(options_.address.site, source, stamp.conflict());
     log_event_(fmt::format("this site does not serve: {}", problem_));
   }
@@ -248,17 +230,12 @@ void LineageGuard::receive_verdict(SiteId source, const proto::LineageStamp& sta
 
 std::optional<proto::SiteLineage> LineageGuard::take_record(TimePoint now) {
   if (now < next_record_time_) return std::nullopt;
-  next_record_time_ = now + record_interval;
-  const kv::Topology& topology = *topology_.get_known();
-  if (topology.get_connected_sites().size() == 1 && state_.get_lineage().site_id() != 0)
-    return std::nullopt;
+  next_record_time_ = options_.site_count > 1 ? now + record_interval : TimePoint::max();
   proto::SiteLineage lineage;
   lineage.set_backup_fingerprint(state_.get_lineage().backup_fingerprint());
   const std::uint64_t site_id = state_.get_lineage().site_id();
   lineage.set_site_id(site_id != 0 ? site_id : options_.seed | 1);
-  lineage.set_joined_origin(is_awaiting_origin() ? heard_origin_
-                                                 : state_.get_lineage().joined_origin());
-  for (SiteId site = 1; site <= topology.sites.size(); ++site) {
+  for (SiteId site = 1; site <= options_.site_count; ++site) {
     merge_logged_position(site);
     *lineage.add_sites() = peers_[site - 1].position;
   }
@@ -267,8 +244,7 @@ std::optional<proto::SiteLineage> LineageGuard::take_record(TimePoint now) {
 
 bool LineageGuard::is_awaiting_acceptance(TimePoint now) const {
   return !is_accepted_ && !is_site_refused() && leadership_ &&
-         now < leadership_->start_time + acceptance_timeout &&
-         topology_.get_known()->get_connected_sites().size() > 1;
+         now < leadership_->start_time + acceptance_timeout;
 }
 
 void LineageGuard::report_conflict(const std::string& message, TimePoint now) {

@@ -12,14 +12,13 @@
 #include "proto/peer.pb.h"
 #include "raft/status.h"
 #include "site/replicated_state.h"
-#include "site/topology_tracker.h"
 
 namespace interlock::site {
 
 // Keeps data that does not belong together apart. Raft and two-phase commit assume that all nodes
 // share one cluster file and one history. An operator can break that: by restoring sites or nodes
 // from different backups, bootstrapping or restoring one site again, putting old disks into all
-// nodes of a site, or editing the sites or nodes of the cluster file.
+// nodes of a site, or changing the number of sites or nodes.
 //
 // Each message says where its sender's data came from, and a receiver drops it if that contradicts
 // what it knows. Between sites it also tells the sender, whose site then stops serving. The other
@@ -28,13 +27,13 @@ class LineageGuard {
  public:
   struct Options {
     NodeAddress address;
-    SiteId site_count = 0;  // The founding counts.
+    SiteId site_count = 0;
     NodeId node_count = 0;
     std::uint64_t seed = 0;
   };
 
   LineageGuard(const Options& options, const ReplicatedState& state,
-               const TopologyTracker& topology, std::function<void(std::string_view)> log_event);
+               std::function<void(std::string_view)> log_event);
 
   void record_leadership_start(const raft::Status& status, TimePoint now);
   void record_leadership_end() { leadership_.reset(); }
@@ -45,10 +44,6 @@ class LineageGuard {
   bool admit_message(NodeAddress source, const proto::PeerMessage& message,
                      const raft::Status& status, TimePoint now);
 
-  // Identifies the bootstrap or backup that the cluster's data came from. 0 if it is unknown.
-  std::uint64_t get_origin() const;
-  bool is_foreign_origin(std::uint64_t origin) const;
-
   // Returns what the leader must log now, if anything.
   std::optional<proto::SiteLineage> take_record(TimePoint now);
 
@@ -56,7 +51,7 @@ class LineageGuard {
   // If none answers, it serves anyway.
   bool is_awaiting_acceptance(TimePoint now) const;
   // True if another site refuses this site's data, which must then not be served.
-  bool is_site_refused() const { return !refusing_sites_.empty(); }
+  bool is_site_refused() const { return refusing_sites_ != 0; }
   // Describes the last conflict that keeps this node from serving. Empty if there was none.
   const std::string& get_problem() const { return problem_; }
 
@@ -78,9 +73,7 @@ class LineageGuard {
     LogIndex old_term_index;
   };
 
-  // As get_origin(), but an added site counts as bootstrapped.
-  std::uint64_t get_site_origin() const;
-  bool is_awaiting_origin() const;
+  std::uint64_t get_origin() const;
   proto::LineageConflict find_node_conflict(const proto::LineageStamp& stamp) const;
   proto::LineageConflict find_site_conflict(Peer& peer, const proto::LineageStamp& stamp,
                                             TimePoint now) const;
@@ -92,14 +85,12 @@ class LineageGuard {
 
   const Options options_;
   const ReplicatedState& state_;
-  const TopologyTracker& topology_;
   const std::function<void(std::string_view)> log_event_;
   std::vector<Peer> peers_;  // In site order.
   std::optional<Leadership> leadership_;
   LogIndex applied_index_;
-  bool is_accepted_ = false;
-  std::uint64_t heard_origin_ = 0;  // While is_awaiting_origin().
-  SiteSet refusing_sites_;
+  bool is_accepted_;
+  txn::SiteMask refusing_sites_ = 0;
   std::string problem_;
   TimePoint next_record_time_;
   TimePoint next_report_time_;

@@ -61,7 +61,6 @@ void LogExporter::read_page(std::string_view argument, Callback on_page) {
     return on_page(Error(error_code::serialization_failure,
                          fmt::format("site {} has not logged its history id yet", context_.site)));
   }
-  if (auto error = check_reader_version(request.reader())) return on_page(std::move(*error));
   const proto::LogPosition& position = request.position();
   if (position.history_id() != 0 && position.history_id() != get_history_id()) {
     return on_page(make_history_error(context_.site, position));
@@ -81,35 +80,10 @@ void LogExporter::read_page(std::string_view argument, Callback on_page) {
   if (request.read_timestamp() != 0) context_.log.append_barrier(nullptr);
   if (!request.has_position()) return send_start(request, std::move(on_page));
   Session& session = record_progress(request, request.needed_index());
-  if (request.is_heartbeat()) return send_page(request, [](proto::LogPage&) {}, std::move(on_page));
-  skip_inactive_entries(request);
+  if (request.is_heartbeat()) return on_page(std::string());
   session.read = {std::move(request), std::move(on_page)};
   has_waiting_reads_ = true;
   advance_reads();
-}
-
-std::optional<Error> LogExporter::check_reader_version(const proto::LogReader& reader) const {
-  const kv::Topology& topology = *resources_.topology.get_known();
-  if (reader.last_site() != 0 ||
-      topology.get_sites(kv::SiteState::joining, kv::SiteState::draining) ==
-          SiteSet::from_count(topology.founding_site_count)) {
-    return std::nullopt;
-  }
-  return Error(error_code::feature_not_supported,
-               "the cluster's sites have changed, and this interlock program is too old to follow "
-               "that: upgrade it, and start it again");
-}
-
-void LogExporter::skip_inactive_entries(proto::LogPageRequest& request) const {
-  const raft::Log& log = resources_.raft_log.get_log();
-  const LogIndex index = registry_.get_readers().inactive_index();
-  if (request.reader().kind() != proto::LogReader::FEED || request.position().ByteSizeLong() != 0 ||
-      index < log.get_base_index()) {
-    return;
-  }
-  request.mutable_position()->set_index(index);
-  request.mutable_position()->set_term(log.get_term(index));
-  request.mutable_position()->set_history_id(get_history_id());
 }
 
 LogExporter::Session& LogExporter::record_progress(const proto::LogPageRequest& request,
@@ -243,9 +217,6 @@ void LogExporter::send_entries(Read read) {
   if (!header.has_more()) header.set_closed_timestamp(resources_.close_timestamp());
   if (header.closed_timestamp() != 0) {
     header.set_closed_time_us(resources_.environment.get_wall_time().time_since_epoch().count());
-    header.set_is_final(resources_.topology.get_own_site().state == kv::SiteState::closed &&
-                        header.closed_timestamp() >=
-                            resources_.state.get_versions().get_max_timestamp());
   }
   auto fill_page = [header, entries = std::move(read.entries), offset = request.offset(),
                     max_bytes](proto::LogPage& page) {
@@ -271,18 +242,13 @@ void LogExporter::send_page(const proto::LogPageRequest& request,
                             std::function<void(proto::LogPage&)> fill_page,
                             Callback on_page) const {
   const auto result = std::make_shared<Result<std::string>>(std::string());
-  std::shared_ptr<const kv::Topology> topology = resources_.topology.get_known();
-  if (request.reader().last_site() == 0 || topology->epoch <= request.topology_epoch())
-    topology.reset();
   context_.run_in_background(
       // Reports may occupy the threads of snapshots for long, and must not delay the log.
       request.has_copy() ? txn::WorkKind::snapshot : txn::WorkKind::serialization,
-      [result, topology, fill_page = std::move(fill_page),
-       is_compressed = request.max_bytes() != 0] {
+      [result, fill_page = std::move(fill_page), is_compressed = request.max_bytes() != 0] {
         try {
           proto::LogPage page;
           fill_page(page);
-          if (topology) *page.mutable_topology() = kv::encode_topology(*topology);
           if (is_compressed) page = compress_page(page);
           *result = absl::Base64Escape(serialize_message(page));
         } catch (const Error& error) {
@@ -294,39 +260,12 @@ void LogExporter::send_page(const proto::LogPageRequest& request,
 
 void LogExporter::sweep_timeouts() {
   absl::erase_if(sessions_, [&](const auto& entry) { return entry.second->expiry < context_.now; });
-  send_inherited_readers();
-  const auto is_inactive = [this] {
-    return resources_.topology.get_own_site().state < kv::SiteState::active;
-  };
-  if (is_inactive()) resources_.topology.read_row();  // It must be as new as the index.
-  if (is_inactive()) registry_.set_inactive_index(resources_.raft_log.get_status().applied_index);
   std::optional<proto::LogReaders> readers =
       registry_.take_record(resources_.environment.get_wall_time());
   if (!readers || !context_.is_version_active(ClusterVersion::v3)) return;
   proto::Record record;
   *record.mutable_log_readers() = std::move(*readers);
   context_.log.append_record(std::move(record), nullptr);
-}
-
-void LogExporter::send_inherited_readers() {
-  const SiteId founding_site_count = resources_.topology.get_known()->founding_site_count;
-  for (const SiteId site : context_.get_other_sites() - SiteSet::from_count(founding_site_count)) {
-    for (const proto::LogReader& reader : registry_.get_readers().readers()) {
-      // An inherited reader is not passed on: its `last_site` here may be out of date.
-      const SiteId last_site = std::max<SiteId>(reader.last_site(), founding_site_count);
-      if (reader.retains_log() && context_.site <= last_site && last_site < site)
-        *context_.outbox.get_message(site).add_inherited_readers() = reader;
-    }
-  }
-}
-
-void LogExporter::inherit_readers(const proto::SiteMessage& message) {
-  for (const proto::LogReader& reader : message.inherited_readers())
-    registry_.inherit_reader(reader);
-}
-
-std::string LogExporter::describe_awaited_reader() const {
-  return registry_.describe_awaited_reader(resources_.environment.get_wall_time());
 }
 
 void LogExporter::record_backup(Duration age) {

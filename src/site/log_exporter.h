@@ -17,16 +17,12 @@
 #include "site/reader_registry.h"
 #include "site/replica.h"
 #include "site/replicated_state.h"
-#include "site/topology_tracker.h"
 #include "txn/leader_context.h"
 
 namespace interlock::site {
 
 // Serves a leader's log, and its rows at a timestamp, in pages to readers outside the cluster that
 // poll for them. Not thread-safe. Performs no I/O.
-//
-// A reader learns of an added site only when it reaches that point of the logs, which may be hours
-// later. Until then the other sites pass its registration on, so that the new site keeps its log.
 class LogExporter {
  public:
   using Callback = std::function<void(Result<std::string>)>;
@@ -38,7 +34,6 @@ class LogExporter {
     const kv::RowReader& rows;
     const kv::OperationExecutor& executor;
     const ReplicaEnvironment& environment;
-    TopologyTracker& topology;
     // Closes a timestamp as of the last applied entry, without a record. Returns 0 if it cannot.
     std::function<LogicalTime()> close_timestamp;
   };
@@ -51,9 +46,6 @@ class LogExporter {
   // Continues the requests that wait for the log store. Call it in every turn.
   void advance_reads();
   void sweep_timeouts();
-  void inherit_readers(const proto::SiteMessage& message);
-  // Describes a reader that still needs this site's log, or returns an empty string.
-  std::string describe_awaited_reader() const;
 
   // Records that a backup with the state of `age` ago is complete.
   void record_backup(Duration age);
@@ -80,10 +72,6 @@ class LogExporter {
     std::optional<Read> read;
   };
 
-  void send_inherited_readers();
-  // Returns an error for a program that would miss the changes of an added site.
-  std::optional<Error> check_reader_version(const proto::LogReader& reader) const;
-  void skip_inactive_entries(proto::LogPageRequest& request) const;
   Session& record_progress(const proto::LogPageRequest& request, LogIndex needed_index);
   std::uint32_t get_history_id() const;
   void send_start(const proto::LogPageRequest& request, Callback on_page);

@@ -14,8 +14,6 @@ namespace interlock::site {
 inline constexpr std::string_view invalid_position = "IL080";
 // That of a copy whose timestamp can no longer be read.
 inline constexpr std::string_view snapshot_too_old = "72000";
-// The needed_index with which a reader lets a closed site retire.
-inline constexpr std::uint64_t released_index = UINT64_MAX;
 inline constexpr std::size_t max_log_page_bytes = std::size_t{8} << 20;
 
 // Returns the LogPosition.history_id of a SiteLineage.site_id. Only 0 gives 0.

@@ -11,47 +11,12 @@ namespace interlock::site {
 namespace {
 
 constexpr Duration demand_duration = 10s;
-// A transaction reads all mirrors at the timestamp of the one that is furthest behind.
-constexpr Duration min_history = 100ms;
 
 }  // namespace
 
-void MirrorController::record_demand(TimePoint now) { demand_end_time_ = now + demand_duration; }
-
-void MirrorController::set_topology(const kv::Topology& topology) {
-  const SiteSet own_site{resources_.site};
-  sources_ = topology.get_catalog_sites() - own_site;
-  retired_sources_ = topology.get_sites(kv::SiteState::closed, kv::SiteState::retired) - own_site;
-  resources_.views.publish_sites(sources_);
-  resources_.views.publish_topology(topology);
-}
-
-SiteSet MirrorController::get_healthy_sources() const {
-  if (key_spaces_.empty()) return {};
-  return sources_ & resources_.failure_detector.get_sites(txn::SiteHealth::healthy);
-}
-
-bool MirrorController::is_building_mirrors() const {
-  return std::ranges::any_of(get_healthy_sources(), [this](SiteId site) {
-    const mirror::MirrorStatus status = resources_.views.get_status(site);
-    return !status.is_ready() || !std::ranges::includes(*status.ready_key_spaces, key_spaces_);
-  });
-}
-
-bool MirrorController::has_cold_mirrors(TimePoint now) const {
-  for (const SiteId site : get_healthy_sources()) {
-    const mirror::MirrorStatus status = resources_.views.get_status(site);
-    if (!status.is_ready() || status.is_lagging(now) ||
-        status.closed_timestamp < status.oldest_timestamp + min_history.count()) {
-      return true;
-    }
-  }
-  return false;
-}
-
 void MirrorController::update_mirrors(TimePoint now, bool is_leader,
                                       bool has_mirrors_on_followers) {
-  if (resources_.views.take_demand()) record_demand(now);
+  if (resources_.views.take_demand()) demand_end_time_ = now + demand_duration;
   next_update_time_ = now + mirror::configuration_interval;
   std::string version = resources_.executor.read_catalog_version(resources_.rows);
   if (version == catalog_version_ && key_spaces_.empty()) return;
@@ -65,13 +30,13 @@ void MirrorController::update_mirrors(TimePoint now, bool is_leader,
     resources_.views.publish_mirrored_key_spaces(key_spaces_);
   }
   const txn::FailureDetector& detector = resources_.failure_detector;
-  mirror::MirrorConfiguration configuration{key_spaces_, sources_, retired_sources_,
-                                            std::vector<NodeId>(sources_.get_max() + 1)};
+  mirror::MirrorConfiguration configuration{key_spaces_,
+                                            std::vector<NodeId>(detector.get_site_count() + 1)};
   if (!has_demand(now)) {
     configuration.urgency = is_leader ? proto::Subscription::IDLE : proto::Subscription::STANDBY;
   }
   const bool follows_sources = is_leader || has_mirrors_on_followers;
-  for (const SiteId site : follows_sources ? sources_ : SiteSet()) {
+  for (SiteId site = 1; follows_sources && site <= detector.get_site_count(); ++site) {
     if (detector.get_health(site) != txn::SiteHealth::unreachable) {
       configuration.source_nodes[site] = detector.get_leader(site);
     }
@@ -100,7 +65,8 @@ proto::TextTable MirrorController::get_mirror_rows(TimePoint now) const {
       resources_.executor.read_catalog_version(resources_.rows) == catalog_version_;
   for (const kv::MirroredTable& table :
        is_current ? tables_ : resources_.executor.list_mirrored_tables(resources_.rows)) {
-    for (const SiteId source : sources_) {
+    for (SiteId source = 1; source <= resources_.failure_detector.get_site_count(); ++source) {
+      if (source == resources_.site) continue;
       const mirror::MirrorStatus status = resources_.views.get_status(source);
       const bool is_ready = status.is_ready() && status.closed_timestamp != 0 &&
                             status.oldest_timestamp <= status.closed_timestamp &&

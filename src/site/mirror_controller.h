@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "kv/operation_executor.h"
-#include "kv/topology.h"
 #include "mirror/mirror_service.h"
 #include "proto/operation.pb.h"
 #include "txn/failure_detector.h"
@@ -32,15 +31,6 @@ class MirrorController {
   }
   // The rows must be current.
   void update_mirrors(TimePoint now, bool is_leader, bool has_mirrors_on_followers);
-  // Makes an update due, for a change that should not wait for the next one.
-  void request_update() { next_update_time_ = {}; }
-  // As a read of this node's views, in advance.
-  void record_demand(TimePoint now);
-  // True unless this node's clients could speculate on every healthy site.
-  bool has_cold_mirrors(TimePoint now) const;
-  // True if the copy of such a site is not even complete.
-  bool is_building_mirrors() const;
-  void set_topology(const kv::Topology& topology);
   // True if this node's clients have recently read its views.
   bool has_demand(TimePoint now) const { return now < demand_end_time_; }
   // Call it after each change of `versions`, which are the own site's.
@@ -49,15 +39,11 @@ class MirrorController {
   proto::TextTable get_mirror_rows(TimePoint now) const;
 
  private:
-  SiteSet get_healthy_sources() const;
-
   const Resources resources_;
   TimePoint next_update_time_;
   TimePoint demand_end_time_;
   std::optional<std::string> catalog_version_;
   std::vector<kv::MirroredTable> tables_;
-  SiteSet sources_;
-  SiteSet retired_sources_;
   kv::KeySpaceSet key_spaces_;  // Of all the tables.
 };
 

@@ -71,8 +71,7 @@ void MirrorReads::run_job(Job& job, const mirror::MirrorSet& mirrors,
                           kv::OperationExecutor& executor) {
   proto::Part part;
   if (!parse_message(job.read.part(), part)) return;
-  const mvcc::ReadPoint point{job.read.timestamp(), 0,
-                              SiteSet::from_mask(job.read.collected_sites())};
+  const mvcc::ReadPoint point{job.read.timestamp(), 0, job.read.collected_sites()};
   const std::shared_ptr<const mirror::SiteView> view = mirrors.get_view(job.read.site());
   if (!view || view->status.closed_timestamp < point.timestamp) return;
   const std::unique_ptr<mvcc::Snapshot> snapshot = view->versions->create_snapshot(point, executor);

@@ -1,6 +1,7 @@
 #include "site/node_monitor.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "txn/protocol.h"
@@ -30,90 +31,27 @@ constexpr NodeMask get_node_bit(NodeId node) { return NodeMask{1} << node; }
 
 }  // namespace
 
-NodeMonitor::NodeMonitor(NodeAddress address, std::uint32_t incarnation, Duration election_timeout,
+NodeMonitor::NodeMonitor(NodeAddress address, const std::vector<NodeId>& node_counts,
+                         std::uint32_t incarnation, Duration election_timeout,
                          const txn::FailureDetector& failure_detector, Callbacks callbacks)
     : address_(address),
       base_peer_timeout_(std::max(min_peer_timeout, election_timeout * 3 / 2)),
       failure_detector_(failure_detector),
       callbacks_(std::move(callbacks)),
       now_(lossy_timeout_factor * base_peer_timeout_),  // So that no initial time is recent.
+      members_(node_counts[address.site - 1]),
+      remote_sites_(node_counts.size()),
       leader_contact_time_(now_) {
+  for (const NodeId node_count : node_counts) heard_times_.emplace_back(node_count);
   report_.set_incarnation(incarnation);
-}
-
-void NodeMonitor::set_topology(const kv::Topology& topology) {
-  nodes_ = topology.get_site(address_.site).get_connected_nodes();
-  members_.resize(topology.get_site(address_.site).nodes.size());
-  remote_sites_.resize(topology.sites.size());
-  heard_times_.resize(topology.sites.size());
-  for (std::size_t index = 0; index < heard_times_.size(); ++index)
-    heard_times_[index].resize(topology.sites[index].nodes.size());
-  resize_links(report_);
-  for (Member& member : members_) {
-    if (member.report) resize_links(*member.report);
-  }
-}
-
-// Another node may know fewer sites and nodes than this one.
-void NodeMonitor::resize_links(proto::NodeReport& report) const {
-  while (std::cmp_less(report.node_links_size(), members_.size())) report.add_node_links();
-  while (std::cmp_less(report.site_links_size(), remote_sites_.size())) report.add_site_links();
-}
-
-NodeId NodeMonitor::find_mirror_builder(const kv::Topology::Site& own_site) const {
-  for (const NodeId node :
-       nodes_& own_site.get_nodes(kv::NodeState::joining, kv::NodeState::joining)) {
-    const proto::NodeReport* report = find_report(node);
-    if (report != nullptr && report->is_building_mirrors()) return node;
-  }
-  return 0;
-}
-
-bool NodeMonitor::is_leaving_log_needed(const kv::Topology::Site& own_site) const {
-  const auto has_report = [this](NodeSet nodes, bool lacks_log) {
-    return std::ranges::any_of(nodes, [&](NodeId node) {
-      const proto::NodeReport* report = find_report(node);
-      return report != nullptr && report->lacks_reader_log() == lacks_log;
-    });
-  };
-  const NodeSet voters = nodes_ & voters_;
-  const NodeSet target = own_site.get_target_voters();
-  return has_report(voters - target, false) && has_report(voters & target, true);
-}
-
-NodeId NodeMonitor::find_missing_voter(NodeSet nodes) const {
-  const NodeSet silent_nodes = nodes & NodeSet::from_mask(get_silent_nodes());
-  return 2 * silent_nodes.size() >= nodes.size() ? silent_nodes.get_min() : NodeId();
-}
-
-std::optional<NodeMonitor::Link> NodeMonitor::find_missing_link(
-    const kv::Topology::Site& own_site) const {
-  const NodeSet target = own_site.get_target_voters();
-  SiteSet linked_sites;
-  for (const NodeId node : nodes_ - target) {
-    if (const proto::NodeReport* report = find_report(node))
-      linked_sites = linked_sites | SiteSet::from_mask(report->connected_sites());
-  }
-  for (const NodeId node : target& nodes_) {
-    const proto::NodeReport* report = find_report(node);
-    if (report == nullptr) continue;
-    const SiteSet missing_sites = linked_sites - SiteSet::from_mask(report->connected_sites());
-    if (!missing_sites.empty()) return Link{node, missing_sites.get_min()};
-  }
-  return std::nullopt;
-}
-
-bool NodeMonitor::has_cold_mirrors(NodeSet nodes) const {
-  return std::ranges::any_of(nodes & nodes_, [this](NodeId node) {
-    const proto::NodeReport* report = find_report(node);
-    return report != nullptr && report->has_cold_mirrors();
-  });
+  for (std::size_t index = 0; index < members_.size(); ++index) report_.add_node_links();
+  for (std::size_t index = 0; index < remote_sites_.size(); ++index) report_.add_site_links();
 }
 
 bool NodeMonitor::is_recent(TimePoint time) const { return now_ - time < get_peer_timeout(); }
 
 bool NodeMonitor::is_majority(NodeMask nodes) const {
-  return 2 * (NodeSet::from_mask(nodes) & voters_).size() > voters_.size();
+  return std::cmp_greater(2 * std::popcount(nodes), members_.size());
 }
 
 NodeMask NodeMonitor::get_heard_nodes(SiteId site) const {
@@ -125,12 +63,12 @@ NodeMask NodeMonitor::get_heard_nodes(SiteId site) const {
 }
 
 NodeMask NodeMonitor::get_silent_nodes() const {
-  return nodes_.get_mask() & ~get_heard_nodes(address_.site);
+  return ((get_node_bit(members_.size()) - 1) << 1) & ~get_heard_nodes(address_.site);
 }
 
 NodeMask NodeMonitor::get_recovering_nodes() const {
   NodeMask nodes = 0;
-  for (const NodeId node : nodes_) {
+  for (NodeId node = 1; node <= members_.size(); ++node) {
     const proto::NodeReport* report = find_report(node);
     if (report != nullptr && report->commit_index() == 0) nodes |= get_node_bit(node);
   }
@@ -140,7 +78,7 @@ NodeMask NodeMonitor::get_recovering_nodes() const {
 std::vector<NodeId> NodeMonitor::list_unavailable_nodes() const {
   const NodeMask unavailable_nodes = get_silent_nodes() | get_recovering_nodes();
   std::vector<NodeId> nodes;
-  for (const NodeId node : nodes_) {
+  for (NodeId node = 1; node <= members_.size(); ++node) {
     if (node != address_.node && (unavailable_nodes & get_node_bit(node)) != 0)
       nodes.push_back(node);
   }
@@ -149,26 +87,13 @@ std::vector<NodeId> NodeMonitor::list_unavailable_nodes() const {
 
 std::vector<NodeId> NodeMonitor::list_disconnected_nodes() const {
   std::vector<NodeId> nodes;
-  for (const NodeId node : nodes_) {
+  for (NodeId node = 1; node <= members_.size(); ++node) {
     const proto::NodeReport* report = find_report(node);
     if (report != nullptr && report->commit_index() != 0 &&
         (report_.connected_sites() & ~report->connected_sites()) != 0)
       nodes.push_back(node);
   }
   return nodes;
-}
-
-bool NodeMonitor::is_peer_moving_clients() const {
-  return std::ranges::any_of(members_, [this](const Member& member) {
-    return member.report && is_recent(member.report_time) && member.report->is_moving_clients();
-  });
-}
-
-bool NodeMonitor::has_peer_with_cold_mirrors() const {
-  return std::ranges::any_of(members_, [this](const Member& member) {
-    return member.report && is_recent(member.report_time) && member.report->has_cold_mirrors() &&
-           !member.report->is_moving_clients();
-  });
 }
 
 const proto::NodeReport* NodeMonitor::find_report(NodeId node) const {
@@ -188,8 +113,8 @@ bool NodeMonitor::is_connected(SiteId site, bool is_leader) const {
 // A follower cannot see that heartbeats arrive late, as the leader can by their echoes. So it has a
 // better link to a site only if the leader's link also fails the follower's test.
 bool NodeMonitor::has_lost_site_of(const proto::NodeReport& follower) const {
-  for (const SiteId site : failure_detector_.get_all_sites()) {
-    if (SiteSet::from_mask(follower.connected_sites()).contains(site) &&
+  for (SiteId site = 1; site <= remote_sites_.size(); ++site) {
+    if ((follower.connected_sites() & txn::get_site_bit(site)) != 0 &&
         !is_recent(remote_sites_[site - 1].two_way_time + max_report_lag)) {
       return true;
     }
@@ -198,8 +123,10 @@ bool NodeMonitor::has_lost_site_of(const proto::NodeReport& follower) const {
 }
 
 void NodeMonitor::receive_report(NodeAddress source, proto::NodeReport report) {
-  if (source.site != address_.site) return;
-  resize_links(report);
+  if (source.site != address_.site || report.node_links_size() != report_.node_links_size() ||
+      report.site_links_size() != report_.site_links_size()) {
+    return;
+  }
   Member& member = members_[source.node - 1];
   const bool has_restarted = member.report && member.report->incarnation() != report.incarnation();
   if (has_restarted && !member.is_lost && selector_) callbacks_.on_node_lost(source.node);
@@ -217,7 +144,6 @@ void NodeMonitor::receive_heartbeat(SiteId source, const proto::Heartbeat& heart
 void NodeMonitor::advance_time(TimePoint now, const raft::Status& status) {
   now_ += std::clamp(now - last_call_time_.value_or(now), Duration::zero(), 2 * sample_interval);
   last_call_time_ = now;
-  voters_ = status.voters;
   if (status.role != raft::Role::leader) selector_.reset();
   const bool is_sample_due = now_ >= next_sample_time_;
   if (is_sample_due) {
@@ -246,7 +172,7 @@ void NodeMonitor::update_leader_contact(const raft::Status& status) {
   const NodeMask own_bit = get_node_bit(address_.node);
   // The nodes that this one hears, and that have not said that they do not hear it.
   NodeMask linked_nodes = get_heard_nodes(address_.site);
-  for (const NodeId node : nodes_) {
+  for (NodeId node = 1; node <= members_.size(); ++node) {
     const proto::NodeReport* report = find_report(node);
     if (node != address_.node && report != nullptr && (report->heard_nodes() & own_bit) == 0) {
       linked_nodes &= ~get_node_bit(node);
@@ -270,9 +196,10 @@ void NodeMonitor::update_leader_contact(const raft::Status& status) {
 // If the whole site has no leader, its clients have no better node to go to, and keep their
 // connections and their pending outcomes.
 bool NodeMonitor::can_others_serve() const {
-  const NodeMask other_nodes = nodes_.get_mask() & ~get_node_bit(address_.node);
+  const NodeMask other_nodes =
+      ((get_node_bit(members_.size()) - 1) << 1) & ~get_node_bit(address_.node);
   if (!is_majority(other_nodes)) return false;
-  for (const NodeId node : nodes_) {
+  for (NodeId node = 1; node <= members_.size(); ++node) {
     const proto::NodeReport* report = find_report(node);
     if (report != nullptr && report->has_leader_contact()) return true;
   }
@@ -285,7 +212,7 @@ bool NodeMonitor::can_others_serve() const {
   }
   // With no other site to ask, a leader or a starting node cannot tell its own isolation from the
   // loss of the others.
-  return !hears_other_site && (failure_detector_.get_all_sites().size() > 1 || was_last_follower_);
+  return !hears_other_site && (remote_sites_.size() > 1 || was_last_follower_);
 }
 
 void NodeMonitor::update_report(const raft::Status& status) {
@@ -297,18 +224,19 @@ void NodeMonitor::update_report(const raft::Status& status) {
   report_.set_mean_sync_us(
       (mean_sync + (callbacks_.get_sync_duration() - mean_sync) / sync_sample_divisor).count());
 
-  for (const NodeId node : nodes_) {
+  for (NodeId node = 1; node <= members_.size(); ++node) {
     if (node == address_.node) continue;
     LinkLossMeter& loss = members_[node - 1].loss;
     loss.record_sample(callbacks_.read_link_counters({address_.site, node}),
                        (heard_nodes & get_node_bit(node)) != 0);
     *report_.mutable_node_links(node - 1) = loss.get_loss();
   }
-  SiteSet connected_sites;
-  for (const SiteId site : failure_detector_.get_all_sites()) {
+  txn::SiteMask connected_sites = 0;
+  for (SiteId site = 1; site <= remote_sites_.size(); ++site) {
     const NodeId leader = failure_detector_.get_leader(site);
     if (leader == 0) continue;
-    if (is_connected(site, status.role == raft::Role::leader)) connected_sites.insert(site);
+    if (is_connected(site, status.role == raft::Role::leader))
+      connected_sites |= txn::get_site_bit(site);
     RemoteSite& remote = remote_sites_[site - 1];
     if (std::exchange(remote.measured_leader, leader) != leader) remote.loss.reset();
     // Loss stalls a link for longer than the peer timeout now and then.
@@ -316,7 +244,7 @@ void NodeMonitor::update_report(const raft::Status& status) {
                               now_ - remote.heartbeat_time < txn::silence_timeout);
     *report_.mutable_site_links(site - 1) = remote.loss.get_loss();
   }
-  report_.set_connected_sites(connected_sites.get_mask());
+  report_.set_connected_sites(connected_sites);
 }
 
 void NodeMonitor::update_site_loss(NodeId leader) {
@@ -335,7 +263,7 @@ int NodeMonitor::get_timeout_factor() const {
 }
 
 void NodeMonitor::check_leadership() {
-  if (!selector_) selector_.emplace(address_);
+  if (!selector_) selector_.emplace(address_, members_.size());
   std::vector<const proto::NodeReport*> reports;
   for (NodeId node = 1; node <= members_.size(); ++node) {
     reports.push_back(find_report(node));
@@ -344,7 +272,7 @@ void NodeMonitor::check_leadership() {
       callbacks_.on_node_lost(node);
   }
   const std::optional<Successor> successor =
-      selector_->select_successor(reports, voters_.size(), callbacks_.get_sync_duration(), now_);
+      selector_->select_successor(reports, callbacks_.get_sync_duration(), now_);
   if (!successor || now_ < next_transfer_time_) return;
   if (!successor->is_for_speed && !has_lost_site_of(*reports[successor->node - 1])) return;
   if (!callbacks_.transfer_leadership(*successor)) return;
@@ -357,12 +285,12 @@ void NodeMonitor::check_leadership() {
 }
 
 void NodeMonitor::send_reports(bool includes_probes) {
-  for (const NodeId node : nodes_) {
+  for (NodeId node = 1; node <= members_.size(); ++node) {
     if (node != address_.node) callbacks_.send_report({address_.site, node}, report_);
   }
   if (!includes_probes) return;
   next_probe_time_ = now_ + 2 * sample_interval;
-  for (const SiteId site : failure_detector_.get_all_sites()) {
+  for (SiteId site = 1; site <= remote_sites_.size(); ++site) {
     const NodeId leader = failure_detector_.get_leader(site);
     if (leader != 0) callbacks_.send_report({site, leader}, {});
   }

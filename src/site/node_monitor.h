@@ -8,7 +8,6 @@
 #include "base/ids.h"
 #include "base/link_counters.h"
 #include "base/time.h"
-#include "kv/topology.h"
 #include "proto/health.pb.h"
 #include "proto/site.pb.h"
 #include "raft/status.h"
@@ -38,11 +37,9 @@ class NodeMonitor {
   };
 
   // `failure_detector` must outlive the monitor. `incarnation` must differ after every restart.
-  NodeMonitor(NodeAddress address, std::uint32_t incarnation, Duration election_timeout,
+  NodeMonitor(NodeAddress address, const std::vector<NodeId>& node_counts,
+              std::uint32_t incarnation, Duration election_timeout,
               const txn::FailureDetector& failure_detector, Callbacks callbacks);
-
-  // Call it first, and for each newer topology.
-  void set_topology(const kv::Topology& topology);
 
   // Call it for every message. These take the time of the last advance_time().
   void record_message(NodeAddress source) { heard_times_[source.site - 1][source.node - 1] = now_; }
@@ -53,28 +50,6 @@ class NodeMonitor {
   // Call it in each turn, and at get_next_deadline().
   void advance_time(TimePoint now, const raft::Status& status);
   TimePoint get_next_deadline() const;
-
-  // For the next report; see proto::NodeReport.
-  void set_moving_clients() { report_.set_is_moving_clients(true); }
-  void set_cold_mirrors(bool is_cold) { report_.set_has_cold_mirrors(is_cold); }
-  void set_building_mirrors(bool is_building) { report_.set_is_building_mirrors(is_building); }
-  void set_lacks_reader_log(bool lacks_log) { report_.set_lacks_reader_log(lacks_log); }
-  // True if a leaving node of `own_site` has log entries that a reader needs, and another lacks.
-  bool is_leaving_log_needed(const kv::Topology::Site& own_site) const;
-  // Returns a joining node of `own_site` whose mirrors are incomplete, or 0.
-  NodeId find_mirror_builder(const kv::Topology::Site& own_site) const;
-  // Returns a silent node of `nodes` if the others are no majority of them, and otherwise 0.
-  NodeId find_missing_voter(NodeSet nodes) const;
-  struct Link {
-    NodeId node;
-    SiteId site;
-  };
-  // Returns a link that a running target voter of `own_site` lacks, and a leaving node has.
-  std::optional<Link> find_missing_link(const kv::Topology::Site& own_site) const;
-  bool has_cold_mirrors(NodeSet nodes) const;  // True if any of `nodes` reports them.
-  // These two are about the other nodes of this site. A node that is stopping has no cold mirrors.
-  bool is_peer_moving_clients() const;
-  bool has_peer_with_cold_mirrors() const;
 
   // Returns the nodes of `site` that this node hears.
   NodeMask get_heard_nodes(SiteId site) const;
@@ -112,7 +87,6 @@ class NodeMonitor {
   Duration get_peer_timeout() const { return get_timeout_factor() * base_peer_timeout_; }
   bool is_recent(TimePoint time) const;
   bool is_majority(NodeMask nodes) const;
-  void resize_links(proto::NodeReport& report) const;
   const proto::NodeReport* find_report(NodeId node) const;
   bool is_connected(SiteId site, bool is_leader) const;
   bool has_lost_site_of(const proto::NodeReport& follower) const;
@@ -139,8 +113,6 @@ class NodeMonitor {
   std::vector<std::vector<TimePoint>> heard_times_;  // From site 1 and node 1.
   std::vector<Member> members_;                      // From node 1.
   std::vector<RemoteSite> remote_sites_;             // From site 1.
-  NodeSet nodes_;                                    // Of this site, without the removed ones.
-  NodeSet voters_;
   proto::NodeReport report_;
 
   TimePoint site_loss_end_time_;

@@ -24,9 +24,6 @@
 namespace interlock::site {
 namespace {
 
-constexpr Duration peer_warm_up_timeout = 5s;
-constexpr Duration client_migration_timeout = 4s;
-constexpr Duration removal_probe_interval = 1s;
 // The steps of a graceful stop, from its start. The site admits no transaction meanwhile.
 constexpr Duration drain_timeout = 500ms;     // Running transactions are aborted.
 constexpr Duration delivery_timeout = 700ms;  // The next leader delivers the remaining commits.
@@ -49,25 +46,14 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
         executor_(executor),
         random_(options.seed),
         state_(row_store, options.versions),
-        topology_(options.address, options.topology, row_store,
-                  {.is_heard =
-                       [this](NodeAddress peer) {
-                         return NodeSet::from_mask(node_monitor_.get_heard_nodes(peer.site))
-                             .contains(peer.node);
-                       },
-                   .send_topology = std::bind_front(&ReplicaImpl::send_topology, this),
-                   .on_changed = std::bind_front(&ReplicaImpl::follow_topology, this)}),
-        failure_detector_(options.address.site, {}),
-        supported_versions_(options.address, options.supported_version),
-        lineage_guard_({options.address, options.topology.founding_site_count,
-                        topology_.get_own_site().founding_node_count, options.seed},
-                       state_, topology_,
-                       std::bind_front(&ReplicaEnvironment::log_event, &environment)),
+        failure_detector_(options.address.site, options.node_counts.size()),
+        supported_versions_(options.address, options.node_counts[options.address.site - 1],
+                            options.node_counts.size(), options.supported_version),
+        lineage_guard_({options.address, static_cast<SiteId>(options.node_counts.size()),
+                        options.node_counts[options.address.site - 1], options.seed},
+                       state_, std::bind_front(&ReplicaEnvironment::log_event, &environment)),
         raft_log_(raft::create_replicated_log(
-            options.raft,
-            {options.address.node,
-             NodeSet::from_count(topology_.get_own_site().founding_node_count),
-             topology_.get_own_site().get_nodes(kv::NodeState::active, kv::NodeState::active)},
+            options.raft, {options.address.node, options.node_counts[options.address.site - 1]},
             random_.draw_bits(), log_store, row_store, *this,
             {[this](NodeId node, proto::RaftMessage message, bool is_bulk) {
                proto::PeerMessage envelope;
@@ -78,7 +64,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
              },
              [this](std::string_view message) { environment_.log_event(message); }})),
         node_monitor_(
-            options.address, static_cast<std::uint32_t>(random_.draw_bits()),
+            options.address, options.node_counts, static_cast<std::uint32_t>(random_.draw_bits()),
             options.raft.election_timeout, failure_detector_,
             {.send_report = std::bind_front(&ReplicaImpl::send_node_report, this),
              .read_link_counters =
@@ -88,17 +74,9 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                  [this](NodeId node) {
                    if (leader_) leader_->abort_node_transactions(node);
                  },
-             .transfer_leadership = std::bind_front(&ReplicaImpl::transfer_leadership, this)}) {
-    follow_topology();
-  }
+             .transfer_leadership = std::bind_front(&ReplicaImpl::transfer_leadership, this)}) {}
 
   void receive_message(NodeAddress source, proto::PeerMessage message) override {
-    if (is_removed_) return;
-    // Removed nodes with old disks can commit epochs of their own.
-    if (message.has_topology() && !topology_.get_known()->is_removed(source) &&
-        !lineage_guard_.is_foreign_origin(message.topology().origin()))
-      topology_.receive_topology(message.topology().topology());
-    if (is_removed_ || !topology_.admit_source(source, environment_.get_time())) return;
     node_monitor_.record_message(source);
     if ((message.has_raft() || message.has_site()) &&
         !lineage_guard_.admit_message(source, message, raft_log_->get_status(),
@@ -121,8 +99,6 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     }
     supported_versions_.record_node_version(source.node, supported_version);
     if (message.has_raft()) {
-      // A candidate's log can name members that its topology lacks, whose messages it then drops.
-      if (message.raft().has_vote_request()) topology_.notify_node(source, environment_.get_time());
       raft_log_->receive(source.node, std::move(*message.mutable_raft()));
     } else if (message.has_gateway_reply()) {
       send_to_local_gateway(std::move(*message.mutable_gateway_reply()));
@@ -132,16 +108,11 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   }
 
   void receive_gateway_request(proto::GatewayRequest request) override {
-    if (is_removed_) return;
     gateway_incarnations_[request.gateway().index()] = request.gateway().incarnation();
     if (!mirror_reads_.take_reads(request)) send_to_leader(std::move(request));
   }
 
   void process_pending_work() override {
-    if (!is_removed_) topology_.advance_time(environment_.get_time(), leader_ != nullptr);
-    if (is_removed_) return finish_stop();
-    update_target_voters();
-    probe_for_removal();
     update_node_monitor();
     if (leader_ && !early_requests_.empty()) release_early_requests();
     if (leader_) leader_->run_pending_work();
@@ -154,32 +125,16 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
       leader_->send_messages();
     }
     update_mirrors();
-    if (on_peers_ready_ && (!node_monitor_.has_peer_with_cold_mirrors() ||
-                            environment_.get_time() >= warm_up_deadline_)) {
-      std::exchange(on_peers_ready_, nullptr)();
-    }
     if (on_stopped_) continue_stop();
   }
 
   TimePoint get_next_deadline() const override {
-    if (is_removed_) return TimePoint::max();
     return std::min({raft_log_->get_next_deadline(), node_monitor_.get_next_deadline(),
                      leader_ ? leader_->get_next_deadline() : TimePoint::max()});
   }
 
   void set_log_flush_interval(Duration interval) override {
     raft_log_->set_flush_interval(interval);
-  }
-
-  void set_participant_mode(ParticipantMode mode) override {
-    if (leader_) leader_->set_participant_mode(mode);
-  }
-
-  void announce_stop(std::function<void()> on_peers_ready) override {
-    on_peers_ready_ = std::move(on_peers_ready);
-    if (!mirror_controller_.has_demand(environment_.get_time())) return;
-    warm_up_deadline_ = environment_.get_time() + peer_warm_up_timeout;
-    node_monitor_.set_moving_clients();
   }
 
   void stop_gracefully(std::function<void()> on_stopped) override {
@@ -199,7 +154,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     const bool has_leader =
         status.leader == options_.address.node ? leader_ != nullptr : status.leader != 0;
     const bool is_isolated = node_monitor_.is_isolated();
-    const bool is_serving = has_leader && !status.is_recovering && !is_isolated && !is_removed_ &&
+    const bool is_serving = has_leader && !status.is_recovering && !is_isolated &&
                             !lineage_guard_.is_site_refused() &&
                             !lineage_guard_.is_awaiting_acceptance(environment_.get_time());
     return {status,
@@ -208,9 +163,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
             is_isolated,
             is_serving ? "" : lineage_guard_.get_problem(),
             node_monitor_.get_silent_nodes(),
-            node_monitor_.get_recovering_nodes(),
-            removal_time_ &&
-                !topology_.get_own_site().get_target_voters().contains(options_.address.node)};
+            node_monitor_.get_recovering_nodes()};
   }
 
  private:
@@ -234,7 +187,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     for (const proto::Record& record : entry.records()) {
       if (record.has_commit()) send_commit_reply(record.commit());
     }
-    if (leader_) leader_->on_entry_applied(index, entry);
+    if (leader_) leader_->on_entry_applied(index, entry.records_size());
   }
 
   void maintain_versions(LogIndex applied_index) {
@@ -259,8 +212,6 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   }
 
   void on_leadership_acquired(Term term) override {
-    topology_.read_row();  // The earlier terms' records may name a site that it has just added.
-    update_target_voters();
     lineage_guard_.record_leadership_start(raft_log_->get_status(), environment_.get_time());
     state_.get_versions().start_history(environment_.get_time());
     mirror_controller_.publish_own_view(state_.get_versions());
@@ -271,7 +222,6 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                                     row_store_,
                                     executor_,
                                     failure_detector_,
-                                    topology_,
                                     node_monitor_,
                                     supported_versions_,
                                     lineage_guard_,
@@ -299,86 +249,11 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     if (leader_) leader_->on_leadership_confirmed(sequence);
   }
 
-  void follow_topology() {
-    const std::shared_ptr<const kv::Topology>& known = topology_.get_known();
-    is_removed_ = known->is_removed(options_.address);
-    failure_detector_.set_sites(known->get_connected_sites());
-    supported_versions_.set_topology(*known);
-    node_monitor_.set_topology(*known);
-    mirror_controller_.set_topology(*known);
-    if (std::exchange(reported_epoch_, known->epoch) != known->epoch)
-      environment_.set_topology(known);
-    if (leader_ && !is_removed_) leader_->on_topology_changed();
-  }
-
-  // The leaving nodes stay until the joining ones could serve their clients as fast, and then until
-  // those clients have moved. A new node's log starts at a snapshot, so log readers may need them
-  // too.
-  void update_target_voters() {
-    if (!topology_.has_row()) return;
-    const kv::Topology::Site& site = topology_.get_own_site();
-    NodeSet target = site.get_target_voters();
-    const NodeSet leaving_nodes = site.get_connected_nodes() - target;
-    const NodeSet voters = leaving_nodes.empty() ? NodeSet() : raft_log_->get_status().voters;
-    node_monitor_.set_lacks_reader_log(get_needed_index() < raft_log_->get_log().get_base_index());
-    if (!(target - voters).empty() || node_monitor_.find_mirror_builder(site) != 0 ||
-        node_monitor_.is_leaving_log_needed(site)) {
-      removal_time_.reset();
-      replacement_deadline_.reset();
-    } else if (node_monitor_.find_missing_voter(target) != 0) {
-      removal_time_.reset();  // Raft keeps the leaving nodes, and clients may have no others.
-    } else if (!removal_time_ && !node_monitor_.find_missing_link(site)) {
-      const TimePoint now = environment_.get_time();
-      if (!replacement_deadline_) replacement_deadline_ = now + peer_warm_up_timeout;
-      if (now >= *replacement_deadline_ || !node_monitor_.has_cold_mirrors(target))
-        removal_time_ = now + client_migration_timeout;
-    }
-    if (replacement_deadline_) mirror_controller_.record_demand(environment_.get_time());
-    if (!removal_time_ || environment_.get_time() < *removal_time_)
-      target = target | (leaving_nodes & voters);
-    raft_log_->set_target_voters(target);
-  }
-
-  void send_topology(NodeAddress destination, const proto::Topology& topology) {
-    proto::PeerMessage envelope;
-    *envelope.mutable_topology()->mutable_topology() = topology;
-    envelope.mutable_topology()->set_origin(lineage_guard_.get_origin());
-    envelope.set_supported_version(to_integer(options_.supported_version));
-    environment_.send_message(destination, StreamKind::control, std::move(envelope));
-  }
-
-  // A follower sends only within its site, whose other nodes may have been removed too. So one
-  // without a leader sends other sites an empty message, which they answer if it is removed.
-  void probe_for_removal() {
-    const TimePoint now = environment_.get_time();
-    const bool has_leader = raft_log_->get_status().leader != 0;
-    if (!has_leader && now < next_removal_probe_time_) return;
-    next_removal_probe_time_ = now + removal_probe_interval;
-    if (has_leader) return;
-    const kv::Topology& topology = *topology_.get_known();
-    proto::PeerMessage envelope;
-    envelope.set_supported_version(to_integer(options_.supported_version));
-    for (const SiteId site : topology.get_connected_sites() - SiteSet{options_.address.site}) {
-      for (const NodeId node : topology.get_site(site).get_connected_nodes())
-        environment_.send_message({site, node}, StreamKind::control, envelope);
-    }
-  }
-
-  // A removed node has nothing to hand over.
-  void finish_stop() {
-    if (on_peers_ready_) std::exchange(on_peers_ready_, nullptr)();
-    if (on_stopped_) std::exchange(on_stopped_, nullptr)();
-  }
-
   void send_to_leader(proto::GatewayRequest request) {
     if (leader_) return receive_request_as_leader(std::move(request));
     if (leader_node_ == 0 || leader_node_ == options_.address.node) return;
     const StreamKind stream_kind = choose_stream_kind(
         request.has_snapshot() ? request.ByteSizeLong() : txn::estimate_size(request.round()));
-    if (request.has_position_request_number()) {
-      const raft::Status status = raft_log_->get_status();
-      request.set_follower_term(status.is_recovering ? Term{} : status.term);
-    }
     proto::PeerMessage envelope;
     *envelope.mutable_gateway_request() = std::move(request);
     send_within_site(leader_node_, stream_kind, std::move(envelope));
@@ -393,17 +268,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   // Until a node has caught up, its catalog may be older than its mirrors.
   void update_mirrors() {
     const TimePoint now = environment_.get_time();
-    if (!mirror_controller_.is_update_due(now)) return;
-    if (!state_.get_versions().has_started()) {
-      node_monitor_.set_building_mirrors(true);
-      return node_monitor_.set_cold_mirrors(true);
-    }
-    if (node_monitor_.is_peer_moving_clients()) mirror_controller_.record_demand(now);
+    if (!mirror_controller_.is_update_due(now) || !state_.get_versions().has_started()) return;
     mirror_controller_.update_mirrors(now, leader_ != nullptr, options_.has_mirrors_on_followers);
-    node_monitor_.set_cold_mirrors(options_.has_mirrors_on_followers &&
-                                   mirror_controller_.has_cold_mirrors(now));
-    node_monitor_.set_building_mirrors(options_.has_mirrors_on_followers &&
-                                       mirror_controller_.is_building_mirrors());
     raft_log_->set_has_readers(mirror_controller_.has_demand(now));
     mirror_reads_.sweep_timeouts();
   }
@@ -419,19 +285,13 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     if (lineage_guard_.is_awaiting_acceptance(environment_.get_time())) {
       return early_requests_.push_back(std::move(request));
     }
-    const kv::SiteState state = topology_.get_own_site().state;
-    const bool is_refused = lineage_guard_.is_site_refused() || state != kv::SiteState::active;
-    if (is_refused && request.has_position_request_number()) return;
-    if (!is_refused ||
+    if (lineage_guard_.is_site_refused() && request.has_position_request_number()) return;
+    if (!lineage_guard_.is_site_refused() ||
         (request.round().round_number() != 1 && request.snapshot().reads().empty())) {
       return leader_->receive_gateway_request(std::move(request));
     }
-    const proto::Error error = kv::encode_error(
-        Error(error_code::serialization_failure,
-              lineage_guard_.is_site_refused()
-                  ? lineage_guard_.get_problem()
-                  : fmt::format("site {} is {}, and starts no transaction", options_.address.site,
-                                kv::get_state_name(state))));
+    const proto::Error error =
+        kv::encode_error(Error(error_code::serialization_failure, lineage_guard_.get_problem()));
     proto::GatewayReply reply;
     for (const proto::SnapshotRead& read : request.snapshot().reads()) {
       reply.mutable_snapshot()->set_read_id(read.read_id());
@@ -467,7 +327,6 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     const Sender sender =
         failure_detector_.record_message(source, message, environment_.get_time());
     if (sender == Sender::deposed_leader) return;
-    if (sender == Sender::new_leader) mirror_controller_.request_update();
     if (message.has_heartbeat()) {
       node_monitor_.receive_heartbeat(source.site, message.heartbeat());
       supported_versions_.record_site_version(
@@ -577,11 +436,9 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     const Duration elapsed = environment_.get_time() - stop_time_;
     if (leader_ && elapsed < handover_timeout) {
       leader_->stop_admission(stop_time_ + drain_timeout);
-      const bool may_wait = elapsed < delivery_timeout;
-      if (is_handing_over_ || (leader_->has_running_transactions() && may_wait)) return;
-      // A successor resends the unacknowledged commits, so it need not wait a round trip for them.
+      if (is_handing_over_ || (!leader_->is_drained() && elapsed < delivery_timeout)) return;
       is_handing_over_ = raft_log_->transfer_leadership();
-      if (is_handing_over_ || (leader_->has_undelivered_commits() && may_wait)) return;
+      if (is_handing_over_) return;
     }
     if (raft_log_->record_stop() && !raft_log_->get_status().is_stop_recorded) {
       if (!stop_record_deadline_)
@@ -601,13 +458,6 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   Random random_;
   ReplicatedState state_;
   std::vector<char> arena_block_ = std::vector<char>(arena_block_bytes);  // Reused for each entry.
-  TopologyTracker topology_;
-  std::uint64_t reported_epoch_ = options_.topology.epoch;  // To the environment.
-  bool is_removed_ = false;
-  // Until then, leaving nodes wait for the others to take their mirrors off standby.
-  std::optional<TimePoint> replacement_deadline_;
-  TimePoint next_removal_probe_time_ = environment_.get_time() + removal_probe_interval;
-  std::optional<TimePoint> removal_time_;  // Set once the leaving nodes are no longer needed.
   txn::FailureDetector failure_detector_;
   SupportedVersions supported_versions_;
   absl::btree_set<NodeAddress> incompatible_nodes_;  // Each is reported once.
@@ -627,8 +477,6 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   std::vector<proto::GatewayRequest> early_requests_;  // From the election until it serves.
   absl::btree_map<std::uint32_t, std::uint32_t> gateway_incarnations_;  // By gateway index.
 
-  std::function<void()> on_peers_ready_;
-  TimePoint warm_up_deadline_;
   std::function<void()> on_stopped_;
   TimePoint stop_time_;
   std::optional<TimePoint> stop_record_deadline_;

@@ -15,7 +15,6 @@
 #include "base/time.h"
 #include "kv/operation_executor.h"
 #include "kv/row_store.h"
-#include "kv/topology.h"
 #include "mirror/mirror_service.h"
 #include "mvcc/version_store.h"
 #include "proto/peer.pb.h"
@@ -31,19 +30,12 @@ namespace interlock::site {
 // stream and the copies of existing rows for mirrors have theirs too.
 enum class StreamKind { control, bulk, changes, copies };
 
-// Where a leader's participant works, in the order of rising load. See docs/node.md.
-enum class ParticipantMode {
-  replica_thread,
-  own_thread,    // As background work of WorkKind::participant.
-  precomputing,  // Also with the help of the prefetching threads.
-};
-
 using MessageSender =
     absl::FunctionRef<void(NodeAddress destination, StreamKind, const proto::PeerMessage&)>;
 
 struct ReplicaOptions {
   NodeAddress address;
-  kv::Topology topology;  // That of the cluster file, which may be outdated. It has this node.
+  std::vector<NodeId> node_counts;  // For each site, in site order.
   raft::Options raft;
   tuner::TunerOptions tuner;
   txn::ContentionOptions contention;
@@ -81,9 +73,6 @@ class ReplicaEnvironment {
   // Runs `work` on a worker thread, then `on_done` on the replica thread.
   virtual void run_in_background(txn::WorkKind kind, std::function<void()> work,
                                  std::function<void()> on_done) = 0;
-  // Reports each topology that is newer than ReplicaOptions::topology. Any of its nodes may be a
-  // destination from then on, removed ones too. If this node is removed, the replica is inert.
-  virtual void set_topology(const std::shared_ptr<const kv::Topology>& /*topology*/) {}
   // Reports a rare event, such as a change of leader, to the operator.
   virtual void log_event(std::string_view message) = 0;
 };
@@ -98,7 +87,6 @@ struct ReplicaStatus {
   // Bit N stands for node N of its site.
   std::uint64_t silent_nodes = 0;
   std::uint64_t recovering_nodes = 0;
-  bool is_replaced = false;  // It is leaving, and the remaining nodes are ready for its clients.
 };
 
 // One node's share of a site: Raft, the state machine and, while it leads, the coordinator, the
@@ -118,12 +106,7 @@ class Replica {
 
   // Replaces raft::Options::flush_interval.
   virtual void set_log_flush_interval(Duration interval) = 0;
-  // Call it before each turn: a new leader starts with ParticipantMode::replica_thread.
-  virtual void set_participant_mode(ParticipantMode mode) = 0;
 
-  // Has the site's other nodes make their mirrors current for this node's clients, which are about
-  // to move there. Calls `on_peers_ready` once they have, or after a few seconds.
-  virtual void announce_stop(std::function<void()> on_peers_ready) = 0;
   // Finishes running transactions and hands over leadership, then calls `on_stopped`. Takes a few
   // seconds at most.
   virtual void stop_gracefully(std::function<void()> on_stopped) = 0;

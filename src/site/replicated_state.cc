@@ -69,7 +69,6 @@ LogicalTime ReplicatedState::resolve_timestamp(LogicalTime timestamp) {
 
 void ReplicatedState::apply_entry(proto::EntryPayload& entry, TimePoint now) {
   cluster_version_ = std::max(cluster_version_, ClusterVersion{entry.format_version()});
-  versions_.prefetch_prepares(entry.records());
   for (proto::Record& record : *entry.mutable_records()) apply_record(record);
   const auto& held = entry.held_timestamps();
   versions_.finish_entry(entry.closed_timestamp(),
@@ -104,8 +103,7 @@ void ReplicatedState::apply_record(proto::Record& record) {
       }
       outcomes_.record_commit(id);
       if (commit.prepared_sites() != 0) {
-        unacknowledged_commits_[id] = {SiteSet::from_mask(commit.prepared_sites()),
-                                       commit.timestamp()};
+        unacknowledged_commits_[id] = {commit.prepared_sites(), commit.timestamp()};
       }
       break;
     }
@@ -144,7 +142,7 @@ std::function<std::string()> ReplicatedState::capture_state() const {
   for (const auto& [id, unacknowledged] : unacknowledged_commits_) {
     proto::UnacknowledgedCommit& commit = *state.add_unacknowledged_commits();
     commit.set_transaction_id(to_integer(id));
-    commit.set_prepared_sites(unacknowledged.prepared_sites.get_mask());
+    commit.set_prepared_sites(unacknowledged.prepared_sites);
     commit.set_timestamp(unacknowledged.timestamp);
   }
   state.set_clock_bound(clock_bound_);
@@ -174,8 +172,8 @@ void ReplicatedState::restore_state(std::string_view serialized) {
   for (proto::PrepareRecord& record : *state.mutable_prepared()) add_prepared(record);
   unacknowledged_commits_.clear();
   for (const proto::UnacknowledgedCommit& commit : state.unacknowledged_commits()) {
-    unacknowledged_commits_[TransactionId{commit.transaction_id()}] = {
-        SiteSet::from_mask(commit.prepared_sites()), commit.timestamp()};
+    unacknowledged_commits_[TransactionId{commit.transaction_id()}] = {commit.prepared_sites(),
+                                                                       commit.timestamp()};
   }
   clock_bound_ = state.clock_bound();
   tuner_state_ = state.tuner_state();

@@ -20,7 +20,7 @@
 namespace interlock::site {
 
 struct UnacknowledgedCommit {
-  SiteSet prepared_sites;
+  txn::SiteMask prepared_sites = 0;
   LogicalTime timestamp = 0;
 };
 
@@ -52,7 +52,7 @@ class ReplicatedState {
   ClusterVersion get_cluster_version() const { return cluster_version_; }
   // True until the first record of a new site is applied.
   bool is_initial() const { return clock_bound_ == 0; }
-  LogicalTime get_clock_bound() const { return clock_bound_; }
+  txn::LogicalTime get_clock_bound() const { return clock_bound_; }
   std::uint64_t get_backup_id() const { return backup_id_; }
   const proto::SiteLineage& get_lineage() const { return lineage_; }
   const proto::LogReaders& get_log_readers() const { return log_readers_; }
@@ -67,7 +67,7 @@ class ReplicatedState {
   absl::btree_map<TransactionId, UnacknowledgedCommit> unacknowledged_commits_;
   OutcomeHistory outcomes_;
   ClusterVersion cluster_version_ = ClusterVersion::v1;
-  LogicalTime clock_bound_ = 0;
+  txn::LogicalTime clock_bound_ = 0;
   proto::TunerState tuner_state_;
   proto::SiteLineage lineage_;
   proto::LogReaders log_readers_;

@@ -28,72 +28,23 @@ proto::TextTable get_site_rows(const SiteCallHandler& handler) {
     return latency ? fmt::to_string(to_milliseconds(*latency)) : std::string();
   };
   std::vector<SiteId> unreachable_sites;
-  for (const SiteId site : context.get_sites()) {
+  for (SiteId site = 1; context.is_valid_site(site); ++site) {
     if (!context.is_reachable(site)) unreachable_sites.push_back(site);
   }
-  const txn::Participant& participant = handler.participant_stage.get_participant();
   const txn::RetrySummary retries = handler.coordinator.get_retry_summary();
   proto::TextTable table;
-  kv::add_text_row(table, context.site, handler.node, context.term, statistics.commit_count,
-                   statistics.lock_timeout_count, statistics.other_abort_count,
-                   handler.coordinator.get_running_count(), participant.get_prepared_count(),
-                   participant.get_lock_count(), format_percentile(statistics.write_latencies, 50),
-                   format_percentile(statistics.write_latencies, 99),
-                   fmt::format("{}", fmt::join(unreachable_sites, ",")), retries.retrying_count,
-                   to_milliseconds(retries.oldest_age),
-                   fmt::format("{}", fmt::join(handler.node_monitor.list_unavailable_nodes(), ",")),
-                   statistics.read_only_commit_count,
-                   format_percentile(statistics.read_latencies, 50),
-                   format_percentile(statistics.read_latencies, 99),
-                   fmt::join(handler.node_monitor.list_disconnected_nodes(), ","));
-  return table;
-}
-
-// Returns what this site must still do for its applied topology, or nothing. A deposed leader's
-// empty answer is right too: its successors have applied the same row, so they start no other work.
-std::string describe_unfinished_work(const SiteCallHandler& handler, const raft::Status& status) {
-  const kv::Topology::Site& site = handler.topology.get_own_site();
-  const NodeSet target = site.get_target_voters();
-  if (const NodeId node = (target - status.voters).get_min(); node != 0)
-    return fmt::format("node {} to start and catch up", node);
-  if (const NodeId leaving_node = (status.voters - target).get_min(); leaving_node != 0) {
-    if (const NodeId node = handler.node_monitor.find_missing_voter(target); node != 0)
-      return fmt::format("node {}, without which the remaining nodes have no majority", node);
-    if (const auto link = handler.node_monitor.find_missing_link(site))
-      return fmt::format("connections between node {} and site {}", link->node, link->site);
-    if (std::string reader = handler.exporter.describe_awaited_reader();
-        !reader.empty() && handler.node_monitor.is_leaving_log_needed(site)) {
-      return reader;
-    }
-    const NodeId node = handler.node_monitor.find_mirror_builder(site);
-    return node != 0 ? fmt::format("node {} to build its mirrors", node)
-                     : fmt::format("the removal of node {}", leaving_node);
-  }
-  if (!status.is_configuration_committed || !status.learners.empty())
-    return "the commit of the new set of nodes";
-  // A site that cannot reach a new one would fail every statement that needs all sites.
-  const SiteId unreachable_site =
-      handler.context.failure_detector.get_sites(txn::SiteHealth::unreachable).get_min();
-  if (site.state < kv::SiteState::active && unreachable_site != 0)
-    return fmt::format("connections between sites {} and {}", handler.context.site,
-                       unreachable_site);
-  if (site.state < kv::SiteState::draining) return {};
-  // These precede `closed`, so that a restore can omit a closed site: nobody needs its decisions.
-  if (handler.coordinator.get_running_count() != 0) return "the end of its transactions";
-  if (!handler.delivery.empty()) return "the acknowledgements of its commits";
-  if (site.state == kv::SiteState::draining) return {};
-  if (handler.participant_stage.get_participant().get_prepared_count() != 0)
-    return "the decisions of its prepared transactions";
-  return handler.exporter.describe_awaited_reader();
-}
-
-proto::TextTable get_member_rows(const SiteCallHandler& handler) {
-  const raft::Status status = handler.raft_log.get_status();
-  proto::TextTable table;
-  kv::add_text_row(table, handler.context.site, handler.topology.get_applied().epoch,
-                   kv::get_state_name(handler.topology.get_own_site().state),
-                   fmt::join(status.voters, ","), fmt::join(status.learners, ","),
-                   describe_unfinished_work(handler, status));
+  kv::add_text_row(
+      table, context.site, handler.node, context.term, statistics.commit_count,
+      statistics.lock_timeout_count, statistics.other_abort_count,
+      handler.coordinator.get_running_count(), handler.participant.get_prepared_count(),
+      handler.participant.get_lock_count(), format_percentile(statistics.write_latencies, 50),
+      format_percentile(statistics.write_latencies, 99),
+      fmt::format("{}", fmt::join(unreachable_sites, ",")), retries.retrying_count,
+      to_milliseconds(retries.oldest_age),
+      fmt::format("{}", fmt::join(handler.node_monitor.list_unavailable_nodes(), ",")),
+      statistics.read_only_commit_count, format_percentile(statistics.read_latencies, 50),
+      format_percentile(statistics.read_latencies, 99),
+      fmt::join(handler.node_monitor.list_disconnected_nodes(), ","));
   return table;
 }
 
@@ -105,29 +56,21 @@ std::optional<proto::TextTable> read_view(const SiteCallHandler& handler,
       !call.arguments().empty() && absl::SimpleAtoi(call.arguments(0), &seconds)) {
     start_time = handler.context.now - std::chrono::seconds(seconds);
   }
-  // It waits for the participant's thread, which most calls need not.
-  const auto get_waits = [&]() -> const txn::LockWaits& {
-    return handler.participant_stage.get_participant().get_round_executor().get_waits();
-  };
-  const auto describe_key = [&](std::string_view key) {
-    return handler.executor.describe_key(key, handler.row_store);
-  };
+  const txn::RoundExecutor& rounds = handler.participant.get_round_executor();
+  const txn::ContentionStatistics& statistics = rounds.get_waits().get_statistics();
+  const auto describe_key = [&](std::string_view key) { return rounds.describe_key(key); };
   if (name == "interlock_sites") return get_site_rows(handler);
-  if (name == "interlock_members") return get_member_rows(handler);
-  if (name == "interlock_lock_waits") return get_waits().get_lock_wait_rows();
+  if (name == "interlock_lock_waits") return rounds.get_waits().get_lock_wait_rows();
   if (name == kv::site_call::list_locks || name == kv::site_call::list_waiting_locks) {
-    return get_waits().get_lock_rows(name == kv::site_call::list_locks);
+    return rounds.get_waits().get_lock_rows(name == kv::site_call::list_locks);
   }
   if (name == "interlock_recent_timeouts") {
-    return get_waits().get_statistics().get_recent_timeout_rows(handler.context.now, describe_key);
+    return statistics.get_recent_timeout_rows(handler.context.now, describe_key);
   }
   if (name == "interlock_hot_rows")
-    return get_waits().get_statistics().get_hot_row_rows(handler.context.now, start_time,
-                                                         describe_key);
-  if (name == "interlock_abort_causes")
-    return get_waits().get_statistics().get_abort_cause_rows(start_time);
-  if (name == "interlock_in_doubt")
-    return handler.participant_stage.get_participant().get_in_doubt_rows();
+    return statistics.get_hot_row_rows(handler.context.now, start_time, describe_key);
+  if (name == "interlock_abort_causes") return statistics.get_abort_cause_rows(start_time);
+  if (name == "interlock_in_doubt") return handler.participant.get_in_doubt_rows();
   if (name == "interlock_log_readers") return handler.exporter.get_reader_rows();
   if (name == "interlock_mirrors")
     return handler.mirror_controller.get_mirror_rows(handler.context.now);

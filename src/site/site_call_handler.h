@@ -9,12 +9,10 @@
 #include "site/log_exporter.h"
 #include "site/mirror_controller.h"
 #include "site/node_monitor.h"
-#include "site/participant_stage.h"
-#include "site/topology_tracker.h"
 #include "tuner/tuner.h"
-#include "txn/coordinator/commit_delivery.h"
 #include "txn/coordinator/coordinator.h"
 #include "txn/leader_context.h"
+#include "txn/participant/participant.h"
 
 namespace interlock::site {
 
@@ -29,16 +27,12 @@ struct SiteCallHandler {
   const NodeMonitor& node_monitor;
   txn::LeaderContext& context;
   txn::Coordinator& coordinator;
-  ParticipantStage& participant_stage;
-  kv::OperationExecutor& executor;
+  const txn::Participant& participant;
   tuner::Tuner& tuner;
   BackupSource& backup;
   const kv::RowStore& row_store;
   const MirrorController& mirror_controller;
   LogExporter& exporter;
-  const txn::CommitDelivery& delivery;
-  const TopologyTracker& topology;
-  const raft::ReplicatedLog& raft_log;
 };
 
 }  // namespace interlock::site

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <functional>
 #include <tuple>
 #include <utility>
@@ -44,7 +45,6 @@ float get_loss_rate(const proto::LinkLoss& link) {
 }  // namespace
 
 std::optional<Successor> SuccessorSelector::select_successor(Reports reports,
-                                                             std::size_t voter_count,
                                                              Duration sync_duration,
                                                              TimePoint now) {
   const proto::NodeReport& own = *reports[leader_.node - 1];
@@ -52,8 +52,7 @@ std::optional<Successor> SuccessorSelector::select_successor(Reports reports,
     next_commit_sample_time_ = now + commit_sample_interval;
     older_commit_index_ = std::exchange(newer_commit_index_, own.commit_index());
   }
-  candidates_.resize(reports.size());
-  update_disk_score(reports, voter_count, sync_duration);
+  update_disk_score(reports, sync_duration);
   const bool is_lossy = has_lossy_link(leader_.node, reports);
   loss_start_time_ = is_lossy ? std::optional(loss_start_time_.value_or(now)) : std::nullopt;
 
@@ -105,22 +104,21 @@ bool SuccessorSelector::has_better_connections(NodeId node, Reports reports, Tim
     return false;
   }
   if (!start_time) start_time = now;
-  const SiteSet gained_sites =
-      SiteSet::from_mask(report->connected_sites() & ~own.connected_sites());
-  const bool is_lower_site = gained_sites.size() == 1 && gained_sites.get_min() > leader_.site;
+  const txn::SiteMask gained_sites = report->connected_sites() & ~own.connected_sites();
+  const bool is_lower_site =
+      std::has_single_bit(gained_sites) && gained_sites > txn::get_site_bit(leader_.site);
   return now - *start_time >=
          connection_advantage_duration + (is_lower_site ? lower_site_delay : 0s);
 }
 
 // A commit needs a majority's disks, so a move gains only if a majority of faster ones remains.
-void SuccessorSelector::update_disk_score(Reports reports, std::size_t voter_count,
-                                          Duration sync_duration) {
+void SuccessorSelector::update_disk_score(Reports reports, Duration sync_duration) {
   const Duration own = std::min(sync_duration, get_mean_sync(*reports[leader_.node - 1]));
   const auto faster_count = std::ranges::count_if(reports, [&](const proto::NodeReport* report) {
     return report != nullptr && report->commit_index() > 0 &&
            is_much_slower(own, get_mean_sync(*report));
   });
-  const bool is_slow = std::cmp_greater(2 * faster_count, voter_count);
+  const bool is_slow = std::cmp_greater(2 * faster_count, reports.size());
   slow_disk_score_ = std::clamp(slow_disk_score_ + (is_slow ? 1 : -2), 0, max_slow_disk_score);
 }
 

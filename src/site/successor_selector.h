@@ -23,13 +23,13 @@ struct Successor {
 // impaired. It exists for one term. See docs/partial_failures.md.
 class SuccessorSelector {
  public:
-  explicit SuccessorSelector(NodeAddress leader) : leader_(leader) {}
+  SuccessorSelector(NodeAddress leader, std::size_t node_count)
+      : leader_(leader), candidates_(node_count) {}
 
   // Call it every 100 ms. `reports` has the latest report of each node from node 1, the leader's
   // included, or null for a node that is not heard. `sync_duration` is the leader's latest.
   std::optional<Successor> select_successor(std::span<const proto::NodeReport* const> reports,
-                                            std::size_t voter_count, Duration sync_duration,
-                                            TimePoint now);
+                                            Duration sync_duration, TimePoint now);
 
   // True while a link of the leader is lossy.
   bool needs_probes() const { return loss_start_time_.has_value(); }
@@ -43,7 +43,7 @@ class SuccessorSelector {
 
   bool is_eligible(NodeId node, Reports reports) const;
   bool has_better_connections(NodeId node, Reports reports, TimePoint now);
-  void update_disk_score(Reports reports, std::size_t voter_count, Duration sync_duration);
+  void update_disk_score(Reports reports, Duration sync_duration);
   bool has_lossy_link(NodeId node, Reports reports) const;
   bool has_better_links(NodeId node, Reports reports) const;
 

@@ -26,8 +26,9 @@ constexpr std::string_view rows_name = "rows";
 constexpr std::string_view mirrors_name = "mirrors";
 constexpr std::string_view topology_name = "topology";
 constexpr std::string_view incomplete_marker_name = "incomplete";
-constexpr std::string_view removed_marker_name = "removed";
 constexpr std::string_view version_prefix = "format_version=";
+
+bool has_node_data(const fs::path& path) { return fs::exists(path / identity_name); }
 
 std::string format_identity(const NodeIdentity& identity) {
   return fmt::format("cluster_id={} site={} node={}\n", identity.cluster_id, identity.address.site,
@@ -57,25 +58,31 @@ void check_identity(const fs::path& directory, const NodeIdentity& expected) {
   }
 }
 
-std::string format_topology(const NodeIdentity& identity) {
-  return fmt::format("site_count={} node_count={}", identity.founding_site_count,
-                     identity.founding_node_count);
+std::string format_topology(SiteId site_count, NodeId node_count) {
+  return fmt::format("site_count={} node_count={}", site_count, node_count);
 }
 
 // It is a file of its own so that release 0.2.0, which has none, can still open the directory.
-void check_topology(const fs::path& directory, const NodeIdentity& identity) {
+void check_topology(const fs::path& directory, const NodeIdentity& identity, bool allows_growth) {
   const fs::path path = directory / topology_name;
-  const std::string expected = format_topology(identity);
+  const std::string expected = format_topology(identity.site_count, identity.node_count);
   if (fs::exists(path)) {
     const std::string actual(absl::StripAsciiWhitespace(read_file(path)));
     if (actual == expected) return;
     if (!actual.starts_with("site_count=") || !absl::c_all_of(actual, absl::ascii_isprint)) {
       throw make_corruption_error(fmt::format("\"{}\" is malformed", path.native()));
     }
-    throw_error(error_code::object_not_in_prerequisite_state,
-                "data directory \"{}\" was created with {}, but the cluster file has {} for site "
-                "{}. Use the original cluster file, and `interlock topology` to change the cluster",
-                directory.native(), actual, expected, identity.address.site);
+    const bool is_growth = actual == format_topology(identity.site_count, 1);
+    if (!is_growth || !allows_growth) {
+      throw_error(error_code::object_not_in_prerequisite_state,
+                  "data directory \"{}\" was created with {}, but the cluster file has {} for site "
+                  "{}. Use the original cluster file. {}",
+                  directory.native(), actual, expected, identity.address.site,
+                  is_growth ? "To add nodes to this site of one node, start them with empty data "
+                              "directories, and this node once with --force-recovery"
+                            : "To change a site's nodes, restore a backup into a new cluster; the "
+                              "number of sites is fixed");
+    }
   }
   replace_file(path, expected + "\n");
 }
@@ -83,15 +90,12 @@ void check_topology(const fs::path& directory, const NodeIdentity& identity) {
 void install_snapshot(const fs::path& rows_path, const InitialSnapshot& snapshot) {
   CallbackQueue callbacks;
   const auto store = open_row_store(rows_path, {}, callbacks.get_post_function());
-  if (snapshot.read_chunks) {
-    const auto writer = store->receive_snapshot();
-    snapshot.read_chunks([&](std::string chunk) {
-      callbacks.wait_for_callback(
-          [&](auto on_written) { writer->write_chunk(std::move(chunk), std::move(on_written)); });
-    });
+  const auto writer = store->receive_snapshot();
+  snapshot.read_chunks([&](std::string chunk) {
     callbacks.wait_for_callback(
-        [&](auto on_installed) { writer->install(std::move(on_installed)); });
-  }
+        [&](auto on_written) { writer->write_chunk(std::move(chunk), std::move(on_written)); });
+  });
+  callbacks.wait_for_callback([&](auto on_installed) { writer->install(std::move(on_installed)); });
   const auto save_checkpoint = [&](const kv::Checkpoint& checkpoint) {
     callbacks.wait_for_callback(
         [&](auto on_durable) { store->save_checkpoint(checkpoint, std::move(on_durable)); });
@@ -118,14 +122,13 @@ void check_no_stores(const fs::path& path) {
 void write_identity(const fs::path& path, const NodeIdentity& identity) {
   fs::permissions(path, fs::perms::owner_all);
   fs::remove_all(path / mirrors_name);  // They may be of another cluster's logs.
-  replace_file(path / topology_name, format_topology(identity) + "\n");
+  replace_file(path / topology_name,
+               format_topology(identity.site_count, identity.node_count) + "\n");
   replace_file(path / identity_name,
                fmt::format("{}{}\n{}", version_prefix, format_version, format_identity(identity)));
 }
 
 }  // namespace
-
-bool has_node_data(const fs::path& path) { return fs::exists(path / identity_name); }
 
 void initialize_data_directory(const fs::path& path, const NodeIdentity& identity,
                                const std::optional<InitialSnapshot>& snapshot) {
@@ -146,11 +149,7 @@ void initialize_data_directory(const fs::path& path, const NodeIdentity& identit
   sync_directory(path);
 }
 
-void mark_node_removed(const fs::path& path) { replace_file(path / removed_marker_name, ""); }
-
-bool is_node_marked_removed(const fs::path& path) { return fs::exists(path / removed_marker_name); }
-
-DataDirectory::DataDirectory(fs::path path, const NodeIdentity& identity)
+DataDirectory::DataDirectory(fs::path path, const NodeIdentity& identity, bool allows_growth)
     : path_(std::move(path)), lock_file_(lock_directory(path_)) {
   if (fs::exists(path_ / incomplete_marker_name)) {
     throw_error(error_code::object_not_in_prerequisite_state,
@@ -159,7 +158,7 @@ DataDirectory::DataDirectory(fs::path path, const NodeIdentity& identity)
   }
   if (has_node_data(path_)) {
     check_identity(path_, identity);
-    check_topology(path_, identity);
+    check_topology(path_, identity, allows_growth);
   } else {
     check_no_stores(path_);
     write_identity(path_, identity);

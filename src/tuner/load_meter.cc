@@ -33,16 +33,10 @@ void LoadMeter::record_end(TimePoint now, AttemptOutcome outcome, std::uint32_t 
   }
 }
 
-void LoadMeter::set_backlog_count(TimePoint now, std::int64_t backlog_count) {
-  advance_time(now);
-  backlog_count_ = backlog_count;
-}
-
 proto::WindowCounts LoadMeter::take_counts(TimePoint now) {
   advance_time(now);
   counts_.set_seconds((now - std::exchange(window_start_time_, now)) / 1.0s);
   counts_.set_in_flight_seconds(std::exchange(in_flight_time_, {}) / 1.0s);
-  counts_.set_backlog_seconds(std::exchange(backlog_time_, {}) / 1.0s);
   for (double& count : timeout_counts_) count *= timeout_count_decay;
   return std::exchange(counts_, {});
 }
@@ -55,9 +49,7 @@ std::uint32_t LoadMeter::get_last_used_entry() const {
 }
 
 void LoadMeter::advance_time(TimePoint now) {
-  const Duration elapsed = now - std::exchange(last_time_, now);
-  in_flight_time_ += running_count_ * elapsed;
-  backlog_time_ += std::min(backlog_count_, running_count_) * elapsed;
+  in_flight_time_ += running_count_ * (now - std::exchange(last_time_, now));
 }
 
 }  // namespace interlock::tuner

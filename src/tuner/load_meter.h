@@ -15,10 +15,6 @@ enum class AttemptOutcome {
   other_abort,   // Rollback, constraint error, failed validation, unreachable site, deadline.
 };
 
-// The backlog is the retries whose first attempt is older than this: the queues of saturated rows.
-// It carries the past across the start of a trial, which the settling time does not cover.
-inline constexpr Duration min_backlog_age = 2s;
-
 // Counts the outcomes and the in-flight time of one site's transactions.
 class LoadMeter {
  public:
@@ -28,7 +24,6 @@ class LoadMeter {
   void record_start(TimePoint now, Duration retry_delay);
   void record_end(TimePoint now, AttemptOutcome outcome, std::uint32_t round_count,
                   std::uint32_t lock_count);
-  void set_backlog_count(TimePoint now, std::int64_t backlog_count);
 
   // Returns the counts since the previous call.
   proto::WindowCounts take_counts(TimePoint now);
@@ -40,9 +35,7 @@ class LoadMeter {
 
   proto::WindowCounts counts_;
   Duration in_flight_time_{};
-  Duration backlog_time_{};
   std::int64_t running_count_ = 0;
-  std::int64_t backlog_count_ = 0;
   TimePoint window_start_time_;
   TimePoint last_time_;
   // By the highest entry that the attempt can have used. They decay with each window.

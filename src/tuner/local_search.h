@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/random.h"
 #include "base/time.h"
 #include "proto/tuner.pb.h"
 
@@ -20,15 +21,13 @@ class LocalSearch {
     double score;  // Of the table that stays.
     proto::Gain gain;
     Duration duration;
-    bool was_declining;  // The table before the trial.
   };
 
-  LocalSearch();
+  explicit LocalSearch(Random& random);
 
-  // `score` is the table's under the current load. Whole tables precede steps. While the table
-  // `is_declining`, its future is too uncertain to resolve the effect of anything smaller.
+  // `score` is the table's under the current load. Whole tables precede steps.
   std::optional<proto::TableChange> find_due_change(
-      TimePoint now, double score, bool is_declining,
+      TimePoint now, double score,
       const std::function<bool(const proto::TableChange&)>& is_useful) const;
   void record_result(TimePoint now, const proto::TableChange& change, const Result& result);
 
@@ -39,9 +38,6 @@ class LocalSearch {
     TimePoint min_due_time;  // Applies instead once `score` is outdated.
     std::optional<double> score;
     Duration interval{};
-    // Of its last trial.
-    bool has_lost_during_decline = false;
-    bool has_lost_heavily = false;
   };
 
   Candidate& get_candidate(proto::TableChange::Shape shape, double distance);

@@ -29,9 +29,7 @@ PeerGroup find_peer_group(SiteId site, const SiteLoads& loads,
                           const std::map<SiteId, proto::TunerReport>& reports) {
   PeerGroup group;
   const auto is_eligible = [&](SiteId peer) {
-    // The recent loads may include a site that has left since.
-    return has_lock_timeouts(loads, peer) && reports.contains(peer) &&
-           !reports.at(peer).timeouts_ms().empty();
+    return has_lock_timeouts(loads, peer) && !reports.at(peer).timeouts_ms().empty();
   };
   if (!is_eligible(site)) return group;
   std::vector<TimeoutsMs> tables;

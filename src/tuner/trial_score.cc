@@ -14,12 +14,6 @@ using proto::Trial;
 constexpr Duration dispersion_bin_duration = 3 * window_duration;
 constexpr double prior_bin_count = 2;  // With a dispersion of 1.
 constexpr double max_baseline_drift = 0.1;
-// Of the transactions in flight. Less growth of the backlog is no decline.
-constexpr double min_backlog_growth = 0.01;
-constexpr double max_backlog_share = 0.9;
-
-constexpr double min_settle_seconds = 0.4;
-constexpr double max_settle_seconds = 2;
 
 // A smaller gain may be a drift of the load, however many commits show it.
 constexpr double min_gain = 0.02;
@@ -27,8 +21,6 @@ constexpr double min_gain = 0.02;
 constexpr double min_table_gain = 0.01;
 // Only a larger difference keeps a table without the full duration of a trial.
 constexpr double large_gain = 0.1;
-// What a whole table may lose at the start of its trial.
-constexpr double max_transient_loss = 0.2;
 // In standard errors.
 constexpr double clear_strength = 2;
 constexpr double early_acceptance_strength = 3;
@@ -41,20 +33,9 @@ constexpr double max_slowdown = 1.25;
 // Sites with equal load differ by up to this factor from their round trips.
 constexpr double tolerated_slowdown = 1.1;
 
-// Returns by how much the backlog lowers the score.
-double compute_backlog_loss(const LoadTotals& totals) {
-  return -std::log1p(
-      -std::min(totals.backlog_seconds / totals.in_flight_seconds, max_backlog_share));
-}
-
-// Without the backlog: rank orders it whatever the tables are, and chance spreads it over the
-// sites.
 double compute_slowdown(const LoadTotals& own, const LoadTotals& peers) {
-  const auto compute_round_time = [](const LoadTotals& totals) {
-    return totals.in_flight_seconds * std::exp(-compute_backlog_loss(totals)) /
-           (totals.committed_rounds + 1);
-  };
-  return compute_round_time(own) / compute_round_time(peers);
+  return own.in_flight_seconds / (own.committed_rounds + 1) /
+         (peers.in_flight_seconds / (peers.committed_rounds + 1));
 }
 
 // Returns the variance of the logarithm of the ratio of two Poisson counts.
@@ -87,7 +68,7 @@ double compute_tolerated_loss(double noise, Duration elapsed, const proto::Table
   const double remaining_share = std::max(1 - elapsed / (1.0 * futility_time), 0.0);
   if (is_search_step(change)) return remaining_share * clear_strength * noise;
   // A whole table, even a better one, loses at first while the queues adjust.
-  return remaining_share * max_transient_loss + clear_strength * noise;
+  return remaining_share * large_gain + clear_strength * noise;
 }
 
 }  // namespace
@@ -110,47 +91,17 @@ Baseline measure_baseline(const LoadHistory& history, TimePoint begin, TimePoint
       std::abs(compute_score(first_half) - compute_score(second_half)) <
       max_baseline_drift + 2 * std::sqrt(compute_variance(first_half, second_half));
 
+  const double commit_rate = std::exp(compute_score(sum_interval(begin, end)));
   double chi_square = 0;
   int bin_count = 0;
   for (; end - dispersion_bin_duration >= begin; end -= dispersion_bin_duration, ++bin_count) {
-    // By each site's own rate, because a bin need not have equally many windows of every site.
-    const SiteLoads bin = history.sum_windows(end - dispersion_bin_duration, end, only_site);
-    double expected_count = 0;
-    for (const auto& [site, totals] : bin) {
-      expected_count += std::exp(compute_score(baseline.loads.at(site))) * totals.in_flight_seconds;
-    }
-    chi_square +=
-        std::pow(sum_loads(bin).get_smoothed_commits() - expected_count, 2) / (expected_count + 1);
+    const LoadTotals bin = sum_interval(end - dispersion_bin_duration, end);
+    const double expected_count = commit_rate * bin.in_flight_seconds;
+    chi_square += std::pow(bin.get_smoothed_commits() - expected_count, 2) / (expected_count + 1);
   }
   baseline.dispersion =
       (chi_square + prior_bin_count) / (std::max(bin_count - 1, 0) + prior_bin_count);
   return baseline;
-}
-
-double measure_decline_rate(const LoadHistory& history, TimePoint begin, TimePoint end) {
-  const Duration half_duration = (end - begin) / 2;
-  const SiteLoads first = history.sum_windows(begin, begin + half_duration);
-  const SiteLoads second = history.sum_windows(begin + half_duration, end);
-  if (first.empty() || second.empty()) return 0;
-  const double growth =
-      compute_backlog_loss(sum_loads(second)) - compute_backlog_loss(sum_loads(first));
-  // The length of a stationary queue varies by about its square root.
-  const double in_flight_count = count_in_flight(second);
-  const double backlog_share = -std::expm1(-compute_backlog_loss(sum_loads(first)));
-  const double noise = std::sqrt(backlog_share / in_flight_count) / (1 - backlog_share);
-  return growth > min_backlog_growth + noise ? growth / (half_duration / 1.0s) : 0;
-}
-
-// A mean over the commits would ignore the slow sites, so each site counts by its clients.
-Duration compute_settle_duration(const Baseline& baseline) {
-  double latency_seconds = 0;
-  const double in_flight_count = count_in_flight(baseline.loads);
-  for (const auto& [site, totals] : baseline.loads) {
-    const double weight = totals.in_flight_seconds / totals.seconds / in_flight_count;
-    latency_seconds += weight * totals.in_flight_seconds / (totals.commits + 1);
-  }
-  return window_duration + from_milliseconds(1000 * std::clamp(latency_seconds, min_settle_seconds,
-                                                               max_settle_seconds));
 }
 
 std::optional<Evidence> compare_loads(const Baseline& baseline, const SiteLoads& tried,
@@ -199,16 +150,6 @@ std::optional<Evidence> compare_own_loads(const Baseline& baseline, SiteLoads tr
   return evidence;
 }
 
-void correct_for_decline(Evidence& evidence, const Baseline& baseline, const SiteLoads& tried,
-                         Duration interval) {
-  // A backlog that is gone in the trial may have been a stall, which any table would have outlived.
-  const double loss = std::min<double>(baseline.decline_rate * (interval / 1.0s),
-                                       2 * compute_backlog_loss(sum_loads(tried)));
-  for (proto::Gain* gain : {&evidence.score_gain, &evidence.commit_gain}) {
-    gain->set_value(gain->value() + loss);
-  }
-}
-
 Trial::Outcome decide_outcome(const Evidence& evidence, Duration elapsed,
                               const proto::TableChange& change) {
   // As if the whole effect fell on the sites that changed.
@@ -232,15 +173,6 @@ Trial::Outcome decide_outcome(const Evidence& evidence, Duration elapsed,
   }
   if (is_review(change) && gain > -min_table_gain) return Trial::RESTORED;
   return gain < 0 ? Trial::REJECTED : Trial::INCONCLUSIVE;
-}
-
-Trial::Outcome decide_own_outcome(const Evidence& evidence, Duration elapsed,
-                                  const proto::TableChange& change) {
-  const Trial::Outcome outcome = decide_outcome(evidence, elapsed, change);
-  if (outcome != Trial::RUNNING ||
-      std::abs(evidence.score_gain.value()) < evidence.score_gain.noise())
-    return outcome;
-  return evidence.score_gain.value() > 0 ? Trial::ACCEPTED : Trial::REJECTED;
 }
 
 bool is_disadvantaged(const LoadTotals& own, const LoadTotals& peers) {

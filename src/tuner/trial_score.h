@@ -26,20 +26,11 @@ struct Baseline {
   // row come in bursts, and so do those of a busy machine.
   double dispersion = 1;
   bool is_steady = false;  // Its two halves have about the same score.
-  // By how much the score falls each second because the backlog grows. If it is not zero, the table
-  // has no steady state in sight, and the baseline overstates what it would do during the trial.
-  double decline_rate = 0;
 };
 
 // The dispersion and the steadiness are those of `only_site`, or of all sites together.
 Baseline measure_baseline(const LoadHistory& history, TimePoint begin, TimePoint end,
                           std::optional<SiteId> only_site);
-
-// Returns Baseline::decline_rate for an interval under one table.
-double measure_decline_rate(const LoadHistory& history, TimePoint begin, TimePoint end);
-
-// Returns the time after the start of a trial in which transactions of the previous table end.
-Duration compute_settle_duration(const Baseline& baseline);
 
 struct Objective {
   std::set<SiteId> changed_sites;  // They run the candidate.
@@ -62,18 +53,9 @@ std::optional<Evidence> compare_loads(const Baseline& baseline, const SiteLoads&
 // it takes whatever happens to them for a change of the load, and not for its own effect.
 std::optional<Evidence> compare_own_loads(const Baseline& baseline, SiteLoads tried, SiteId site);
 
-// Makes `evidence` relative to where the table's decline would have led, `interval` after the
-// middle of the baseline.
-void correct_for_decline(Evidence& evidence, const Baseline& baseline, const SiteLoads& tried,
-                         Duration interval);
-
 // A sequential test, after `elapsed` of a trial of `change`.
 proto::Trial::Outcome decide_outcome(const Evidence& evidence, Duration elapsed,
                                      const proto::TableChange& change);
-
-// As decide_outcome(), for a selfish site, which takes a gain as soon as one is likely.
-proto::Trial::Outcome decide_own_outcome(const Evidence& evidence, Duration elapsed,
-                                         const proto::TableChange& change);
 
 // Returns whether `own` is clearly slower than `peers` and also needs more attempts. Longer
 // timeouts do not help a site that is slow from distance or think time.

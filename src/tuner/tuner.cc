@@ -28,11 +28,6 @@ constexpr double min_in_flight_count = 5;
 // With fewer, no table that was measured beats the default one, so trials could only cost.
 constexpr double congested_timeouts_per_commit = 0.03;
 
-// The falling table is for transactions of one round that mostly abort. Under lighter contention it
-// gains nothing, and beside a saturated row it loses.
-constexpr double max_falling_rounds_per_commit = 1.5;
-constexpr double min_falling_timeouts_per_commit = 1;
-
 // A trial may cost commits, which a cluster that is catching up after a fault cannot spare, unless
 // timeouts are what holds it back.
 constexpr Duration fault_recovery_duration = 30s;
@@ -46,13 +41,12 @@ constexpr Duration recovery_duration = 8s;
 // step waits until the score is back within this margin, or for this long.
 constexpr double recovery_margin = 0.02;
 constexpr Duration recovery_timeout = 60s;
+// Transactions that began under the previous table are not measured.
+constexpr double min_settle_seconds = 0.4;
+constexpr double max_settle_seconds = 2;
 constexpr Duration min_measure_duration = 2 * window_duration;
 // A trial whose outcome has not arrived by then has lost its proposer.
 constexpr Duration outcome_timeout = max_trial_duration + 3s;
-// A shorter load may end before the trial of the default table does.
-constexpr Duration min_reviewable_load_duration = 30s;
-// Longer than that, so that the start of one lasting load expires no table.
-constexpr Duration max_unreviewed_duration = 40s;
 // In each window. Sites thus take turns.
 constexpr double proposal_probability = 0.5;
 
@@ -62,9 +56,22 @@ TimeoutsMs make_initial_table(const TunerOptions& options) {
   return table;
 }
 
+double count_in_flight(const SiteLoads& loads) {
+  double count = 0;
+  for (const auto& [site, totals] : loads) count += totals.in_flight_seconds / totals.seconds;
+  return count;
+}
+
 // The first third of a table's time shows mostly the queues that the previous table left.
 TimePoint skip_transient(TimePoint start_time, TimePoint now) {
   return start_time + (now - start_time) / 3;
+}
+
+Duration compute_settle_duration(const Baseline& baseline) {
+  const LoadTotals totals = sum_loads(baseline.loads);
+  const double latency_seconds = totals.in_flight_seconds / (totals.commits + 1);
+  return window_duration + from_milliseconds(1000 * std::clamp(latency_seconds, min_settle_seconds,
+                                                               max_settle_seconds));
 }
 
 // Orders the proposals of different sites by their importance.
@@ -75,11 +82,11 @@ Duration get_proposal_delay(const Change& change) {
 
 }  // namespace
 
-Tuner::Tuner(const TunerOptions& options, SiteId site, SiteSet sites,
+Tuner::Tuner(const TunerOptions& options, SiteId site, SiteId site_count,
              const proto::TunerState& state, std::uint64_t seed, TimePoint now)
     : options_(options),
       site_(site),
-      sites_(sites),
+      site_count_(site_count),
       random_(seed),
       now_(now),
       table_(make_initial_table(options)),
@@ -87,8 +94,8 @@ Tuner::Tuner(const TunerOptions& options, SiteId site, SiteSet sites,
       last_applied_trial_(state.last_applied_trial()),
       meter_(now),
       window_end_time_(now + window_duration),
+      search_(random_),
       steady_start_time_(now),
-      load_start_time_(now),
       last_trial_number_(last_applied_trial_),
       log_(site) {
   // With the tuner off, the setting takes precedence over what was learned before.
@@ -110,7 +117,7 @@ void Tuner::record_attempt_end(TimePoint now, AttemptOutcome outcome, std::uint3
 }
 
 void Tuner::receive_message(TimePoint now, SiteId source, const proto::TunerMessage& message) {
-  if (!message.has_report() || !sites_.contains(source)) return;
+  if (!message.has_report()) return;
   now_ = now;
   record_report(source, message.report());
   if (message.report().has_trial() && is_cooperating()) {
@@ -118,19 +125,9 @@ void Tuner::receive_message(TimePoint now, SiteId source, const proto::TunerMess
   }
 }
 
-void Tuner::set_sites(SiteSet sites) {
-  if (std::exchange(sites_, sites) == sites) return;
-  is_window_disturbed_ = true;
-  unreachable_sites_ = unreachable_sites_ & sites;
-  std::erase_if(reports_, [&](const auto& entry) {
-    return entry.first != site_ && !sites.contains(entry.first);
-  });
-}
-
 void Tuner::set_site_reachable(SiteId site, bool is_reachable) {
-  if (!sites_.contains(site) || unreachable_sites_.contains(site) != is_reachable) return;
-  is_window_disturbed_ = true;
-  is_reachable ? unreachable_sites_.erase(site) : unreachable_sites_.insert(site);
+  if (unreachable_sites_[site] == is_reachable) is_window_disturbed_ = true;
+  unreachable_sites_[site] = !is_reachable;
 }
 
 TunerOutput Tuner::advance_time(TimePoint now) {
@@ -188,16 +185,15 @@ std::optional<Error> Tuner::pin_timeouts(std::span<const double> timeouts_ms) {
                              min_pinned_timeout_ms, max_pinned_timeout_ms));
   }
   is_pinned_ = true;
-  restart_search(timeouts_ms.empty() ? table_ : make_table(timeouts_ms), "operator", "pin");
+  apply_command(timeouts_ms.empty() ? table_ : make_table(timeouts_ms), "pin");
   return std::nullopt;
 }
 
-void Tuner::reset_timeouts() { restart_search(make_initial_table(options_), "operator", "reset"); }
+void Tuner::reset_timeouts() { apply_command(make_initial_table(options_), "reset"); }
 
 void Tuner::resume_tuning() {
   is_pinned_ = false;
-  restart_search(options_.mode == TunerMode::off ? make_initial_table(options_) : table_,
-                 "operator", "resume");
+  apply_command(options_.mode == TunerMode::off ? make_initial_table(options_) : table_, "resume");
 }
 
 proto::TextTable Tuner::get_timeout_rows() const {
@@ -214,26 +210,17 @@ SiteLoads Tuner::sum_recent_loads() const {
   return history_.sum_windows(now_ - max_baseline_duration, now_);
 }
 
-TimePoint Tuner::get_baseline_start_time() const {
-  return std::max(skip_transient(steady_start_time_, now_), now_ - max_baseline_duration);
-}
-
 Baseline Tuner::measure_table() const {
-  const TimePoint begin = get_baseline_start_time();
-  if (!is_cooperating()) return measure_baseline(history_, begin, now_, site_);
-  Baseline baseline = measure_baseline(history_, begin, now_, std::nullopt);
-  baseline.decline_rate =
-      measure_decline_rate(history_, std::max(steady_start_time_, now_ - max_window_age), now_);
-  return baseline;
-}
-
-TimePoint Tuner::get_measure_start_time(const RunningTrial& trial) const {
-  return std::max(trial.start_time + compute_settle_duration(trial.baseline),
-                  skip_transient(trial.start_time, now_));
+  const TimePoint begin =
+      std::max(skip_transient(steady_start_time_, now_), now_ - max_baseline_duration);
+  return measure_baseline(history_, begin, now_,
+                          is_cooperating() ? std::nullopt : std::optional(site_));
 }
 
 SiteLoads Tuner::measure_candidate(const RunningTrial& trial) const {
-  return history_.sum_windows(get_measure_start_time(trial), now_);
+  const TimePoint settle_end_time = trial.start_time + compute_settle_duration(trial.baseline);
+  return history_.sum_windows(std::max(settle_end_time, skip_transient(trial.start_time, now_)),
+                              now_);
 }
 
 proto::TunerReport Tuner::finish_window() {
@@ -247,9 +234,7 @@ proto::TunerReport Tuner::finish_window() {
   if (count_in_flight(history_.sum_windows(now_ - 3 * window_duration, now_)) <
       min_in_flight_count) {
     restart_measurement();
-    load_start_time_ = now_;
   }
-  expire_unreviewed_table(report);
   timeouts_per_commit_ = sum_loads(history_.sum_windows(now_ - min_steady_duration, now_, site_))
                              .get_timeouts_per_commit();
   return report;
@@ -263,12 +248,12 @@ void Tuner::describe_table(proto::TunerReport& report) const {
 // Clients that fail or wait for a missing site are not the load that the table is for, and a
 // minority of the sites sees little of that load.
 bool Tuner::is_outage(const proto::WindowCounts& counts) const {
-  if (unreachable_sites_.empty()) return false;
+  if (unreachable_sites_.none()) return false;
   const bool are_clients_affected =
       counts.in_flight_seconds() > 0 &&
       static_cast<double>(counts.other_aborts()) >=
           outage_aborts_per_commit * static_cast<double>(counts.commits());
-  return are_clients_affected || 2 * unreachable_sites_.size() > sites_.size();
+  return are_clients_affected || 2 * unreachable_sites_.count() > site_count_;
 }
 
 void Tuner::record_report(SiteId source, const proto::TunerReport& report) {
@@ -302,19 +287,6 @@ void Tuner::restart_measurement() {
   steady_start_time_ = now_;
 }
 
-// A table stays only while it beats the default one, which light or brief loads cannot show. Their
-// clients must not keep the aborts of a table that was learned for another load.
-void Tuner::expire_unreviewed_table(const proto::TunerReport& report) {
-  if (now_ >= load_start_time_ + min_reviewable_load_duration || !is_learning() ||
-      table_ == make_initial_table(options_)) {
-    unreviewed_duration_ = {};
-  } else if (report.counts().lock_timeouts() > 0 && !report.is_disturbed()) {
-    unreviewed_duration_ += window_duration;
-  }
-  if (unreviewed_duration_ < max_unreviewed_duration) return;
-  restart_search(make_initial_table(options_), "expiry", "too little load to confirm the table");
-}
-
 void Tuner::propose_trial() {
   const PeerGroup peers = find_peers();
   // A site that missed a trial has a stale table, which costs the others as a selfish one does.
@@ -341,10 +313,10 @@ void Tuner::propose_trial() {
     return change;
   };
   const double score = compute_score(sum_loads(baseline.loads));
-  const std::optional<Change> change = search_.find_due_change(
-      now_, score, baseline.decline_rate > 0,
-      [&](const Change& due) { return is_useful(complete_change(due), baseline, peers); });
-  if (!change || (is_cooperating() && now_ < ready_time + get_proposal_delay(*change))) return;
+  const std::optional<Change> change = search_.find_due_change(now_, score, [&](const Change& due) {
+    return is_useful(complete_change(due), baseline, peers);
+  });
+  if (!change || now_ < ready_time + get_proposal_delay(*change)) return;
   if (is_search_step(*change) && is_cooperating() &&
       score < score_before_trial_ - recovery_margin && now_ < next_trial_time_ + recovery_timeout) {
     return;
@@ -353,7 +325,6 @@ void Tuner::propose_trial() {
   state.set_number(last_trial_number_ + 1);
   *state.mutable_change() = complete_change(*change);
   state.set_is_joint(is_cooperating() && options_.joint_trials && !is_balancing(*change));
-  state.set_is_during_decline(baseline.decline_rate > 0);
   start_trial(site_, state);
   if (is_cooperating()) proposed_trial_ = std::move(state);
 }
@@ -374,11 +345,6 @@ bool Tuner::is_useful(const Change& change, const Baseline& baseline,
       load.get_timeouts_per_commit() < congested_timeouts_per_commit) {
     return false;
   }
-  if (change.shape() == Change::FALLING_TABLE &&
-      (load.committed_rounds > max_falling_rounds_per_commit * load.commits ||
-       load.get_timeouts_per_commit() < min_falling_timeouts_per_commit)) {
-    return false;
-  }
   const SearchSpace space(round_trip_time_);
   return space.are_distinct(table, space.apply_change(table, change, peers.table));
 }
@@ -391,7 +357,6 @@ void Tuner::start_trial(SiteId proposer, const Trial& state) {
       state,
       proposer,
       now_,
-      get_baseline_start_time(),
       measure_table(),
       {.changed_sites = state.is_joint() ? peers.sites : std::set{proposer},
        .balanced_sites = is_balancing(state.change()) ? peers.sites : std::set<SiteId>{}}});
@@ -411,15 +376,11 @@ void Tuner::evaluate_trial(RunningTrial& trial) {
     return;
   }
   const SiteLoads tried = measure_candidate(trial);
-  std::optional<Evidence> evidence = is_cooperating()
-                                         ? compare_loads(trial.baseline, tried, trial.objective)
-                                         : compare_own_loads(trial.baseline, tried, site_);
+  const std::optional<Evidence> evidence =
+      is_cooperating() ? compare_loads(trial.baseline, tried, trial.objective)
+                       : compare_own_loads(trial.baseline, tried, site_);
   if (!evidence) return;
-  correct_for_decline(*evidence, trial.baseline, tried,
-                      (get_measure_start_time(trial) - trial.baseline_start_time + elapsed) / 2);
-  const Trial::Outcome outcome = is_cooperating()
-                                     ? decide_outcome(*evidence, elapsed, trial.state.change())
-                                     : decide_own_outcome(*evidence, elapsed, trial.state.change());
+  const Trial::Outcome outcome = decide_outcome(*evidence, elapsed, trial.state.change());
   if (outcome == Trial::RUNNING) return;
   *trial.state.mutable_gain() = evidence->score_gain;
   finish_trial(outcome);
@@ -434,7 +395,7 @@ void Tuner::finish_trial(Trial::Outcome outcome) {
   const bool is_changed = changes_table(trial.state);
   steady_start_time_ = now_;
   const bool is_measured = outcome != Trial::DISCARDED;
-  if (is_measured && !is_changed && is_cooperating()) next_trial_time_ = now_ + recovery_duration;
+  if (is_measured && !is_changed) next_trial_time_ = now_ + recovery_duration;
   if (!trial.candidate) return;
 
   const Duration duration = now_ - trial.start_time;
@@ -452,11 +413,10 @@ void Tuner::finish_trial(Trial::Outcome outcome) {
     search_.record_result(
         now_, trial.state.change(),
         {outcome, is_changed ? compute_score(sum_loads(tried)) : score_before_trial_,
-         trial.state.gain(), duration, trial.state.is_during_decline()});
+         trial.state.gain(), duration});
   }
   if (is_changed) {
     table_ = *trial.candidate;
-    unreviewed_duration_ = {};
     if (trial.state.is_joint()) last_applied_trial_ = trial.state.number();
     is_state_dirty_ = true;
   }
@@ -470,11 +430,11 @@ void Tuner::replace_table(const TimeoutsMs& table, std::string_view kind, std::s
   update_active_table();
 }
 
-void Tuner::restart_search(const TimeoutsMs& table, std::string_view kind, std::string_view cause) {
+void Tuner::apply_command(const TimeoutsMs& table, std::string_view cause) {
   restart_measurement();
   is_window_disturbed_ = true;
-  search_ = LocalSearch();
-  replace_table(table, kind, cause);
+  search_ = LocalSearch(random_);
+  replace_table(table, "operator", cause);
 }
 
 void Tuner::update_active_table() {

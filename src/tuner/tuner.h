@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -8,7 +9,6 @@
 
 #include "base/cluster_version.h"
 #include "base/error.h"
-#include "base/id_set.h"
 #include "base/ids.h"
 #include "base/random.h"
 #include "base/time.h"
@@ -42,7 +42,7 @@ struct TunerOutput {
 class Tuner {
  public:
   // `state` is the last logged TunerOutput::state, or empty.
-  Tuner(const TunerOptions& options, SiteId site, SiteSet sites, const proto::TunerState& state,
+  Tuner(const TunerOptions& options, SiteId site, SiteId site_count, const proto::TunerState& state,
         std::uint64_t seed, TimePoint now);
 
   // Call when an attempt's first round reaches the coordinator, before any backoff. `retry_delay`
@@ -52,14 +52,8 @@ class Tuner {
   // that involved another site, and `lock_count` the number of row locks that it requested.
   void record_attempt_end(TimePoint now, AttemptOutcome outcome, std::uint32_t round_count,
                           std::uint32_t lock_count);
-  // Call a few times a second, with the number of running retries older than min_backlog_age.
-  void set_backlog_count(TimePoint now, std::int64_t count) {
-    meter_.set_backlog_count(now, count);
-  }
 
   void receive_message(TimePoint now, SiteId source, const proto::TunerMessage& message);
-  // Sets the sites that have clients. All others are ignored.
-  void set_sites(SiteSet sites);
   // Every site starts as reachable. Repeating the current value is harmless.
   void set_site_reachable(SiteId site, bool is_reachable);
   // Sets the typical round trip to another site, the unit of steps and of the backoff.
@@ -74,7 +68,7 @@ class Tuner {
   // Returns the table that a round of an attempt carries.
   const TimeoutTable& get_timeouts() const { return active_table_; }
   // Returns the mean delay before the next attempt of a connection after a retryable abort. The
-  // coordinator draws the delay uniformly from zero to twice this value.
+  // gateway draws the delay uniformly from zero to twice this value.
   Duration get_retry_backoff() const;
 
   // Operator commands. pin_timeouts() fixes the table at `timeouts_ms` (the last value repeats; if
@@ -92,7 +86,6 @@ class Tuner {
     proto::Trial state;
     SiteId proposer;
     TimePoint start_time;
-    TimePoint baseline_start_time;
     Baseline baseline;
     Objective objective;
     std::optional<TimeoutsMs> candidate;  // Set if this site takes part.
@@ -105,8 +98,6 @@ class Tuner {
   SiteLoads sum_recent_loads() const;
   PeerGroup find_peers() const { return find_peer_group(site_, sum_recent_loads(), reports_); }
   Baseline measure_table() const;
-  TimePoint get_baseline_start_time() const;
-  TimePoint get_measure_start_time(const RunningTrial& trial) const;
   SiteLoads measure_candidate(const RunningTrial& trial) const;
 
   proto::TunerReport finish_window();
@@ -115,7 +106,6 @@ class Tuner {
   void record_report(SiteId source, const proto::TunerReport& report);
   void follow_trial(SiteId proposer, const proto::Trial& state);
   void restart_measurement();
-  void expire_unreviewed_table(const proto::TunerReport& report);
 
   void propose_trial();
   bool is_useful(const proto::TableChange& change, const Baseline& baseline,
@@ -126,17 +116,17 @@ class Tuner {
 
   // For every change of the table that is not a trial's outcome. `kind` and `cause` are literals.
   void replace_table(const TimeoutsMs& table, std::string_view kind, std::string_view cause);
-  void restart_search(const TimeoutsMs& table, std::string_view kind, std::string_view cause);
+  void apply_command(const TimeoutsMs& table, std::string_view cause);
   void update_active_table();
 
   TunerOptions options_;
   SiteId site_;
-  SiteSet sites_;
+  SiteId site_count_;
   Random random_;
   TimePoint now_;
   Duration round_trip_time_ = 100ms;
   ClusterVersion cluster_version_ = ClusterVersion::v2;
-  SiteSet unreachable_sites_;
+  std::bitset<max_site_count + 1> unreachable_sites_;
 
   TimeoutsMs table_;
   TimeoutTable active_table_;  // table_, or the candidate of the running trial.
@@ -152,9 +142,7 @@ class Tuner {
   std::map<SiteId, proto::TunerReport> reports_;  // The last of each site, this one included.
 
   LocalSearch search_;
-  TimePoint steady_start_time_;     // Since then, the tables have run under load without a fault.
-  TimePoint load_start_time_;       // Since then, there has been enough load for a trial.
-  Duration unreviewed_duration_{};  // Of windows with timeouts, under loads that allow no review.
+  TimePoint steady_start_time_;  // Since then, the tables have run under load without a fault.
   TimePoint next_trial_time_;
   TimePoint fault_recovery_end_time_;
   double score_before_trial_ = 0;  // The last one that this site took part in.

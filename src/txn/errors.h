@@ -47,11 +47,6 @@ inline Error make_in_doubt_error(TransactionId id, std::string_view table_name,
 
 inline Error make_unreachable_error(SiteId site) { return make_site_error(site, "is unreachable"); }
 
-// Only a plan from before the site was retired names it, so the session must plan again.
-inline Error make_unknown_site_error(SiteId site) {
-  return {error_code::stale_catalog, fmt::format("site {} is not in the topology", site)};
-}
-
 inline Error make_leader_change_error(SiteId site) {
   return make_site_error(site, "changed its leader during the transaction");
 }

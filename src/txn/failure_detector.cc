@@ -5,18 +5,12 @@
 
 namespace interlock::txn {
 
-FailureDetector::FailureDetector(SiteId own_site, SiteSet sites)
-    : own_site_(own_site), all_sites_{own_site}, sites_(own_site + 1) {
+FailureDetector::FailureDetector(SiteId own_site, SiteId site_count)
+    : own_site_(own_site), sites_(site_count + 1) {
   sites_[own_site].health = SiteHealth::healthy;
-  set_sites(sites);
-}
-
-void FailureDetector::set_sites(SiteSet sites) {
-  sites.insert(own_site_);
-  sites_.resize(std::max<std::size_t>(sites_.size(), sites.get_max() + 1));
-  unreachable_sites_ = (unreachable_sites_ | (sites - all_sites_)) & sites;
-  suspected_sites_ = suspected_sites_ & sites;
-  all_sites_ = sites;
+  for (SiteId site = 1; site <= site_count; ++site) {
+    if (site != own_site) unreachable_sites_ |= get_site_bit(site);
+  }
 }
 
 FailureDetector::Sender FailureDetector::record_message(NodeAddress source,
@@ -36,8 +30,7 @@ FailureDetector::Sender FailureDetector::record_message(NodeAddress source,
     site.echoed_time = std::max(site.echoed_time, TimePoint(Duration(message.echo_time_us())));
   }
   if (message.has_heartbeat()) {
-    site.is_outbound_link_up =
-        SiteSet::from_mask(message.heartbeat().heard_sites()).contains(own_site_);
+    site.is_outbound_link_up = (message.heartbeat().heard_sites() & get_site_bit(own_site_)) != 0;
   }
   evaluate_site(source.site, now);
   return sender;
@@ -66,7 +59,7 @@ void FailureDetector::stamp_message(SiteId destination, TimePoint now,
 void FailureDetector::evaluate_site(SiteId site_id, TimePoint now) {
   Site& site = sites_[site_id];
   TimePoint contact_time = site.last_heard_time;
-  if (own_term_ != 0) {
+  if (own_term_ != 0 && site.last_send_time_us != 0) {
     // An echo takes a round trip, and may wait a sweep for a message to carry it.
     contact_time = std::min(contact_time, site.echoed_time + site.round_trip_time + sweep_interval);
   }
@@ -78,27 +71,27 @@ void FailureDetector::evaluate_site(SiteId site_id, TimePoint now) {
         next_deadline_, now < suspicion_time ? suspicion_time : contact_time + silence_timeout);
   }
   if (health == std::exchange(site.health, health)) return;
-  changed_sites_.insert(site_id);
-  suspected_sites_.erase(site_id);
-  unreachable_sites_.erase(site_id);
-  if (health == SiteHealth::suspected) suspected_sites_.insert(site_id);
-  if (health == SiteHealth::unreachable) unreachable_sites_.insert(site_id);
+  const SiteMask bit = get_site_bit(site_id);
+  changed_sites_ |= bit;
+  suspected_sites_ = (suspected_sites_ & ~bit) | (health == SiteHealth::suspected ? bit : 0);
+  unreachable_sites_ = (unreachable_sites_ & ~bit) | (health == SiteHealth::unreachable ? bit : 0);
 }
 
-SiteSet FailureDetector::update_health(TimePoint now) {
+SiteMask FailureDetector::update_health(TimePoint now) {
   if (now >= next_deadline_) {
     next_deadline_ = TimePoint::max();
-    for (const SiteId site : all_sites_) {
+    for (SiteId site = 1; site <= get_site_count(); ++site) {
       if (site != own_site_) evaluate_site(site, now);
     }
   }
-  return std::exchange(changed_sites_, {});
+  return std::exchange(changed_sites_, 0);
 }
 
-SiteSet FailureDetector::get_sites(SiteHealth health) const {
+SiteMask FailureDetector::get_sites(SiteHealth health) const {
   if (health == SiteHealth::suspected) return suspected_sites_;
   if (health == SiteHealth::unreachable) return unreachable_sites_;
-  return all_sites_ - (suspected_sites_ | unreachable_sites_);
+  const SiteMask all_sites = (get_site_bit(get_site_count()) - 1) << 1;
+  return all_sites & ~(suspected_sites_ | unreachable_sites_);
 }
 
 bool FailureDetector::is_silent(SiteId site, TimePoint now) const {
@@ -106,10 +99,10 @@ bool FailureDetector::is_silent(SiteId site, TimePoint now) const {
          (sites_[site].term == 0 || now - sites_[site].last_heard_time >= silence_timeout);
 }
 
-SiteSet FailureDetector::get_heard_sites(TimePoint now) const {
-  SiteSet heard_sites;
-  for (const SiteId site : all_sites_) {
-    if (!is_silent(site, now)) heard_sites.insert(site);
+SiteMask FailureDetector::get_heard_sites(TimePoint now) const {
+  SiteMask heard_sites = 0;
+  for (SiteId site = 1; site <= get_site_count(); ++site) {
+    if (!is_silent(site, now)) heard_sites |= get_site_bit(site);
   }
   return heard_sites;
 }

@@ -2,7 +2,6 @@
 
 #include <vector>
 
-#include "base/id_set.h"
 #include "base/ids.h"
 #include "base/time.h"
 #include "proto/site.pb.h"
@@ -11,7 +10,7 @@
 namespace interlock::txn {
 
 // The state of the connection between this node and another site's leader, by its worse direction.
-// It affects only availability and speed, never safety. See docs/commit_protocol.md.
+// It affects only availability and speed, never safety. See docs/architecture.md.
 enum class SiteHealth {
   healthy,
   suspected,    // Interrupted for suspicion_timeout plus the round trip.
@@ -25,9 +24,7 @@ enum class SiteHealth {
 // turn's messages. So a stall of this process makes no site suspected.
 class FailureDetector {
  public:
-  // `sites` are those that this node exchanges messages with. Any other is unreachable.
-  FailureDetector(SiteId own_site, SiteSet sites);
-  void set_sites(SiteSet sites);
+  FailureDetector(SiteId own_site, SiteId site_count);
 
   enum class Sender { deposed_leader, known_leader, new_leader };
   Sender record_message(NodeAddress source, const proto::SiteMessage& message, TimePoint now);
@@ -39,27 +36,23 @@ class FailureDetector {
   void stamp_message(SiteId destination, TimePoint now, proto::SiteMessage& message) const;
 
   // Call it at get_next_deadline(). Returns the sites whose health has changed since the last call.
-  SiteSet update_health(TimePoint now);
+  SiteMask update_health(TimePoint now);
   TimePoint get_next_deadline() const { return next_deadline_; }
 
   // This node's own site is always healthy.
-  SiteHealth get_health(SiteId site) const {
-    return all_sites_.contains(site) ? sites_[site].health : SiteHealth::unreachable;
-  }
+  SiteHealth get_health(SiteId site) const { return sites_[site].health; }
   // Returns the sites that have `health`.
-  SiteSet get_sites(SiteHealth health) const;
+  SiteMask get_sites(SiteHealth health) const;
 
   // True if nothing has arrived from `site` for silence_timeout.
   bool is_silent(SiteId site, TimePoint now) const;
   // Returns the sites that are not silent.
-  SiteSet get_heard_sites(TimePoint now) const;
+  SiteMask get_heard_sites(TimePoint now) const;
 
   // Both are 0 until a leader of `site` has been heard.
-  NodeId get_leader(SiteId site) const {
-    return all_sites_.contains(site) ? sites_[site].leader : NodeId();
-  }
+  NodeId get_leader(SiteId site) const { return sites_[site].leader; }
   Term get_term(SiteId site) const { return sites_[site].term; }
-  SiteSet get_all_sites() const { return all_sites_; }
+  SiteId get_site_count() const { return sites_.size() - 1; }
 
  private:
   struct Site {
@@ -68,7 +61,7 @@ class FailureDetector {
     TimePoint last_heard_time;
     Duration round_trip_time{};
     bool is_outbound_link_up = false;    // As of its last heartbeat.
-    std::int64_t last_send_time_us = 0;  // On its clock.
+    std::int64_t last_send_time_us = 0;  // On its clock. 0 from a node of cluster version 1.
     TimePoint
         echoed_time;  // When this leader sent the latest message that is known to have arrived.
     SiteHealth health = SiteHealth::unreachable;
@@ -77,11 +70,10 @@ class FailureDetector {
   void evaluate_site(SiteId site_id, TimePoint now);
 
   SiteId own_site_;
-  SiteSet all_sites_;
   std::vector<Site> sites_;  // By SiteId.
-  SiteSet suspected_sites_;
-  SiteSet unreachable_sites_;
-  SiteSet changed_sites_;
+  SiteMask suspected_sites_ = 0;
+  SiteMask unreachable_sites_ = 0;
+  SiteMask changed_sites_ = 0;
   TimePoint next_deadline_ = TimePoint::max();
   Term own_term_ = 0;  // 0 unless this node leads.
 };

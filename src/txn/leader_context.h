@@ -18,25 +18,21 @@
 
 namespace interlock::txn {
 
-// What the roles of one leader need during its term. The participant has a separate one, which
-// site::ParticipantStage keeps up to date, because it may run on another thread.
+// What the coordinator and the participant of one leader share during its term.
 struct LeaderContext {
   const SiteId site;
   const Term term;
   SiteLog& log;
   const FailureDetector& failure_detector;
-  // Runs `work` on a worker thread, then `on_done` on the caller's thread unless the term has
-  // ended.
+  // Runs `work` on a worker thread, then `on_done` on the replica thread unless the term has ended.
   std::function<void(WorkKind, std::function<void()> work, std::function<void()> on_done)>
       run_in_background;
   // More operations than this would only queue for the worker threads.
   std::size_t max_worker_operation_count = 16;
   // True while large messages for the clients of `home_site` wait for the network.
   std::function<bool(SiteId home_site)> is_congested = [](SiteId) { return false; };
-  bool precomputes_rounds = false;  // See participant/precomputed_round.h.
   ContentionOptions contention;
   const mirror::MirrorSet* mirrors = nullptr;  // Null if this node can keep none.
-  SiteSet joining_sites;  // They have no rows, and their clocks may be far behind.
   Random random;
   Outbox outbox;
   RoundTripTimes round_trip_times;
@@ -51,8 +47,7 @@ struct LeaderContext {
     return log.get_cluster_version() >= version;
   }
   LogicalTime read_clock() const { return clock.read_time(now); }
-  SiteSet get_sites() const { return failure_detector.get_all_sites(); }
-  SiteSet get_other_sites() const { return get_sites() - SiteSet{site}; }
+  SiteId get_site_count() const { return failure_detector.get_site_count(); }
   bool is_reachable(SiteId other_site) const {
     return failure_detector.get_health(other_site) != SiteHealth::unreachable;
   }
@@ -60,8 +55,10 @@ struct LeaderContext {
     return is_valid_site(other_site) &&
            failure_detector.get_health(other_site) == SiteHealth::suspected;
   }
-  bool has_site(SiteHealth health) const { return !failure_detector.get_sites(health).empty(); }
-  bool is_valid_site(SiteId other_site) const { return get_sites().contains(other_site); }
+  bool has_site(SiteHealth health) const { return failure_detector.get_sites(health) != 0; }
+  bool is_valid_site(SiteId other_site) const {
+    return other_site >= 1 && other_site <= get_site_count();
+  }
 };
 
 }  // namespace interlock::txn

@@ -8,7 +8,6 @@
 #include <utility>
 #include <vector>
 
-#include "base/id_set.h"
 #include "base/ids.h"
 #include "proto/site.pb.h"
 #include "txn/protocol.h"
@@ -18,10 +17,10 @@ namespace interlock::txn {
 // Collects what a leader has for each site, its own included, into one message.
 class Outbox {
  public:
-  Outbox()
-      : messages_(max_site_count + 1),
-        byte_counts_(max_site_count + 1),
-        send_times_(max_site_count + 1, TimePoint::max()) {}
+  explicit Outbox(SiteId site_count)
+      : messages_(site_count + 1),
+        byte_counts_(site_count + 1),
+        send_times_(site_count + 1, TimePoint::max()) {}
 
   // Returns the message to add to. A body of more than max_control_bytes gets its own message.
   // A `send_time` in the future lets the body wait until then for another that is due earlier.
@@ -32,21 +31,18 @@ class Outbox {
       complete_messages_.emplace_back(site, false, std::exchange(messages_[site], {}));
       byte_counts_[site] = 0;
     }
-    open_sites_.insert(site);
     byte_counts_[site] += byte_count;
     send_times_[site] = std::min(send_times_[site], send_time);
     return messages_[site];
   }
 
   // Moves out each message that is due at one of `sites`. Returns false if there was none.
-  bool take_messages(SiteSet sites, TimePoint now,
+  bool take_messages(SiteMask sites, TimePoint now,
                      absl::FunctionRef<void(SiteId, proto::SiteMessage, bool is_bulk)> consume);
 
-  // Moves all bodies of `other` behind those of this outbox.
-  void merge_messages(Outbox& other);
-  void swap_messages(Outbox& other);
-
-  TimePoint get_next_deadline() const;
+  TimePoint get_next_deadline() const {
+    return complete_messages_.empty() ? std::ranges::min(send_times_) : TimePoint::min();
+  }
 
  private:
   // Thousands of bodies in one turn could otherwise exceed what the network accepts.
@@ -61,7 +57,6 @@ class Outbox {
   std::vector<proto::SiteMessage> messages_;  // By SiteId.
   std::vector<std::size_t> byte_counts_;      // By SiteId.
   std::vector<TimePoint> send_times_;         // By SiteId.
-  SiteSet open_sites_;                        // Those with a message.
   std::deque<CompleteMessage> complete_messages_;
 };
 

@@ -2,31 +2,23 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <functional>
 #include <string>
-#include <tuple>
 
-#include "base/id_set.h"
 #include "base/ids.h"
 #include "base/time.h"
 #include "proto/gateway.pb.h"
 
-// What the roles of the commit protocol share. Safety depends on none of the durations.
+// Constants that both ends of the commit protocol share. Safety depends on none of the durations.
 namespace interlock::txn {
+
+using interlock::LogicalTime;
 
 // A serialized proto::PartResult for each part of a round.
 using EncodedResults = google::protobuf::RepeatedPtrField<std::string>;
 
-using GatewaySender = std::function<void(const proto::GatewayAddress&, proto::GatewayReply)>;
-
-// A proto::GatewayAddress as the key of a map.
-using GatewayKey = std::tuple<NodeId, std::uint32_t, std::uint32_t>;
-inline GatewayKey get_gateway_key(const proto::GatewayAddress& gateway) {
-  return {gateway.node(), gateway.index(), gateway.incarnation()};
-}
-
-// Every possible site, whether it exists or not.
-inline constexpr SiteSet every_site = SiteSet::from_count(max_site_count);
+// A set of sites: bit N stands for site N.
+using SiteMask = std::uint64_t;
+constexpr SiteMask get_site_bit(SiteId site) { return SiteMask{1} << site; }
 
 // A leader issues transaction ids to gateways in aligned blocks of this size.
 inline constexpr std::uint64_t id_block_size = 1024;
@@ -51,15 +43,10 @@ inline constexpr Duration probe_delay = 1s;
 inline constexpr Duration probe_interval = 500ms;
 inline constexpr Duration progress_timeout = 4s;
 
-// A retry with the same keys is recognized this long after the abort, to outlast a client's own
-// backoff. Only that many of its rounds are compared.
-inline constexpr Duration retry_timeout = 10s;
-inline constexpr std::size_t max_compared_round_count = 32;
-
 // The longest that priority lets a transaction wait for a lock while it holds others.
 inline constexpr Duration max_priority_timeout_with_locks = 2s;
 
-// A commit logs the whole row of each update of columns, which the participant must compute. An
+// A commit logs the whole row of each update of columns, which the replica thread must compute. An
 // UPDATE past one of these limits locks as FOR UPDATE does, and writes whole rows instead.
 inline constexpr std::size_t max_updated_row_bytes = std::size_t{16} << 10;
 // For one transaction at one site.
@@ -94,8 +81,6 @@ inline std::size_t estimate_size(const EncodedResults& results) {
   return byte_count;
 }
 
-// Sites keep every recent timestamp readable. An older one that is in use is named this often.
-inline constexpr Duration hold_interval = 500ms;
 // A stale read's limit is shortened by the time in which a site's clock catches up with that of an
 // acknowledged commit.
 inline constexpr Duration staleness_margin = 250ms;

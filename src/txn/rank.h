@@ -29,6 +29,9 @@ constexpr Rank make_rank(RankClass rank_class, LogicalTime first_start_time, Sit
               std::uint64_t{home_site}};
 }
 
+// A coordinator of cluster version 1 sends no rank.
+constexpr Rank decode_rank(std::uint64_t field) { return field == 0 ? lowest_rank : Rank{field}; }
+
 constexpr RankClass get_rank_class(Rank rank) {
   return RankClass{static_cast<std::uint64_t>(rank) >> rank_class_shift};
 }

@@ -12,11 +12,6 @@ constexpr Duration max_increase_per_sample = 1ms;
 
 }  // namespace
 
-void RoundTripTimes::set_sites(SiteSet sites) {
-  sites_.resize(sites.get_max() + 1);
-  for (const SiteId site : SiteSet::from_count(sites.get_max()) - sites) sites_[site] = {};
-}
-
 void RoundTripTimes::stamp_heartbeat(SiteId destination, TimePoint now,
                                      proto::Heartbeat& heartbeat) const {
   const Site& site = sites_[destination];

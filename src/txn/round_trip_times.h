@@ -3,7 +3,6 @@
 #include <optional>
 #include <vector>
 
-#include "base/id_set.h"
 #include "base/ids.h"
 #include "base/time.h"
 #include "proto/site.pb.h"
@@ -14,18 +13,14 @@ namespace interlock::txn {
 // estimates affect only speed, never correctness.
 class RoundTripTimes {
  public:
-  RoundTripTimes(SiteSet sites, Term own_term) : own_term_(own_term) { set_sites(sites); }
-  // Forgets the estimates of all other sites.
-  void set_sites(SiteSet sites);
+  RoundTripTimes(SiteId site_count, Term own_term) : own_term_(own_term), sites_(site_count + 1) {}
 
   void stamp_heartbeat(SiteId destination, TimePoint now, proto::Heartbeat& heartbeat) const;
   // `message` must have a heartbeat.
   void record_heartbeat(SiteId source, TimePoint now, const proto::SiteMessage& message);
 
   // Returns 0 for the leader's own site, and for a site that has not been measured yet.
-  Duration get_estimate(SiteId site) const {
-    return site < sites_.size() ? sites_[site].estimate.value_or(Duration{}) : Duration{};
-  }
+  Duration get_estimate(SiteId site) const { return sites_[site].estimate.value_or(Duration{}); }
   // Returns the mean over the measured sites.
   std::optional<Duration> get_mean() const;
 

@@ -46,8 +46,6 @@ class SiteLog {
   virtual void append_held_timestamp(LogicalTime timestamp) = 0;
   // Returns null unless the prepare of `id` is applied and its decision is not.
   virtual const kv::SealedWrites* find_prepared_writes(TransactionId id) const = 0;
-  // For prefetch_by_depth(): two depths load what find_prepared_writes() reads and returns.
-  virtual void prefetch_prepare(TransactionId /*id*/, int /*depth*/) const {}
   // For an id of this site. Returns committed, unknown past the retention horizon, and otherwise
   // aborted: the absence of a record, which is final only if nothing can still propose one.
   virtual proto::TransactionStatus get_logged_status(TransactionId id) const = 0;

@@ -8,7 +8,6 @@ enum class WorkKind {
   snapshot,
   prefetch,
   serialization,  // Parsing, merging, encoding and freeing the data of large rounds.
-  participant,    // The batches of site::ParticipantStage.
 };
 
 }  // namespace interlock::txn

@@ -19,30 +19,22 @@ LIGHT_LOAD = RunOptions(clients_per_node=1, process_count=2, booking_clients=6, 
 
 
 @contextlib.contextmanager
-def record_and_check_history(cluster, **load_options):
+def check_history(cluster, features=FEATURES):
     """Yields an Injector while clients run, and then asserts that their history has no anomaly."""
     directory = cluster.directory / "history"
     directory.mkdir()
-    options = dataclasses.replace(LIGHT_LOAD, **load_options)
+    options = dataclasses.replace(LIGHT_LOAD, features=features)
     with (mock.patch.dict(os.environ),
           record_local_history(cluster, options, directory) as injector):
-        yield injector
-    checker = Checker(list(read_records(directory)))
-    anomalies = checker.find_anomalies()
-    assert anomalies == [], anomalies[:5]
-    summary = checker.summarize_history()
-    assert summary["outcomes"]["committed"] > 0 and summary["acknowledged_bookings"] > 0
-
-
-@contextlib.contextmanager
-def check_history(cluster, features=FEATURES):
-    """As record_and_check_history(), with commits at every site before and after the block."""
-    with record_and_check_history(cluster, features=features) as injector:
         wait_for_commits(cluster, cluster.sites)
         if "mirrors" in features:
             wait_until(lambda: count_speculative_transactions(cluster))
         yield injector
         wait_for_commits(cluster, cluster.sites)
+    checker = Checker(list(read_records(directory)))
+    assert checker.find_anomalies() == []
+    summary = checker.summarize_history()
+    assert summary["outcomes"]["committed"] > 0 and summary["acknowledged_bookings"] > 0
 
 
 def connect_to_node(cluster, node):

@@ -41,8 +41,8 @@ def wait_for_archive(cluster):
         elapsed_ms = (time.time() - start_time) * 1000
         return execute_with_retries(
             cluster, "SELECT count(DISTINCT site) FROM interlock_log_readers "
-                     f"WHERE kind = 'archive' AND lag_ms < {elapsed_ms} AND lag_ms > idle_ms",
-            cluster.sites[0]) == [[str(len(cluster.sites))]]
+                     f"WHERE kind = 'archive' AND lag_ms < {elapsed_ms} AND lag_ms > idle_ms") == [
+                         [str(cluster.site_count)]]
     wait_until(has_caught_up, 120)
 
 
@@ -53,32 +53,25 @@ def run_archive(cluster, directory, *options):
     with run_process(make_command(cluster, "archive", "--output-dir", archive, *options),
                      stderr=subprocess.PIPE, text=True) as process:
         started_count = 0
-        while started_count < len(cluster.sites):
+        while started_count < cluster.site_count:
             line = process.stderr.readline()
             assert line and not line.startswith("interlock:"), line
             started_count += line.startswith("Archiving")
         yield process
 
 
-def start_restored_cluster(create_cluster, directory, *options):
-    """Restores `directory`/backup, of up to 3 sites. Returns the cluster and the printed text."""
-    cluster = create_cluster(nodes_per_site=1, start=False)
+def restore_cluster(create_cluster, directory, to_time):
+    """Restores `directory`/backup and /archive. Returns the cluster and the printed time."""
+    site_count = len(json.loads((directory / "backup" / "manifest.json").read_text())["sites"])
+    cluster = create_cluster(site_count=site_count, nodes_per_site=1, start=False)
     try:
         output = cluster.run_command(
-            "up", "--restore", directory / "backup", *options, "--nodes-per-site", 1,
-            "--base-port", cluster.base_port, "--rtt-ms", cluster.rtt_ms)
+            "up", "--restore", directory / "backup", "--archive", directory / "archive",
+            "--to-time", to_time, "--nodes-per-site", 1, "--base-port", cluster.base_port,
+            "--rtt-ms", cluster.rtt_ms)
     except RuntimeError:
         (cluster.directory / "cluster.toml").unlink(missing_ok=True)  # There is nothing to stop.
         raise
-    cluster.load_members()
-    cluster.site_count = len(cluster.sites)
-    return cluster, output
-
-
-def restore_cluster(create_cluster, directory, to_time):
-    """Restores `directory`/backup and /archive. Returns the cluster and the printed time."""
-    cluster, output = start_restored_cluster(create_cluster, directory, "--archive",
-                                             directory / "archive", "--to-time", to_time)
     return cluster, datetime.datetime.fromisoformat(re.search(r"state of (.*)\.", output)[1])
 
 

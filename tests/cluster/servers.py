@@ -41,8 +41,6 @@ class Server:
 
 
 class Cluster(local_cluster.LocalCluster, Server):
-    command_timeout_seconds = COMMAND_TIMEOUT_SECONDS
-
     def kill_all_nodes(self):
         with ThreadPoolExecutor(self.site_count) as executor:
             list(executor.map(lambda site: self.run_command("kill", site=site), self.sites))

@@ -16,8 +16,6 @@ RESERVATIONS = {
     "linear_condition": BOOK + " AND 3 * (booked + 1) - held <= 2.5 * capacity",
     "product_condition": BOOK + " AND booked <= 2 * capacity + 1",
     "own_column": f"UPDATE {{t}} SET booked = booked + price - 6 {ROW}",
-    "coalesce": f"UPDATE {{t}} SET booked = coalesce(booked, 0) + 1, held = coalesce(held, 0) + 1 "
-                f"{ROW} AND coalesce(booked, 0) < 5",
     "unique_index": "UPDATE {t} SET booked = booked + 1 WHERE site = 2 AND code = 'c1'",
     "several_keys": "UPDATE {t} SET booked = booked + 1 WHERE site = 2 AND id IN (1, 2)",
     "range": "UPDATE {t} SET booked = booked + 1 WHERE site = 2 AND id < 3",
@@ -79,48 +77,6 @@ def test_reservations_do_not_wait_for_each_other(cluster, table, name):
     assert cluster.execute(f"SELECT booked FROM {table} {ROW}") == [(2,)]
 
 
-@pytest.mark.parametrize("target", ["note", "site, id"])
-def test_upserts_of_an_existing_global_key_do_not_wait_for_each_other(cluster, table, target):
-    cluster.execute(f"UPDATE {table} SET note = 'hot' {ROW}; ALTER TABLE {table} ADD UNIQUE (note)")
-    upsert = ("INSERT INTO {t} AS t (site, id, note) VALUES (2, 1, 'hot') "
-              f"ON CONFLICT ({target}) DO UPDATE SET booked = t.booked + 1")
-    assert not has_conflict(cluster, table, upsert, upsert)
-    assert cluster.execute(f"SELECT booked FROM {table} {ROW}") == [(2,)]
-
-
-def test_upserts_that_create_one_global_key_queue_at_its_entry(cluster, table):
-    cluster.execute(f"ALTER TABLE {table} ADD UNIQUE (note)")
-
-    def upsert_keys(site):
-        with cluster.connect(site, options="-c lock_timeout=20s") as connection:
-            for key in range(10, 30):
-                connection.execute(
-                    f"INSERT INTO {table} AS t (site, id, booked, note) VALUES ({site}, {key}, 1, "
-                    f"'{key}') ON CONFLICT (note) DO UPDATE SET booked = t.booked + 1")
-    with ThreadPoolExecutor(cluster.site_count) as executor:
-        list(executor.map(upsert_keys, cluster.sites))
-    assert cluster.execute(f"SELECT booked FROM {table} WHERE id >= 10") == [(3,)] * 20
-
-
-@pytest.mark.parametrize("timing, condition, value, expected_conflict, expected_log", [
-    ("AFTER", "OLD.price IS DISTINCT FROM NEW.price", "NEW.booked", False, []),
-    ("BEFORE", "OLD.price <> NEW.price AND NEW.booked > 0", "NEW.booked", False, []),
-    ("AFTER", "true", "OLD.price + (SELECT NEW.id)", False, [8, 8]),
-    ("AFTER", "OLD.price <> NEW.price OR NEW.booked > 0", "NEW.id", True, [1]),
-    ("AFTER", "true", "(SELECT OLD.booked)", True, [0]),
-])
-def test_trigger_locks_only_the_columns_that_it_can_read(cluster, table, timing, condition, value,
-                                                         expected_conflict, expected_log):
-    cluster.execute(f"""
-        CREATE TABLE {table}_log (value integer);
-        CREATE FUNCTION {table}() RETURNS trigger LANGUAGE plpgsql
-            AS $$ BEGIN INSERT INTO {table}_log VALUES ({value}); RETURN NEW; END $$;
-        CREATE TRIGGER log {timing} UPDATE ON {table} FOR EACH ROW WHEN ({condition})
-            EXECUTE FUNCTION {table}()""")
-    assert has_conflict(cluster, table, BOOK, BOOK) == expected_conflict
-    assert cluster.execute(f"TABLE {table}_log") == [(value,) for value in expected_log]
-
-
 @pytest.mark.parametrize("first, second, expected", [
     (BOOK, f"SELECT price, capacity FROM {{t}} {ROW}", False),
     (BOOK, "SELECT sum(price) FROM {t} WHERE site = 2", False),
@@ -132,10 +88,6 @@ def test_trigger_locks_only_the_columns_that_it_can_read(cluster, table, timing,
     (BOOK + " RETURNING booked", f"SELECT price FROM {{t}} {ROW}", False),
     (f"SELECT FROM {{t}} {ROW} FOR UPDATE", f"SELECT price FROM {{t}} {ROW}", False),
     (f"SELECT FROM {{t}} {ROW} FOR SHARE", f"SELECT FROM {{t}} {ROW} FOR SHARE", False),
-    (BOOK, f"SELECT price FROM {{t}} {ROW} FOR KEY SHARE", False),
-    (f"SELECT FROM {{t}} {ROW} FOR KEY SHARE", f"UPDATE {{t}} SET code = 'a' {ROW}", True),
-    (f"SELECT FROM {{t}} {ROW} FOR KEY SHARE", f"UPDATE {{t}} SET id = 9 {ROW}", True),
-    (f"SELECT FROM {{t}} {ROW} FOR KEY SHARE", f"DELETE FROM {{t}} {ROW}", True),
     (BOOK, f"SELECT booked FROM {{t}} {ROW}", True),
     (BOOK, "SELECT id FROM {t} WHERE site = 2 AND note IS NULL", True),
     (BOOK, f"UPDATE {{t}} SET capacity = 20 {ROW}", True),
@@ -162,12 +114,6 @@ def test_join_writes_one_row_that_passes_the_counter_condition(cluster, table, s
         f"UPDATE {table} t SET booked = t.booked + {amount} FROM {table} o WHERE t.site = 2 AND "
         f"t.id = 1 AND o.site = {source_site} AND t.booked + {amount} < 5 RETURNING t.id") == [(1,)]
     assert cluster.execute(f"SELECT booked FROM {table} {ROW}") == [(expected,)]
-
-
-def test_concurrent_updates_of_a_null_counter_apply_its_default_once(cluster, table):
-    cluster.execute(f"UPDATE {table} SET booked = NULL, capacity = 1000 {ROW}")
-    run_concurrently(cluster, f"UPDATE {table} SET booked = coalesce(booked, 100) + 1 {ROW}")
-    assert cluster.execute(f"SELECT booked FROM {table} {ROW}") == [(136,)]
 
 
 def test_last_commit_wins_and_each_transaction_reads_its_own_assignment(cluster, table):

@@ -3,8 +3,7 @@ import pytest
 
 from faults.checker import Checker
 from faults.history import (LISTS_PER_GROUP, BookingRun, Fault, FinalState, Operation,
-                            SequenceValue, StatusAnswer, Transaction, append_records, get_capacity,
-                            read_records)
+                            StatusAnswer, Transaction, append_records, get_capacity, read_records)
 
 SITE, GROUP = 1, 0
 CAPACITY = get_capacity(SITE, GROUP)
@@ -79,11 +78,6 @@ CORRECT_HISTORIES = {
         make_final_state([1, 2], stock=0)],
     "late answer from a paused node": [
         make_transaction(1, times=(0, 40)), NODE_FAULT, make_final_state()],
-    "wait for a fault of another node": [
-        make_transaction(1, times=(0, 15)), Fault("pause", 1, 13, ["127.0.0.1:2"]),
-        make_final_state()],
-    "distinct sequence values": [SequenceValue(1, NODE), SequenceValue(2, NODE),
-                                 make_final_state(initial_stock_count=1)],
     "unknown booking": [*make_bookings(6, failed_count=1), NODE_FAULT],
 }
 
@@ -94,11 +88,6 @@ INCORRECT_HISTORIES = [
                          make_final_state([1])]),
     ({"partial_write"}, [make_unknown_write(), NODE_FAULT, make_final_state([1])]),
     ({"duplicate_write"}, [make_transaction(1, append(0, 1)), make_final_state([1, 1])]),
-    ({"duplicate_write"}, [make_transaction(1, append(0, 1)),
-                           FinalState(100, [(SITE, GROUP, 0, [1])] * 2, [])]),
-    ({"duplicate_write"}, [FinalState(100, [], [(SITE, GROUP, CAPACITY)] * 2)]),
-    ({"lost_write"}, [make_final_state(initial_stock_count=2)]),
-    ({"reused_value"}, [SequenceValue(1, NODE), SequenceValue(1, NODE), make_final_state()]),
     ({"invented_write"}, [make_final_state([1])]),
     ({"missed_own_write"}, [make_transaction(1, append(0, 1), read(0, [])), make_final_state([1])]),
     ({"uncommitted_read"}, [make_transaction(1, append(0, 1), outcome="aborted"),
@@ -147,11 +136,6 @@ INCORRECT_HISTORIES = [
                         StatusAnswer(7, 101, "in progress"), make_final_state()]),
     ({"reused_id"}, [make_transaction(1, server_id=7), make_transaction(2, server_id=7),
                      make_final_state()]),
-    *(({"stall"}, [make_transaction(1, outcome="aborted", error_code="40001", times=(6, 31)),
-                   *faults, make_final_state()])
-      for faults in ([], [NODE_FAULT], [Fault("pause", start_time, start_time + 8, ["127.0.0.1:2"])
-                                        for start_time in (5, 15, 25)])),
-    ({"stall"}, [make_transaction(1, times=(0, 11)), make_final_state()]),
     ({"late_answer"}, [make_transaction(1, times=(6, 36.5)), NODE_FAULT, make_final_state()]),
     ({"non_retryable_error"}, [make_unknown_write(), Fault("kill", 0, 5, ["127.0.0.1:2"]),
                                make_final_state()]),

@@ -47,23 +47,6 @@ def test_booking_takes_one_round_and_a_lookup_two_sites(cluster, table_name):
             if line.startswith("  ")] == ["site 2", "site 3"], plan
 
 
-@pytest.mark.parametrize("condition", ["IN ({})", "= ANY ('{{{}}}')"])
-@pytest.mark.parametrize("ids, sites, row_count", [
-    ("1, 4", "site 1", 2), ("7, 10", "site 2", 2), ("1, 7", "sites 1,2,3", 2),
-    ("1, 2", "sites 1,2,3", 2), ("1, 13", "sites 1,2,3", 1), ("1, 1", "sites 1,2,3", 1)])
-def test_list_of_home_identity_values_goes_to_the_site_of_its_rows(cluster, table_name, condition,
-                                                                   ids, sites, row_count):
-    cluster.execute(f"""
-        CREATE TABLE {table_name} (id bigserial PRIMARY KEY, site integer NOT NULL, sent integer)
-            {PLACEMENT};
-        INSERT INTO {table_name} VALUES (1, 1), (4, 1), (7, 2), (10, 2), (2, 3)""")
-    plan = explain(
-        cluster, f"ANALYZE UPDATE {table_name} SET sent = 1 WHERE id {condition.format(ids)}")
-    assert f": {sites};" in plan.split("Update")[1], plan
-    assert plan.endswith(f"commit included: {0 if sites == 'site 1' else 1}"), plan
-    assert cluster.execute(f"SELECT count(sent) FROM {table_name}") == [(row_count,)]
-
-
 def test_check_and_update_of_the_parent_do_not_conflict(cluster, table_name):
     cluster.execute(f"""
         CREATE TABLE {table_name} (site integer, id integer, credit integer, name text,
@@ -198,22 +181,6 @@ def test_advisory_locks_exclude_sessions_at_other_sites(cluster):
             call(first, "advisory_lock")
             assert not call(second, "try_advisory_lock_shared")
         call(second, "advisory_lock")  # The end of a session releases its locks.
-
-
-def test_transaction_lock_is_available_as_soon_as_commit_returns(create_cluster):
-    cluster = create_cluster(site_count=2, nodes_per_site=1, rtt_ms="40:40")
-    cluster.execute(f"CREATE TABLE jobs (site integer, id integer) {PLACEMENT}")
-    with cluster.connect(1) as holder, cluster.connect(2) as other:
-        # Some keys are kept at site 2, where `other` arrives before the release does.
-        for key in range(8):
-            try_lock = f"SELECT pg_try_advisory_xact_lock({key})"
-            with holder.transaction():
-                holder.execute(f"SELECT pg_advisory_xact_lock({key})")
-                holder.execute(f"INSERT INTO jobs VALUES (2, {key})")
-                assert other.execute(try_lock).fetchone() == (False,)
-            assert other.execute(try_lock).fetchone() == (True,)
-        assert holder.execute("SELECT bool_or(round_trip_causes ? 'advisory_lock') "
-                              "FROM pg_stat_statements").fetchone() == (True,)
 
 
 def test_pgbench_with_foreign_keys(create_cluster):

@@ -54,33 +54,11 @@ def compute_digest(server, query):
     "FROM large a WHERE id < 5000",
     "WITH w AS MATERIALIZED (SELECT label FROM large) SELECT * FROM w UNION ALL SELECT * FROM w",
     "SELECT id, rank() OVER (ORDER BY label), count(*) OVER () FROM large",
-    "SELECT a.id, g.* FROM large a JOIN (SELECT site, kind, count(*), sum(id), max(label) "
-    "FROM large WHERE id % 5 <> 0 GROUP BY site, kind) g ON (g.site, g.kind) = (a.site, a.id)",
-    "SELECT a.id, g.total FROM large a JOIN (SELECT site, other, sum(id) AS total FROM large "
-    "GROUP BY site, other) g ON (g.site, g.other) = (a.site, a.id) WHERE a.id < 5000",
 ], ids=["scan", "descending", "index", "limit", "sort", "top_n", "group", "distinct", "lookup",
-        "site_lookup", "full_join", "anti_join", "site_hash_join", "correlated", "with", "window",
-        "few_inner_groups", "many_inner_groups"])
+        "site_lookup", "full_join", "anti_join", "site_hash_join", "correlated", "with", "window"])
 def test_result_equals_that_of_postgresql(servers, query):
     cluster, postgresql = servers
     assert compute_digest(cluster, query) == compute_digest(postgresql, query)
-
-
-def test_first_join_of_new_tables_is_ordered_by_their_sizes(servers):
-    with servers[0].connect() as connection:
-        connection.execute("""
-            CREATE TABLE many (id integer PRIMARY KEY, other integer);
-            CREATE TABLE few (id integer PRIMARY KEY, other integer);
-            INSERT INTO few SELECT n, 11 - n FROM generate_series(1, 10) n""")
-        connection.execute("INSERT INTO many SELECT n, n FROM generate_series(1, 200000) n")
-        # The scan sorts the buffered rows, which the estimate otherwise omits for a moment.
-        assert connection.execute("SELECT count(*) FROM many").fetchone() == (200000,)
-        plan = connection.execute("EXPLAIN SELECT * FROM many JOIN few USING (id)").fetchall()
-        assert plan[1][0].startswith("  Read few using few_pkey, and at the same site many")
-        # The rows follow the first table of the join, and `few` has them in descending order.
-        query = "SELECT many.id FROM many JOIN few ON few.other = many.id"
-        with connection.cursor().copy(f"COPY ({query}) TO STDOUT") as copy:
-            assert [int(row_id) for row_id, in copy.rows()] == list(range(10, 0, -1))
 
 
 def test_insert_does_not_read_its_own_rows_in_later_pages(servers):

@@ -1,18 +1,14 @@
 """Nodes fail, restart and lose disks while the history checker's clients run."""
-import contextlib
 import itertools
-import os
 import shutil
-import signal
 import time
 
 import psycopg
 import pytest
 
 from fault_support import (check_history, connect_to_node, execute_with_retries, get_node, read_log,
-                           record_and_check_history, wait_for_commits)
+                           wait_for_commits)
 from faults.client import FEATURES
-from faults.history import Transaction, read_records, select_records
 from faults.injector import FAULTS, Injector
 from local_cluster import get_endpoint, wait_until
 
@@ -30,20 +26,6 @@ def test_history_has_no_anomaly_under_every_fault(create_cluster, has_mirrors):
             with inject_fault(injector, site):
                 time.sleep(FAULT_SECONDS)
             wait_for_commits(cluster, cluster.sites)
-
-
-def test_history_has_no_anomaly_while_topology_changes_under_every_fault(create_cluster):
-    cluster = create_cluster(site_count=2, rtt_ms="20:40")
-    with record_and_check_history(cluster, features=FEATURES, changes_topology=True) as injector:
-        for index, inject_fault in enumerate(FAULTS.values()):
-            sites = injector.list_sites()
-            with inject_fault(injector, sites[index % len(sites)]):
-                time.sleep(FAULT_SECONDS)
-            time.sleep(1)
-    assert {"add-site", "add-node", "remove-node", "remove-site"} <= {
-        fault.name for fault in injector.faults}
-    transactions = select_records(read_records(cluster.directory / "history"), Transaction)
-    assert {item.home_site for item in transactions if item.outcome == "committed"} > {1, 2}
 
 
 @pytest.mark.parametrize("fault_name", ["kill_leader", "pause_leader"])
@@ -103,22 +85,6 @@ def test_rolling_restart_leaves_no_outcome_unknown(create_cluster):
                 wait_for_commits(cluster, [site])
     for path in (cluster.directory / "history").glob("clients*"):
         assert '"outcome":"unknown"' not in path.read_text()
-
-
-def test_stopping_node_moves_its_clients_a_few_at_a_time(create_cluster):
-    cluster = create_cluster(site_count=1)
-    node = Injector(cluster).get_follower(1)
-    with contextlib.ExitStack() as stack:
-        connections = [stack.enter_context(connect_to_node(cluster, node)) for _ in range(60)]
-        os.kill(node["pid"], signal.SIGTERM)
-        closing_pass_count = 0
-        while connections:
-            codes = [connection.execute_batch(["BEGIN", "ROLLBACK"]).error_code
-                     for connection in connections]
-            closing_pass_count += "57P01" in codes
-            connections = [connection for connection, code in zip(connections, codes) if not code]
-    # A simultaneous shutdown would fall within two consecutive passes.
-    assert closing_pass_count > 2
 
 
 @pytest.mark.parametrize("fault_name", ["erase_disk", "roll_back_disk"])

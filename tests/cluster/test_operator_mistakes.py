@@ -120,3 +120,25 @@ def test_numbers_of_sites_and_nodes_cannot_be_edited(create_cluster):
     finally:
         path.write_text(text)
     assert "lists 2 sites" in wait_for_problem(cluster, 1)
+
+
+def test_site_of_one_node_grows_with_a_forced_recovery(create_cluster):
+    cluster = create_cluster(site_count=1)
+    path = cluster.directory / "cluster.toml"
+    text = path.read_text()
+    cluster.stop()
+    for node in (1, 2, 3):
+        shutil.rmtree(get_data_directory(cluster, 1, node))
+    path.write_text(re.sub(r".*node = [23],.*\n", "", text))
+    run_node_command(cluster, 1, 1, "bootstrap").check_returncode()
+    cluster.run_command("up")
+    cluster.execute("CREATE TABLE items (id integer); INSERT INTO items VALUES (7)")
+    cluster.stop()
+
+    path.write_text(text)
+    assert "once with --force-recovery" in run_node_command(cluster, 1, 1, "node").stderr
+    cluster.run_command("restart", "--force-recovery", site=1, node=1)
+    cluster.start()
+    cluster.run_command("kill", site=1, node=1)
+    cluster.wait_for_leader(1)
+    assert cluster.execute("SELECT id FROM items") == [(7,)]

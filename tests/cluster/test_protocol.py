@@ -85,13 +85,6 @@ SCRIPTS = {
         encode_parse("SELECT 1", "s") + encode_parse("SELECT 2", "s") + SYNC,
         encode_bind(statement="s", portal="p") * 2 + SYNC,
         encode_parse("SELECT 1; SELECT 2") + SYNC, encode_close("S", "absent") + SYNC],
-    "row_limit_computes_only_the_fetched_rows": [
-        "BEGIN; CREATE SEQUENCE fetched",
-        encode_parse("SELECT nextval('fetched') FROM stock") + encode_bind(portal="p")
-        + encode_execute("p", 1)
-        + encode_parse("SELECT 6 / (2 - n) FROM generate_series(1, 3) n") + encode_bind(portal="q")
-        + encode_execute("q", 1) + take_at(1) + encode_execute("p", 1) + SYNC,
-        "SELECT nextval('fetched')", encode_execute("q", 1) + SYNC, "ROLLBACK"],
     "row_limits": ["BEGIN",
                    encode_parse("SELECT id FROM stock ORDER BY site, id") + encode_bind(portal="p")
                    + encode_execute("p", 1) + encode_execute("p", 2) + SYNC,
@@ -289,8 +282,3 @@ def test_malformed_frame_closes_connection(client, message, code):
 
 def test_truncated_message_is_an_error(client):
     assert client.exchange(encode_message(b"B", b"\0"), SYNC) == [("E", "08P01"), ("Z", b"I")]
-
-
-def test_misspelled_interlock_setting_is_an_error(client):
-    assert client.exchange(encode_query("SET interlock.speculaton = off")) == [("E", "42704"),
-                                                                               ("Z", b"I")]

@@ -168,13 +168,3 @@ def test_prepared_statements_have_a_memory_limit(node):
                 connection.execute(f"PREPARE text{index} AS {statement}")
         connection.execute("DEALLOCATE ALL")
         connection.execute(f"PREPARE text0 AS {statement}")
-
-
-def test_long_list_of_row_keys_reads_only_those_rows(create_cluster):
-    cluster = create_cluster(site_count=1, nodes_per_site=1)
-    cluster.execute("CREATE TABLE items (kind integer, id integer, PRIMARY KEY (kind, id))")
-    cluster.execute("INSERT INTO items VALUES (1, 0), (1, 1)")
-    keys = ", ".join(f"(1, {number})" for number in range(1, 100_002))
-    # A scan would divide by zero.
-    assert cluster.execute(f"SELECT id FROM items WHERE 1 / id = 1 AND (kind, id) IN ({keys})") == [
-        (1,)]

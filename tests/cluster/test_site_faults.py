@@ -3,7 +3,6 @@ import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import psycopg
 import pytest
 
 from fault_support import connect_to_node, connect_to_site, execute_with_retries
@@ -161,11 +160,3 @@ def test_graceful_stop_leaves_nothing_in_doubt(three_sites, client_node_index):
         blocker.execute_batch(["ROLLBACK"])
         assert answer.result().error_code == ("57014" if client_node_index == 0 else "40001")
     assert_outcome(cluster, server_id, "aborted")
-
-
-def test_isolated_node_names_the_cause_to_a_running_statement(three_sites):
-    injector = Injector(three_sites)
-    node = injector.get_follower(1)
-    with (three_sites.connect(1, node["node"]) as connection, injector.partition_node(node),
-          pytest.raises(psycopg.OperationalError, match="cannot reach the leader")):
-        connection.execute("SELECT pg_sleep(20)")

@@ -66,33 +66,6 @@ def test_keys_from_other_rows_take_a_second_round(cluster, table, statement):
     assert lines[4:] == ["WAN rounds from site 1, commit included: at most 1"]
 
 
-@pytest.mark.parametrize("query, column", [
-    ("WHERE status = 'new' AND truck = 7", "truck"),
-    ("WHERE is_paid = true AND status = 'new'", "status"),
-    ("WHERE priority = 0 AND weight = 7", "weight"),
-    ("WHERE weight = 7 AND truck = 7", "truck"),
-    ("WHERE status = 'new' AND truck = 7 ORDER BY weight LIMIT 1", "status"),
-])
-def test_equality_on_the_most_selective_column_chooses_the_index(cluster, table, query, column):
-    cluster.execute(f"""
-        CREATE TABLE {table}_trucks (id integer PRIMARY KEY);
-        CREATE TABLE {table}_loads (is_paid boolean, priority integer DEFAULT 0, status text,
-                                    weight integer, truck integer REFERENCES {table}_trucks);
-        CREATE INDEX {table}_status ON {table}_loads (status, weight);""" + "".join(
-        f"CREATE INDEX {table}_{name} ON {table}_loads ({name});"
-        for name in ("is_paid", "priority", "weight", "truck")))
-    assert f"using t_{column} " in explain(cluster, table, "SELECT * FROM {t}_loads " + query)[1]
-
-
-def test_join_of_five_tables_at_one_remote_site_takes_one_round(cluster, table):
-    joins = " ".join(f"JOIN {table} t{n} ON (t{n}.site, t{n}.id) = (t{n - 1}.site, t{n - 1}.id + 1)"
-                     for n in range(2, 6))
-    query = f"SELECT t5.code FROM {table} t1 {joins} WHERE t1.site = 2 AND t1.id = 1"
-    assert cluster.execute(query) == [(50,)]
-    assert cluster.execute(f"EXPLAIN ANALYZE {query}")[-1] == (
-        "WAN rounds from site 1, commit included: 1",)
-
-
 def test_function_runs_in_one_round_and_follows_its_replacement(cluster, table):
     def define_function(amount):
         cluster.execute(f"""

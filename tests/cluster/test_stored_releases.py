@@ -17,7 +17,6 @@ for_each_archive = pytest.mark.parametrize(
     ids=lambda path: path.name)
 READ_BALANCES = "SELECT balance FROM accounts ORDER BY site"
 ARCHIVED_TRANSFER_COUNT = 200
-RELEASES_WITH_CURRENT_CLUSTER_VERSION = {"0.3.0"}  # They have no version to activate.
 
 
 def check_contents(cluster, fixture):
@@ -27,8 +26,6 @@ def check_contents(cluster, fixture):
     with cluster.connect(site=2, user="clerk", password="fixture") as connection:
         assert connection.execute("SELECT count(*) FROM slots").fetchone() == (980,)
     cluster.run_client("psql", "-Xc", "CREATE TABLE upgraded (document jsonb)")
-    if fixture.name in RELEASES_WITH_CURRENT_CLUSTER_VERSION:
-        return
     wait_until(lambda: "cluster version 3 is active"
                in (cluster.directory / "site1-node1.log").read_text())
 
@@ -61,36 +58,10 @@ def test_data_directories_open(create_cluster, fixture):
 
 
 @for_each_release
-def test_identity_values_stay_unique_when_their_site_is_replaced(create_cluster, fixture):
-    cluster = open_data_directories(create_cluster, fixture)
-    check_contents(cluster, fixture)
-    new_site = cluster.add_site()
-    for statement in ("INSERT INTO events (name) VALUES ('before')",
-                      f"UPDATE typed_values SET site = {new_site} WHERE site = 1",
-                      f"UPDATE slots SET site = {new_site} WHERE site = 1",
-                      "ALTER TABLE events SET (replicated = true)"):
-        cluster.execute(statement, site=new_site)
-    for (name,) in cluster.execute("SELECT tablename FROM pg_tables WHERE schemaname = 'public' "
-                                   "AND tablename NOT IN ('events', 'slots', 'typed_values')"):
-        cluster.execute(f"DROP TABLE {name} CASCADE")
-    # A retirement waits for the stopped programs that wrote the fixture's archive and cursor.
-    for (reader_id,) in cluster.execute("SELECT DISTINCT reader_id FROM interlock_log_readers"):
-        cluster.execute(f"SELECT interlock_drop_log_reader({reader_id})")
-    cluster.remove_site(1)
-    for site in cluster.sites:
-        cluster.execute("INSERT INTO events (name) SELECT 'after' FROM generate_series(1, 200)",
-                        site=site)
-    assert cluster.execute("SELECT count(*), count(DISTINCT id) FROM events", site=2) == [
-        (531, 531)]
-    assert cluster.execute("SELECT count(*) FROM slots", site=2) == [(980,)]
-
-
-@for_each_release
 def test_backup_restores(create_cluster, fixture):
-    cluster = create_cluster(start=False)
+    cluster = create_cluster(site_count=2, start=False)
     cluster.run_command("up", "--restore", fixture / "backup", "--base-port", cluster.base_port,
                         "--rtt-ms", cluster.rtt_ms)
-    cluster.load_members()
     check_contents(cluster, fixture)
 
 

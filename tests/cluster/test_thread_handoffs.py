@@ -11,9 +11,7 @@ from faults.injector import FAULTS, Injector
 from local_cluster import wait_until
 from servers import PLACEMENT, RETRYABLE_ERRORS
 
-SETTINGS = ["raft.checkpoint_entries=100", "raft.retained_log_mib=1",  # 100 is the minimum.
-            # Site 1 always uses the participant's thread, and site 2 starts and stops using it.
-            "site.1.node.participant_thread_percent=0", "site.2.node.participant_thread_percent=5"]
+SETTINGS = ["raft.checkpoint_entries=100", "raft.retained_log_mib=1"]  # 100 is the minimum.
 ACCOUNT_COUNT = 20
 BULK_ROW_COUNT = 6000
 

@@ -3,7 +3,6 @@ from browser import (count_elements, count_line_segments, get_text, open_web_pag
                      wait_for_health)
 from http_client import fetch_status
 from local_cluster import wait_until
-from topology_support import create_items, run_topology_command
 
 
 def test_page_names_the_node_that_blocks_a_recovery(create_cluster):
@@ -73,16 +72,3 @@ def test_page_says_when_it_is_paused_or_stale(create_cluster):
             """) == "The figures below are stale."
         cluster.run_command("restart", site=1)
         wait_until(lambda: count_line_segments(driver, 1) > segment_count)
-
-
-def test_page_follows_changes_of_the_topology(create_cluster):
-    cluster = create_cluster(site_count=3, nodes_per_site=1)
-    create_items(cluster, [2, 3], ", mirrored = true")
-    with open_web_page(cluster, cluster.wait_for_leader(2)) as driver:
-        cluster.remove_site(1)
-        wait_for_health(driver, "good", "^All nodes of 2 sites serve$")
-        run_topology_command(cluster, "add-site", "--no-wait",
-                             f"--nodes=127.0.0.1:{cluster.reserve_node_ports(1)}")
-        wait_for_health(driver, "warning", "^Site 4 is joining")
-        cluster.start()
-        wait_for_health(driver, "good", "^All nodes of 3 sites serve")

@@ -1,19 +1,17 @@
-# tests/fuzz/run and tests/sanitizers/run build these with Clang and the address sanitizer.
-if(NOT CMAKE_CXX_COMPILER_ID STREQUAL "Clang" OR NOT CMAKE_CXX_FLAGS MATCHES "sanitize=.*address")
+# tests/fuzz/run builds these with Clang and sanitizers.
+if(NOT CMAKE_CXX_FLAGS MATCHES "fuzzer-no-link")
   return()
 endif()
 
 function(interlock_add_fuzzer name)
   add_executable(${name}_fuzzer ${name}_fuzzer.cc)
   target_include_directories(${name}_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_compile_options(${name}_fuzzer PRIVATE ${INTERLOCK_WARNINGS} -fsanitize=fuzzer)
+  target_compile_options(${name}_fuzzer PRIVATE ${INTERLOCK_WARNINGS})
   target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
   target_link_libraries(${name}_fuzzer PRIVATE ${ARGN})
 endfunction()
 
-interlock_add_fuzzer(format interlock_cli)
 interlock_add_fuzzer(log interlock_storage)
-interlock_add_fuzzer(mirror interlock_site interlock_support)
 interlock_add_fuzzer(peer interlock_net interlock_kv)
 interlock_add_fuzzer(startup interlock_pgwire)
 interlock_add_fuzzer(value interlock_sql)

@@ -1,12 +1,5 @@
 """Valid inputs from which each fuzz target starts."""
-import contextlib
-import functools
 import struct
-import tempfile
-from pathlib import Path
-
-from log_readers import run_archive, wait_for_archive
-from servers import run_cluster
 
 QUERIES = [
     "SELECT 1 + 2 * -3, 'a' || 'b', 1.5 / 7, 7 % 2, NOT true, NULL::int IS NULL",
@@ -32,28 +25,6 @@ QUERIES = [
     "SELECT * FROM interlock_sites; SELECT pg_xact_status('1'), version()",
     "COPY t TO STDOUT (FORMAT csv, HEADER)",
 ]
-# Each script starts in an empty cluster, whose log is a seed.
-LOGGED_SCRIPTS = [[
-    "CREATE TYPE state AS ENUM ('open', 'closed')",
-    "CREATE TABLE t (site int, id serial PRIMARY KEY, n numeric(9,2) CHECK (n >= 0), e state, "
-    "j jsonb, a text[], b bytea, r real, ts timestamptz) WITH (site_column = 'site')",
-    "INSERT INTO t SELECT i, i, 5, 'open', '{\"k\": [1]}', '{a,NULL}', 'ab', 1.5, now() "
-    "FROM generate_series(1, 2) i",
-    "UPDATE t SET n = n - 1, ts = now() WHERE site = 1 AND id = 1",
-    "ALTER TABLE t ADD COLUMN c int DEFAULT 1",
-    "UPDATE t SET c = c + 1 WHERE site = 1 AND id = 1",
-    "DELETE FROM t",
-], [
-    "CREATE SCHEMA s; CREATE DOMAIN d AS int CHECK (VALUE > 0); CREATE SEQUENCE q",
-    "CREATE TABLE s.u (id d PRIMARY KEY, p int REFERENCES s.u ON DELETE CASCADE, v text, "
-    "g int GENERATED ALWAYS AS (-id) STORED) WITH (replicated = true)",
-    "CREATE UNIQUE INDEX ON s.u (lower(v)) WHERE p > 0; COMMENT ON TABLE s.u IS 'c'",
-    "CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'",
-    "CREATE TRIGGER r BEFORE INSERT ON s.u FOR EACH ROW WHEN (NEW.id > 0) EXECUTE FUNCTION f()",
-    "CREATE VIEW v AS SELECT id FROM s.u; CREATE ROLE clerk; GRANT SELECT (id) ON s.u TO clerk",
-    "INSERT INTO s.u VALUES (1, 1, 'a')",
-    "TRUNCATE s.u",
-]]
 
 
 def prepend_length(body):
@@ -93,65 +64,10 @@ def build_startup_seeds():
     ]
 
 
-def read_archived_pages(path):
-    """Returns the pages of an archive file as one: concatenating two messages merges them."""
-    header_size = 12  # The checksum and its version.
-    frames, pages = path.read_bytes(), b""
-    while len(frames) >= 4 and len(frames) >= (end := 4 + struct.unpack_from("<I", frames)[0]):
-        pages, frames = pages + frames[4 + header_size:end], frames[end:]
-    return pages
-
-
-@functools.cache
-def record_log_pages():
-    pages = []
-    for script in LOGGED_SCRIPTS:
-        with (contextlib.redirect_stdout(None), run_cluster(2, 1, "1:1") as cluster,
-              tempfile.TemporaryDirectory() as directory):
-            with run_archive(cluster, Path(directory)):
-                for index, statement in enumerate(script):
-                    cluster.execute(statement, site=index % 2 + 1)
-                wait_for_archive(cluster)
-            pages += map(read_archived_pages, sorted(Path(directory).glob("archive/*/*.pages")))
-    return pages
-
-
-def encode_field(number, value):
-    """Encodes a Protobuf field whose value or size is below 128."""
-    if isinstance(value, int):
-        return bytes([number << 3, value])
-    return bytes([number << 3 | 2, len(value)]) + value
-
-
-def encode_message(*values):
-    return b"".join(encode_field(index + 1, value) for index, value in enumerate(values))
-
-
-def build_format_seeds():
-    active, draining = 3, 4
-    node = encode_message(2, b"")
-    topology = (encode_message(1, 5, 2, encode_message(active, node, 1))
-                + encode_field(4, encode_message(draining, node, 1, 1)))
-    updates = b"\1\1k\2\0\0" + b"\4\1k\5\0\1\0\5\2" + b"\5\1k\6\1\1\1\0\0\0"
-    return [b"t" + topology, b"w" + updates] + [b"p" + page for page in record_log_pages()]
-
-
-def build_mirror_seeds():
-    copy = b"\x09" + struct.pack("<Q", 2 << 56)
-    state = encode_message(1, copy, b"\x09" + struct.pack("<Q", 7))
-    copy_reply = encode_field(2, b"\1\x09\3\0\0\0\0\0\0\0k\1\0")
-    return [bytes([len(state)]) + state + bytes([len(copy_reply)]) + copy_reply + page
-            for page in [b"", *record_log_pages()]]
-
-
-SEED_BUILDERS = {
-    "value": lambda: [b"2027-01-08 04:05:06.7+01", b"1 day 02:30", b"-12.50e3", b"\\x0a",
-                      b'{"a": [1.5e2, null, "\\u00e9"]}', b'[0:1]={"a b",NULL}',
-                      struct.pack("!8i", 1, 1, 23, 2, 1, 4, 7, -1)],
-    "format": build_format_seeds,
-    "log": lambda: [b"\1"],
-    "mirror": build_mirror_seeds,
-    "peer": lambda: [b"ILCK\1\0\0\1\0\1\0\2\0\1", b"\0\0\0\4\x0a\2\x08\1\0\0\0\5\1\1k\1v"],
-    "startup": build_startup_seeds,
-    "wire": build_wire_seeds,
+SEEDS = {
+    "value": [b"2027-01-08 04:05:06.7+01", b"1 day 02:30", b"-12.50e3"],
+    "log": [b"\1"],
+    "peer": [b"ILCK\1\0\0\1\0\1\0\2\0\1", b"\0\0\0\4\x0a\2\x08\1\0\0\0\5\1\1k\1v"],
+    "startup": build_startup_seeds(),
+    "wire": build_wire_seeds(),
 }

@@ -26,10 +26,7 @@ struct Environment final : kv::TransactionService, pgwire::ServerEnvironment, pg
   }
   void call_site(proto::SiteCall, std::function<void(Result<proto::TextTable>)>) override {}
   SiteId get_home_site() const override { return 1; }
-  const kv::Topology& get_initial_topology() const override {
-    static const auto topology = kv::Topology::make_founding(std::vector<NodeId>(1, 1));
-    return topology;
-  }
+  SiteId get_site_count() const override { return 1; }
   ClusterVersion get_cluster_version() const override { return latest_cluster_version; }
 
   TimePoint get_time() const override { return now; }

@@ -8,8 +8,6 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "sql/expression/builtin_function.h"
-#include "sql/expression/evaluator.h"
-#include "sql/expression/expression_builder.h"
 #include "sql/types/binary_format.h"
 #include "sql/types/cast.h"
 #include "sql/types/text_format.h"
@@ -25,7 +23,7 @@ Value consume_input_value(FuzzedDataProvider& input, TypeId type, const Environm
 }
 
 void check_output(const Value& value, TypeId type, const Environment& environment) {
-  if (value.is_null()) return;
+  if (value.is_null() || Type(type).is_array()) return;
   format_text(value, type, environment.time_zone);
   std::string bytes;
   append_binary(bytes, value, type);
@@ -47,41 +45,18 @@ void check_cast(FuzzedDataProvider& input, const Environment& environment) {
 }
 
 void check_call(FuzzedDataProvider& input, Environment& environment) {
-  static const std::array groups = {get_array_functions(),
-                                    get_binary_functions(),
-                                    get_datetime_functions(),
-                                    get_formatting_functions(),
-                                    get_json_construction_functions(),
-                                    get_json_query_functions(),
-                                    get_math_functions(),
-                                    get_regex_functions(),
+  static const std::array groups = {get_datetime_functions(), get_math_functions(),
                                     get_string_functions()};
   const BuiltinFunction& function = pick_element(input, pick_element(input, groups));
-  std::vector<Expression> arguments;
-  for (TypeId type : function.parameter_types) {
-    if (type == TypeId::unknown || type == TypeId::any || type == TypeId::any_array ||
-        type == TypeId::any_element) {
-      type = pick_element(input, get_type_infos()).id;
-    }
-    arguments.push_back(make_constant(consume_input_value(input, type, environment), type));
+  Row values(function.parameter_types.size());
+  std::vector<const Value*> arguments;
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    values[index] = consume_input_value(input, function.parameter_types[index], environment);
+    arguments.push_back(&values[index]);
   }
-  const Expression call = make_call(function.name, std::move(arguments));
-  const bool returns_set = is_set_returning(call) && !list_set_columns(call).empty();
-  const Value result = evaluate_expression(call, {{}, {}, environment});
-  if (!returns_set) check_output(result, call.type.id, environment);
+  check_output(function.implementation({arguments, function.result_type, environment}),
+               function.result_type, environment);
 }
-
-// Ends a costly call, as statement_timeout does.
-class WorkLimit final : public kv::WorkMeter {
- public:
-  void charge_work(kv::Work work) override {
-    remaining_work_ -= work;
-    if (remaining_work_ < kv::Work::zero()) throw Error(error_code::query_canceled, "timeout");
-  }
-
- private:
-  kv::Work remaining_work_ = std::chrono::milliseconds(5);
-};
 
 }  // namespace
 }  // namespace interlock::sql
@@ -90,8 +65,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   using namespace interlock::sql;
   FuzzedDataProvider input(data, size);
   Environment environment{*find_time_zone(input.ConsumeBool() ? "UTC" : "America/St_Johns")};
-  WorkLimit work_limit;
-  environment.work_meter = &work_limit;
   try {
     if (input.ConsumeBool()) {
       check_cast(input, environment);

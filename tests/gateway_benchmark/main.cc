@@ -78,7 +78,7 @@ class Cluster final : public kv::TransactionService, public ServerEnvironment {
   }
   void call_site(proto::SiteCall, std::function<void(Result<proto::TextTable>)>) override {}
   SiteId get_home_site() const override { return sites.get_home_site(); }
-  const kv::Topology& get_initial_topology() const override { return sites.get_initial_topology(); }
+  SiteId get_site_count() const override { return sites.get_site_count(); }
   ClusterVersion get_cluster_version() const override { return latest_cluster_version; }
   TimePoint get_time() const override { return {}; }
   WallTime get_wall_time() const override { return {}; }

@@ -29,12 +29,6 @@ add_test(NAME simulation_with_column_clients
                  --require "column snapshots checked=2000")
 add_test(NAME simulation_with_mirrors_and_column_clients
          COMMAND simulate --column-clients --mirrors --seeds 1:60 --require "column transactions committed=1500")
-add_test(NAME simulation_with_integrity_clients
-         COMMAND simulate --integrity-clients --seeds 1:150 --require "constrained writes committed=1000"
-                 --require "constraint violations=700" --require "rows moved=600" --require "integrity audits=800")
-add_test(NAME simulation_with_mirrors_and_integrity_clients
-         COMMAND simulate --integrity-clients --mirrors --seeds 1:100 --require "rows moved=400"
-                 --require "integrity audits=500")
 add_test(NAME simulation_of_upgrades_with_column_clients
          COMMAND simulate --upgrade --column-clients --seeds 1:60 --require "upgrades under load=10")
 add_test(NAME simulation_of_upgrades
@@ -45,20 +39,6 @@ add_test(NAME simulation_of_generated_transactions
          COMMAND simulate --generated --seeds 1:200 --require "statements answered at home=5000"
                  --require "generated commits=1000" --require "generated aborts=500")
 add_test(NAME simulation_of_races COMMAND simulate --races --seeds 1:50)
-add_test(NAME simulation_of_topology_changes
-         COMMAND simulate --topology --seeds 1:150 --require "sites: copying to active=25"
-                 --require "sites: closed to retired=35" --require "node changes finished=60"
-                 --require "sites: draining to active=4" --require "sites: copying to retired=3"
-                 --require "retirements refused=20" --require "writes of retired sites refused=100"
-                 --require "tickets inserted by added sites=200" --require "advisory locks held=1200")
-add_test(NAME simulation_of_topology_changes_with_mirrors
-         COMMAND simulate --topology --mirrors --seeds 1:40 --require "sites: closed to retired=8"
-                 --require "mirror snapshots compared=20000")
-add_test(NAME simulation_of_topology_changes_with_integrity_clients
-         COMMAND simulate --topology --integrity-clients --seeds 1:40 --require "sites: closed to retired=6"
-                 --require "integrity audits=300")
-add_test(NAME simulation_of_topology_races
-         COMMAND simulate --topology --races --seeds 1:60 --require "writes acknowledged=10")
 # Two processes have different address layouts, and therefore different hash table orders.
 add_test(NAME simulation_is_reproducible
          COMMAND bash -c "set -e; first=$($0 --seeds 1:20 --trace); test \"$first\" = \"$($0 --seeds 1:20 --trace)\""

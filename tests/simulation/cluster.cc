@@ -1,10 +1,7 @@
 #include "simulation/cluster.h"
 
 #include <algorithm>
-#include <set>
 #include <utility>
-
-#include "sql/catalog/keys.h"
 
 namespace interlock::simulation {
 namespace {
@@ -21,88 +18,14 @@ Cluster::Cluster(Context& context, const Scenario& scenario)
         const std::unique_ptr<Process>& process = nodes_.at(link.second).process;
         if (process) process->receive_message(link.first, std::move(message));
       }) {
-  topologies_[0] = kv::Topology::make_founding(scenario.node_counts);
-  add_nodes();
-}
-
-void Cluster::add_nodes() {
-  const kv::Topology& topology = get_topology();
-  for (SiteId site = 1; site <= topology.sites.size(); ++site) {
-    const kv::Topology::Site& entry = topology.get_site(site);
-    for (NodeAddress address{site, 1}; address.node <= entry.nodes.size(); ++address.node) {
-      if (nodes_.contains(address)) continue;
-      network_.add_node(address);
-      Node& node = nodes_.emplace(address, Node{{address, Clock(context_)}}).first->second;
-      node.machine.cluster_file = topology;
-      node.machine.disk.log.hard_state.is_initialized = address.node <= entry.founding_node_count;
-      if (topology.epoch > 0) continue;
-      if (scenario_.has_upgrade) node.machine.supported_version = min_active_cluster_version;
+  for (SiteId site = 1; site <= scenario.get_site_count(); ++site) {
+    for (NodeAddress address{site, 1}; address.node <= scenario.node_counts[site - 1];
+         ++address.node) {
+      Node& node = nodes_.emplace(address, Node{{address, Clock(context)}}).first->second;
+      node.machine.disk.log.hard_state.is_initialized = true;
+      if (scenario.has_upgrade) node.machine.supported_version = min_active_cluster_version;
       start_node(node);
     }
-  }
-}
-
-void Cluster::observe_topology(Node& node, const kv::Topology& topology) {
-  const NodeAddress address = node.machine.address;
-  if (topology.is_removed(address)) {
-    node.machine.disk.has_removal_marker = true;
-    context_.loop.schedule_task(1ms, [this, &node] { stop_node(node); });
-  }
-  if (may_be_outdated(address)) return;
-  const bool is_newest = topology.epoch > get_topology().epoch;
-  if (is_newest) count_transitions(topology);
-  if (topologies_.emplace(topology.epoch, topology).first->second != topology) {
-    throw Violation("diverged topology: {} has another content for epoch={}", address,
-                    topology.epoch);
-  }
-  if (!is_newest) return;
-  add_nodes();
-  if (topology_observer_) topology_observer_(node);
-}
-
-void Cluster::count_transitions(const kv::Topology& topology) {
-  for (SiteId site = 1; site <= topology.sites.size(); ++site) {
-    const kv::Topology::Site& entry = topology.get_site(site);
-    const kv::Topology::Site* previous = get_topology().find_site(site);
-    if (previous != nullptr && *previous == entry) continue;
-    context_.trace_event("TOPOLOGY epoch={}: site {} is {}, nodes={} target={}", topology.epoch,
-                         site, kv::get_state_name(entry.state),
-                         fmt::join(entry.get_connected_nodes(), ","),
-                         fmt::join(entry.get_target_voters(), ","));
-    if (previous == nullptr) continue;
-    if (previous->state != entry.state) {
-      ++context_.statistics[fmt::format("sites: {} to {}", kv::get_state_name(previous->state),
-                                        kv::get_state_name(entry.state))];
-    } else if (topology.find_changing_site() != site) {
-      ++context_.statistics["node changes finished"];
-    }
-  }
-}
-
-bool Cluster::has_site_changed_since(SiteId site, std::uint64_t epoch) const {
-  return std::any_of(topologies_.find(epoch), topologies_.end(), [&](const auto& entry) {
-    return entry.second.get_site(site) != topologies_.at(epoch).get_site(site);
-  });
-}
-
-bool Cluster::is_active(NodeAddress address) const {
-  return get_topology().get_site(address.site).state == kv::SiteState::active &&
-         get_topology().find_node(address)->state == kv::NodeState::active;
-}
-
-SiteId Cluster::draw_row_site() {
-  const kv::Topology& topology = get_topology();
-  const SiteSet sites = topology.get_active_sites() - SiteSet{avoided_site_};
-  if (sites.empty() || (scenario_.has_topology_changes && context_.random.draw_chance(0.1)))
-    return 1 + context_.random.draw_below(topology.sites.size());
-  return draw_member(context_.random, sites);
-}
-
-Node& Cluster::draw_client_node() {
-  while (true) {
-    const std::vector<Node*> nodes = get_site_nodes(draw_row_site());
-    Node& node = *nodes[context_.random.draw_below(nodes.size())];
-    if (!may_be_outdated(node.machine.address)) return node;
   }
 }
 
@@ -119,48 +42,26 @@ Node* Cluster::find_leader(SiteId site) {
   if (leaders.empty()) return nullptr;
   Node& node = nodes_.at({site, leaders.rbegin()->second});
   const bool is_leader = node.process && node.process->get_status().raft.role == raft::Role::leader;
-  return is_leader && !may_be_outdated(node.machine.address) ? &node : nullptr;
+  return is_leader ? &node : nullptr;
 }
 
 void Cluster::start_node(Node& node) {
-  if (node.process || node.machine.disk.has_removal_marker) return;
-  node.has_started = true;
   context_.trace_event("{} starts", node.machine.address);
   site_histories_[node.machine.address.site].checked_indexes[node.machine.address.node] = 0;
-  node.process = std::make_unique<Process>(
-      context_, scenario_, network_, node.machine,
-      [this, &node] {
-        if (!may_be_outdated(node.machine.address)) check_raft_invariants(node);
+  node.process =
+      std::make_unique<Process>(context_, scenario_, network_, node.machine, [this, &node] {
+        check_raft_invariants(node);
         if (scenario_.has_upgrade) check_cluster_version(node);
-      },
-      [this, &node](const kv::Topology& topology) { observe_topology(node, topology); });
-}
-
-void Cluster::stop_node(Node& node) {
-  if (node.process) context_.trace_event("{} stops", node.machine.address);
-  node.process.reset();
+      });
 }
 
 bool Cluster::has_converged() {
   return std::ranges::all_of(nodes_, [this](const auto& entry) {
-    if (get_topology().is_removed(entry.first)) return true;
     const std::unique_ptr<Process>& process = entry.second.process;
     const Node* leader = find_leader(entry.first.site);
     return process && leader != nullptr && process->get_status().is_serving &&
            process->get_rows() == leader->process->get_rows();
   });
-}
-
-bool Cluster::have_equal_catalogs() {
-  const kv::KeyRange range = sql::get_catalog_range();
-  std::set<support::RowMap> catalogs;
-  for (const SiteId site : get_topology().get_active_sites()) {
-    const Node* leader = find_leader(site);
-    if (leader == nullptr) return false;
-    const support::RowMap& rows = leader->process->get_rows();
-    catalogs.emplace(rows.lower_bound(range.begin), rows.lower_bound(range.end));
-  }
-  return catalogs.size() == 1;
 }
 
 void Cluster::record_fault(SiteId site, SiteId other_site, TimePoint end_time) {
@@ -180,7 +81,6 @@ TimePoint Cluster::find_last_undisturbed_time(TimePoint time) const {
 
 bool Cluster::is_version_active(ClusterVersion version) const {
   return std::ranges::all_of(nodes_, [&](const auto& entry) {
-    if (get_topology().is_removed(entry.first)) return true;
     return entry.second.process && entry.second.process->get_status().cluster_version == version;
   });
 }

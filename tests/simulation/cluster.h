@@ -15,7 +15,6 @@ struct Node {
   std::unique_ptr<Process> process;  // Null while the node is down.
   Duration pause_duration{};         // The total of its pauses, through `pause_end_time`.
   TimePoint pause_end_time;
-  bool has_started = false;
 
   // Returns the time before `now` that the node has lost to pauses and to a slow clock.
   Duration get_lost_time(TimePoint now) const {
@@ -31,39 +30,11 @@ class Cluster {
 
   Network& get_network() { return network_; }
   std::map<NodeAddress, Node>& get_nodes() { return nodes_; }
-  std::vector<Node*> get_site_nodes(SiteId site);  // Removed ones too.
+  std::vector<Node*> get_site_nodes(SiteId site);
   // Returns the running leader with the highest term, or null.
   Node* find_leader(SiteId site);
 
-  bool has_topology_changes() const { return scenario_.has_topology_changes; }
-  // Returns the newest topology that any node has reported. Its added nodes exist, but do not run
-  // before start_node().
-  const kv::Topology& get_topology() const { return topologies_.rbegin()->second; }
-  // Calls `observer` for each new epoch, from within the first process that reports it.
-  void set_topology_observer(std::function<void(Node&)> observer) {
-    topology_observer_ = std::move(observer);
-  }
-  bool has_site_changed_since(SiteId site, std::uint64_t epoch) const;
-  // True if the node and its site are in the state `active`.
-  bool is_active(NodeAddress address) const;
-  // Makes clients rarely use `site`, as if the operator had reconfigured them. 0 ends that.
-  void set_avoided_site(SiteId site) { avoided_site_ = site; }
-  bool is_avoided(NodeAddress address) const {
-    return address.site == avoided_site_ || !is_active(address);
-  }
-  // Records that removed nodes of `site` have disks from before their removal. They can then form
-  // a Raft group of their own, which no client uses, and which the cluster must ignore.
-  void record_outdated_disks(SiteId site) { outdated_sites_.insert(site); }
-  bool may_be_outdated(NodeAddress address) const {
-    return outdated_sites_.contains(address.site) && get_topology().is_removed(address);
-  }
-  // These usually return an active site or node, and otherwise one in any state.
-  SiteId draw_row_site();
-  Node& draw_client_node();
-
-  // These do nothing if the node is in that state already. A stop is a loss of power.
   void start_node(Node& node);
-  void stop_node(Node& node);
   // Calls `observer` once for each new leader, from within its process.
   void set_election_observer(std::function<void(Node&)> observer) {
     election_observer_ = std::move(observer);
@@ -74,10 +45,8 @@ class Cluster {
     commit_observer_ = std::move(observer);
   }
 
-  // True if every member runs, has caught up, and has the same rows as the others of its site.
+  // True if every node runs, has caught up, and has the same rows as the others of its site.
   bool has_converged();
-  // True if every active site has a leader, and all of those have the same catalog rows.
-  bool have_equal_catalogs();
 
   // Records that a fault affects `site`, or the links from `site` to `other_site`, until
   // `end_time`.
@@ -88,7 +57,7 @@ class Cluster {
   // Returns the latest time up to `time` at which every site had recovered from every fault.
   TimePoint find_last_undisturbed_time(TimePoint time) const;
 
-  bool is_version_active(ClusterVersion version) const;  // At every member.
+  bool is_version_active(ClusterVersion version) const;  // At every node.
 
  private:
   struct SiteHistory {
@@ -103,10 +72,6 @@ class Cluster {
     TimePoint end_time;
   };
 
-  // Creates the nodes of get_topology() that do not exist yet.
-  void add_nodes();
-  void observe_topology(Node& node, const kv::Topology& topology);
-  void count_transitions(const kv::Topology& topology);
   void check_raft_invariants(Node& node);
   void check_cluster_version(const Node& node) const;
   void report_commits(const Node& node, const raft::Status& status);
@@ -116,11 +81,7 @@ class Cluster {
   Network network_;
   std::map<SiteId, SiteHistory> site_histories_;
   std::map<std::pair<SiteId, SiteId>, TimePoint> fault_end_times_;
-  std::vector<Disturbance> disturbances_;             // Disjoint and ascending.
-  std::map<std::uint64_t, kv::Topology> topologies_;  // By epoch.
-  SiteId avoided_site_ = 0;
-  SiteSet outdated_sites_;
-  std::function<void(Node&)> topology_observer_;
+  std::vector<Disturbance> disturbances_;  // Disjoint and ascending.
   std::function<void(Node&)> election_observer_;
   std::function<void(const proto::CommitRecord&)> commit_observer_;
   std::map<NodeAddress, Node> nodes_;

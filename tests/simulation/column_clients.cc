@@ -24,37 +24,33 @@ ColumnClients::Mix draw_mix(Random& random) {
   using enum Kind;
   using enum columns::Column;
   const std::vector all_kinds = {
-      read,  read,        read_for_update, read_for_share,    assign,        assign, copy,
-      add,   add_guarded, add_and_assign,  add_from_subquery, add_from_join, upsert, insert,
-      erase, read_guarded};
+      read,        read,           read_for_update,   read_for_share, assign, assign, copy, add,
+      add_guarded, add_and_assign, add_from_subquery, add_from_join,  upsert, insert, erase};
   return draw_choice<ColumnClients::Mix>(
-      random,
-      {{.kinds = all_kinds,
-        .read_and_assigned_columns = {a, b, x, y, tag},
-        .scan_probability = 0.3,
-        .large_row_probability = 0.1},
-       {.kinds = {assign},
-        .read_and_assigned_columns = {a, b},
-        .large_row_probability = 0.2,
-        .savepoint_probability = 0},
-       {.kinds = {read, assign, assign, assign, add_and_assign},
-        .read_and_assigned_columns = {a, b}},
-       {.kinds = {read, assign, assign, copy}, .read_and_assigned_columns = {a, b}},
-       {.kinds = {read, assign, assign},
-        .read_and_assigned_columns = {tag},
-        .scan_probability = 0.3},
-       {.kinds = {read, assign, add, add, add_guarded, add_guarded},
-        .read_and_assigned_columns = {a, x, y}},
-       {.kinds = {read_guarded, read_guarded, read_guarded, assign, add, add, add, add_guarded},
-        .read_and_assigned_columns = {a, a, a, b, x}},
-       {.kinds = {add, add_guarded},
-        .read_and_assigned_columns = {x},
-        .savepoint_probability = 0.7},
-       {.kinds = {read, assign, add_and_assign, add_from_subquery, add_from_join, upsert},
-        .read_and_assigned_columns = {a, b},
-        .scan_probability = 0.1},
-       {.kinds = {read, assign, add, upsert, insert, erase},
-        .read_and_assigned_columns = {a, b, x, tag}}});
+      random, {{.kinds = all_kinds,
+                .read_and_assigned_columns = {a, b, x, y, tag},
+                .scan_probability = 0.3,
+                .large_row_probability = 0.1},
+               {.kinds = {assign},
+                .read_and_assigned_columns = {a, b},
+                .large_row_probability = 0.2,
+                .savepoint_probability = 0},
+               {.kinds = {read, assign, assign, assign, add_and_assign},
+                .read_and_assigned_columns = {a, b}},
+               {.kinds = {read, assign, assign, copy}, .read_and_assigned_columns = {a, b}},
+               {.kinds = {read, assign, assign},
+                .read_and_assigned_columns = {tag},
+                .scan_probability = 0.3},
+               {.kinds = {read, assign, add, add, add_guarded, add_guarded},
+                .read_and_assigned_columns = {a, x, y}},
+               {.kinds = {add, add_guarded},
+                .read_and_assigned_columns = {x},
+                .savepoint_probability = 0.7},
+               {.kinds = {read, assign, add_and_assign, add_from_subquery, add_from_join, upsert},
+                .read_and_assigned_columns = {a, b},
+                .scan_probability = 0.1},
+               {.kinds = {read, assign, add, upsert, insert, erase},
+                .read_and_assigned_columns = {a, b, x, tag}}});
 }
 
 std::string format_statement_result(const StatementResult& result) {

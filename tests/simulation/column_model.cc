@@ -60,9 +60,6 @@ class OperationRun {
   bool visit_row(const Key& key, const Values& values) {
     const Column column = operation_.column;
     switch (operation_.kind) {
-      case Kind::read_guarded:
-        if (values[x] + values[y] + amount_ <= 0) return false;
-        [[fallthrough]];
       case Kind::read:
       case Kind::read_for_update:
       case Kind::read_for_share:
@@ -137,7 +134,6 @@ std::string format_operation(const Operation& operation) {
       "SELECT {column} FROM cells WHERE {selection}",
       "SELECT {column} FROM cells WHERE {selection} FOR UPDATE",
       "SELECT {column} FROM cells WHERE {selection} FOR SHARE",
-      "SELECT {column} FROM cells WHERE {selection} AND x + y + {amount} > 0",
       "UPDATE cells SET {column} = {value}{padding} WHERE {selection}",
       "UPDATE cells SET {column} = {other} WHERE {selection}",
       "UPDATE cells SET {column} = {column} + {amount} WHERE {selection}",

@@ -28,7 +28,6 @@ enum class Kind : std::uint8_t {
   read,
   read_for_update,
   read_for_share,
-  read_guarded,  // Only if x + y + amount is positive.
   assign,
   copy,               // Assigns the other register.
   add,                // Fails the CHECK if the amount is too low.

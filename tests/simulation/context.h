@@ -6,13 +6,11 @@
 #include <coroutine>
 #include <cstdint>
 #include <initializer_list>
-#include <iterator>
 #include <map>
 #include <stdexcept>
 #include <string>
 #include <utility>
 
-#include "base/id_set.h"
 #include "base/ids.h"
 #include "base/random.h"
 #include "support/event_loop.h"
@@ -73,13 +71,6 @@ struct Context {
 template <typename T>
 T draw_choice(Random& random, std::initializer_list<T> choices) {
   return choices.begin()[random.draw_below(choices.size())];
-}
-
-// `ids` must not be empty.
-template <typename Id>
-Id draw_member(Random& random, IdSet<Id> ids) {
-  return *std::ranges::next(ids.begin(),
-                            static_cast<std::ptrdiff_t>(random.draw_below(ids.size())));
 }
 
 }  // namespace interlock::simulation

@@ -22,7 +22,6 @@ FaultInjector::FaultInjector(Context& context, const Scenario& scenario, Cluster
     excuse_handover(node);
     isolate_new_leader(node);
   });
-  cluster.set_topology_observer(std::bind_front(&FaultInjector::observe_new_epoch, this));
   cluster.get_network().set_send_observer(std::bind_front(&FaultInjector::observe_message, this));
 }
 
@@ -32,22 +31,22 @@ Task<> FaultInjector::inject_faults(TimePoint end_time) {
   const bool needs_copies = std::ranges::count(kinds, FaultKind::restore_old_disk) > 0;
   while (!kinds.empty()) {
     for (const auto& [address, node] : cluster_.get_nodes()) {
-      std::vector<DiskCopy>& copies = disk_copies_[address];
+      std::vector<Disk>& copies = disk_copies_[address];
       if (needs_copies && (copies.empty() || context_.random.draw_chance(0.3))) {
-        const NodeId last_node = cluster_.get_topology().get_site(address.site).nodes.size();
-        copies.push_back({node.machine.disk, may_be_only_voter(address) ? last_node : NodeId{0}});
+        copies.push_back(node.machine.disk);
       }
     }
     const Duration interval = context_.draw_exponential(scenario_.mean_fault_interval);
     if (context_.get_time() + interval >= end_time) break;
     co_await context_.sleep_for(interval);
-    const SiteId site = draw_member(context_.random, cluster_.get_topology().get_connected_sites());
+    const SiteId site_count = scenario_.get_site_count();
+    const SiteId site = 1 + context_.random.draw_below(site_count);
     if (context_.random.draw_chance(0.5)) {
       ++waiting_fault_count_;
       continue;
     }
     do {
-      const SiteId other_site = draw_next_site(site);
+      const SiteId other_site = 1 + (site + context_.random.draw_below(2)) % site_count;
       inject_fault(draw_fault_kind(), draw_node(site), other_site);
     } while (context_.random.draw_chance(0.2));
   }
@@ -57,39 +56,6 @@ Task<> FaultInjector::inject_faults(TimePoint end_time) {
     co_await context_.sleep_for(100ms);
   }
   context_.trace_event("all faults have ended");
-}
-
-SiteId FaultInjector::draw_next_site(SiteId site) {
-  const SiteSet sites = cluster_.get_topology().get_connected_sites();
-  for (std::uint64_t count = 1 + context_.random.draw_below(2); count > 0; --count) {
-    const SiteSet later_sites = sites - SiteSet::from_count(site);
-    site = (later_sites.empty() ? sites : later_sites).get_min();
-  }
-  return site;
-}
-
-bool FaultInjector::may_be_only_voter(NodeAddress address) const {
-  const kv::Topology::Site& site = cluster_.get_topology().get_site(address.site);
-  return site.get_target_voters() == NodeSet{address.node} ||
-         site.get_nodes(kv::NodeState::active, kv::NodeState::leaving) == NodeSet{address.node};
-}
-
-void FaultInjector::observe_new_epoch(Node& reporter) {
-  Random& random = context_.random;
-  if (scenario_.fault_kinds.empty() || context_.get_time() >= end_time_ || !random.draw_chance(0.2))
-    return;
-  const SiteId changing_site = cluster_.get_topology().find_changing_site();
-  Node& node = changing_site == 0 || random.draw_chance(0.4) ? reporter : draw_node(changing_site);
-  schedule_fault(node.machine.address, draw_next_site(node.machine.address.site),
-                 random.draw_chance(0.5) ? 2ms : 1s);
-}
-
-void FaultInjector::schedule_fault(NodeAddress address, SiteId other_site, Duration max_delay) {
-  const Duration delay = context_.draw_duration(10us, max_delay);
-  last_fault_end_time_ = std::max(last_fault_end_time_, context_.get_time() + delay);
-  context_.loop.schedule_task(delay, [this, address, other_site] {
-    inject_fault(draw_fault_kind(), cluster_.get_nodes().at(address), other_site);
-  });
 }
 
 FaultKind FaultInjector::draw_fault_kind() {
@@ -104,7 +70,11 @@ void FaultInjector::observe_message(Network::Link link, const proto::PeerMessage
   if (!is_protocol_step || !context_.random.draw_chance(0.3)) return;
   --waiting_fault_count_;
   if (context_.random.draw_chance(0.3)) std::swap(link.first, link.second);
-  schedule_fault(link.first, link.second.site, 2ms);
+  const Duration delay = context_.draw_duration(10us, 2ms);
+  last_fault_end_time_ = std::max(last_fault_end_time_, context_.get_time() + delay);
+  context_.loop.schedule_task(delay, [this, link] {
+    inject_fault(draw_fault_kind(), cluster_.get_nodes().at(link.first), link.second.site);
+  });
 }
 
 void FaultInjector::inject_fault(FaultKind kind, Node& node, SiteId other_site) {
@@ -130,13 +100,6 @@ void FaultInjector::inject_fault(FaultKind kind, Node& node, SiteId other_site) 
       return stop_node_gracefully(node, duration);
     case FaultKind::restore_old_disk:
     case FaultKind::erase_disk:
-      for (Node* other : site_nodes) {
-        if (!cluster_.get_topology().is_removed(other->machine.address) || !random.draw_chance(0.1))
-          continue;
-        other->machine.disk.has_removal_marker = false;  // The disk is replaced at once.
-        cluster_.start_node(*other);
-        return replace_disk(*other, kind == FaultKind::erase_disk, duration);
-      }
       return replace_disk(node, kind == FaultKind::erase_disk, duration);
     case FaultKind::pause_node:
       return pause_node(node, duration);
@@ -162,7 +125,7 @@ void FaultInjector::inject_fault(FaultKind kind, Node& node, SiteId other_site) 
     }
     case FaultKind::isolate_site:
     case FaultKind::cut_site_link:
-      for (SiteId peer = 1; peer <= cluster_.get_topology().sites.size(); ++peer) {
+      for (SiteId peer = 1; peer <= scenario_.get_site_count(); ++peer) {
         if (peer == site || (kind == FaultKind::cut_site_link && peer != other_site)) continue;
         record_fault("cut site link", site, peer, duration);
         cut_links(site_nodes, cluster_.get_site_nodes(peer), duration);
@@ -185,7 +148,7 @@ void FaultInjector::inject_fault(FaultKind kind, Node& node, SiteId other_site) 
     }
     case FaultKind::cut_node_from_other_sites:
       record_node_fault("cut node from other sites", node, duration);
-      for (SiteId peer = 1; peer <= cluster_.get_topology().sites.size(); ++peer) {
+      for (SiteId peer = 1; peer <= scenario_.get_site_count(); ++peer) {
         if (peer != site) cut_links({&node}, cluster_.get_site_nodes(peer), duration);
       }
       return;
@@ -200,7 +163,7 @@ void FaultInjector::inject_fault(FaultKind kind, Node& node, SiteId other_site) 
     }
     case FaultKind::lose_node_packets:
       record_node_fault("lose packets of node", node, duration + 1s);
-      for (SiteId peer = 1; peer <= cluster_.get_topology().sites.size(); ++peer) {
+      for (SiteId peer = 1; peer <= scenario_.get_site_count(); ++peer) {
         add_link_faults({&node}, cluster_.get_site_nodes(peer), {.retransmission_probability = 0.1},
                         /*is_one_way=*/false, duration);
       }
@@ -221,8 +184,8 @@ void FaultInjector::inject_fault(FaultKind kind, Node& node, SiteId other_site) 
 Node& FaultInjector::draw_node(SiteId site) {
   Node* leader = cluster_.find_leader(site);
   if (leader != nullptr && context_.random.draw_chance(0.5)) return *leader;
-  const NodeSet nodes = cluster_.get_topology().get_site(site).get_connected_nodes();
-  return cluster_.get_nodes().at({site, draw_member(context_.random, nodes)});
+  const std::vector<Node*> nodes = cluster_.get_site_nodes(site);
+  return *nodes[context_.random.draw_below(nodes.size())];
 }
 
 void FaultInjector::record_fault(std::string_view name, SiteId site, SiteId other_site,
@@ -239,16 +202,14 @@ void FaultInjector::record_node_fault(std::string_view name, const Node& node, D
   record_fault(name, node.machine.address.site, node.machine.address.site, duration);
 }
 
-// A leader that is leaving, or has lost a link to another site, may hand over, which aborts its
-// site's transactions. Unless it does, its site must stay available.
+// A leader that has lost a link to another site may hand over, which aborts its site's
+// transactions. Unless it does, its site must stay available.
 void FaultInjector::excuse_handover(const Node& new_leader) {
   const SiteId site = new_leader.machine.address.site;
   const NodeAddress previous{site,
                              std::exchange(last_leaders_[site], new_leader.machine.address.node)};
   const auto cut = link_cut_end_times_.find(previous);
-  const bool is_cut =
-      cut != link_cut_end_times_.end() && context_.get_time() <= cut->second + max_handover_delay;
-  if (is_cut || (previous.node != 0 && !cluster_.is_active(previous))) {
+  if (cut != link_cut_end_times_.end() && context_.get_time() <= cut->second + max_handover_delay) {
     cluster_.record_fault(site, site, context_.get_time());
   }
 }
@@ -303,23 +264,12 @@ void FaultInjector::replace_disk(Node& node, bool is_empty, Duration duration) {
   const bool is_other_disk_behind =
       previous != nullptr && previous != &node &&
       (!previous->process || previous->process->get_status().raft.is_recovering);
-  if (may_be_only_voter(address) || is_other_disk_behind) return;
+  if (scenario_.node_counts[address.site - 1] == 1 || is_other_disk_behind) return;
   previous = &node;
   crash_node(node, duration);
   record_node_fault(is_empty ? "empty disk" : "old disk", node, duration);
-  const std::vector<DiskCopy>& copies = disk_copies_[address];
-  node.machine.disk = Disk();
-  if (is_empty || copies.empty()) return;
-  const DiskCopy& copy = copies[context_.random.draw_below(copies.size())];
-  if (copy.last_node != 0) {
-    // An only voter asks nobody, so only a later voter in its cluster file shows that it is old.
-    const kv::Topology& topology = cluster_.get_topology();
-    const NodeSet voters =
-        topology.get_site(address.site).get_nodes(kv::NodeState::active, kv::NodeState::active);
-    if (voters.get_max() <= copy.last_node || topology.is_removed(address)) return;
-    node.machine.cluster_file = topology;
-  }
-  node.machine.disk = copy.disk;
+  const std::vector<Disk>& copies = disk_copies_[address];
+  node.machine.disk = is_empty ? Disk() : copies[context_.random.draw_below(copies.size())];
 }
 
 void FaultInjector::pause_node(Node& node, Duration duration) {

@@ -10,6 +10,18 @@ namespace {
 
 constexpr std::size_t pages_per_site = 2;
 
+void check_error(const Response& response, std::string_view statement) {
+  if (response.is_success() || is_retryable_abort(response) || is_unknown_outcome(response)) return;
+  throw Violation("unexpected error: \"{}\" received {} {}", statement, response.error_code,
+                  response.error_message);
+}
+
+Task<> end_failed_block(SqlClient& client, bool is_in_transaction) {
+  if (!is_in_transaction || !client.is_connected()) co_return;
+  const Response response = co_await client.execute_query("ROLLBACK");
+  if (!response.is_success()) client.disconnect();
+}
+
 }  // namespace
 
 GenerationClient::GenerationClient(Context& context, const Scenario& scenario, Cluster& cluster)
@@ -57,8 +69,7 @@ Task<> GenerationClient::replace_rows(TimePoint end_time) {
         {"COMMIT"}};
     co_await writer_.connect();
     const Response response = co_await writer_.execute_batch(std::move(statements));
-    if (!scenario_.has_topology_changes || !is_site_refused(response))
-      check_error(response, "the next generation");
+    check_error(response, "the next generation");
     if (response.is_success()) {
       // After an unknown outcome an older generation may still follow, so the writer stops.
       acknowledged_generation_ = generation;
@@ -66,7 +77,7 @@ Task<> GenerationClient::replace_rows(TimePoint end_time) {
     } else if (is_unknown_outcome(response)) {
       break;
     }
-    co_await end_block(writer_, response.is_in_transaction);
+    co_await end_failed_block(writer_, response.is_in_transaction);
     co_await context_.sleep_for(context_.draw_exponential(scenario_.load_duration / 40));
   }
 }
@@ -75,7 +86,7 @@ Task<std::vector<int>> GenerationClient::fetch_generations(SqlClient& client, st
                                                            std::size_t row_count) {
   const Response response = co_await client.execute_query(query);
   check_error(response, query);
-  co_await end_block(client, response.is_in_transaction && !response.is_success());
+  co_await end_failed_block(client, response.is_in_transaction && !response.is_success());
   std::vector<int> generations;
   if (!response.is_success()) co_return generations;
   if (response.results.at(0).rows.size() != row_count) {
@@ -127,7 +138,7 @@ Task<> GenerationClient::read_rows(SiteId site, TimePoint end_time) {
       co_await context_.sleep_for(context_.draw_duration(10ms, 4s));
       is_aborted = !client.is_connected();
     }
-    co_await end_block(client, is_block && !is_aborted);
+    co_await end_failed_block(client, is_block && !is_aborted);
     ++context_.statistics[is_aborted ? "generation reads aborted" : "generation reads"];
     if (seen.empty()) continue;
     if (std::ranges::min(seen) != std::ranges::max(seen)) {

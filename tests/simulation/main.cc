@@ -15,7 +15,6 @@
 #include "simulation/generated_transactions.h"
 #include "simulation/scripted_races.h"
 #include "simulation/simulation.h"
-#include "simulation/topology_races.h"
 
 namespace interlock::simulation {
 namespace {
@@ -30,14 +29,6 @@ struct RunnerOptions : SimulationOptions {
   std::vector<std::pair<std::string, std::uint64_t>> min_counts;
   bool runs_generated_transactions = false;
 };
-
-SimulationResult run_seed(std::uint64_t seed, const RunnerOptions& options) {
-  if (options.runs_generated_transactions)
-    return run_generated_transactions(seed, options.trace_level);
-  if (!options.runs_races) return run_simulation(seed, options);
-  return options.has_topology_changes ? run_topology_race(seed, options.trace_level)
-                                      : run_scripted_race(seed);
-}
 
 // Each seed runs in its own process, so that a failed CHECK or an endless loop fails only that
 // seed.
@@ -84,7 +75,10 @@ class SeedRunner {
     const rlimit cpu_limit{max_cpu_seconds_per_seed, max_cpu_seconds_per_seed};
     setrlimit(RLIMIT_CPU, &cpu_limit);
     std::setvbuf(stdout, nullptr, _IOLBF, 0);
-    const SimulationResult result = run_seed(seed, options_);
+    const SimulationResult result = options_.runs_races ? run_scripted_race(seed)
+                                    : options_.runs_generated_transactions
+                                        ? run_generated_transactions(seed, options_.trace_level)
+                                        : run_simulation(seed, options_);
     std::string text = result.violation.value_or("");
     for (const auto& [name, count] : result.statistics) text += fmt::format("\n{} {}", count, name);
     std::_Exit(write(descriptor, text.data(), text.size()) == std::ssize(text) ? 0 : 1);
@@ -133,16 +127,10 @@ int main(int argument_count, char** arguments) {
                        "Add clients that check scans with LIMIT");
   application.add_flag("--column-clients", options.has_column_clients,
                        "Add clients that check locks by column");
-  application.add_flag("--integrity-clients", options.has_integrity_clients,
-                       "Also check foreign keys, global keys, moving rows and replicated tables");
   application.add_flag("--progress-clients", options.has_progress_clients,
                        "Add clients that check that every retried transaction commits");
   application.add_flag("--upgrade", options.has_upgrade,
                        "Start at the previous cluster version, and upgrade the nodes under load");
-  application
-      .add_flag("--topology", options.has_topology_changes,
-                "Add and retire sites and nodes under load")
-      ->excludes("--limit-clients", "--column-clients", "--progress-clients", "--upgrade");
   application
       .add_option("--require", options.min_counts,
                   "Fail unless a statistic reaches a count, as NAME=COUNT")

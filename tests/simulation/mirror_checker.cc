@@ -17,11 +17,13 @@ constexpr Duration sample_retention = 3s;
 std::optional<support::RowMap> read_key_space(const mvcc::VersionView& versions,
                                               LogicalTime timestamp, std::uint64_t key_space,
                                               const kv::OperationExecutor& executor) {
-  const auto snapshot =
-      versions.create_snapshot({timestamp, 0, SiteSet::from_count(max_site_count)}, executor);
+  const auto snapshot = versions.create_snapshot({timestamp, 0, ~std::uint64_t{0}}, executor);
   if (!snapshot) return std::nullopt;
   const kv::KeyRange range = kv::get_key_space_range(key_space);
-  if (!snapshot->find_conflicts({range.begin, range.end}).empty()) return std::nullopt;
+  bool has_conflict = false;
+  snapshot->visit_conflicts({range.begin, range.end},
+                            [&](const mvcc::Version&, std::string_view) { has_conflict = true; });
+  if (has_conflict) return std::nullopt;
   support::RowMap rows;
   snapshot->scan_rows(
       range, kv::ScanOrder::ascending, [&](std::string_view key, std::string_view row) {
@@ -76,7 +78,10 @@ Task<> MirrorChecker::switch_mirrors(TimePoint end_time) {
                     random.draw_chance(0.6));
     SqlClient& client = clients_[random.draw_below(clients_.size())];
     const Response response = co_await client.execute_query(statement);
-    check_error(response, statement);
+    if (!response.is_success() && !is_retryable_abort(response) && !is_unknown_outcome(response)) {
+      throw Violation("unexpected error: \"{}\" received {} {}", statement, response.error_code,
+                      response.error_message);
+    }
     if (response.is_success()) ++context_.statistics["mirrors switched"];
     co_await context_.sleep_for(context_.draw_exponential(scenario_.load_duration / 12));
   }
@@ -86,7 +91,7 @@ Task<> MirrorChecker::compare_snapshots(TimePoint end_time) {
   while (scenario_.has_mirrors && context_.get_time() < end_time) {
     co_await context_.sleep_for(context_.draw_exponential(sample_interval));
     const auto draw_site = [&] {
-      return draw_member(context_.random, cluster_.get_topology().get_connected_sites());
+      return 1 + context_.random.draw_below(scenario_.get_site_count());
     };
     const std::vector<Node*> nodes = cluster_.get_site_nodes(draw_site());
     const SiteId source = draw_site();
@@ -143,9 +148,7 @@ bool MirrorChecker::check_sample(const Sample& sample) {
 }
 
 bool MirrorChecker::have_mirrors_converged() {
-  if (!scenario_.has_mirrors) return true;
-  const kv::Topology& topology = cluster_.get_topology();
-  for (const SiteId source : topology.get_active_sites()) {
+  for (SiteId source = 1; scenario_.has_mirrors && source <= scenario_.get_site_count(); ++source) {
     const Node* leader = cluster_.find_leader(source);
     if (leader == nullptr) return false;
     kv::KeySpaceSet key_spaces;
@@ -157,7 +160,7 @@ bool MirrorChecker::have_mirrors_converged() {
                   [&](const auto& row) { return !kv::covers_keys(key_spaces, row.first); });
 
     for (auto& [address, node] : cluster_.get_nodes()) {
-      if (address.site == source || topology.is_removed(address) ||
+      if (address.site == source ||
           (!scenario_.has_mirrors_on_followers && &node != cluster_.find_leader(address.site))) {
         continue;
       }

@@ -13,28 +13,21 @@ constexpr Duration min_retransmission_timeout = 200ms;
 }  // namespace
 
 Network::Network(Context& context, const Scenario& scenario, DeliverFunction deliver)
-    : context_(context), scenario_(scenario), deliver_(std::move(deliver)) {
+    : context_(context), deliver_(std::move(deliver)) {
   for (SiteId first = 1; first <= scenario.get_site_count(); ++first) {
-    for (SiteId second = first; second <= scenario.get_site_count(); ++second)
-      get_latency(first, second);
+    for (SiteId second = first; second <= scenario.get_site_count(); ++second) {
+      const Duration latency =
+          first == second
+              ? site_latency
+              : context.draw_duration(scenario.min_round_trip, scenario.max_round_trip) / 2;
+      for (NodeId left = 1; left <= scenario.node_counts[first - 1]; ++left) {
+        for (NodeId right = 1; right <= scenario.node_counts[second - 1]; ++right) {
+          links_[{{first, left}, {second, right}}].latency = latency;
+          links_[{{second, right}, {first, left}}].latency = latency;
+        }
+      }
+    }
   }
-}
-
-void Network::add_node(NodeAddress address) {
-  addresses_.push_back(address);
-  for (const NodeAddress other : addresses_) {
-    const Duration latency = get_latency(address.site, other.site);
-    links_[{address, other}].latency = latency;
-    links_[{other, address}].latency = latency;
-  }
-}
-
-Duration Network::get_latency(SiteId first, SiteId second) {
-  if (first == second) return site_latency;
-  const auto [entry, is_new] = latencies_.try_emplace(std::minmax(first, second));
-  if (is_new)
-    entry->second = context_.draw_duration(scenario_.min_round_trip, scenario_.max_round_trip) / 2;
-  return entry->second;
 }
 
 void Network::send_message(Link link, site::StreamKind stream_kind,

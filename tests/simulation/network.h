@@ -34,9 +34,6 @@ class Network {
 
   Network(Context& context, const Scenario& scenario, DeliverFunction deliver);
 
-  // Links `address` to all earlier nodes.
-  void add_node(NodeAddress address);
-
   void send_message(Link link, site::StreamKind stream_kind, const proto::PeerMessage& message);
 
   // Calls `observer` for each message, from within the sender's process.
@@ -58,15 +55,10 @@ class Network {
     std::vector<std::pair<LinkFault, TimePoint>> faults;  // With their end times.
   };
 
-  // Draws the latency between two sites at its first use.
-  Duration get_latency(SiteId first, SiteId second);
   void schedule_delivery(Link link, TimePoint time, const proto::PeerMessage& message);
 
   Context& context_;
-  const Scenario& scenario_;
   DeliverFunction deliver_;
-  std::vector<NodeAddress> addresses_;
-  std::map<std::pair<SiteId, SiteId>, Duration> latencies_;
   std::function<void(Link, const proto::PeerMessage&)> send_observer_;
   std::map<Link, LinkState> links_;
   TimePoint quiet_time_;

@@ -42,32 +42,30 @@ class Process::ClientTransport final : public pgwire::Transport {
 };
 
 Process::Process(Context& context, const Scenario& scenario, Network& network, Machine& machine,
-                 std::function<void()> on_progress,
-                 std::function<void(const kv::Topology&)> on_topology)
+                 std::function<void()> on_progress)
     : context_(context),
       scenario_(scenario),
       network_(network),
       machine_(machine),
       on_progress_(std::move(on_progress)),
-      on_topology_(std::move(on_topology)),
       thread_latency_(context.draw_duration(5us, 500us)),
-      topology_(std::make_shared<kv::Topology>(machine.cluster_file)),
       disk_environment_{std::bind_front(&Process::schedule_task, this),
                         std::bind_front(&Process::draw_disk_latency, this), context.random},
       log_store_(machine.disk.log, disk_environment_),
       row_store_(machine.disk.rows, disk_environment_),
       executor_(sql::create_operation_executor()),
-      views_(machine.address.site) {
+      views_(machine.address.site, scenario.get_site_count()) {
   if (scenario.has_mirrors) {
     mirror::MirrorOptions options = scenario.mirror;
     options.own_site = machine.address.site;
+    options.site_count = scenario.get_site_count();
     options.seed = context.random.draw_bits();
     mirrors_ = mirror::create_mirror_service(options, views_, *this);
   }
   const tuner::TunerOptions& tuner_options = scenario.get_tuner_options(machine.address.site);
   replica_ = site::create_replica(
       {.address = machine.address,
-       .topology = machine.cluster_file,
+       .node_counts = scenario.node_counts,
        .raft = scenario.raft,
        .tuner = tuner_options,
        .contention = scenario.contention,
@@ -80,7 +78,7 @@ Process::Process(Context& context, const Scenario& scenario, Network& network, M
        .seed = context.random.draw_bits()},
       log_store_, row_store_, *executor_, *this);
   gateway_ = txn::create_gateway({.address = machine.address,
-                                  .topology = kv::Topology::make_founding(scenario.node_counts),
+                                  .site_count = scenario.get_site_count(),
                                   .seed = context.random.draw_bits(),
                                   .mirrors = &views_,
                                   .executor = executor_.get()},
@@ -214,11 +212,9 @@ void Process::send_gateway_reply(proto::GatewayReply reply) {
   });
 }
 
-void Process::run_in_background(txn::WorkKind kind, std::function<void()> work,
+void Process::run_in_background(txn::WorkKind /*kind*/, std::function<void()> work,
                                 std::function<void()> on_done) {
-  // Every step of every transaction passes through the participant's thread.
-  const bool is_slow = context_.random.draw_chance(scenario_.slow_worker_probability /
-                                                   (kind == txn::WorkKind::participant ? 16 : 1));
+  const bool is_slow = context_.random.draw_chance(scenario_.slow_worker_probability);
   const Duration max_delay = is_slow ? 300ms : 2ms;
   const Duration delay = context_.draw_duration(10us, max_delay);
   schedule_task(delay, std::move(work));
@@ -236,11 +232,7 @@ void Process::send_request(proto::GatewayRequest request) {
   });
 }
 
-// The leases of advisory locks need synchronized wall clocks. Nothing else may.
-WallTime Process::get_wall_time() const {
-  const TimePoint time = scenario_.has_topology_changes ? context_.get_time() : get_time();
-  return WallTime(time.time_since_epoch());
-}
+WallTime Process::get_wall_time() const { return WallTime(get_time().time_since_epoch()); }
 
 void Process::fill_secure_random(std::span<char> bytes) {
   for (char& byte : bytes) byte = static_cast<char>(context_.random.draw_bits());
@@ -284,37 +276,9 @@ void Process::schedule_turn(Duration delay) {
   });
 }
 
-TimePoint Process::run_maintenance() {
-  if (!scenario_.has_topology_changes) return TimePoint::max();
-  if (get_time() >= next_maintenance_poll_time_) {
-    next_maintenance_poll_time_ = get_time() + sql::SchemaMaintenance::poll_interval;
-    const site::ReplicaStatus status = get_status();
-    if (!status.is_serving || status.raft.role != raft::Role::leader) {
-      maintenance_.reset();
-    } else if (!maintenance_ || maintenance_term_ != status.raft.term) {
-      maintenance_term_ = status.raft.term;
-      maintenance_.emplace(*gateway_, context_.random.draw_bits(),
-                           std::bind_front(&Process::get_time, this),
-                           std::bind_front(&Process::log_event, this), scenario_.chunk_row_count);
-    }
-    if (maintenance_) maintenance_->observe_rows(maintenance_rows_.read_rows(row_store_));
-  }
-  if (!maintenance_) return next_maintenance_poll_time_;
-  maintenance_->run_timers();
-  return std::min(maintenance_->get_next_deadline(), next_maintenance_poll_time_);
-}
-
 void Process::run_turn() {
-  const TimePoint maintenance_deadline = run_maintenance();
   if (get_time() >= server_->get_next_deadline()) server_->run_timers();
   if (get_time() >= gateway_->get_next_deadline()) gateway_->run_timers();
-  if (const double probability = scenario_.participant_thread_probability; probability > 0) {
-    using enum site::ParticipantMode;
-    replica_->set_participant_mode(
-        context_.random.draw_chance(probability)
-            ? draw_choice(context_.random, {own_thread, precomputing, precomputing})
-            : replica_thread);
-  }
   replica_->process_pending_work();
   check_invariants();
   gateway_->set_isolated(replica_->get_status().is_isolated);
@@ -322,9 +286,8 @@ void Process::run_turn() {
   on_progress_();
 
   const TimePoint now = get_time();
-  const TimePoint deadline =
-      std::min({replica_->get_next_deadline(), gateway_->get_next_deadline(),
-                server_->get_next_deadline(), maintenance_deadline, now + 1h});
+  const TimePoint deadline = std::min({replica_->get_next_deadline(), gateway_->get_next_deadline(),
+                                       server_->get_next_deadline(), now + 1h});
   overdue_turn_count_ = deadline <= now ? overdue_turn_count_ + 1 : 0;
   if (overdue_turn_count_ > max_overdue_turn_count) {
     throw Violation("busy loop: the next deadline of {} stays in the past", machine_.address);

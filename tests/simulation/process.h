@@ -3,7 +3,6 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -12,7 +11,6 @@
 #include "simulation/machine.h"
 #include "simulation/network.h"
 #include "site/replica.h"
-#include "sql/session/schema_maintenance.h"
 #include "txn/gateway/gateway.h"
 
 namespace interlock::simulation {
@@ -32,9 +30,9 @@ class Process final : site::ReplicaEnvironment,
  public:
   using ConnectionId = std::uint64_t;
 
-  // `on_progress` runs after each turn of the replica, and `on_topology` for each new epoch.
+  // `on_progress` runs after each turn of the replica.
   Process(Context& context, const Scenario& scenario, Network& network, Machine& machine,
-          std::function<void()> on_progress, std::function<void(const kv::Topology&)> on_topology);
+          std::function<void()> on_progress);
   ~Process() override;
 
   void receive_message(NodeAddress source, proto::PeerMessage message);
@@ -53,8 +51,6 @@ class Process final : site::ReplicaEnvironment,
   void notify_clock_changed() { schedule_turn(Duration(0)); }
 
   site::ReplicaStatus get_status() const { return replica_->get_status(); }
-  // Returns the newest topology that the node knows.
-  const kv::Topology& get_topology() const { return *topology_; }
   bool is_log_synced() const { return log_store_.is_synced(); }
   const support::RowMap& get_rows() const { return row_store_.get_rows(); }
   const kv::RowReader& get_row_store() const { return row_store_; }
@@ -80,10 +76,6 @@ class Process final : site::ReplicaEnvironment,
   void run_in_background(std::function<void()> work, std::function<void()> on_done) override {
     run_in_background(txn::WorkKind::snapshot, std::move(work), std::move(on_done));
   }
-  void set_topology(const std::shared_ptr<const kv::Topology>& topology) override {
-    topology_ = topology;
-    on_topology_(*topology);
-  }
   void log_event(std::string_view message) override;
   void send_request(proto::GatewayRequest request) override;
   WallTime get_wall_time() const override;
@@ -107,8 +99,6 @@ class Process final : site::ReplicaEnvironment,
   // A turn runs the timers and pending work of every component.
   void schedule_turn(Duration delay);
   void run_turn();
-  // Returns its next deadline.
-  TimePoint run_maintenance();
   Duration draw_disk_latency();
 
   Context& context_;
@@ -116,10 +106,8 @@ class Process final : site::ReplicaEnvironment,
   Network& network_;
   Machine& machine_;
   std::function<void()> on_progress_;
-  std::function<void(const kv::Topology&)> on_topology_;
   const Duration thread_latency_;  // From one thread of the node to another.
   std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
-  std::shared_ptr<const kv::Topology> topology_;
   bool is_stopping_ = false;
   TimePoint pause_end_time_;
   std::vector<std::function<void()>> ready_tasks_;
@@ -138,10 +126,6 @@ class Process final : site::ReplicaEnvironment,
   std::unique_ptr<mirror::MirrorService> mirrors_;
   std::unique_ptr<site::Replica> replica_;
   std::unique_ptr<txn::Gateway> gateway_;
-  std::optional<sql::SchemaMaintenance> maintenance_;
-  Term maintenance_term_{};
-  sql::MaintenanceRows maintenance_rows_;
-  TimePoint next_maintenance_poll_time_;
   std::unique_ptr<pgwire::Server> server_;
   std::map<ConnectionId, std::unique_ptr<ClientTransport>> transports_;
 };

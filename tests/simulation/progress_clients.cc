@@ -46,8 +46,6 @@ std::vector<std::string> ProgressClients::get_setup_statements() const {
 }
 
 std::vector<Task<>> ProgressClients::create_tasks(TimePoint end_time) {
-  reconnect_probability_ = context_.random.draw_chance(0.5) ? 0.3 : 1;
-  max_client_backoff_ = context_.random.draw_chance(0.5) ? 0ms : 100ms;
   std::vector<Task<>> tasks;
   for (SiteId site = 1; site <= scenario_.get_site_count(); ++site) {
     for (std::size_t index = 0; index <= short_clients_per_site; ++index) {
@@ -67,14 +65,11 @@ Task<> ProgressClients::run_client(SiteId site, bool needs_all_rows, TimePoint e
     awaited_transfer_count_ += awaited_count;
     for (int attempt_count = 1;; ++attempt_count) {
       const bool is_committed = co_await run_attempt(client, transfer);
-      check_progress(client, first_start_time);
+      check_progress(site, first_start_time);
       if (is_committed) break;
       ++context_.statistics["transfers retried"];
       // SqlClient prepares a statement again after each failure, and a connection has a limit.
       if (transfer.retries_on_another_connection || attempt_count % 1000 == 0) client.disconnect();
-      if (max_client_backoff_ > 0ms) {
-        co_await context_.sleep_for(context_.draw_duration(1ms, max_client_backoff_));
-      }
     }
     ++context_.statistics["transfers committed"];
     awaited_transfer_count_ -= awaited_count;
@@ -86,7 +81,7 @@ ProgressClients::Transfer ProgressClients::draw_transfer(bool needs_all_rows) {
   Random& random = context_.random;
   Transfer transfer{.is_for_update = random.draw_chance(0.5),
                     .has_search = random.draw_chance(0.3),
-                    .retries_on_another_connection = random.draw_chance(reconnect_probability_)};
+                    .retries_on_another_connection = random.draw_chance(0.3)};
   std::vector<std::string>& conditions = transfer.row_conditions;
   for (std::size_t index = 0; index < scenario_.node_counts.size() * rows_per_site; ++index) {
     conditions.insert(
@@ -142,7 +137,7 @@ Task<bool> ProgressClients::run_attempt(SqlClient& client, const Transfer& trans
 
 // At worst every other client has an older transfer, which needs a round for each row, and first
 // waits out a deadlock.
-void ProgressClients::check_progress(const SqlClient& client, TimePoint first_start_time) const {
+void ProgressClients::check_progress(SiteId site, TimePoint first_start_time) const {
   const Duration round_time = scenario_.max_round_trip + 2 * scenario_.max_disk_latency;
   const Duration transfer_time =
       round_time * static_cast<int>(scenario_.node_counts.size() * rows_per_site) +
@@ -155,7 +150,7 @@ void ProgressClients::check_progress(const SqlClient& client, TimePoint first_st
       if (!cluster_.is_undisturbed_since(first, second, start_time)) return;
     }
   }
-  throw Violation("starvation: {} retried a transfer for {} ms without a fault", client.get_name(),
+  throw Violation("starvation: a transfer of site {} was retried for {} ms without a fault", site,
                   to_milliseconds(max_wait));
 }
 

@@ -35,15 +35,13 @@ class ProgressClients {
   Transfer draw_transfer(bool needs_all_rows);
   // Returns false after a retryable abort, or if the outcome is unknown.
   Task<bool> run_attempt(SqlClient& client, const Transfer& transfer);
-  void check_progress(const SqlClient& client, TimePoint first_start_time) const;
+  void check_progress(SiteId site, TimePoint first_start_time) const;
 
   Context& context_;
   const Scenario& scenario_;
   Cluster& cluster_;
   std::deque<SqlClient> clients_;
   std::size_t awaited_transfer_count_ = 0;
-  double reconnect_probability_ = 0;  // Of a transfer.
-  Duration max_client_backoff_{};
 };
 
 }  // namespace interlock::simulation

@@ -73,7 +73,6 @@ Scenario draw_scenario(Random& random) {
   scenario.mean_fault_interval =
       scenario.load_duration / draw_choice<std::int64_t>(random, {2, 5, 12, 25});
   scenario.max_fault_duration = is_long ? 40s : draw_choice<Duration>(random, {1s, 3s, 7s});
-  scenario.participant_thread_probability = draw_choice(random, {0.0, 0.9, 1.0});
   return scenario;
 }
 
@@ -87,16 +86,6 @@ Scenario draw_mirror_scenario(Random& random) {
   scenario.mirror.checkpoint_log_bytes = draw_choice<std::size_t>(random, {0, 4000, 1 << 20});
   scenario.mirror.max_copy_bytes = draw_choice<std::size_t>(random, {100, 1 << 20, 1 << 20});
   return scenario;
-}
-
-void add_topology_changes(Random& random, Scenario& scenario) {
-  scenario.has_topology_changes = true;
-  scenario.chunk_row_count = draw_choice<std::uint64_t>(random, {7, 16, 5000});
-  const std::int64_t factor =
-      std::max<std::int64_t>(1, draw_choice<Duration>(random, {24s, 36s}) / scenario.load_duration);
-  scenario.load_duration *= factor;
-  scenario.mean_think_time *= factor;
-  scenario.mean_fault_interval *= factor;
 }
 
 std::string format_scenario(const Scenario& scenario) {

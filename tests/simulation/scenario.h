@@ -46,13 +46,11 @@ inline constexpr std::size_t fault_kind_count = 23;
 // The shape of one run. Each seed enables only some faults and statements, which finds more defects
 // than mixing all of them in every run.
 struct Scenario {
-  std::vector<NodeId> node_counts;  // For each founding site.
+  std::vector<NodeId> node_counts;  // For each site.
   Duration min_round_trip{};
   Duration max_round_trip{};
   Duration max_disk_latency{};
   double slow_worker_probability = 0.05;  // The chance that background work takes up to 300 ms.
-  // The chance that a leader hands its participant's batch of one turn to another thread.
-  double participant_thread_probability = 0;
   raft::Options raft;
   txn::ContentionOptions contention;
   mvcc::VersionStoreOptions versions;
@@ -76,9 +74,7 @@ struct Scenario {
   // Unlike the others, these two are rarely blocked, so they stay active during a fault.
   SiteId audited_site_count = 0;
   bool has_schema_changes = false;
-  bool has_upgrade = false;           // The nodes start at the previous cluster version.
-  bool has_topology_changes = false;  // See add_topology_changes().
-  std::uint64_t chunk_row_count = 0;  // That a topology change copies in one transaction.
+  bool has_upgrade = false;  // The nodes start at the previous cluster version.
   // draw_mirror_scenario() sets these.
   bool has_mirrors = false;  // Tables are created with mirrored = true.
   bool has_mirrors_on_followers = false;
@@ -97,8 +93,6 @@ struct Scenario {
 
 Scenario draw_scenario(Random& random);
 Scenario draw_mirror_scenario(Random& random);
-// Makes the run long enough for several changes of the topology.
-void add_topology_changes(Random& random, Scenario& scenario);
 std::string format_scenario(const Scenario& scenario);
 
 }  // namespace interlock::simulation

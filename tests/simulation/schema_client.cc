@@ -8,7 +8,7 @@
 namespace interlock::simulation {
 
 SchemaClient::SchemaClient(Context& context, const Scenario& scenario, Cluster& cluster)
-    : context_(context), scenario_(scenario), cluster_(cluster) {
+    : context_(context), scenario_(scenario) {
   for (SiteId site = 1; site <= scenario.get_site_count(); ++site) {
     clients_.push_back(
         std::make_unique<SqlClient>(context, cluster, site, fmt::format("schema client {}", site)));
@@ -53,15 +53,13 @@ Task<> SchemaClient::change_schema(TimePoint end_time) {
 }
 
 Task<> SchemaClient::check_schema() {
-  SqlClient& client = *clients_.front();
-  for (const SiteId site : cluster_.get_topology().get_active_sites()) {
-    client.pin_to_site(site);
-    for (SchemaObject& object : objects_) {
-      const bool exists = co_await query_existence(client, object.query);
+  for (SchemaObject& object : objects_) {
+    for (const std::unique_ptr<SqlClient>& client : clients_) {
+      const bool exists = co_await query_existence(*client, object.query);
       const Outcome actual = exists ? Outcome::committed : Outcome::aborted;
       if (object.outcome != Outcome::unknown && object.outcome != actual) {
         throw Violation("diverged schema: \"{}\" {} at site={}", object.query,
-                        exists ? "succeeds" : "fails", site);
+                        exists ? "succeeds" : "fails", client->get_site());
       }
       object.outcome = actual;
     }

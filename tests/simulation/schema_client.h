@@ -30,7 +30,6 @@ class SchemaClient {
 
   Context& context_;
   const Scenario& scenario_;
-  Cluster& cluster_;
   std::vector<std::unique_ptr<SqlClient>> clients_;  // One for each site.
   std::vector<SchemaObject> objects_;
 };

@@ -14,22 +14,16 @@ constexpr LinkFault cut{.loss_probability = 1};
 // A node whose clock runs this slowly notices no failure.
 constexpr double stalled_clock_rate = 0.0001;
 
-Scenario make_scenario(std::uint64_t seed, NodeId node_count, bool has_short_log) {
-  Scenario scenario = make_healthy_scenario(3, node_count, 80ms);
-  if (has_short_log) {
-    scenario.raft.checkpoint_entry_count = 10;
-    scenario.raft.retained_log_bytes = scenario.raft.max_retained_log_bytes = 0;
-  }
-  scenario.has_mirrors = scenario.has_mirrors_on_followers = true;
-  scenario.participant_thread_probability = seed % 4 < 2 ? 1 : 0;
+Scenario make_scenario() {
+  Scenario scenario = make_healthy_scenario(3, 3, 80ms);
+  scenario.has_mirrors = true;
   return scenario;
 }
 
 // Three sites with one row each, all of which start at 0.
 class Race {
  public:
-  Race(std::uint64_t seed, NodeId node_count, bool has_short_log)
-      : cluster_(seed, make_scenario(seed, node_count, has_short_log)) {
+  explicit Race(std::uint64_t seed) : cluster_(seed, make_scenario()) {
     cluster_.run_setup(
         "CREATE TABLE items (site integer PRIMARY KEY, amount integer) WITH (site_column = "
         "'site')");
@@ -40,38 +34,18 @@ class Race {
   Statistics& get_statistics() { return cluster_.get_context().statistics; }
 
   // A leader that does not know of its successor must not answer from its own clock.
-  void read_at_deposed_leader(SiteId reader_site) {
+  void read_at_deposed_leader() {
     Node& leader = get_leader(1);
-    SqlClient& reader = connect(reader_site, true);
+    SqlClient& reader = connect(1, true);
     SqlClient& writer = connect(1, false);
     leader.machine.clock.set_rate(stalled_clock_rate);
-    isolate_followers(6s);
+    cluster_.add_node_fault({&leader}, cluster_.list_nodes(3), cut, 6s);
     write_rows(writer, "1");
     const std::optional<Response>& response = cluster_.start_query(reader, make_query(1));
     run_for(1s);
     leader.machine.clock.set_rate(1);
     while (!response) run_for(10ms);
     if (get_amount(*response) == 0) throw Violation("stale read: a deposed leader answered");
-  }
-
-  // A follower's history starts at the clock bound in its snapshot, which its site has not reached.
-  void read_after_installed_snapshot() {
-    SqlClient& writer = connect(1, true);
-    std::vector<Node*> followers = cluster_.get_cluster().get_site_nodes(1);
-    std::erase(followers, &get_leader(1));
-    cluster_.get_cluster().stop_node(*followers[0]);
-    followers[0]->machine.disk = {};
-    cluster_.get_cluster().start_node(*followers[0]);
-    run_for(700ms);
-    SqlClient& reader = connect(1, false, followers[1]);
-    cluster_.start_query(writer, "UPDATE items SET amount = 1 WHERE site IN (1, 2)");
-    run_for(10ms);
-    // It reads site 2 before the write, and the unchanged site 3 after it.
-    const Response response = cluster_.run_query(
-        reader,
-        "SELECT amount FROM items WHERE site = (SELECT amount + 2 FROM items WHERE site = 1)");
-    if (get_amount(response).value_or(0) != 0)
-      throw Violation("torn snapshot: a follower read one of a transaction's two writes");
   }
 
   // A write that changes no row on a mirror may change one at its site.
@@ -89,29 +63,23 @@ class Race {
   }
 
   // A deposed leader must not answer from its mirrors either, which lack what its successor has
-  // acknowledged. Nor may a follower that is cut off together with it, in a site of five nodes.
-  void speculate_in_minority(bool is_at_leader) {
+  // acknowledged.
+  void speculate_at_deposed_leader() {
     cluster_.run_setup("ALTER TABLE items SET (mirrored = true)");
     run_for(3s);
     Node& leader = get_leader(1);
-    SqlClient& reader = connect(1, is_at_leader);
-    SqlClient& writer = connect(1, false, reader.get_node());
+    SqlClient& reader = connect(1, true);
+    SqlClient& writer = connect(1, false);
     const std::string query = make_query(2) + " FOR UPDATE";
     for (const std::string& text : {std::string("BEGIN"), query, std::string("ROLLBACK; BEGIN")}) {
       cluster_.run_query(reader, text);
     }
-    run_for(500ms);  // A follower's mirrors become current once they are used.
-    std::vector<Node*> minority;
-    std::vector<Node*> others;
-    for (Node* node : cluster_.list_nodes(3)) {
-      (node == &leader || node == reader.get_node() ? minority : others).push_back(node);
-    }
-    for (Node* node : minority) node->machine.clock.set_rate(stalled_clock_rate);
-    cluster_.add_node_fault(minority, others, cut, 6s);
+    leader.machine.clock.set_rate(stalled_clock_rate);
+    cluster_.add_node_fault({&leader}, cluster_.list_nodes(3), cut, 6s);
     write_rows(writer, "2");
     const std::optional<Response>& response = cluster_.start_query(reader, query);
     run_for(1s);
-    for (Node* node : minority) node->machine.clock.set_rate(1);
+    leader.machine.clock.set_rate(1);
     while (!response) run_for(10ms);
     if (get_amount(*response) == 0) throw Violation("stale read: a deposed leader speculated");
   }
@@ -126,7 +94,12 @@ class Race {
     cluster_.add_link_fault(2, 3, {.hold_until = get_time() + 150ms}, 150ms);
     const std::optional<Response>& first = cluster_.start_query(reader, make_query(1));
     run_for(100ms);
-    isolate_followers(2s);
+    std::vector<Node*> followers = cluster_.get_cluster().get_site_nodes(1);
+    std::erase(followers, &leader);
+    std::vector<Node*> others = cluster_.list_nodes(3);
+    std::erase_if(others,
+                  [&](const Node* node) { return std::ranges::count(followers, node) != 0; });
+    cluster_.add_node_fault(followers, others, cut, 2s);
     leader.machine.clock.set_rate(stalled_clock_rate);
     get_leader(3).machine.clock.jump_forward(20s);
     write_rows(writer, "1");
@@ -189,22 +162,11 @@ class Race {
   void run_for(Duration duration) { cluster_.get_context().loop.run_for(duration); }
   Node& get_leader(SiteId site) { return *cluster_.get_cluster().find_leader(site); }
 
-  // Cuts the followers of site 1 off from its leader and from the other sites.
-  void isolate_followers(Duration duration) {
-    std::vector<Node*> followers = cluster_.get_cluster().get_site_nodes(1);
-    std::erase(followers, &get_leader(1));
-    std::vector<Node*> others = cluster_.list_nodes(3);
-    std::erase_if(others,
-                  [&](const Node* node) { return std::ranges::count(followers, node) != 0; });
-    cluster_.add_node_fault(followers, others, cut, duration);
-  }
-
   // The client's node has loaded the catalog when this returns.
-  SqlClient& connect(SiteId site, bool is_at_leader, const Node* excluded_node = nullptr) {
+  SqlClient& connect(SiteId site, bool is_at_leader) {
     while (true) {
       SqlClient& client = cluster_.add_client(site);
       cluster_.run_query(client, make_query(site));
-      if (client.get_node() == excluded_node) continue;
       if ((client.get_node() == &get_leader(site)) == is_at_leader) return client;
     }
   }
@@ -237,32 +199,22 @@ class Race {
   ScriptedCluster cluster_;
 };
 
-struct Script {
-  void (*run_race)(Race&);
-  NodeId node_count = 3;
-  bool has_short_log = false;
+constexpr std::array<void (*)(Race&), 7> races = {
+    [](Race& race) { race.read_at_deposed_leader(); },
+    [](Race& race) { race.read_above_bound(); },
+    [](Race& race) { race.read_after_lost_lock(/*switches_to_snapshot=*/false); },
+    [](Race& race) { race.read_after_lost_lock(/*switches_to_snapshot=*/true); },
+    [](Race& race) { race.read_after_late_decision(); },
+    [](Race& race) { race.speculate_at_deposed_leader(); },
+    [](Race& race) { race.update_after_remote_write(); },
 };
-
-constexpr std::array<Script, 10> scripts = {{
-    {[](Race& race) { race.read_at_deposed_leader(/*reader_site=*/1); }},
-    {[](Race& race) { race.read_at_deposed_leader(/*reader_site=*/2); }},
-    {[](Race& race) { race.read_above_bound(); }},
-    {[](Race& race) { race.read_after_lost_lock(/*switches_to_snapshot=*/false); }},
-    {[](Race& race) { race.read_after_lost_lock(/*switches_to_snapshot=*/true); }},
-    {[](Race& race) { race.read_after_late_decision(); }},
-    {[](Race& race) { race.speculate_in_minority(/*is_at_leader=*/true); }},
-    {[](Race& race) { race.update_after_remote_write(); }},
-    {[](Race& race) { race.speculate_in_minority(/*is_at_leader=*/false); }, 5},
-    {[](Race& race) { race.read_after_installed_snapshot(); }, 3, true},
-}};
 
 }  // namespace
 
 SimulationResult run_scripted_race(std::uint64_t seed) {
   try {
-    const Script& script = scripts[seed % scripts.size()];
-    Race race(seed, script.node_count, script.has_short_log);
-    script.run_race(race);
+    Race race(seed);
+    races[seed % races.size()](race);
     return {.statistics = race.get_statistics()};
   } catch (const Violation& violation) {
     return {.violation = violation.what()};

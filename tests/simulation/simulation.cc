@@ -8,19 +8,14 @@
 #include <utility>
 #include <vector>
 
-#include "simulation/advisory_lock_clients.h"
 #include "simulation/availability_probe.h"
 #include "simulation/column_clients.h"
 #include "simulation/fault_injector.h"
 #include "simulation/generation_client.h"
-#include "simulation/integrity_clients.h"
 #include "simulation/limit_client.h"
 #include "simulation/mirror_checker.h"
-#include "simulation/node_provisioner.h"
 #include "simulation/progress_clients.h"
 #include "simulation/schema_client.h"
-#include "simulation/ticket_clients.h"
-#include "simulation/topology_operator.h"
 #include "simulation/transaction_client.h"
 
 namespace interlock::simulation {
@@ -32,37 +27,8 @@ Scenario draw_scenario(Random& random, const SimulationOptions& options) {
   Scenario scenario =
       options.has_mirrors ? draw_mirror_scenario(random) : simulation::draw_scenario(random);
   scenario.has_upgrade = options.has_upgrade;
-  if (options.has_topology_changes) add_topology_changes(random, scenario);
   return scenario;
 }
-
-// The parts of a run that changes the topology.
-struct TopologyActors {
-  TopologyActors(Context& context, const Scenario& scenario, Cluster& cluster,
-                 bool has_integrity_tables)
-      : administrator(context, scenario, cluster, has_integrity_tables),
-        provisioner(context, scenario, cluster),
-        ticket_clients(context, scenario, cluster),
-        lock_clients(context, cluster),
-        node_starts(provisioner.start_added_nodes()) {
-    node_starts.start();
-  }
-
-  std::vector<Task<>> create_tasks(TimePoint end_time) {
-    std::vector<Task<>> tasks = ticket_clients.create_tasks(end_time);
-    std::ranges::move(lock_clients.create_tasks(end_time), std::back_inserter(tasks));
-    tasks.push_back(administrator.change_topology(end_time));
-    tasks.push_back(provisioner.restart_removed_nodes(end_time));
-    tasks.push_back(provisioner.probe_removed_nodes(end_time));
-    return tasks;
-  }
-
-  TopologyOperator administrator;
-  NodeProvisioner provisioner;
-  TicketClients ticket_clients;
-  AdvisoryLockClients lock_clients;
-  Task<> node_starts;
-};
 
 class Simulation {
  public:
@@ -82,10 +48,7 @@ class Simulation {
         mirror_checker_(context, scenario_, cluster_) {
     context.trace_event("{}", format_scenario(scenario_));
     if (options.has_column_clients) column_clients_.emplace(context, scenario_, cluster_);
-    if (options.has_integrity_clients) integrity_clients_.emplace(context, scenario_, cluster_);
     if (options.has_progress_clients) progress_clients_.emplace(context, scenario_, cluster_);
-    if (options.has_topology_changes)
-      topology_.emplace(context, scenario_, cluster_, options.has_integrity_clients);
     for (SiteId site = 1; site <= scenario_.get_site_count(); ++site) {
       probe_clients_.emplace_back(context, cluster_, site, fmt::format("probe {}", site));
       commit_probes_.emplace_back(context, scenario_, cluster_, workload_, site,
@@ -129,25 +92,12 @@ class Simulation {
     if (progress_clients_) {
       for (Task<>& task : progress_clients_->create_tasks(end_time)) start_task(std::move(task));
     }
-    if (integrity_clients_) {
-      for (Task<>& task : integrity_clients_->create_tasks(end_time)) start_task(std::move(task));
-    }
-    if (topology_) {
-      for (Task<>& task : topology_->create_tasks(end_time)) start_task(std::move(task));
-    }
     for (SqlClient& client : probe_clients_) {
       start_task(probe_availability(context_, scenario_, cluster_, client, end_time));
     }
     wait_for_tasks("no answer: a client or a graceful stop still waits",
                    scenario_.load_duration + 2 * scenario_.max_fault_duration + 120s);
 
-    wait_until("unfinished change: the topology is still changing", 60s,
-               [this] { return cluster_.get_topology().find_changing_site() == 0; });
-    if (topology_) {
-      wait_for_convergence();
-      start_task(topology_->provisioner.check_removed_nodes());
-      wait_for_tasks("no answer: a client of a retired site still waits", 40s);
-    }
     wait_for_convergence();
     wait_until("not upgraded: the latest cluster version is not active", 10s,
                [this] { return cluster_.is_version_active(latest_cluster_version); });
@@ -166,16 +116,6 @@ class Simulation {
       wait_for_tasks("unavailable: the final rows of cells cannot be read", 10s);
       column_clients_->check_history();
     }
-    if (integrity_clients_) {
-      start_task(integrity_clients_->check_final_state());
-      wait_for_tasks("unavailable: the final rows of parcels cannot be read", 60s);
-    }
-    if (topology_) {
-      start_task(topology_->ticket_clients.check_final_state());
-      wait_for_tasks("unavailable: the final rows of tickets cannot be checked", 120s);
-    }
-    wait_until("diverged catalogs: two sites have different catalog rows", 10s,
-               [this] { return cluster_.have_equal_catalogs(); });
     wait_until("diverged mirror: it is not ready, lags or has other rows than its source", 25s,
                [this] { return mirror_checker_.have_mirrors_converged(); });
   }
@@ -219,16 +159,8 @@ class Simulation {
     if (column_clients_) {
       std::ranges::move(column_clients_->get_setup_statements(), std::back_inserter(statements));
     }
-    if (integrity_clients_) {
-      std::ranges::move(integrity_clients_->get_setup_statements(), std::back_inserter(statements));
-    }
     if (!limit_clients_.empty()) {
       std::ranges::move(LimitClient::get_setup_statements(scenario_.get_site_count()),
-                        std::back_inserter(statements));
-    }
-    if (topology_) {
-      topology_->administrator.add_host_columns(statements);
-      std::ranges::move(topology_->ticket_clients.get_setup_statements(),
                         std::back_inserter(statements));
     }
     if (scenario_.has_mirrors) {
@@ -237,16 +169,24 @@ class Simulation {
                             &statement);
       }
     }
-    for (const std::string& statement : statements)
-      co_await execute_until_success(context_, administrator_, statement);
-    if (topology_) co_await topology_->ticket_clients.insert_initial_rows();
+    for (auto statement = statements.begin(); statement != statements.end();) {
+      const Response response = co_await administrator_.execute_query(*statement);
+      if (response.is_success()) {
+        ++statement;
+      } else if (is_retryable_abort(response)) {
+        co_await context_.sleep_for(100ms);
+      } else {
+        throw Violation("unexpected error: \"{}\" received {} {}", *statement, response.error_code,
+                        response.error_message);
+      }
+    }
   }
 
   Task<> wait_for_idle_sites() {
     const std::string query =
         "SELECT active_transactions, prepared_transactions, locks FROM interlock_sites";
     const Row idle_row = {"0", "0", "0"};
-    const std::vector<Row> expected(cluster_.get_topology().get_active_sites().size(), idle_row);
+    const std::vector<Row> expected(scenario_.get_site_count(), idle_row);
     while (true) {
       const Response response = co_await administrator_.execute_query(query);
       if (response.is_success() && response.results.at(0).rows == expected) break;
@@ -270,9 +210,7 @@ class Simulation {
   std::deque<TransactionClient> clients_;
   std::deque<LimitClient> limit_clients_;
   std::optional<ColumnClients> column_clients_;
-  std::optional<IntegrityClients> integrity_clients_;
   std::optional<ProgressClients> progress_clients_;
-  std::optional<TopologyActors> topology_;
   std::vector<Task<>> tasks_;
 };
 

@@ -10,13 +10,11 @@ namespace interlock::simulation {
 
 struct SimulationOptions {
   TraceLevel trace_level = TraceLevel::none;
-  bool has_limit_clients = false;      // Adds LimitClients, which makes it a different run.
-  bool has_integrity_clients = false;  // Likewise for IntegrityClients.
-  bool has_progress_clients = false;   // Likewise for ProgressClients.
-  bool has_column_clients = false;     // Likewise for ColumnClients.
-  bool has_mirrors = false;            // So does mirroring the tables.
+  bool has_limit_clients = false;     // Adds LimitClients, which makes it a different run.
+  bool has_progress_clients = false;  // Likewise for ProgressClients.
+  bool has_column_clients = false;    // Likewise for ColumnClients.
+  bool has_mirrors = false;           // So does mirroring the tables.
   bool has_upgrade = false;
-  bool has_topology_changes = false;
   bool skips_invariants = false;  // Lets a defect reach the checks of the clients' history.
 };
 

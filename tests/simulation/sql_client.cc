@@ -76,56 +76,30 @@ Row decode_row(std::string_view body) {
 }  // namespace
 
 Task<> SqlClient::connect(Protocol protocol) {
-  if (should_reconnect()) disconnect();
   while (!is_connected()) {
-    Node& node = draw_node();
-    if (node.process && !node.process->is_stopping()) {
-      co_await connect_to_node(node, protocol);
-    } else {
+    const std::vector<Node*> nodes = cluster_.get_site_nodes(site_);
+    node_ = nodes[context_.random.draw_below(nodes.size())];
+    if (!node_->process || node_->process->is_stopping()) {
       co_await context_.sleep_for(20ms);
+      continue;
     }
+    socket_ = std::make_shared<ClientSocket>();
+    socket_->on_bytes = [this, socket = socket_.get()](std::string_view bytes) {
+      if (socket == socket_.get()) receive_bytes(bytes);
+    };
+    socket_->on_closed = [this, socket = socket_.get()] {
+      if (socket == socket_.get()) disconnect();
+    };
+    connection_id_ = node_->process->accept_connection(socket_);
+    uses_extended_protocol_ = protocol == Protocol::extended || context_.random.draw_chance(0.6);
+    has_requested_cancel_ = false;
+    prepared_names_.clear();
+    input_.clear();
+    context_.trace_event("{} connects to {}", name_, node_->machine.address);
+    std::string startup = prepend_length(encode_integer(protocol_version, 4) +
+                                         "user\0interlock\0database\0interlock\0\0"s);
+    co_await exchange_messages(std::move(startup));
   }
-}
-
-// Most connections outlive a change, so that they keep their plans and their catalog.
-bool SqlClient::should_reconnect() {
-  if (!is_connected() || is_in_transaction_ || is_pinned_) return false;
-  if (cluster_.is_avoided(node_->machine.address)) return context_.random.draw_chance(0.7);
-  const std::uint64_t epoch = cluster_.get_topology().epoch;
-  return std::exchange(known_epoch_, epoch) != epoch && context_.random.draw_chance(0.3);
-}
-
-Node& SqlClient::draw_node() {
-  if (cluster_.has_topology_changes() && !is_pinned_) return cluster_.draw_client_node();
-  const std::vector<Node*> nodes = cluster_.get_site_nodes(site_);
-  return *nodes[context_.random.draw_below(nodes.size())];
-}
-
-void SqlClient::pin_to_site(SiteId site) {
-  disconnect();
-  site_ = site;
-  is_pinned_ = true;
-}
-
-Task<> SqlClient::connect_to_node(Node& node, Protocol protocol) {
-  node_ = &node;
-  site_ = node.machine.address.site;
-  socket_ = std::make_shared<ClientSocket>();
-  socket_->on_bytes = [this, socket = socket_.get()](std::string_view bytes) {
-    if (socket == socket_.get()) receive_bytes(bytes);
-  };
-  socket_->on_closed = [this, socket = socket_.get()] {
-    if (socket == socket_.get()) disconnect();
-  };
-  connection_id_ = node_->process->accept_connection(socket_);
-  uses_extended_protocol_ = protocol == Protocol::extended || context_.random.draw_chance(0.6);
-  has_requested_cancel_ = false;
-  prepared_names_.clear();
-  input_.clear();
-  context_.trace_event("{} connects to {}", name_, node_->machine.address);
-  std::string startup = prepend_length(encode_integer(protocol_version, 4) +
-                                       "user\0interlock\0database\0interlock\0\0"s);
-  co_await exchange_messages(std::move(startup));
 }
 
 void SqlClient::disconnect() {
@@ -242,8 +216,7 @@ void SqlClient::handle_message(char type, std::string_view body) {
       if (field[0] == 'M') response_.error_message = std::string(field.substr(1));
     }
   } else if (type == 'Z') {
-    is_in_transaction_ = body != "I";
-    response_.is_in_transaction = is_in_transaction_;
+    response_.is_in_transaction = body != "I";
     resume_waiter();
   }
 }

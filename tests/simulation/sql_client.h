@@ -37,7 +37,7 @@ struct Response {
 enum class Protocol { random, extended };
 
 // A PostgreSQL client for one site. Each connection uses a random node, and either the simple or
-// the extended protocol. While the topology changes, the client also moves between sites.
+// the extended protocol.
 class SqlClient {
  public:
   SqlClient(Context& context, Cluster& cluster, SiteId site, std::string name)
@@ -46,12 +46,8 @@ class SqlClient {
   SiteId get_site() const { return site_; }
   const std::string& get_name() const { return name_; }
 
-  // Unless it keeps its connection, it tries nodes until one accepts.
+  // Does nothing if connected. Otherwise it tries the site's nodes until one accepts.
   Task<> connect(Protocol protocol = Protocol::random);
-  // Makes one attempt. `node` must be running.
-  Task<> connect_to_node(Node& node, Protocol protocol = Protocol::random);
-  // Disconnects, and uses only `site` from then on.
-  void pin_to_site(SiteId site);
   void disconnect();
   bool is_connected() const { return socket_ != nullptr; }
   // Returns the node of the last connection.
@@ -70,8 +66,6 @@ class SqlClient {
   bool has_requested_cancel() const { return has_requested_cancel_; }
 
  private:
-  bool should_reconnect();
-  Node& draw_node();
   std::string encode_pipeline(const std::vector<Statement>& statements);
   Task<Response> exchange_messages(std::string bytes);
   void receive_bytes(std::string_view bytes);
@@ -80,12 +74,9 @@ class SqlClient {
 
   Context& context_;
   Cluster& cluster_;
-  SiteId site_;
+  const SiteId site_;
   const std::string name_;
 
-  bool is_pinned_ = false;
-  bool is_in_transaction_ = false;
-  std::uint64_t known_epoch_ = 0;
   Node* node_ = nullptr;
   std::shared_ptr<ClientSocket> socket_;
   Process::ConnectionId connection_id_ = 0;

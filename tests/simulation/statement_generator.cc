@@ -18,7 +18,6 @@ constexpr auto reads = std::to_array<std::string_view>({
     "SELECT price FROM @slots WHERE site = $S AND id = $K",
     "SELECT available, stamp FROM @slots WHERE site = $S AND id = $K",
     "SELECT available > 2, price + stamp > 14 FROM @slots WHERE site = $S AND id = $K",
-    "SELECT price FROM @slots WHERE site = $S AND id = $K AND available > $N",
     "SELECT * FROM @slots WHERE site = $S AND id = $I",
     "SELECT fare FROM @fares WHERE site = $S AND id = $K",
     "SELECT sum(available), max(price) FROM @slots WHERE site IN ($S, $T)",

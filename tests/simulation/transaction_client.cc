@@ -15,11 +15,6 @@ constexpr Duration late_batch_bound = 5s;
 // Of the snapshot of speculative statements, unless a fault delays messages or changes clocks.
 constexpr Duration max_mirror_age = 1s;
 
-[[noreturn]] void throw_unexpected_error(const Response& response, std::string_view statement) {
-  throw Violation("unexpected error: \"{}\" received {} {}", statement, response.error_code,
-                  response.error_message);
-}
-
 Step make_fixed_step(std::string text) {
   return {.start = [text = std::move(text)] { return Statement{text}; }};
 }
@@ -35,32 +30,6 @@ bool is_unknown_outcome(const Response& response) {
   return response.error_code == error_code::connection_failure ||
          response.error_code == error_code::admin_shutdown ||
          response.error_code == error_code::statement_completion_unknown;
-}
-
-bool is_site_refused(const Response& response) {
-  return response.error_code == error_code::check_violation &&
-         response.error_message.starts_with("site column");
-}
-
-void check_error(const Response& response, std::string_view statement) {
-  if (response.is_success() || is_retryable_abort(response) || is_unknown_outcome(response)) return;
-  throw_unexpected_error(response, statement);
-}
-
-Task<> end_block(SqlClient& client, bool is_in_transaction) {
-  if (!is_in_transaction || !client.is_connected()) co_return;
-  const Response response = co_await client.execute_query("ROLLBACK");
-  if (!response.is_success()) client.disconnect();
-}
-
-Task<StatementResult> execute_until_success(Context& context, SqlClient& client,
-                                            std::string statement) {
-  while (true) {
-    const Response response = co_await client.execute_query(statement);
-    if (response.is_success()) co_return response.results.at(0);
-    if (!is_retryable_abort(response)) throw_unexpected_error(response, statement);
-    co_await context.sleep_for(100ms);
-  }
 }
 
 TransactionClient::TransactionClient(Context& context, const Scenario& scenario, Cluster& cluster,
@@ -167,11 +136,9 @@ Task<> TransactionClient::run_random_transaction() {
   Random& random = context_.random;
   co_await client_.connect();
   const TransactionNumber number = workload_.add_transaction();
-  // An added site has no items of its own.
-  const SiteId item_site = 1 + (client_.get_site() - 1) % scenario_.get_site_count();
-  std::vector<Step> steps = workload_.draw_steps(number, item_site);
+  std::vector<Step> steps = workload_.draw_steps(number, client_.get_site());
   const bool has_savepoints = random.draw_chance(0.15);
-  if (has_savepoints) workload_.add_savepoints(item_site, steps);
+  if (has_savepoints) workload_.add_savepoints(client_.get_site(), steps);
   if (random.draw_chance(0.2)) {
     Step read_id = make_fixed_step("SELECT pg_current_xact_id()");
     read_id.on_result = [this, number](const StatementResult& result) {
@@ -206,9 +173,7 @@ Task<> TransactionClient::run_transaction(TransactionNumber number, std::vector<
       workload_.get_history().transactions[number].snapshot_time;
   if (!snapshot_time) snapshot_time = start_time;
   workload_.get_history().transactions[number].home_site = client_.get_site();
-  // A batch that commits needs one round, unless it finds its rows through global keys.
-  const bool is_one_round = ending == Ending::implicit_commit && !scenario_.has_topology_changes;
-  if (scenario_.has_mirrors && !is_one_round &&
+  if (scenario_.has_mirrors && ending != Ending::implicit_commit &&
       !workload_.get_history().transactions[number].is_declared_read_only) {
     workload_.get_history().transactions[number].mirror_time =
         cluster_.find_last_undisturbed_time(start_time) - max_mirror_age;
@@ -295,8 +260,7 @@ void TransactionClient::schedule_interruption() {
 void TransactionClient::check_answer(TransactionNumber number, const Response& response,
                                      TimePoint start_time, bool has_commit) const {
   const SiteId site = client_.get_site();
-  const bool has_home_fault = !cluster_.is_undisturbed_since(site, site, start_time) ||
-                              !cluster_.is_active(client_.get_node()->machine.address);
+  const bool has_home_fault = !cluster_.is_undisturbed_since(site, site, start_time);
   bool is_allowed = response.is_success() || is_retryable_abort(response);
   if (response.error_code == error_code::query_canceled) {
     is_allowed = client_.has_requested_cancel();
@@ -304,8 +268,6 @@ void TransactionClient::check_answer(TransactionNumber number, const Response& r
     is_allowed = has_commit && has_home_fault;
   } else if (is_unknown_outcome(response)) {
     is_allowed = has_interrupted_ || has_home_fault;
-  } else if (is_site_refused(response)) {
-    is_allowed = scenario_.has_topology_changes;  // The availability probe checks this refusal.
   }
   if (!is_allowed) {
     throw Violation("unexpected error: T{} received {} {}", number, response.error_code,
@@ -321,11 +283,6 @@ Task<bool> TransactionClient::query_status(KnownTransaction transaction) {
   }
   const Response response = co_await status_client_.execute_batch(std::move(statements));
   if (is_retryable_abort(response) || is_unknown_outcome(response)) co_return false;
-  const SiteId home_site = workload_.get_history().transactions[transaction.number].home_site;
-  if (response.error_code == error_code::invalid_parameter_value &&
-      cluster_.get_topology().get_site(home_site).state == kv::SiteState::retired) {
-    co_return true;
-  }
   const std::string status =
       response.is_success() ? response.results.at(0).rows.at(0).at(0) : response.error_message;
   ++context_.statistics["pg_xact_status: " + status];

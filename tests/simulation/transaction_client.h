@@ -18,15 +18,6 @@ struct KnownTransaction {
 bool is_retryable_abort(const Response& response);
 // True if `response` leaves the outcome of a commit unknown.
 bool is_unknown_outcome(const Response& response);
-// True if `response` refuses a row because its site column does not name an active site.
-bool is_site_refused(const Response& response);
-// Throws Violation unless `response` is a success, a retryable abort or an unknown outcome.
-void check_error(const Response& response, std::string_view statement);
-// Rolls back the transaction of `client`, if `is_in_transaction`.
-Task<> end_block(SqlClient& client, bool is_in_transaction);
-// Retries `statement` after each retryable abort. Throws Violation for any other error.
-Task<StatementResult> execute_until_success(Context& context, SqlClient& client,
-                                            std::string statement);
 
 // Runs the workload's transactions in every client style, and checks each answer's timing and
 // error code. Throws Violation.
@@ -59,7 +50,7 @@ class TransactionClient {
   void schedule_interruption();
   void check_answer(TransactionNumber number, const Response& response, TimePoint start_time,
                     bool has_commit) const;
-  // Returns true if the answer was definite, or the home site is retired.
+  // Returns true if the answer was definite.
   Task<bool> query_status(KnownTransaction transaction);
 
   Context& context_;

@@ -1,5 +1,5 @@
 // Measures one node's stores under the accesses of the booking workload.
-// Usage: storage_benchmark NEW_DIRECTORY [ROW_COUNT [BOOKING_COUNT [mirror]]]
+// Usage: storage_benchmark NEW_DIRECTORY [ROW_COUNT [BOOKING_COUNT]]
 #include <fmt/format.h>
 #include <sys/resource.h>
 
@@ -60,20 +60,12 @@ std::string make_row(std::uint64_t id, std::uint64_t version) {
   return row;
 }
 
-// A mirror is one of 7 that share the default memory.
-RowStoreOptions make_options(bool is_mirror) {
-  if (!is_mirror) return {};
-  return {.memory_bytes = RowStoreOptions().memory_bytes / 7, .on_derived_failure = stop_process};
-}
-
 class Benchmark {
  public:
-  Benchmark(const std::filesystem::path& directory, std::uint64_t row_count, bool is_mirror)
-      : bookings_per_checkpoint_(is_mirror ? 16'000 : 50'000),
-        checkpoint_delay_(is_mirror ? 300ms : 0ms),
-        slot_count_(row_count * 3 / 4),
+  Benchmark(const std::filesystem::path& directory, std::uint64_t row_count)
+      : slot_count_(row_count * 3 / 4),
         customer_count_(row_count / 4),
-        rows_(open_row_store(directory / "rows", make_options(is_mirror), run_callback)),
+        rows_(open_row_store(directory / "rows", {}, run_callback)),
         log_(open_log_store(directory / "log", {}, run_callback)) {}
 
   void load_rows() {
@@ -105,9 +97,7 @@ class Benchmark {
       const double start = read_seconds(CLOCK_MONOTONIC);
       rows_->apply_writes(std::move(batch));
       max_apply_seconds = std::max(max_apply_seconds, read_seconds(CLOCK_MONOTONIC) - start);
-      if (booking % bookings_per_checkpoint_ != 0) continue;
-      save_checkpoint();
-      std::this_thread::sleep_for(checkpoint_delay_);
+      if (booking % 50'000 == 0) save_checkpoint();
     }
     fmt::print("slowest apply_writes: {:.2f} ms\n", max_apply_seconds * 1e3);
   }
@@ -152,9 +142,6 @@ class Benchmark {
     done_.acquire();
   }
 
-  const std::uint64_t bookings_per_checkpoint_;
-  // Without it compactions fall behind, and then merge more files at once than at a real rate.
-  const Duration checkpoint_delay_;
   const std::uint64_t slot_count_;
   const std::uint64_t customer_count_;
   Random random_{1};
@@ -169,19 +156,17 @@ class Benchmark {
 int main(int argument_count, char** arguments) {
   using interlock::storage::measure_phase;
   if (argument_count < 2 || std::filesystem::exists(arguments[1])) {
-    fmt::print(stderr,
-               "usage: storage_benchmark NEW_DIRECTORY [ROW_COUNT [BOOKING_COUNT [mirror]]]\n");
+    fmt::print(stderr, "usage: storage_benchmark NEW_DIRECTORY [ROW_COUNT [BOOKING_COUNT]]\n");
     return 2;
   }
   const std::uint64_t row_count = argument_count > 2 ? std::stoull(arguments[2]) : 40'000'000;
   const std::uint64_t booking_count = argument_count > 3 ? std::stoull(arguments[3]) : 1'500'000;
-  interlock::storage::Benchmark benchmark(
-      arguments[1], row_count, argument_count > 4 && std::string_view(arguments[4]) == "mirror");
+  interlock::storage::Benchmark benchmark(arguments[1], row_count);
   measure_phase("log syncs", 20'000, [&] { benchmark.append_entries(20'000); });
   measure_phase("loaded rows", row_count, [&] { benchmark.load_rows(); });
   measure_phase("follower bookings", booking_count,
                 [&] { benchmark.run_bookings(booking_count, false); });
-  measure_phase("leader bookings", booking_count / 8,
-                [&] { benchmark.run_bookings(booking_count / 8, true); });
+  measure_phase("leader bookings", booking_count,
+                [&] { benchmark.run_bookings(booking_count, true); });
   measure_phase("scanned rows", row_count * 3 / 4, [&] { benchmark.scan_slots(); });
 }

@@ -15,7 +15,7 @@
 namespace interlock::support {
 
 // A view of a map, with no locks and no rollback.
-class MapView : public kv::LocklessView, public kv::RowReader {
+class MapView : public kv::TransactionView, public kv::RowReader {
  public:
   void charge_work(kv::Work) override {}
   bool read_row(std::string_view key, std::string& row) const override {
@@ -78,6 +78,16 @@ class MapView : public kv::LocklessView, public kv::RowReader {
                          kv::RowVisitor visitor) override {
     scan_rows(range, access, order, visitor);
   }
+  bool peek_row(std::string_view key, std::string& row) override {
+    return read_row(key, kv::Access::shared, row);
+  }
+  void peek_rows(const kv::KeyRange& range, kv::ScanOrder order, kv::RowVisitor visitor) override {
+    scan_rows(range, kv::Access::shared, order, visitor);
+  }
+  bool claim_row(std::string_view key, kv::Access access, std::string& row) override {
+    return read_row(key, access, row);
+  }
+  void refuse_waits() override {}
 
   bool reserve_row(std::string_view, const kv::Reservation&) override { return false; }
   void update_row(std::string_view key, std::string_view old_row,

@@ -79,9 +79,10 @@ class Simulation {
     }
     for (const Site& site : sites_) {
       for (const Client& client : site.clients) {
-        if (client.retry_count > 0) result_.bookings.push_back(client.times);
+        if (client.retry_count > 0) record_latency(client);
       }
     }
+    std::ranges::sort(result_.latencies_ms);
     is_stopping_ = true;
     context_.loop.run_until([this] { return running_count_ == 0; }, 60s);
     if (failure_) throw Violation(*failure_);
@@ -93,7 +94,7 @@ class Simulation {
 
  private:
   struct Client {
-    BookingTimes times;
+    TimePoint first_attempt_time;
     int retry_count = 0;
   };
 
@@ -192,12 +193,12 @@ class Simulation {
         co_await context_.sleep_for(1s);
         continue;
       }
-      client.times = {get_elapsed_s()};
+      client.first_attempt_time = context_.get_time();
       if (settings.offered_rate > 0) {
         site.next_arrival_time += context_.draw_exponential(
             from_milliseconds(1000 / (settings.offered_rate * scenario_.scale)));
-        client.times.first_attempt_s = (site.next_arrival_time - start_time_) / 1.0s;
-        co_await context_.sleep_for(site.next_arrival_time - context_.get_time());
+        client.first_attempt_time = site.next_arrival_time;
+        co_await context_.sleep_for(client.first_attempt_time - context_.get_time());
       }
       const Booking booking = site.workload.draw_booking(
           site_index + 1, context_.get_time() - start_time_, site.random);
@@ -261,17 +262,18 @@ class Simulation {
     co_return response;
   }
 
-  void record_response(Site& site, Client& client, const Booking& booking,
+  void record_response(Site& site, const Client& client, const Booking& booking,
                        const Response& response) {
+    const bool is_measured =
+        !is_stopping_ && context_.get_time() >= start_time_ + scenario_.warmup_s * 1s;
     if (response.is_success()) {
       acknowledged_slot_count_ += booking.slot_count;
       site.sample.commit_count += 1 / scenario_.scale;
-      client.times.commit_s = get_elapsed_s();
-      if (!is_stopping_) result_.bookings.push_back(client.times);
+      if (is_measured) record_latency(client);
       return;
     }
     site.sample.abort_count += 1 / scenario_.scale;
-    client.times.first_abort_s = std::min(client.times.first_abort_s, get_elapsed_s());
+    if (is_measured) result_.abort_counts[response.error_code] += 1 / scenario_.scale;
     if (response.error_code == error_code::connection_failure ||
         response.error_code == error_code::statement_completion_unknown) {
       unknown_slot_count_ += booking.slot_count;
@@ -280,7 +282,10 @@ class Simulation {
     }
   }
 
-  double get_elapsed_s() const { return (context_.get_time() - start_time_) / 1.0s; }
+  void record_latency(const Client& client) {
+    result_.latencies_ms.push_back(
+        to_milliseconds(context_.get_time() - client.first_attempt_time));
+  }
 
   // The views are empty or fail while a site is unreachable.
   Task<> observe_views() {
@@ -316,7 +321,8 @@ class Simulation {
         if (client.retry_count == 0) continue;
         sample.retrying_count += 1 / scenario_.scale;
         sample.oldest_retrying_s =
-            std::max(sample.oldest_retrying_s, get_elapsed_s() - client.times.first_attempt_s);
+            std::max(sample.oldest_retrying_s,
+                     to_milliseconds(context_.get_time() - client.first_attempt_time) / 1000);
       }
     }
   }
@@ -363,39 +369,23 @@ class Simulation {
   SimulationResult result_;
 };
 
-double compute_rate(const SimulationResult& result, double SiteSample::* count, int begin_s,
-                    int end_s, std::optional<std::size_t> site_index) {
-  double sum = 0;
-  for (int second = begin_s; second < end_s; ++second) {
-    const std::vector<SiteSample>& samples = result.samples.at(second);
-    for (std::size_t index = 0; index < samples.size(); ++index) {
-      if (site_index.value_or(index) == index) sum += samples[index].*count;
-    }
-  }
-  return sum / (end_s - begin_s);
-}
-
 }  // namespace
 
 double SimulationResult::get_commit_rate(int begin_s, int end_s,
                                          std::optional<std::size_t> site_index) const {
-  return compute_rate(*this, &SiteSample::commit_count, begin_s, end_s, site_index);
-}
-
-double SimulationResult::get_abort_rate(int begin_s, int end_s) const {
-  return compute_rate(*this, &SiteSample::abort_count, begin_s, end_s, std::nullopt);
-}
-
-double SimulationResult::get_latency_ms(int begin_s, int end_s, double quantile) const {
-  std::vector<double> latencies_s;
-  for (const auto& [first_attempt_s, first_abort_s, commit_s] : bookings) {
-    if (commit_s < begin_s || std::min(first_abort_s, commit_s) >= end_s) continue;
-    latencies_s.push_back(std::min<double>(commit_s, end_s) - first_attempt_s);
+  double commit_count = 0;
+  for (int second = begin_s; second < end_s; ++second) {
+    for (std::size_t index = 0; index < samples[second].size(); ++index) {
+      if (site_index.value_or(index) == index) commit_count += samples[second][index].commit_count;
+    }
   }
-  if (latencies_s.empty()) return 0;
-  std::ranges::sort(latencies_s);
-  const double index = quantile * static_cast<double>(latencies_s.size() - 1);
-  return 1000 * latencies_s[static_cast<std::size_t>(index)];
+  return commit_count / (end_s - begin_s);
+}
+
+double SimulationResult::get_latency_ms(double quantile) const {
+  if (latencies_ms.empty()) return 0;
+  const double index = quantile * static_cast<double>(latencies_ms.size() - 1);
+  return latencies_ms[static_cast<std::size_t>(index)];
 }
 
 SimulationResult run_simulation(const Scenario& scenario) {

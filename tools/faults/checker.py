@@ -6,14 +6,11 @@ from typing import Any
 
 from faults.client import CHECK_VIOLATION, UNKNOWN_OUTCOME_CODES
 from faults.connection import RETRYABLE_CODES
-from faults.history import (BookingRun, Fault, FinalState, Record, SequenceValue, StatusAnswer,
-                            Transaction, select_records)
+from faults.history import (BookingRun, Fault, FinalState, Record, StatusAnswer, Transaction,
+                            select_records)
 from faults.isolation import Anomaly, IsolationChecker
 
 MAX_ANSWER_SECONDS = 30
-# A hang ends in 40001 at the 25 s deadline, which is within MAX_ANSWER_SECONDS. This limit excludes
-# the time for which a transaction waits for one fault of another node.
-MAX_STALL_SECONDS = 10
 NODE_FAILURE_CODES = (*UNKNOWN_OUTCOME_CODES, "57P01", "57014")
 # pgbench prints no SQLSTATE. This matches a server error other than 40003, 57P01 and 57014.
 UNEXPECTED_BOOKING_ERROR = re.compile(
@@ -24,7 +21,6 @@ class Checker:
     def __init__(self, records: list[Record]) -> None:
         self._transactions = select_records(records, Transaction)
         self._answers = select_records(records, StatusAnswer)
-        self._sequence_values = select_records(records, SequenceValue)
         self._faults = select_records(records, Fault)
         self._booking_runs = select_records(records, BookingRun)
         self._final_state, = select_records(records, FinalState)
@@ -32,7 +28,7 @@ class Checker:
 
     def find_anomalies(self) -> list[Anomaly]:
         return [*self._isolation.find_anomalies(), *self._check_answers(), *self._check_statuses(),
-                *self._check_bookings(), *self._check_final_keys(), *self._check_sequence(),
+                *self._check_bookings(),
                 *(("leftover", leftover) for leftover in self._final_state.leftovers)]
 
     def summarize_history(self) -> dict[str, Any]:
@@ -51,7 +47,6 @@ class Checker:
             "refused_sales": sum(take.is_refused for item in transactions
                                  for take in item.select_operations("take")),
             "statuses": collections.Counter(answer.status for answer in self._answers),
-            "sequence_values": len(self._sequence_values),
             "slowest_answer_seconds": round(max(
                 (item.end_time - item.start_time for item in transactions
                  if not self._has_fault(item.endpoint, item.start_time, item.end_time)),
@@ -63,18 +58,11 @@ class Checker:
         return any(endpoint in fault.endpoints and fault.start_time <= end_time
                    and start_time <= fault.end_time for fault in self._faults)
 
-    def _get_longest_fault_overlap(self, item: Transaction) -> float:
-        return max([0, *(min(fault.end_time, item.end_time) - max(fault.start_time, item.start_time)
-                         for fault in self._faults if fault.may_stall)])
-
     def _check_answers(self) -> Iterator[Anomaly]:
         for item in self._transactions:
-            duration_seconds = item.end_time - item.start_time
-            if not self._has_fault(item.endpoint, item.start_time, item.end_time):
-                if duration_seconds > MAX_ANSWER_SECONDS:
-                    yield "late_answer", str(item)
-                elif duration_seconds - self._get_longest_fault_overlap(item) > MAX_STALL_SECONDS:
-                    yield "stall", str(item)
+            if (item.end_time - item.start_time > MAX_ANSWER_SECONDS
+                    and not self._has_fault(item.endpoint, item.start_time, item.end_time)):
+                yield "late_answer", str(item)
             if item.error_code in ("", CHECK_VIOLATION, *RETRYABLE_CODES):
                 continue
             if (item.error_code not in NODE_FAILURE_CODES
@@ -103,22 +91,6 @@ class Checker:
                     answer.status == "in progress" and answer.start_time > end_time
                     for answer in answers[item.server_id]):
                 yield "wrong_status", f"{answers[item.server_id]} for {item}"
-
-    def _check_final_keys(self) -> Iterator[Anomaly]:
-        """A row that has moved between sites must exist exactly once."""
-        state = self._final_state
-        row_counts = collections.Counter(tuple(row[:-1]) for row in (*state.lists, *state.stocks))
-        for key, row_count in row_counts.items():
-            if row_count > 1:
-                yield "duplicate_write", f"key {key} has {row_count} rows"
-        if len(state.stocks) < state.initial_stock_count:
-            yield "lost_write", f"{len(state.stocks)} of {state.initial_stock_count} stocks remain"
-
-    def _check_sequence(self) -> Iterator[Anomaly]:
-        first_answers: dict[int, SequenceValue] = {}
-        for answer in self._sequence_values:
-            if (first_answer := first_answers.setdefault(answer.value, answer)) is not answer:
-                yield "reused_value", f"{first_answer} and {answer}"
 
     def _check_bookings(self) -> Iterator[Anomaly]:
         if not self._booking_runs:

@@ -2,18 +2,16 @@
 import collections
 import contextlib
 import itertools
-import json
 import random
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
-from pathlib import Path
 
 import psycopg
 
 from faults.connection import Answer, Connection, Result
-from faults.history import (LISTS_PER_GROUP, REPLICATED_SITE, Operation, Record, SequenceValue,
-                            StatusAnswer, Transaction, get_time)
+from faults.history import (LISTS_PER_GROUP, Operation, Record, StatusAnswer, Transaction,
+                            get_time)
 
 GROUP_COUNT = 600
 ACTIVE_GROUP_COUNT = 4  # One is replaced each second, which keeps the lists short.
@@ -22,40 +20,25 @@ MAX_TRANSACTIONS_PER_CLIENT = 10**6
 CHECK_VIOLATION = "23514"
 DIVISION_BY_ZERO = "22012"
 UNKNOWN_OUTCOME_CODES = ("40003", "closed", "timeout")
-FEATURES = ("savepoints", "read_only", "stale_reads", "mirrors", "replicated", "sequences")
+FEATURES = ("savepoints", "read_only", "stale_reads", "mirrors")
 
 
 @dataclass(frozen=True)
 class Target:
     """A cluster, and the tables of one run in it."""
-    endpoints: list[list[str]]  # host:port of each node of each founding site.
+    endpoints: list[list[str]]  # host:port of each node of each site.
     table_prefix: str
     start_time: float
     features: tuple[str, ...] = ()  # A subset of FEATURES.
-    # Set if the topology changes. This file then has the endpoints of the active sites, and the
-    # tables' site column is `host`, so that a row can move and keep its key.
-    endpoints_path: Path | None = None
 
     @property
     def sites(self) -> range:
         return range(1, len(self.endpoints) + 1)
 
-    def load_endpoints(self) -> dict[int, list[str]]:
-        if self.endpoints_path and self.endpoints_path.exists():
-            return dict(json.loads(self.endpoints_path.read_text()))
-        return dict(enumerate(self.endpoints, 1))
-
-    def save_endpoints(self, endpoints: dict[int, list[str]]) -> None:
-        """Passes `endpoints` to the client processes, and to all users of `self.endpoints`."""
-        assert self.endpoints_path
-        for site in self.sites:
-            self.endpoints[site - 1][:] = endpoints[site]
-        temporary_path = self.endpoints_path.with_suffix(".tmp")
-        temporary_path.write_text(json.dumps(list(endpoints.items())))
-        temporary_path.replace(self.endpoints_path)
-
-    def connect(self, site: int) -> Connection:
-        return Connection(self.endpoints[site - 1])
+    def connect(self, site: int, first_node_index: int = 0) -> Connection:
+        endpoints = self.endpoints[site - 1]
+        index = first_node_index % len(endpoints)
+        return Connection(endpoints[index:] + endpoints[:index])
 
 
 def parse_elements(text: str | None) -> list[int]:
@@ -70,34 +53,25 @@ class Client:
         self._creation_time = get_time()
         self._recent_ids = recent_ids
         self._random = random.Random(index)
-        self._home_site = 0  # Of the current connection.
+        self._node_index, site_index = divmod(index, len(target.sites))
+        self._home_site = site_index + 1
         self._numbers = itertools.count(index * MAX_TRANSACTIONS_PER_CLIENT)
         self._records: list[Record] = []
 
     def run_until(self, is_stopped: Callable[[], bool]) -> list[Record]:
         while not is_stopped():
             try:
-                connection = self._connect()
+                connection = self._target.connect(self._home_site, self._node_index)
             except psycopg.OperationalError:
                 time.sleep(0.1)
                 continue
             with contextlib.closing(connection):
                 # Reconnecting takes the client back to its own node after a restart.
-                while (connection.is_open() and not is_stopped() and self._random.random() > 0.02
-                       and self._home_site in self._target.load_endpoints()):
+                while connection.is_open() and not is_stopped() and self._random.random() > 0.02:
                     self._run_transaction(connection)
                     if self._recent_ids and self._random.random() < 0.3:
                         self._ask_status(connection, self._random.choice(self._recent_ids))
-                    if self._draw_feature("sequences", 0.2):
-                        self._ask_sequence_value(connection)
         return self._records
-
-    def _connect(self) -> Connection:
-        sites = list(self._target.load_endpoints().items())
-        node_index, site_index = divmod(self._index, len(sites))
-        self._home_site, endpoints = sites[site_index]
-        node_index %= len(endpoints)
-        return Connection(endpoints[node_index:] + endpoints[:node_index])
 
     def _draw_feature(self, feature: str, probability: float) -> bool:
         return feature in self._target.features and self._random.random() < probability
@@ -109,7 +83,7 @@ class Client:
         return (first_group + self._random.randrange(ACTIVE_GROUP_COUNT)) % GROUP_COUNT
 
     def _draw_site(self) -> int:
-        is_local = self._random.random() < 0.4 and self._home_site in self._target.sites
+        is_local = self._random.random() < 0.4
         return self._home_site if is_local else self._random.choice(self._target.sites)
 
     def _draw_operations(self, number: int) -> list[Operation]:
@@ -131,10 +105,6 @@ class Client:
                 Operation("append" if draw.random() < 0.5 else "read", self._draw_site(), group,
                           draw.randrange(LISTS_PER_GROUP))
                 for _ in range(draw.randint(1, 4))]
-        if shape >= 0.35 and self._draw_feature("replicated", 0.2):
-            operations[0].site = REPLICATED_SITE
-            if draw.random() < 0.7:  # An added site has the older groups only from its copy.
-                operations[0].group = draw.randint(0, group)
         draw.shuffle(operations)
         for index, operation in enumerate(operations):
             if operation.kind == "append":
@@ -144,8 +114,6 @@ class Client:
     def _build_statement(self, operation: Operation, allows_guard: bool) -> str:
         lists, stocks = f"{self._target.table_prefix}_lists", f"{self._target.table_prefix}_stocks"
         site, group, row, value = *operation.list_key, operation.value
-        if site == REPLICATED_SITE:
-            lists = f"{self._target.table_prefix}_replicated"
         in_group = f"WHERE site = {site} AND group_id = {group}"
         is_variant = self._random.random() < 0.3
         match operation.kind:
@@ -195,11 +163,9 @@ class Client:
         elif operation.kind == "audit":
             operation.available = int(str(result.rows[0][0]))
         elif operation.kind != "append":
-            lists: dict[str | None, list[int]] = collections.defaultdict(list)
-            for row_id, text in result.rows:  # A duplicated row gives a list that never existed.
-                lists[row_id].extend(parse_elements(text))
+            lists = {row_id: parse_elements(text) for row_id, text in result.rows}
             rows = range(LISTS_PER_GROUP) if operation.kind == "scan" else [operation.row]
-            operation.lists = [lists[str(row)] for row in rows]
+            operation.lists = [lists.get(str(row), []) for row in rows]
 
     def _run_transaction(self, connection: Connection) -> None:
         number = next(self._numbers)
@@ -255,7 +221,7 @@ class Client:
             prefix = []
             for operation, result in zip(operations, results):
                 self._store_result(operation, result)
-            if answer.error_code == CHECK_VIOLATION and "site column" not in answer.error_message:
+            if answer.error_code == CHECK_VIOLATION:
                 transaction.select_operations("take")[0].is_refused = True
             if is_last and ending == "COMMIT":
                 if len(results) > len(operations):
@@ -268,13 +234,8 @@ class Client:
 
     def _send_reads_without_block(self, connection: Connection, transaction: Transaction,
                                   is_pipelined: bool) -> Answer:
-        statements = [self._build_statement(operation, allows_guard=False)
-                      for operation in transaction.operations]
-        # With global keys a batch takes several rounds, so one that locks rows speculates.
-        transaction.may_speculate = (
-            "mirrors" in self._target.features and self._target.endpoints_path is not None
-            and any(statement.endswith("FOR UPDATE") for statement in statements))
-        answer = connection.execute_batch(statements, is_pipelined)
+        answer = connection.execute_batch([self._build_statement(operation, allows_guard=False)
+                                           for operation in transaction.operations], is_pipelined)
         for operation, result in zip(transaction.operations, answer.results):
             self._store_result(operation, result)
         if not answer.error_code:
@@ -285,8 +246,3 @@ class Client:
         start_time = get_time()
         for result in connection.execute_batch([f"SELECT pg_xact_status({server_id})"]).results:
             self._records.append(StatusAnswer(server_id, start_time, result.rows[0][0]))
-
-    def _ask_sequence_value(self, connection: Connection) -> None:
-        statement = f"SELECT nextval('{self._target.table_prefix}_sequence')"
-        for result in connection.execute_batch([statement]).results:
-            self._records.append(SequenceValue(int(str(result.rows[0][0])), connection.endpoint))

@@ -10,10 +10,9 @@ import time
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, Literal, TypeVar, get_args
+from typing import Any, Literal, TypeVar
 
 LISTS_PER_GROUP = 6
-REPLICATED_SITE = 0  # In the key of a list that is in the replicated table.
 UNIX_TIME_OFFSET = time.time() - time.monotonic()
 
 ListKey = tuple[int, int, int]  # Site, group and row.
@@ -68,7 +67,7 @@ class Transaction:
     server_id: int | None = None  # From pg_current_xact_id().
     max_staleness_seconds: int = 0
     home_site: int = 0
-    may_speculate: bool = False  # It uses mirrored tables in several rounds, and may write.
+    may_speculate: bool = False  # It is a block on mirrored tables, and not READ ONLY.
 
     def __post_init__(self) -> None:
         operations: list[Any] = self.operations
@@ -88,20 +87,12 @@ class StatusAnswer:
 
 
 @dataclass
-class SequenceValue:
-    """An answer of nextval()."""
-    value: int
-    endpoint: str
-
-
-@dataclass
 class Fault:
     """Only the clients of `endpoints` may lose their connection or get no definite answer."""
     name: str
     start_time: float
     end_time: float
     endpoints: list[str]
-    may_stall: bool = True  # Whether any transaction may wait for its end.
 
 
 @dataclass
@@ -123,11 +114,11 @@ class FinalState:
     stocks: list[tuple[int, int, int]]  # A GroupKey and its stock.
     leftovers: list[str] = field(default_factory=list)  # Locks and unfinished transactions.
     booking_totals: list[int] = field(default_factory=list)  # Growth of workload.read_totals().
-    initial_stock_count: int = 0
 
 
-Record = Transaction | StatusAnswer | SequenceValue | Fault | BookingRun | FinalState
-RECORD_TYPES = {record_type.__name__: record_type for record_type in get_args(Record)}
+Record = Transaction | StatusAnswer | Fault | BookingRun | FinalState
+RECORD_TYPES = {record_type.__name__: record_type
+                for record_type in (Transaction, StatusAnswer, Fault, BookingRun, FinalState)}
 T = TypeVar("T")
 
 

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from faults.history import Fault, get_time
-from local_cluster import EXECUTABLE, LocalCluster, get_endpoint, wait_until
+from local_cluster import EXECUTABLE, LocalCluster, get_endpoint
 
 Node = dict[str, Any]  # An entry of `interlock local status`.
 
@@ -20,8 +20,7 @@ def list_endpoints(cluster: LocalCluster) -> list[list[str]]:
 
 
 def export_credentials(cluster: LocalCluster) -> None:
-    environment = cluster.get_environment(cluster.sites[0])
-    os.environ.update({name: value for name, value in environment.items()
+    os.environ.update({name: value for name, value in cluster.get_environment().items()
                        if name in ("PGUSER", "PGPASSWORD", "PGDATABASE")})
 
 
@@ -30,27 +29,18 @@ class Injector:
         self.cluster = cluster
         self.faults: list[Fault] = []
         self._upgraded_endpoints: set[str] = set()
-        self.retiring_site: int | None = None  # Its nodes may exit before a fault finds them.
-
-    def list_sites(self) -> list[int]:
-        return [site for site in self.cluster.sites if site != self.retiring_site]
 
     def get_follower(self, site: int) -> Node:
         self.cluster.wait_for_leader(site)
-        return wait_until(lambda: [node for node in self.cluster.get_nodes(site)[1:]
-                                   if node["is_serving"]])[-1]
+        return self.cluster.get_nodes(site)[-1]
 
     def run_command(self, command: str, *nodes: Node) -> None:
-        """Runs `interlock local COMMAND` for all `nodes` at once, unless they have been removed."""
+        """Runs `interlock local COMMAND` for all `nodes` at once."""
         def run_for_node(node: Node) -> None:
             cluster = self.cluster
             if get_endpoint(node) in self._upgraded_endpoints:
                 cluster = dataclasses.replace(cluster, executable=EXECUTABLE)
-            try:
-                cluster.run_command(command, site=node["site"], node=node["node"])
-            except RuntimeError:
-                if get_endpoint(node) in map(get_endpoint, cluster.get_nodes(node["site"])):
-                    raise
+            cluster.run_command(command, site=node["site"], node=node["node"])
 
         with ThreadPoolExecutor(len(nodes)) as executor:
             list(executor.map(run_for_node, nodes))

@@ -19,32 +19,22 @@ LEFTOVER_TIMEOUT_SECONDS = 30
 STATUS_BATCH_SIZE = 100
 
 
-def create_target(endpoints: list[list[str]], features: tuple[str, ...],
-                  endpoints_path: Path | None) -> Target:
+def create_target(endpoints: list[list[str]], features: tuple[str, ...]) -> Target:
     """Creates the tables for one run."""
-    target = Target(endpoints, f"history_{uuid.uuid4().hex[:8]}", get_time(), features,
-                    endpoints_path)
-    storage = (f"site_column = '{'host' if endpoints_path else 'site'}'"
-               + (", mirrored = true" if "mirrors" in features else ""))
-    host_column = ", host integer NOT NULL DEFAULT interlock_home_site()" if endpoints_path else ""
+    target = Target(endpoints, f"history_{uuid.uuid4().hex[:8]}", get_time(), features)
+    storage = "site_column = 'site'" + (", mirrored = true" if "mirrors" in features else "")
     lists, stocks = f"{target.table_prefix}_lists", f"{target.table_prefix}_stocks"
-    stock_rows = ", ".join(f"({site}, {group}, {get_capacity(site, group)}"
-                           + (f", {site})" if endpoints_path else ")")
+    stock_rows = ", ".join(f"({site}, {group}, {get_capacity(site, group)})"
                            for site in target.sites for group in range(GROUP_COUNT))
     with contextlib.closing(target.connect(1)) as connection:
         for statement in (
                 f"CREATE TABLE {lists} (site integer, group_id integer, id integer, "
-                f"indexed_group_id integer, elements text{host_column}, "
-                f"PRIMARY KEY (site, group_id, id)) WITH ({storage})",
+                "indexed_group_id integer, elements text, PRIMARY KEY (site, group_id, id)) "
+                f"WITH ({storage})",
                 f"CREATE INDEX IF NOT EXISTS {lists}_index ON {lists} (indexed_group_id)",
                 f"CREATE TABLE {stocks} (site integer, group_id integer, "
-                f"available integer CHECK (available >= 0){host_column}, "
-                f"PRIMARY KEY (site, group_id)) WITH ({storage})",
-                f"CREATE TABLE {target.table_prefix}_replicated (site integer, group_id integer, "
-                "id integer, indexed_group_id integer, elements text, "
-                "PRIMARY KEY (site, group_id, id), UNIQUE (indexed_group_id, id)) "
-                "WITH (replicated = true)",
-                f"CREATE SEQUENCE {target.table_prefix}_sequence",
+                "available integer CHECK (available >= 0), PRIMARY KEY (site, group_id)) "
+                f"WITH ({storage})",
                 f"INSERT INTO {stocks} VALUES {stock_rows}"):
             connection.fetch_rows(statement)
     return target
@@ -85,14 +75,14 @@ def run_clients(target: Target, clients_per_node: int, process_count: int,
         raise RuntimeError("a client process failed, so the history is incomplete")
 
 
-def find_leftovers(connection: Connection, sites: list[int]) -> list[str]:
+def find_leftovers(connection: Connection, sites: range) -> list[str]:
     counts = {int(str(site)): values for site, *values in connection.fetch_rows(
         "SELECT site, locks, prepared_transactions, active_transactions FROM interlock_sites")}
     return [f"site {site} has [locks, prepared, active transactions] = {counts.get(site)}"
             for site in sites if counts.get(site) != ["0", "0", "0"]]
 
 
-def wait_for_quiescence(connection: Connection, sites: list[int]) -> list[str]:
+def wait_for_quiescence(connection: Connection, sites: range) -> list[str]:
     """Returns the leftovers that remain after LEFTOVER_TIMEOUT_SECONDS."""
     deadline = get_time() + LEFTOVER_TIMEOUT_SECONDS
     while (leftovers := find_leftovers(connection, sites)) and get_time() < deadline:
@@ -103,31 +93,25 @@ def wait_for_quiescence(connection: Connection, sites: list[int]) -> list[str]:
 def read_final_state(target: Target) -> FinalState:
     """Requires that all clients have stopped and that every site serves."""
     with contextlib.closing(target.connect(1)) as connection:
-        leftovers = wait_for_quiescence(connection, list(target.load_endpoints()))
-        lists = connection.fetch_rows(*(
-            f"SELECT site, group_id, id, elements FROM {target.table_prefix}_{table}"
-            for table in ("lists", "replicated")))
-        stocks = connection.fetch_rows(
-            f"SELECT site, group_id, available FROM {target.table_prefix}_stocks")
+        leftovers = wait_for_quiescence(connection, target.sites)
+        lists = connection.fetch_rows(
+            f"SELECT site, group_id, id, elements FROM {target.table_prefix}_lists")
+        stocks = connection.fetch_rows(f"SELECT * FROM {target.table_prefix}_stocks")
     return FinalState(
         get_time(),
         [(int(str(site)), int(str(group)), int(str(row)), parse_elements(text))
          for site, group, row, text in lists],
         [(int(str(site)), int(str(group)), int(str(stock))) for site, group, stock in stocks],
-        leftovers, initial_stock_count=len(target.sites) * GROUP_COUNT)
+        leftovers)
 
 
 def ask_final_statuses(target: Target, directory: Path) -> list[StatusAnswer]:
-    """Asks for the status of every recorded id, from the site of the client that read it. The ids
-    of a retired site have no status."""
-    site_endpoints, node_ids = target.load_endpoints(), collections.defaultdict(list)
-    for item in select_records(read_records(directory), Transaction):
-        if item.server_id is not None and (endpoints := site_endpoints.get(item.home_site)):
-            endpoint = item.endpoint if item.endpoint in endpoints else endpoints[0]
-            node_ids[endpoint].append(item.server_id)
+    """Asks for the status of every recorded id, from the site of the client that read it."""
+    transactions = select_records(read_records(directory), Transaction)
 
     def ask_node(endpoint: str) -> list[StatusAnswer]:
-        server_ids = node_ids[endpoint]
+        server_ids = [transaction.server_id for transaction in transactions
+                      if transaction.endpoint == endpoint and transaction.server_id is not None]
         with contextlib.closing(Connection([endpoint])) as connection:
             start_time, rows = get_time(), []
             for first in range(0, len(server_ids), STATUS_BATCH_SIZE):
@@ -137,6 +121,6 @@ def ask_final_statuses(target: Target, directory: Path) -> list[StatusAnswer]:
         return [StatusAnswer(server_id, start_time, status)
                 for server_id, (status,) in zip(server_ids, rows, strict=True)]
 
-    endpoints = [endpoint for site in site_endpoints.values() for endpoint in site]
+    endpoints = [endpoint for site in target.endpoints for endpoint in site]
     with ThreadPoolExecutor(len(endpoints)) as executor:
         return [answer for answers in executor.map(ask_node, endpoints) for answer in answers]

@@ -7,10 +7,8 @@ from pathlib import Path
 import workload
 from faults import recorder
 from faults.booking_load import BookingLoad, build_workload_options
-from faults.client import Target
 from faults.history import append_records
 from faults.injector import Injector, export_credentials, list_endpoints
-from faults.topology import TopologyChanger
 from local_cluster import LocalCluster
 
 
@@ -21,29 +19,24 @@ class RunOptions:
     booking_clients: int = 300  # For each site. With 0, others may supply the booking load.
     rows_per_site: int = 400_000
     features: tuple[str, ...] = ()  # A subset of client.FEATURES.
-    changes_topology: bool = False  # Only for a local cluster.
 
 
 @contextlib.contextmanager
 def record_history(endpoints: list[list[str]], options: RunOptions,
-                   directory: Path) -> Iterator[Target]:
+                   directory: Path) -> Iterator[None]:
     """Requires the booking tables. Every site must serve again when the block ends."""
-    target = recorder.create_target(
-        endpoints, options.features,
-        directory / "endpoints.json" if options.changes_topology else None)
-
-    def read_totals() -> list[int]:
-        return workload.read_totals(build_workload_options(endpoints, options.rows_per_site))
-
-    initial_totals = read_totals()
+    target = recorder.create_target(endpoints, options.features)
+    workload_options = build_workload_options(endpoints, options.rows_per_site)
+    initial_totals = workload.read_totals(workload_options)
     load = BookingLoad(endpoints, options.rows_per_site,
                        dict.fromkeys(target.sites, options.booking_clients))
     with (recorder.run_clients(target, options.clients_per_node, options.process_count, directory),
           load.run_clients() if options.booking_clients else contextlib.nullcontext()):
-        yield target
+        yield
     final_state = recorder.read_final_state(target)
     final_state.booking_totals = [
-        final - initial for final, initial in zip(read_totals(), initial_totals)]
+        final - initial
+        for final, initial in zip(workload.read_totals(workload_options), initial_totals)]
     append_records(directory / "final.jsonl",
                    [final_state, *load.runs, *recorder.ask_final_statuses(target, directory)])
 
@@ -55,8 +48,6 @@ def record_local_history(cluster: LocalCluster, options: RunOptions,
     export_credentials(cluster)
     endpoints, injector = list_endpoints(cluster), Injector(cluster)
     workload.load_data(build_workload_options(endpoints, options.rows_per_site))
-    with (record_history(endpoints, options, directory) as target,
-          TopologyChanger(injector, target).run_cycles() if options.changes_topology
-          else contextlib.nullcontext()):
+    with record_history(endpoints, options, directory):
         yield injector
     append_records(directory / "faults.jsonl", injector.faults)

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <boost/endian/buffers.hpp>
+#include <nlohmann/json.hpp>
 #include <ranges>
 #include <string>
 #include <vector>
@@ -20,9 +21,32 @@ namespace fs = std::filesystem;
 using namespace std::string_view_literals;
 using PageSize = boost::endian::little_uint32_buf_t;
 
-constexpr std::uint32_t page_format_version = 2;
+constexpr std::uint32_t archive_format_version = 2;
+constexpr const char* manifest_name = "archive.json";
 // It bounds what a restore reads to find a time.
 constexpr std::uint64_t max_segment_bytes = std::uint64_t{128} << 20;
+
+struct Manifest {
+  std::uint32_t reader_id;
+  std::uint32_t site_count;
+};
+
+// An archive of version 1 has none.
+std::optional<Manifest> read_archive_manifest(const fs::path& directory) {
+  const fs::path path = directory / manifest_name;
+  if (!fs::exists(path)) return std::nullopt;
+  try {
+    const auto manifest = nlohmann::json::parse(storage::read_file(path));
+    if (manifest.at("format_version") != archive_format_version) {
+      throw_error(error_code::feature_not_supported,
+                  "\"{}\" has format_version={}, but this build reads only {}", path.native(),
+                  manifest.at("format_version").dump(), archive_format_version);
+    }
+    return Manifest{manifest.at("reader_id"), manifest.at("site_count")};
+  } catch (const nlohmann::json::exception& error) {
+    throw_error(error_code::data_corrupted, "\"{}\" is malformed: {}", path.native(), error.what());
+  }
+}
 
 fs::path get_site_directory(const fs::path& directory, SiteId site) {
   return directory / fmt::format("site{}", site);
@@ -115,8 +139,26 @@ bool is_same_position(const proto::LogPosition& left, const proto::LogPosition& 
 
 }  // namespace
 
+std::uint32_t open_archive_manifest(const fs::path& directory, SiteId site_count) {
+  std::optional<Manifest> manifest = read_archive_manifest(directory);
+  if (!manifest) {
+    manifest = {generate_reader_id(), site_count};
+    const nlohmann::ordered_json json = {{"format_version", archive_format_version},
+                                         {"reader_id", manifest->reader_id},
+                                         {"site_count", manifest->site_count}};
+    storage::replace_file(directory / manifest_name, json.dump(2) + "\n");
+  }
+  if (manifest->site_count != site_count) {
+    throw_error(error_code::object_not_in_prerequisite_state,
+                "the archive \"{}\" is of another cluster: it has {} sites, and this one has {}",
+                directory.native(), manifest->site_count, site_count);
+  }
+  return manifest->reader_id;
+}
+
 void visit_archived_pages(const fs::path& directory, SiteId site, PagePredicate can_start_at,
                           PagePredicate visitor) {
+  read_archive_manifest(directory);
   const std::vector<fs::path> segments = list_segments(get_site_directory(directory, site));
   std::size_t first_index = segments.size();
   for (bool is_found = false; !is_found && first_index > 0;) {
@@ -167,7 +209,7 @@ void ArchiveWriter::append_page(proto::LogPage& page) {
     storage::sync_directory(site_directory_);
   }
   // The last byte is then not 0, so is_interrupted_write() takes any damage for what it is.
-  page.set_format_version(page_format_version);
+  page.set_format_version(archive_format_version);
   std::string frame = storage::encode_checksummed(page);
   const PageSize size(frame.size());
   frame.insert(0, reinterpret_cast<const char*>(size.data()), sizeof size);

@@ -19,17 +19,17 @@ namespace {
 // `lineage` is of the backup of `site`, or of its archived log. It names the history of that site,
 // and of the others that it has heard.
 void check_histories(const RecoveryTarget& target, SiteId site, const proto::SiteLineage& lineage) {
-  for (const auto& [archived_site, archived_id] : target.history_ids) {
-    const auto index = static_cast<int>(archived_site - 1);
+  for (int index = 0; std::cmp_less(index, target.history_ids.size()); ++index) {
     const std::uint32_t expected_id =
-        site::to_history_id(archived_site == site          ? lineage.site_id()
+        site::to_history_id(SiteId(index + 1) == site      ? lineage.site_id()
                             : index < lineage.sites_size() ? lineage.sites(index).site_id()
                                                            : 0);
+    const std::uint32_t archived_id = target.history_ids[index];
     if (expected_id == 0 || archived_id == 0 || archived_id == expected_id) continue;
     throw_error(error_code::invalid_parameter_value,
                 "the archive \"{}\" has another history of site {} than the backup: it is of "
                 "another cluster, or a restore lies between them",
-                target.archive_directory.native(), archived_site);
+                target.archive_directory.native(), index + 1);
   }
 }
 
@@ -39,7 +39,7 @@ class Replay {
  public:
   Replay(LogicalTime target, kv::RowStore& rows, std::string_view state)
       : target_(target), rows_(rows), state_(rows, {}) {
-    if (!state.empty()) state_.restore_state(state);
+    state_.restore_state(state);
   }
 
   const site::ReplicatedState& get_state() const { return state_; }
@@ -110,11 +110,10 @@ kv::Checkpoint replay_archive(const RecoveryTarget& target, SiteId site, kv::Row
   kv::Checkpoint checkpoint = rows.get_checkpoint();
   Replay replay(target.timestamp, rows, checkpoint.state);
   check_histories(target, site, replay.get_state().get_lineage());
-  const bool is_in_backup = checkpoint.index != 0;
   bool has_passed_backup = false;
   bool is_complete = false;
   // The first closed timestamp after the backup is at least that of each commit in it.
-  bool is_target_after_backup = !is_in_backup;
+  bool is_target_after_backup = false;
   const auto has_reached_target = [&](LogicalTime closed_timestamp) {
     if (!has_passed_backup || closed_timestamp == 0) return false;
     is_target_after_backup = is_target_after_backup || closed_timestamp <= target.timestamp;
@@ -126,12 +125,6 @@ kv::Checkpoint replay_archive(const RecoveryTarget& target, SiteId site, kv::Row
   };
   visit_archived_pages(
       target.archive_directory, site, precedes_backup, [&](const proto::LogPage& page) {
-        if (!is_in_backup && !std::exchange(has_passed_backup, true) && page.start().index() != 0) {
-          throw_error(error_code::invalid_parameter_value,
-                      "site {} was added after the backup, but the archive \"{}\" lacks the start "
-                      "of its log: use a later backup",
-                      site, target.archive_directory.native());
-        }
         for (const proto::LogPage::Entry& archived : page.entries()) {
           const proto::LogPosition& position = archived.position();
           if (position.index() < checkpoint.index || archived.payload().empty()) continue;

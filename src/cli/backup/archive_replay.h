@@ -9,9 +9,8 @@
 // Brings a backup forward to a point in time. Failures are thrown as Error.
 namespace interlock::cli {
 
-// Applies the archived log of `site` to `rows`, which has that site's part of a backup, or is empty
-// if the site was added later. Returns the resulting checkpoint. Calls `wait_for_flush` whenever
-// the store is overloaded.
+// Applies the archived log of `site` to `rows`, which has that site's part of a backup. Returns the
+// resulting checkpoint. Calls `wait_for_flush` whenever the store is overloaded.
 kv::Checkpoint replay_archive(const RecoveryTarget& target, SiteId site, kv::RowStore& rows,
                               const std::function<void()>& wait_for_flush);
 

@@ -3,12 +3,10 @@
 #include <boost/crc.hpp>
 #include <cstdint>
 #include <filesystem>
-#include <map>
 #include <optional>
-#include <string>
+#include <vector>
 
 #include "base/ids.h"
-#include "kv/topology.h"
 #include "proto/records.pb.h"
 #include "storage/io/file.h"
 
@@ -21,18 +19,10 @@ struct SiteFileSummary {
   bool operator==(const SiteFileSummary&) const = default;
 };
 
-struct BackupManifest {
-  kv::Topology topology;                    // The last one that is committed in the backup.
-  std::map<SiteId, SiteFileSummary> files;  // Of its catalog sites.
-};
-
 // The manifest is written last, so it also marks the backup as complete.
-void write_manifest(const std::filesystem::path& directory, const BackupManifest& manifest);
-BackupManifest read_manifest(const std::filesystem::path& directory);
-
-// Convert a topology to and from its text in a manifest.
-std::string format_topology(const kv::Topology& topology);
-kv::Topology parse_topology(const std::string& text);
+void write_manifest(const std::filesystem::path& directory,
+                    const std::vector<SiteFileSummary>& sites);
+std::vector<SiteFileSummary> read_manifest(const std::filesystem::path& directory);
 
 std::filesystem::path get_site_file_path(const std::filesystem::path& directory, SiteId site);
 

@@ -6,8 +6,6 @@
 
 #include "base/error.h"
 #include "cli/backup/archive_directory.h"
-#include "cli/backup/archive_manifest.h"
-#include "cli/backup/restored_topology.h"
 #include "cli/common/parallel.h"
 #include "site/log_page.h"
 #include "site/replicated_state.h"
@@ -132,64 +130,6 @@ class SiteSearch {
   std::uint32_t history_id_ = 0;
 };
 
-// Searches the archives of the sites of one topology.
-class ClusterSearch {
- public:
-  ClusterSearch(const std::filesystem::path& directory, const kv::Topology& topology, WallTime time)
-      : directory_(directory), topology_(topology), time_(time) {
-    for (const SiteId site : get_restored_sites(topology))
-      sites_.try_emplace(site, directory, site, time);
-    closings_ = search_sites(&SiteSearch::find_closing);
-  }
-
-  // Throws unless the archive of every site reaches the time.
-  void check_coverage() const {
-    const auto earliest = std::ranges::min_element(closings_, {}, &Event::earliest_time);
-    const SiteId site = std::next(sites_.begin(), earliest - closings_.begin())->first;
-    if (earliest->earliest_time == WallTime()) {
-      throw_error(error_code::invalid_parameter_value,
-                  "the archive \"{}\" has no state of site {} with a known time",
-                  directory_.native(), site);
-    }
-    if (time_ == WallTime::max() || earliest->earliest_time > time_) return;
-    Error error(error_code::invalid_parameter_value,
-                fmt::format("--to-time is {}, but the archive \"{}\" of site {} ends at {}",
-                            format_recovery_time(time_), directory_.native(), site,
-                            format_recovery_time(earliest->earliest_time - 1us)));
-    error.hint = "Let the archive catch up, or restore its last state with --to-time latest.";
-    throw error;
-  }
-
-  RecoveryTarget find_target(LogicalTime max_timestamp) {
-    RecoveryTarget target{.archive_directory = directory_, .topology = topology_};
-    const LogicalTime closed_timestamp =
-        std::ranges::max(closings_, {}, &Event::timestamp).timestamp;
-    target.timestamp = std::ranges::min(
-        search_sites(&SiteSearch::limit_timestamp, std::min(max_timestamp, closed_timestamp)));
-    target.time = std::ranges::min(search_sites(&SiteSearch::find_complete_time, target.timestamp));
-    for (const auto& [site, search] : sites_) target.history_ids[site] = search.get_history_id();
-    return target;
-  }
-
- private:
-  template <typename Result, typename... Arguments>
-  std::vector<Result> search_sites(Result (SiteSearch::*step)(Arguments...),
-                                   Arguments... arguments) {
-    std::vector<Result> results(sites_.size());
-    run_in_parallel(sites_.size(), [&](std::size_t index) {
-      SiteSearch& site = std::next(sites_.begin(), static_cast<std::ptrdiff_t>(index))->second;
-      results[index] = (site.*step)(arguments...);
-    });
-    return results;
-  }
-
-  const std::filesystem::path& directory_;
-  const kv::Topology& topology_;
-  const WallTime time_;
-  std::map<SiteId, SiteSearch> sites_;
-  std::vector<Event> closings_;  // In site order.
-};
-
 }  // namespace
 
 WallTime parse_recovery_time(const std::string& text) {
@@ -211,25 +151,41 @@ std::string format_recovery_time(WallTime time) {
                           absl::UTCTimeZone());
 }
 
-// The sites depend on the timestamp, and the timestamp on the sites' archives. So it tries each
-// topology, from that of `time` backwards, until the timestamp is one at which that was current.
 RecoveryTarget find_recovery_target(const std::filesystem::path& archive_directory,
-                                    const kv::Topology& backup_topology, WallTime time) {
-  StepsByEpoch steps = read_archive_manifest(archive_directory).value_or(ArchiveManifest()).steps;
-  steps[backup_topology.epoch] = {0, WallTime::min(), backup_topology};  // The search ends here.
-  LogicalTime max_timestamp = UINT64_MAX;
-  bool is_time_covered = false;
-  for (auto entry = steps.rbegin();; max_timestamp = entry->second.timestamp - 1, ++entry) {
-    const auto& [epoch, step] = *entry;
-    if (step.commit_time > time) continue;
-    ClusterSearch search(archive_directory, step.topology, time);
-    // `latest` may precede a site of which the archive has nothing yet.
-    if (time == WallTime::max() ? epoch == backup_topology.epoch : !is_time_covered)
-      search.check_coverage();
-    is_time_covered = true;
-    RecoveryTarget target = search.find_target(max_timestamp);
-    if (target.timestamp >= step.timestamp) return target;
+                                    SiteId site_count, WallTime time) {
+  std::vector<SiteSearch> sites;
+  for (SiteId site = 1; site <= site_count; ++site)
+    sites.emplace_back(archive_directory, site, time);
+  const auto search_sites = [&](auto step, auto... arguments) {
+    std::vector<decltype((sites[0].*step)(arguments...))> results(sites.size());
+    run_in_parallel(sites.size(), [&](std::size_t index) {
+      results[index] = (sites[index].*step)(arguments...);
+    });
+    return results;
+  };
+
+  const std::vector<Event> closings = search_sites(&SiteSearch::find_closing);
+  const auto earliest = std::ranges::min_element(closings, {}, &Event::earliest_time);
+  const std::size_t earliest_site = earliest - closings.begin() + 1;
+  if (earliest->earliest_time == WallTime()) {
+    throw_error(error_code::invalid_parameter_value,
+                "the archive \"{}\" has no state of site {} with a known time",
+                archive_directory.native(), earliest_site);
   }
+  if (time != WallTime::max() && earliest->earliest_time <= time) {
+    Error error(error_code::invalid_parameter_value,
+                fmt::format("--to-time is {}, but the archive \"{}\" of site {} ends at {}",
+                            format_recovery_time(time), archive_directory.native(), earliest_site,
+                            format_recovery_time(earliest->earliest_time - 1us)));
+    error.hint = "Let the archive catch up, or restore its last state with --to-time latest.";
+    throw error;
+  }
+  RecoveryTarget target{archive_directory};
+  target.timestamp = std::ranges::min(search_sites(
+      &SiteSearch::limit_timestamp, std::ranges::max(closings, {}, &Event::timestamp).timestamp));
+  target.time = std::ranges::min(search_sites(&SiteSearch::find_complete_time, target.timestamp));
+  for (const SiteSearch& site : sites) target.history_ids.push_back(site.get_history_id());
+  return target;
 }
 
 }  // namespace interlock::cli

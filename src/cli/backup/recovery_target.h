@@ -2,12 +2,11 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <map>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/time.h"
-#include "kv/topology.h"
 
 // Translates a time of day into the timestamp to which an archive is replayed. Failures are thrown
 // as Error.
@@ -18,8 +17,7 @@ struct RecoveryTarget {
   std::filesystem::path archive_directory;
   LogicalTime timestamp;
   WallTime time;  // Those include every transaction that had committed by then.
-  std::map<SiteId, std::uint32_t> history_ids;  // Of each site's archive, or 0 if it names none.
-  kv::Topology topology;                        // At `timestamp`.
+  std::vector<std::uint32_t> history_ids;  // Of each site's archive, or 0 if it names none.
 };
 
 // `text` has a UTC offset, or is "latest", which gives WallTime::max().
@@ -27,8 +25,8 @@ WallTime parse_recovery_time(const std::string& text);
 std::string format_recovery_time(WallTime time);
 
 // Returns the last consistent state without a transaction that committed after `time`. Unless that
-// is WallTime::max(), the archive of every site of that time must reach it.
+// is WallTime::max(), the archive of every site must reach it.
 RecoveryTarget find_recovery_target(const std::filesystem::path& archive_directory,
-                                    const kv::Topology& backup_topology, WallTime time);
+                                    SiteId site_count, WallTime time);
 
 }  // namespace interlock::cli

@@ -48,7 +48,7 @@ Json ChangeEncoder::apply_catalog_writes(std::string_view writes) {
   kv::visit_writes(writes, [&](const kv::Write& write) {
     if (sql::is_table_key(write.key) || write.kind == kv::WriteKind::erase_range) return;
     const std::optional<sql::CatalogRowKind> kind = sql::get_catalog_row_kind(write.key);
-    if (!kind || sql::is_temporary_key(write.key)) return;
+    if (!kind) return;
     if (!previous_tables) previous_tables = tables_;
     if (kind == sql::CatalogRowKind::catalog_version) {
       catalog_version_ = load_big_endian(write.value);
@@ -104,8 +104,6 @@ void ChangeEncoder::start_change(const kv::CommitStamp& stamp) {
 bool ChangeEncoder::start_line(const CommittedTransaction& transaction) {
   // Every site has the same catalog writes.
   const Json schema = apply_catalog_writes(transaction.sites.front().writes);
-  // It gives tables new versions, but changes none of their definitions or rows.
-  if (transaction.changes_topology) return false;
   if (!schema.is_null()) {
     for (const Json& change : schema["changes"]) {
       start_change(transaction.stamp);
@@ -114,7 +112,8 @@ bool ChangeEncoder::start_line(const CommittedTransaction& transaction) {
   }
   // A new row may take a unique value of a deleted one, so the deletes come first.
   for (const kv::WriteKind kind : {kv::WriteKind::erase, kv::WriteKind::put}) {
-    for (const SiteChanges& site : transaction.sites) append_row_changes(transaction, site, kind);
+    for (const SiteChanges& site : transaction.sites)
+      append_row_changes(transaction.stamp, site, kind);
   }
   if (!schema.is_null()) map_key_spaces(tables_);
 
@@ -125,9 +124,8 @@ bool ChangeEncoder::start_line(const CommittedTransaction& transaction) {
   return has_open_line_;
 }
 
-void ChangeEncoder::append_row_changes(const CommittedTransaction& transaction,
-                                       const SiteChanges& site, kv::WriteKind kind) {
-  const kv::CommitStamp& stamp = transaction.stamp;
+void ChangeEncoder::append_row_changes(const kv::CommitStamp& stamp, const SiteChanges& site,
+                                       kv::WriteKind kind) {
   std::size_t unknown_count = 0;
   kv::KeySpaceSet erased_key_spaces;
   kv::visit_writes(site.writes, [&](const kv::Write& write) {
@@ -143,7 +141,7 @@ void ChangeEncoder::append_row_changes(const CommittedTransaction& transaction,
     }
     const KeySpaceUse& use = found->second;
     if (!(kind == kv::WriteKind::put ? use.has_upserts : use.has_deletes)) return;
-    if (use.encoder->get_table().is_replicated && site.site != transaction.first_site) return;
+    if (use.encoder->get_table().is_replicated && site.site != replicated_table_site) return;
     start_change(stamp);
     if (kind == kv::WriteKind::put) {
       use.encoder->append_upsert(output_, site.site, *use.key_index, write);

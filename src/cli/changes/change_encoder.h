@@ -51,7 +51,7 @@ class ChangeEncoder {
   void map_key_spaces(const TablesById& previous_tables);
   // Appends what precedes an element of `changes`.
   void start_change(const kv::CommitStamp& stamp);
-  void append_row_changes(const CommittedTransaction& transaction, const SiteChanges& site,
+  void append_row_changes(const kv::CommitStamp& stamp, const SiteChanges& site,
                           kv::WriteKind kind);
 
   const std::function<void(std::string_view)> write_output_;

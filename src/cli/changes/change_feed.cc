@@ -6,11 +6,9 @@
 #include <algorithm>
 #include <cstdio>
 #include <deque>
-#include <map>
 #include <set>
 #include <system_error>
 
-#include "base/ascii.h"
 #include "base/big_endian.h"
 #include "base/error.h"
 #include "base/serialization.h"
@@ -26,9 +24,12 @@
 namespace interlock::cli {
 namespace {
 
-constexpr std::uint32_t cursor_format_version = 3;
+constexpr std::uint32_t cursor_format_version = 2;
 // Without a newer cursor, a reader of a quiet cluster would fall behind the sites' logs.
 constexpr Duration idle_cursor_interval = 10s;
+// A consumer stores a cursor some time after it is printed, so the sites keep the log for the
+// cursors of this long.
+constexpr Duration consumer_delay = 1min;
 constexpr int max_scan_count = 20;
 constexpr Duration progress_interval = 250ms;
 constexpr Duration stall_report_interval = 30s;
@@ -40,17 +41,14 @@ void write_stdout(std::string_view text) {
   }
 }
 
-proto::ChangeCursor parse_cursor(const std::string& text, const kv::Topology& topology) {
+proto::ChangeCursor parse_cursor(const std::string& text, SiteId site_count) {
   proto::ChangeCursor cursor;
-  const auto check_cursor = [&](bool is_valid) {
-    if (is_valid) return;
+  if (std::string bytes; !absl::WebSafeBase64Unescape(text, &bytes) ||
+                         !parse_message(bytes, cursor) ||
+                         SiteId(cursor.positions_size()) != site_count) {
     throw_error(error_code::invalid_parameter_value,
-                "--cursor is \"{}\", expected a cursor of a cluster of {} sites", text,
-                topology.get_active_sites().size());
-  };
-  std::string bytes;
-  check_cursor(absl::WebSafeBase64Unescape(text, &bytes) && parse_message(bytes, cursor) &&
-               !cursor.positions().empty());
+                "--cursor is \"{}\", expected a cursor of a cluster of {} sites", text, site_count);
+  }
   if (cursor.format_version() > cursor_format_version) {
     throw_error(error_code::feature_not_supported,
                 "--cursor has format_version={}, but this build reads only up to {}",
@@ -60,32 +58,27 @@ proto::ChangeCursor parse_cursor(const std::string& text, const kv::Topology& to
   if (cursor.format_version() == 0 && cursor.positions(0).history_id() != 0) {
     throw_error(error_code::invalid_parameter_value, "--cursor \"{}\" is truncated", text);
   }
-  if (cursor.format_version() < 3)
-    cursor.set_sites(SiteSet::from_count(topology.founding_site_count).get_mask());
-  const SiteSet sites = SiteSet::from_mask(cursor.sites());
-  check_cursor(std::cmp_equal(sites.size(), cursor.positions_size()) &&
-               std::max<SiteId>(sites.get_max(), cursor.closed_site()) <= topology.sites.size());
   return cursor;
 }
 
 class ChangeFeed {
  public:
-  ChangeFeed(const std::vector<std::string>& connection_strings, Duration consumer_delay)
-      : start_topology_(fetch_topology(connection_strings)),
-        connections_(connection_strings, start_topology_),
-        consumer_delay_(consumer_delay),
-        create_follower_([this](SiteId site, std::stop_token stop_token) {
-          return LogFollower({connections_, site, std::move(stop_token)}, identity_);
-        }) {}
+  explicit ChangeFeed(const std::vector<std::string>& connection_strings)
+      : site_count_(fetch_site_count(connection_strings)),
+        create_follower_([this, connection_strings](SiteId site, std::stop_token stop_token) {
+          return LogFollower({connection_strings, site, std::move(stop_token)},
+                             proto::LogReader::FEED, reader_id_);
+        }),
+        sites_(site_count_) {}
 
   void resume_at_cursor(const std::string& text) {
-    const proto::ChangeCursor cursor = parse_cursor(text, start_topology_);
-    if (cursor.reader_id() != 0) identity_.id = cursor.reader_id();
+    const proto::ChangeCursor cursor = parse_cursor(text, site_count_);
+    if (cursor.reader_id() != 0) reader_id_ = cursor.reader_id();
     merger_.emplace(cursor);
     start_fetching();
     // Nothing is printed until every site has accepted its position.
-    for (const SiteId site : merger_->get_sites()) {
-      while (!read_page([&](SiteId other) { return other == site; })) continue;
+    for (SiteId site = 1; site <= site_count_;) {
+      if (read_page([&](SiteId other) { return other == site; })) ++site;
     }
     sql::RowsByKey rows = fetch_rows(sql::get_catalog_range(), 0);
     const std::uint64_t current_version = load_big_endian(rows[sql::make_catalog_version_key()]);
@@ -126,9 +119,7 @@ class ChangeFeed {
     for (TimePoint print_time = net::read_clock();; read_needed_page()) {
       const TimePoint now = net::read_clock();
       while (const std::optional<CommittedTransaction> transaction = merger_->take_transaction()) {
-        if (transaction->changes_topology) follow_sites();
-        // The consumer needs a cursor without a closed site before that site is released.
-        if (!encoder_.start_line(*transaction) && !transaction->changes_topology) continue;
+        if (!encoder_.start_line(*transaction)) continue;
         print_cursor();
         print_time = now;
       }
@@ -146,41 +137,28 @@ class ChangeFeed {
     // The closed timestamps that are not resolved at all sites, with this site's Unix times.
     std::deque<std::pair<LogicalTime, std::int64_t>> closed_times;
     std::int64_t processed_time_us = 0;
-    std::deque<LogIndex> resume_indexes;  // At each report_progress() of the last consumer_delay_.
+    std::deque<LogIndex> resume_indexes;  // At each report_progress() of the last consumer_delay.
   };
 
-  // Returns the catalog at the new held_timestamp_, or nullopt if that became too old meanwhile, or
-  // has other sites than start_topology_.
+  // Returns the catalog at the new held_timestamp_, or nullopt if that became too old meanwhile.
   std::optional<sql::RowsByKey> try_start() {
-    try {
-      hold_new_timestamp();
-      sql::RowsByKey rows = fetch_rows(sql::get_catalog_range(), held_timestamp_);
-      if (const auto row = rows.find(to_absl(kv::topology_key)); row != rows.end())
-        start_topology_ = kv::parse_topology_row(row->second);
-      if (get_feed_sites(start_topology_) != merger_->get_sites()) return std::nullopt;
-      merger_->set_topology(start_topology_);
-      follow_sites();
-      return rows;
-    } catch (const Error& error) {
-      if (error.code != site::snapshot_too_old && error.code != site_retired) throw;
-      if (error.code == site_retired)
-        start_topology_ = fetch_topology(connections_.list_strings(1));
-    }
-    return std::nullopt;
-  }
-
-  void hold_new_timestamp() {
-    const SiteSet sites = get_feed_sites(start_topology_);
-    identity_.last_site = sites.get_max();
-    merger_.emplace(collect_from_sites(sites, [&](SiteId site, const std::stop_token& stop_token) {
-      return create_follower_(site, stop_token).find_start(false);
-    }));
+    std::vector<proto::LogPage> start_pages(site_count_);
+    run_until_failure(site_count_, [&](std::size_t index, const std::stop_token& stop_token) {
+      start_pages[index] = create_follower_(index + 1, stop_token).find_start(false);
+    });
+    merger_.emplace(start_pages);
     start_fetching();
     while (!merger_->can_start()) read_needed_page();
     held_timestamp_ = merger_->start_now();
     report_progress();
     // Afterwards no read at that timestamp can meet a prepare, and no new transaction precedes it.
     while (merger_->get_resolved_timestamp() < held_timestamp_) read_needed_page();
+    try {
+      return fetch_rows(sql::get_catalog_range(), held_timestamp_);
+    } catch (const Error& error) {
+      if (error.code != site::snapshot_too_old) throw;
+    }
+    return std::nullopt;
   }
 
   void print_scan_schema(const nlohmann::ordered_json& schema) const {
@@ -198,35 +176,18 @@ class ChangeFeed {
     std::ranges::stable_partition(tables, [this](const TableEncoder* encoder) {
       return failed_table_names_.contains(encoder->get_table().name);
     });
-    scan_tables(create_follower_, merger_->get_sites(), tables, held_timestamp_, write_stdout);
+    scan_tables(create_follower_, site_count_, tables, held_timestamp_, write_stdout);
   }
 
   void start_fetching() {
-    fetcher_.emplace(create_follower_);
-    follow_sites();
+    merger_->update_cursor(cursor_);
+    fetcher_.emplace(create_follower_,
+                     std::vector(cursor_.positions().begin(), cursor_.positions().end()));
   }
 
-  // Gives fetcher_ and sites_ the sites of merger_.
-  void follow_sites() {
-    SiteSet sites = merger_->get_sites();
-    const SiteId closed_site = merger_->get_closed_site();
-    identity_.last_site = std::max(sites.get_max(), closed_site);
-    for (const SiteId site : sites) {
-      const proto::LogPosition& position = merger_->get_site(site).get_read_position();
-      fetcher_->add_site(site, position);
-      sites_.try_emplace(site, Site{.resume_indexes = {position.index()}});
-    }
-    if (closed_site != 0) {
-      fetcher_->close_site(closed_site);
-      sites_.try_emplace(closed_site);
-      sites.insert(closed_site);
-    }
-    std::erase_if(sites_, [&](const auto& entry) { return !sites.contains(entry.first); });
-  }
-
-  // `range` is a whole key space that every site has.
+  // `range` is a whole key space of site 1.
   sql::RowsByKey fetch_rows(const kv::KeyRange& range, LogicalTime timestamp) const {
-    LogFollower follower = create_follower_(merger_->get_sites().get_min(), {});
+    LogFollower follower = create_follower_(1, {});
     sql::RowsByKey rows;
     for (std::string key = range.begin; !key.empty();) {
       const proto::LogPage page = follower.copy_rows(key, timestamp);
@@ -253,8 +214,8 @@ class ChangeFeed {
     merger_->add_page(site, page);
     fetcher_->seek_position(site, commits.get_read_position());
     if (commits.get_closed_timestamp() > closed_timestamp) {
-      sites_.at(site).closed_times.emplace_back(commits.get_closed_timestamp(),
-                                                find_end_time_us(page));
+      sites_[site - 1].closed_times.emplace_back(commits.get_closed_timestamp(),
+                                                 find_end_time_us(page));
     }
     return true;
   }
@@ -269,7 +230,7 @@ class ChangeFeed {
     if (stall_duration_ < stall_report_interval) return;
     stall_duration_ = {};
     // A site that does not answer has been reported by its SiteClient.
-    for (const SiteId site : merger_->get_sites()) {
+    for (SiteId site = 1; site <= site_count_; ++site) {
       const SiteCommits& commits = merger_->get_site(site);
       if (commits.get_resolved_timestamp() == resolved_timestamp &&
           commits.get_closed_timestamp() > resolved_timestamp) {
@@ -280,18 +241,16 @@ class ChangeFeed {
 
   void report_progress() {
     progress_time_ = net::read_clock();
-    for (auto& [site_id, site] : sites_) {
+    for (SiteId site_id = 1; site_id <= site_count_; ++site_id) {
+      Site& site = sites_[site_id - 1];
       for (; !site.closed_times.empty() &&
              site.closed_times.front().first <= merger_->get_resolved_timestamp();
            site.closed_times.pop_front()) {
         site.processed_time_us = site.closed_times.front().second;
       }
       // Counting reports leaves out the time for which a slow consumer blocks the output.
-      site.resume_indexes.emplace_back(
-          site_id == merger_->get_closed_site()
-              ? site::released_index
-              : merger_->get_site(site_id).get_resume_position().index());
-      if (std::ssize(site.resume_indexes) > consumer_delay_ / progress_interval) {
+      site.resume_indexes.emplace_back(merger_->get_site(site_id).get_resume_position().index());
+      if (std::ssize(site.resume_indexes) > consumer_delay / progress_interval) {
         site.resume_indexes.pop_front();
       }
       fetcher_->set_progress(
@@ -301,18 +260,16 @@ class ChangeFeed {
 
   void print_cursor() {
     merger_->update_cursor(cursor_);
-    cursor_.set_reader_id(identity_.id);
+    cursor_.set_reader_id(reader_id_);
     cursor_.set_catalog_version(encoder_.get_catalog_version());
     cursor_.set_format_version(cursor_format_version);
     encoder_.finish_line(absl::WebSafeBase64Escape(serialize_message(cursor_)));
   }
 
-  kv::Topology start_topology_;
-  ConnectionList connections_;
-  const Duration consumer_delay_;
-  ReaderIdentity identity_{proto::LogReader::FEED, generate_reader_id()};
+  const SiteId site_count_;
+  std::uint32_t reader_id_ = generate_reader_id();
   const FollowerFactory create_follower_;
-  std::map<SiteId, Site> sites_;  // Those of merger_, and its closed one.
+  std::vector<Site> sites_;
   std::optional<TransactionMerger> merger_;
   ChangeEncoder encoder_{write_stdout};
   proto::ChangeCursor cursor_;  // Reused for each line.
@@ -327,14 +284,12 @@ class ChangeFeed {
 
 void print_changes(const std::vector<std::string>& connection_strings, const FeedOptions& options) {
   try {
-    ChangeFeed feed(connection_strings, std::chrono::seconds(options.consumer_delay_seconds));
+    ChangeFeed feed(connection_strings);
     options.cursor ? feed.resume_at_cursor(*options.cursor)
                    : feed.start_now(options.has_initial_scan);
     feed.print_transactions();
   } catch (Error& error) {
-    if (error.code == site_retired)
-      error.message = fmt::format("the reader fell too far behind: {}", error.message);
-    if (error.code == site::invalid_position || error.code == site_retired) {
+    if (error.code == site::invalid_position) {
       error.hint = "Empty the copy, and start again with --initial-scan and without --cursor.";
     }
     throw;

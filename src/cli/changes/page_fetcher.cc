@@ -11,46 +11,34 @@ constexpr Duration heartbeat_interval = 1s;
 
 }  // namespace
 
+PageFetcher::PageFetcher(const FollowerFactory& create_follower,
+                         const std::vector<proto::LogPosition>& positions) {
+  for (const proto::LogPosition& position : positions) {
+    sites_.push_back({.position = position, .progress = {position.index()}});
+  }
+  for (SiteId site = 1; site <= sites_.size(); ++site) {
+    threads_.emplace_back([this, create_follower, site](const std::stop_token& stop_token) {
+      try {
+        fetch_pages(create_follower(site, stop_token), sites_[site - 1], stop_token);
+      } catch (...) {
+        const std::lock_guard lock(mutex_);
+        if (!failure_) failure_ = std::current_exception();
+        has_changed_.notify_all();
+      }
+    });
+  }
+}
+
 PageFetcher::~PageFetcher() {
-  for (auto& [site_id, site] : sites_) site.thread.request_stop();
-}
-
-void PageFetcher::add_site(SiteId site, const proto::LogPosition& position) {
-  const std::lock_guard lock(mutex_);
-  start_site(site, position);
-}
-
-void PageFetcher::close_site(SiteId site_id) {
-  const std::lock_guard lock(mutex_);
-  Site& site = start_site(site_id, {});
-  site.is_closed = true;
-  site.pages.clear();
-}
-
-PageFetcher::Site& PageFetcher::start_site(SiteId site_id, const proto::LogPosition& position) {
-  Site& site = sites_[site_id];
-  if (site.thread.joinable()) return site;
-  site.position = position;
-  site.progress = {position.index()};
-  site.thread = std::jthread([this, site_id, &site](const std::stop_token& stop_token) {
-    try {
-      fetch_pages(create_follower_(site_id, stop_token), site, stop_token);
-    } catch (...) {
-      const std::lock_guard lock(mutex_);
-      if (!failure_ && !site.is_closed) failure_ = std::current_exception();
-      has_changed_.notify_all();
-    }
-  });
-  return site;
+  for (std::jthread& thread : threads_) thread.request_stop();
 }
 
 void PageFetcher::fetch_pages(LogFollower follower, Site& site, const std::stop_token& stop_token) {
   for (TimePoint poll_time; !stop_token.stop_requested();) {
     std::this_thread::sleep_until(poll_time);
     std::unique_lock lock(mutex_);
-    const bool has_room = has_changed_.wait_for(lock, stop_token, heartbeat_interval, [&] {
-      return !site.is_closed && site.pages.size() < max_page_count;
-    });
+    const bool has_room = has_changed_.wait_for(lock, stop_token, heartbeat_interval,
+                                                [&] { return site.pages.size() < max_page_count; });
     const proto::LogPosition position = site.position;
     const ReaderProgress progress = site.progress;
     lock.unlock();
@@ -63,7 +51,6 @@ void PageFetcher::fetch_pages(LogFollower follower, Site& site, const std::stop_
     proto::LogPage page = follower.read_entries(position, progress);
     if (!page.has_more()) poll_time = request_time + poll_interval;
     lock.lock();
-    if (site.is_closed) continue;
     if (site.position.index() != position.index()) continue;  // After seek_position().
     site.position = make_end_position(page);
     site.pages.push_back(std::move(page));
@@ -78,12 +65,10 @@ std::optional<std::pair<SiteId, proto::LogPage>> PageFetcher::take_page(
   has_changed_.wait_for(lock, timeout, [&] {
     if (failure_) std::rethrow_exception(failure_);
     for (std::size_t count = 0; count < sites_.size() && !result; ++count) {
-      auto next = sites_.upper_bound(last_taken_site_);
-      if (next == sites_.end()) next = sites_.begin();
-      last_taken_site_ = next->first;
-      std::deque<proto::LogPage>& pages = next->second.pages;
-      if (pages.empty() || !is_needed(next->first)) continue;
-      result.emplace(next->first, std::move(pages.front()));
+      const std::size_t index = ++last_taken_index_ % sites_.size();
+      std::deque<proto::LogPage>& pages = sites_[index].pages;
+      if (pages.empty() || !is_needed(index + 1)) continue;
+      result.emplace(index + 1, std::move(pages.front()));
       pages.pop_front();
       has_changed_.notify_all();
     }
@@ -94,7 +79,7 @@ std::optional<std::pair<SiteId, proto::LogPage>> PageFetcher::take_page(
 
 void PageFetcher::seek_position(SiteId site_id, const proto::LogPosition& position) {
   const std::lock_guard lock(mutex_);
-  Site& site = sites_.at(site_id);
+  Site& site = sites_[site_id - 1];
   if ((site.pages.empty() ? site.position : site.pages.front().start()).index() == position.index())
     return;
   site.pages.clear();
@@ -104,7 +89,7 @@ void PageFetcher::seek_position(SiteId site_id, const proto::LogPosition& positi
 
 void PageFetcher::set_progress(SiteId site, const ReaderProgress& progress) {
   const std::lock_guard lock(mutex_);
-  sites_.at(site).progress = progress;
+  sites_[site - 1].progress = progress;
 }
 
 }  // namespace interlock::cli

@@ -6,12 +6,12 @@
 #include <deque>
 #include <exception>
 #include <functional>
-#include <map>
 #include <mutex>
 #include <optional>
 #include <stop_token>
 #include <thread>
 #include <utility>
+#include <vector>
 
 #include "cli/common/log_follower.h"
 
@@ -24,14 +24,10 @@ using FollowerFactory = std::function<LogFollower(SiteId, std::stop_token)>;
 // another site, blocks the feed. The methods are for one thread.
 class PageFetcher {
  public:
-  explicit PageFetcher(FollowerFactory create_follower)
-      : create_follower_(std::move(create_follower)) {}
+  // `positions` has one for each site.
+  PageFetcher(const FollowerFactory& create_follower,
+              const std::vector<proto::LogPosition>& positions);
   ~PageFetcher();
-
-  // Starts to read `site` after `position`, unless it has been added before.
-  void add_site(SiteId site, const proto::LogPosition& position);
-  // From now on, it only reports the progress to `site`, until that is retired. It may be new.
-  void close_site(SiteId site);
 
   // Returns the next page of any site that `is_needed`, or nullopt after `timeout`. Rethrows the
   // exception of a thread.
@@ -46,20 +42,16 @@ class PageFetcher {
     proto::LogPosition position;  // After `pages`.
     std::deque<proto::LogPage> pages;
     ReaderProgress progress;
-    bool is_closed = false;
-    std::jthread thread;
   };
 
-  // The caller holds mutex_.
-  Site& start_site(SiteId site_id, const proto::LogPosition& position);
   void fetch_pages(LogFollower follower, Site& site, const std::stop_token& stop_token);
 
-  const FollowerFactory create_follower_;
-  std::mutex mutex_;  // Guards the members below.
+  std::mutex mutex_;  // Guards the members up to threads_.
   std::condition_variable_any has_changed_;
-  SiteId last_taken_site_ = 0;
+  std::vector<Site> sites_;
+  std::size_t last_taken_index_ = 0;
   std::exception_ptr failure_;
-  std::map<SiteId, Site> sites_;
+  std::vector<std::jthread> threads_;
 };
 
 }  // namespace interlock::cli

@@ -48,8 +48,6 @@ void SiteCommits::add_start_page(const proto::LogPage& page) {
 }
 
 void SiteCommits::add_page(const proto::LogPage& page) {
-  if (get_read_position().index() == 0)
-    position_ = page.start();  // An added site chooses its start.
   CHECK(page.start().index() == get_read_position().index());
   position_.set_history_id(page.start().history_id());
   google::protobuf::Arena arena;
@@ -96,10 +94,7 @@ void SiteCommits::add_prepare(proto::PrepareRecord& record) {
               Prepare{std::move(*record.mutable_writes()) + reservations, record.vote_time(),
                       add_pin(prepare_pins_, position_), !reservations.empty()})
           .second;
-  if (!is_new) {
-    throw_error(error_code::data_corrupted, "the log of site {} prepares transaction_id={} twice",
-                site_, record.transaction_id());
-  }
+  CHECK(is_new);
 }
 
 void SiteCommits::add_decision(const proto::DecisionRecord& decision) {
@@ -255,8 +250,7 @@ SiteChanges SiteCommits::take_first_commit() {
       if (updated != updated_rows_.end()) updated->second.row = write.value;
       return kv::append_write(changes.writes, write);
     }
-    if (updated == updated_rows_.end())
-      throw_error(error_code::data_corrupted, "the log of site {} lacks an updated row", site_);
+    CHECK(updated != updated_rows_.end());
     std::string& row = updated->second.row;
     sql::apply_column_update(row, write.value, node.key());
     if (commit.undetermined_keys.contains(to_absl(write.key))) {

@@ -71,7 +71,6 @@ void TableEncoder::append_columns(std::string& output, const std::vector<std::ui
 void TableEncoder::append_header(std::string& output, std::string_view operation, SiteId site,
                                  const sql::Index& key_index, const sql::Row& row) const {
   output.append(R"({"operation":")").append(operation).append(R"(","table":)").append(quoted_name_);
-  if (table_.is_replicated) site = 1;  // A consumer sees no difference when that site retires.
   output.append(R"(,"site":)").append(fmt::format_int(site.get_value()).c_str());
   output += R"(,"key":)";
   append_columns(output, key_index.columns, row, true);

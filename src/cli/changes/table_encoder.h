@@ -10,6 +10,9 @@
 
 namespace interlock::cli {
 
+// The feed shows only this site's copy of a replicated table.
+inline constexpr SiteId replicated_table_site = 1;
+
 // Appends the row changes of docs/changes.md, for one version of a table, to `output`. Immutable.
 // The methods throw Error if a row is malformed.
 class TableEncoder {

@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "base/time.h"
-#include "cli/common/log_follower.h"
 
 namespace interlock::cli {
 namespace {
@@ -17,42 +16,28 @@ constexpr kv::CommitStamp last_stamp{UINT64_MAX, last_id};
 
 TransactionMerger::TransactionMerger(const proto::ChangeCursor& cursor, std::size_t search_bytes)
     : search_bytes_(search_bytes),
-      last_stamp_{cursor.timestamp(), TransactionId{cursor.transaction_id()}},
-      closed_site_(cursor.closed_site()) {
-  for (int index = 0; const SiteId site : SiteSet::from_mask(cursor.sites()))
-    sites_.try_emplace(site, site, cursor.positions(index++), last_stamp_);
+      last_stamp_{cursor.timestamp(), TransactionId{cursor.transaction_id()}} {
+  for (const proto::LogPosition& position : cursor.positions()) {
+    sites_.emplace_back(sites_.size() + 1, position, last_stamp_);
+  }
 }
 
-TransactionMerger::TransactionMerger(const std::map<SiteId, proto::LogPage>& start_pages)
+TransactionMerger::TransactionMerger(const std::vector<proto::LogPage>& start_pages)
     : last_stamp_(last_stamp) {
-  for (const auto& [site, page] : start_pages)
-    sites_.try_emplace(site, site, page.start(), last_stamp_).first->second.add_start_page(page);
-}
-
-SiteSet TransactionMerger::get_sites() const {
-  SiteSet sites;
-  for (const auto& [site_id, site] : sites_) sites.insert(site_id);
-  return sites;
-}
-
-// A new site has resolved nothing, so no later transaction is taken before its log has been read.
-void TransactionMerger::set_topology(const kv::Topology& topology) {
-  const SiteSet sites = get_feed_sites(topology);
-  std::erase_if(sites_, [&](const auto& entry) { return !sites.contains(entry.first); });
-  for (const SiteId site : sites) sites_.try_emplace(site, site, proto::LogPosition(), last_stamp_);
-  closed_site_ = topology.get_sites(kv::SiteState::closed, kv::SiteState::closed).get_min();
+  for (const proto::LogPage& page : start_pages) {
+    sites_.emplace_back(sites_.size() + 1, page.start(), last_stamp_).add_start_page(page);
+  }
 }
 
 bool TransactionMerger::can_start() const {
-  return std::ranges::none_of(
-             sites_, [](const auto& entry) { return entry.second.has_unread_prepares(); }) &&
+  return std::ranges::none_of(sites_, &SiteCommits::has_unread_prepares) &&
          get_resolved_timestamp() != 0;
 }
 
 LogicalTime TransactionMerger::start_now() {
   CHECK(can_start() && last_stamp_ == last_stamp);
   LogicalTime timestamp;
-  for (const auto& [site_id, site] : sites_) {
+  for (const SiteCommits& site : sites_) {
     timestamp = std::max({timestamp, site.get_max_timestamp(), site.get_closed_timestamp()});
   }
   last_stamp_ = {timestamp, last_id};
@@ -60,10 +45,8 @@ LogicalTime TransactionMerger::start_now() {
 }
 
 LogicalTime TransactionMerger::get_resolved_timestamp() const {
-  LogicalTime timestamp = UINT64_MAX;
-  for (const auto& [site_id, site] : sites_)
-    timestamp = std::min(timestamp, site.get_resolved_timestamp());
-  return timestamp;
+  return std::ranges::min_element(sites_, {}, &SiteCommits::get_resolved_timestamp)
+      ->get_resolved_timestamp();
 }
 
 bool TransactionMerger::needs_page(SiteId site) const {
@@ -72,7 +55,7 @@ bool TransactionMerger::needs_page(SiteId site) const {
 }
 
 void TransactionMerger::add_page(SiteId site_id, const proto::LogPage& page) {
-  SiteCommits& site = sites_.at(site_id);
+  SiteCommits& site = sites_[site_id - 1];
   site.add_page(page);
   if (site.get_buffered_bytes() > search_bytes_ &&
       site.get_closed_timestamp() > site.get_resolved_timestamp() + max_site_lead.count()) {
@@ -83,13 +66,13 @@ void TransactionMerger::add_page(SiteId site_id, const proto::LogPage& page) {
 std::optional<CommittedTransaction> TransactionMerger::take_transaction() {
   while (true) {
     CommittedTransaction transaction{last_stamp};
-    for (const auto& [site_id, site] : sites_) {
+    for (const SiteCommits& site : sites_) {
       if (const auto* stamp = site.get_first_stamp()) {
         transaction.stamp = std::min(transaction.stamp, *stamp);
       }
     }
     if (transaction.stamp.timestamp > get_resolved_timestamp()) return std::nullopt;
-    for (auto& [site_id, site] : sites_) {
+    for (SiteCommits& site : sites_) {
       const kv::CommitStamp* stamp = site.get_first_stamp();
       if (stamp != nullptr && *stamp == transaction.stamp) {
         transaction.sites.push_back(site.take_first_commit());
@@ -97,13 +80,6 @@ std::optional<CommittedTransaction> TransactionMerger::take_transaction() {
     }
     if (transaction.stamp <= last_stamp_) continue;
     last_stamp_ = transaction.stamp;
-    transaction.first_site = sites_.begin()->first;
-    // A step of a change writes at every site.
-    if (transaction.sites.size() != sites_.size()) return transaction;
-    if (const auto topology = find_written_topology(transaction.sites.front().writes)) {
-      transaction.changes_topology = true;
-      set_topology(*topology);
-    }
     return transaction;
   }
 }
@@ -111,10 +87,8 @@ std::optional<CommittedTransaction> TransactionMerger::take_transaction() {
 void TransactionMerger::update_cursor(proto::ChangeCursor& cursor) const {
   cursor.set_timestamp(last_stamp_.timestamp);
   cursor.set_transaction_id(to_integer(last_stamp_.id));
-  cursor.set_sites(get_sites().get_mask());
-  cursor.set_closed_site(closed_site_);
   cursor.clear_positions();
-  for (const auto& [site_id, site] : sites_) *cursor.add_positions() = site.get_resume_position();
+  for (const SiteCommits& site : sites_) *cursor.add_positions() = site.get_resume_position();
 }
 
 }  // namespace interlock::cli

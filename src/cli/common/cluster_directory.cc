@@ -46,15 +46,4 @@ void ClusterDirectory::create(node::ClusterConfig config) const {
   node::save_config(config, get_config_path());
 }
 
-std::string format_hosts_and_ports(const node::ClusterConfig& config,
-                                   const std::vector<NodeAddress>& addresses) {
-  std::vector<std::string> hosts;
-  std::vector<std::uint16_t> ports;
-  for (const NodeAddress address : addresses) {
-    hosts.push_back(config.get_node(address).host);
-    ports.push_back(config.get_node(address).sql_port);
-  }
-  return fmt::format("host={} port={}", fmt::join(hosts, ","), fmt::join(ports, ","));
-}
-
 }  // namespace interlock::cli

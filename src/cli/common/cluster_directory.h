@@ -3,7 +3,6 @@
 #include <filesystem>
 #include <string>
 #include <utility>
-#include <vector>
 
 #include "node/config.h"
 
@@ -26,9 +25,5 @@ class ClusterDirectory {
  private:
   std::filesystem::path path_;
 };
-
-// Returns libpq's parameters `host` and `port` for the nodes at `addresses`.
-std::string format_hosts_and_ports(const node::ClusterConfig& config,
-                                   const std::vector<NodeAddress>& addresses);
 
 }  // namespace interlock::cli

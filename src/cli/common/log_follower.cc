@@ -8,7 +8,6 @@
 #include "base/error.h"
 #include "base/serialization.h"
 #include "kv/site_calls.h"
-#include "kv/write_batch.h"
 #include "net/event_loop.h"
 #include "node/threads.h"
 #include "site/log_page.h"
@@ -23,17 +22,15 @@ constexpr Duration max_page_duration = 1s;
 
 }  // namespace
 
-LogFollower::LogFollower(SiteClient client, const ReaderIdentity& identity)
-    : client_(std::move(client)), identity_(identity), page_bytes_(initial_page_bytes) {
+LogFollower::LogFollower(SiteClient client, proto::LogReader::Kind kind, std::uint32_t reader_id)
+    : client_(std::move(client)), page_bytes_(initial_page_bytes) {
   request_template_.set_session_id(node::generate_seed());
-  request_template_.mutable_reader()->set_kind(identity.kind);
-  request_template_.mutable_reader()->set_id(identity.id);
+  request_template_.mutable_reader()->set_kind(kind);
+  request_template_.mutable_reader()->set_id(reader_id);
 }
 
 proto::LogPage LogFollower::read_page(proto::LogPageRequest& request) {
   while (true) {
-    request.mutable_reader()->set_last_site(identity_.last_site);
-    request.set_topology_epoch(client_.get_connections().get_epoch());
     request.set_max_bytes(page_bytes_);
     if (request.has_copy()) request.mutable_copy()->set_max_bytes(page_bytes_);
     const TimePoint start_time = net::read_clock();
@@ -48,9 +45,6 @@ proto::LogPage LogFollower::read_page(proto::LogPageRequest& request) {
       throw_error(error_code::data_corrupted, "a log page of site {} is malformed",
                   client_.get_site());
     }
-    if (page.has_topology())
-      client_.get_connections().set_topology(kv::decode_topology(page.topology()));
-    page.clear_topology();
     if (duration < max_page_duration / 2 && (page.has_more() || !page.copy().next_key().empty())) {
       page_bytes_ = std::min(page_bytes_ * 2, site::max_log_page_bytes);
     }
@@ -125,15 +119,6 @@ std::int64_t find_end_time_us(const proto::LogPage& page) {
     return page.closed_time_us();
   }
   return entry.proposal_time_us();
-}
-
-std::optional<kv::Topology> find_written_topology(std::string_view writes) {
-  std::optional<kv::Topology> topology;
-  kv::visit_writes(writes, [&](const kv::Write& write) {
-    if (write.kind == kv::WriteKind::put && write.key == kv::topology_key)
-      topology = kv::parse_topology_row(write.value);
-  });
-  return topology;
 }
 
 std::uint32_t generate_reader_id() { return static_cast<std::uint32_t>(node::generate_seed()) | 1; }

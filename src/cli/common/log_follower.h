@@ -1,9 +1,7 @@
 #pragma once
 
-#include <atomic>
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 #include <string>
 
 #include "base/ids.h"
@@ -11,13 +9,6 @@
 #include "proto/log_export.pb.h"
 
 namespace interlock::cli {
-
-// What the followers of one reader share. The fields are those of proto::LogReader.
-struct ReaderIdentity {
-  proto::LogReader::Kind kind;
-  std::uint32_t id;
-  std::atomic<std::uint32_t> last_site;
-};
 
 // What a reader tells a site with each request.
 struct ReaderProgress {
@@ -30,8 +21,7 @@ struct ReaderProgress {
 // any other failure. Not thread-safe.
 class LogFollower {
  public:
-  // `identity` must outlive the follower.
-  LogFollower(SiteClient client, const ReaderIdentity& identity);
+  LogFollower(SiteClient client, proto::LogReader::Kind kind, std::uint32_t reader_id);
 
   // Returns a page without entries, whose `start` is the oldest or the newest position.
   proto::LogPage find_start(bool is_oldest);
@@ -48,7 +38,6 @@ class LogFollower {
   proto::LogPage read_page(proto::LogPageRequest& request);
 
   SiteClient client_;
-  const ReaderIdentity& identity_;
   proto::LogPageRequest request_template_;
   std::size_t page_bytes_;  // It adapts to the link, so that a page arrives well within a timeout.
 };
@@ -59,8 +48,6 @@ proto::LogPosition make_position(const proto::LogPage& page, const proto::LogPag
 proto::LogPosition make_end_position(const proto::LogPage& page);
 // Returns the site's Unix time at the end of `page`, or 0 if the page does not have it.
 std::int64_t find_end_time_us(const proto::LogPage& page);
-// Returns the topology that the write batch `writes` stores, if any.
-std::optional<kv::Topology> find_written_topology(std::string_view writes);
 std::uint32_t generate_reader_id();
 
 }  // namespace interlock::cli

@@ -12,11 +12,8 @@ struct NodeHealth {
   NodeAddress address;
   std::string role = "unreachable";  // Otherwise the role that the node reports.
   bool is_serving = false;
-  std::string problem;           // The operator's mistake that keeps it from serving, if any.
-  std::string state = "active";  // In the topology.
-  std::uint64_t epoch = 0;       // Of the newest topology that it knows.
+  std::string problem;  // The operator's mistake that keeps it from serving, if any.
 
-  bool is_changing() const { return state != "active"; }
   bool is_reachable() const { return role != "unreachable"; }
   bool is_leader() const { return role == "leader"; }
 };
@@ -24,7 +21,6 @@ struct NodeHealth {
 // Requests GET /health from the nodes at `addresses` in parallel. The result has the same order.
 std::vector<NodeHealth> fetch_health(const node::ClusterConfig& config,
                                      const std::vector<NodeAddress>& addresses);
-std::uint64_t get_latest_epoch(const std::vector<NodeHealth>& nodes);
 
 nlohmann::ordered_json convert_to_json(const node::ClusterConfig& config, const NodeHealth& health);
 void print_health_table(const node::ClusterConfig& config, const std::vector<NodeHealth>& nodes);

@@ -2,11 +2,8 @@
 
 #include <cstddef>
 #include <future>
-#include <map>
 #include <stop_token>
 #include <vector>
-
-#include "base/id_set.h"
 
 namespace interlock::cli {
 
@@ -34,25 +31,6 @@ void run_until_failure(std::size_t thread_count, const Function& function) {
       if (stop_source.request_stop()) throw;
     }
   });
-}
-
-// As run_until_failure(), with function(site, stop_token) for each of `sites`.
-template <typename Function>
-void run_for_each_site(SiteSet sites, const Function& function) {
-  run_until_failure(sites.size(), [&](std::size_t index, const std::stop_token& stop_token) {
-    function(*std::ranges::next(sites.begin(), static_cast<std::ptrdiff_t>(index)), stop_token);
-  });
-}
-
-// As run_for_each_site(), and returns each site's result.
-template <typename Function>
-auto collect_from_sites(SiteSet sites, const Function& function) {
-  std::map<SiteId, std::invoke_result_t<Function, SiteId, std::stop_token>> results;
-  for (const SiteId site : sites) results.try_emplace(site);
-  run_for_each_site(sites, [&](SiteId site, const std::stop_token& stop_token) {
-    results.at(site) = function(site, stop_token);
-  });
-  return results;
 }
 
 }  // namespace interlock::cli

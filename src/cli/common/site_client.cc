@@ -1,6 +1,5 @@
 #include "cli/common/site_client.h"
 
-#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <array>
@@ -22,23 +21,9 @@ constexpr Duration max_fallback_duration = 5min;
 
 }  // namespace
 
-kv::Topology read_topology(SqlConnection& connection) {
-  try {
-    const std::string row =
-        connection.execute("SELECT encode(interlock_topology_row(), 'hex')")[0][0];
-    return kv::parse_topology_row(absl::HexStringToBytes(row));
-  } catch (const Error& error) {
-    if (error.code != error_code::undefined_function) throw;
-  }
-  // The node supports only cluster version 2, so the sites have never changed.
-  const std::size_t site_count =
-      std::stoul(connection.execute("SELECT interlock_site_count()")[0][0]);
-  return kv::Topology::make_founding(std::vector<NodeId>(site_count, 1));
-}
-
-SiteClient::SiteClient(ConnectionList& connections, SiteId site, std::stop_token stop_token,
-                       Duration max_wait)
-    : connections_(connections),
+SiteClient::SiteClient(std::vector<std::string> connection_strings, SiteId site,
+                       std::stop_token stop_token, Duration max_wait)
+    : connection_strings_(std::move(connection_strings)),
       site_(site),
       stop_token_(std::move(stop_token)),
       max_wait_(max_wait) {}
@@ -61,19 +46,20 @@ std::optional<std::string> SiteClient::try_call(std::string_view name,
   }
   try {
     if (!connection_) {
-      const std::vector<std::string> strings = connections_.list_strings(site_);
-      connection_offset_ %= strings.size();
-      connection_.emplace(strings[connection_offset_], response_timeout);
+      const std::size_t index = (site_ - 1 + connection_offset_) % connection_strings_.size();
+      connection_.emplace(connection_strings_[index], response_timeout);
       connection_time_ = start_time;
     }
-    std::string value = execute_call(
+    SqlConnection::Rows rows = connection_->execute(
+        second_argument.empty() ? "SELECT interlock_call_site($1, $2, $3, NULL)"
+                                : "SELECT interlock_call_site($1, $2, $3, $4)",
         std::span<const std::string>(
             std::array{std::to_string(site_), std::string(name), first_argument, second_argument})
             .first(second_argument.empty() ? 3 : 4));
     if (std::exchange(failure_time_, std::nullopt)) {
       fmt::print(stderr, "Site {} answers again.\n", site_);
     }
-    return value;
+    return std::move(rows.at(0).at(0));
   } catch (const Error& error) {
     const TimePoint now = net::read_clock();
     // The node may also lack memory or connections, or an operator may cancel the statement.
@@ -90,34 +76,16 @@ std::optional<std::string> SiteClient::try_call(std::string_view name,
     failure_time_ = failure_time_.value_or(start_time);
   }
   connection_.reset();
-  ++connection_offset_;
+  connection_offset_ = (connection_offset_ + 1) % connection_strings_.size();
   std::this_thread::sleep_for(retry_interval);
   return std::nullopt;
 }
 
-std::string SiteClient::execute_call(std::span<const std::string> parameters) {
-  try {
-    SqlConnection::Rows rows =
-        connection_->execute(parameters.size() == 3 ? "SELECT interlock_call_site($1, $2, $3, NULL)"
-                                                    : "SELECT interlock_call_site($1, $2, $3, $4)",
-                             parameters);
-    return std::move(rows.at(0).at(0));
-  } catch (const Error& error) {
-    // This is also the error for a site that the node does not know yet, or any more.
-    if (error.code != error_code::invalid_parameter_value) throw;
-    const kv::Topology topology = read_topology(*connection_);
-    if (topology.get_active_sites().contains(site_)) throw;
-    if (topology.get_sites(kv::SiteState::retired, kv::SiteState::retired).contains(site_))
-      throw_error(site_retired, "site {} is retired", site_);
-    throw Error(error_code::serialization_failure, error.message);
-  }
-}
-
-kv::Topology fetch_topology(const std::vector<std::string>& connection_strings) {
+SiteId fetch_site_count(const std::vector<std::string>& connection_strings) {
   for (std::size_t index = 0;; ++index) {
     try {
       SqlConnection connection(connection_strings[index], response_timeout);
-      return read_topology(connection);
+      return std::stoul(connection.execute("SELECT interlock_site_count()")[0][0]);
     } catch (const Error& error) {
       if (!is_transient_error(error) || index + 1 == connection_strings.size()) throw;
     }

@@ -9,22 +9,17 @@
 
 #include "base/ids.h"
 #include "base/time.h"
-#include "cli/common/connection_list.h"
 #include "cli/common/sql_connection.h"
-#include "kv/topology.h"
 
 namespace interlock::cli {
-
-// The SQLSTATE with which a SiteClient reports that its site is retired.
-inline constexpr std::string_view site_retired = "IL081";
 
 // Makes the calls of kv/site_calls.h at one site, through whichever node answers. It waits out
 // failovers, outages and paused nodes, and reports that on stderr. Not thread-safe.
 class SiteClient {
  public:
-  // It tries `connections`, which must outlive it, in turn. A call throws its last error once
+  // It tries `connection_strings` in turn, from that of `site`. A call throws its last error once
   // it has failed for `max_wait`, or `stop_token` is signaled.
-  SiteClient(ConnectionList& connections, SiteId site, std::stop_token stop_token,
+  SiteClient(std::vector<std::string> connection_strings, SiteId site, std::stop_token stop_token,
              Duration max_wait = Duration::max());
 
   // Returns the call's value. Throws Error.
@@ -35,25 +30,20 @@ class SiteClient {
                                       const std::string& second_argument = {});
 
   SiteId get_site() const { return site_; }
-  ConnectionList& get_connections() const { return connections_; }
 
  private:
-  std::string execute_call(std::span<const std::string> parameters);
-
-  ConnectionList& connections_;
+  const std::vector<std::string> connection_strings_;
   const SiteId site_;
   const std::stop_token stop_token_;
   const Duration max_wait_;
-  std::size_t connection_offset_ = 0;  // In ConnectionList::list_strings().
+  std::size_t connection_offset_ = 0;  // From the connection string of site_.
   std::optional<SqlConnection> connection_;
   TimePoint connection_time_;
   std::optional<TimePoint> failure_time_;  // Of the first of consecutive failures.
   TimePoint report_time_;
 };
 
-// Returns the topology that the connected node has applied. Throws Error.
-kv::Topology read_topology(SqlConnection& connection);
 // Asks the first of `connection_strings` that answers. Throws Error if none does.
-kv::Topology fetch_topology(const std::vector<std::string>& connection_strings);
+SiteId fetch_site_count(const std::vector<std::string>& connection_strings);
 
 }  // namespace interlock::cli

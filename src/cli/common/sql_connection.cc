@@ -57,11 +57,6 @@ SqlConnection::SqlConnection(const std::string& connection_string,
   PQsetNoticeProcessor(connection_.get(), [](void*, const char*) {}, nullptr);
 }
 
-void SqlConnection::print_notices() {
-  PQsetNoticeProcessor(
-      connection_.get(), [](void*, const char* text) { std::fputs(text, stderr); }, nullptr);
-}
-
 SqlConnection::Rows SqlConnection::execute(const std::string& sql,
                                            std::span<const std::string> parameters) {
   const ResultPointer result =

@@ -37,9 +37,6 @@ class SqlConnection {
   explicit SqlConnection(const std::string& connection_string,
                          std::optional<Duration> response_timeout = {});
 
-  // From now on, writes the server's warnings to stderr.
-  void print_notices();
-
   Rows execute(const std::string& sql, std::span<const std::string> parameters = {});
   std::vector<ColumnDescription> describe_result(const std::string& sql);
   void prepare(const char* statement_name, const std::string& sql);

@@ -103,27 +103,11 @@ class LiveFigures {
   std::atomic<std::int64_t> commit_count_ = 0;
 };
 
-// Repeats `action` after each retryable abort. On a busy machine, a site may elect another leader
-// at any time.
-auto run_with_retries(const auto& action) {
-  const auto deadline = Clock::now() + 60s;
-  while (true) {
-    try {
-      return action();
-    } catch (const Error& error) {
-      if (!error.is_retryable() || Clock::now() > deadline) throw;
-    }
-    std::this_thread::sleep_for(100ms);
-  }
-}
-
 void load_sites(const std::vector<std::string>& connection_strings, const BookingScale& scale) {
   run_in_parallel(scale.site_count, [&](std::size_t index) {
     SqlConnection connection(connection_strings[index]);
     for (const std::string& statement : make_load_statements(scale, index + 1)) {
-      run_with_retries([&] {
-        if (!is_stopping) connection.execute(statement);
-      });
+      if (!is_stopping) connection.execute(statement);
     }
   });
 }
@@ -148,9 +132,7 @@ std::vector<std::optional<BookingClient>> connect_clients(
   const std::uint64_t seed = std::random_device()();
   run_in_parallel(scale.site_count, [&](SiteId site_index) {
     for (std::size_t index = site_index; index < clients.size(); index += scale.site_count) {
-      run_with_retries([&] {
-        clients[index].emplace(connection_strings[site_index], scale, site_index + 1, seed + index);
-      });
+      clients[index].emplace(connection_strings[site_index], scale, site_index + 1, seed + index);
     }
   });
   return clients;
@@ -193,14 +175,7 @@ void run_demo(const DemoOptions& options) {
   const unsigned duration_seconds = options.duration_seconds.value_or(
       isatty(STDOUT_FILENO) != 0 ? interactive_duration_seconds : batch_duration_seconds);
 
-  // 24 nodes with mirrors use about 3 cores under the lightest load, and starved ones lose their
-  // leaders.
-  constexpr unsigned min_replicated_core_count = 8;
-  LocalClusterOptions cluster_options = options.cluster;
-  if (!cluster_options.nodes_per_site && core_count < min_replicated_core_count)
-    cluster_options.nodes_per_site = 1;
-
-  const TemporaryCluster temporary_cluster(cluster_options);
+  const TemporaryCluster temporary_cluster(options.cluster);
   const LocalCluster& cluster = temporary_cluster.get_cluster();
   fmt::print("Starting a cluster in {}\n", cluster.get_directory().get_path().string());
   cluster.start();
@@ -211,7 +186,7 @@ void run_demo(const DemoOptions& options) {
                            std::min(core_count * rows_per_site_and_core, max_rows_per_site)};
   fmt::print("\nLoading {} customers, slots and wagons at each site.\n", scale.rows_per_site);
   SqlConnection connection(connection_strings.front());
-  run_with_retries([&] { create_booking_tables(connection); });
+  create_booking_tables(connection);
   load_sites(connection_strings, scale);
   if (is_stopping) return;
 
@@ -222,8 +197,7 @@ void run_demo(const DemoOptions& options) {
       clients_per_site, duration_seconds);
   const std::int64_t acknowledged_count =
       run_clients(connect_clients(connection_strings, scale, clients_per_site), duration_seconds);
-  check_totals(run_with_retries([&] { return read_booking_totals(connection); }),
-               acknowledged_count);
+  check_totals(read_booking_totals(connection), acknowledged_count);
   fmt::print("Removing the cluster. `interlock local up --data-dir DIR` starts one that stays.\n");
 }
 

@@ -7,10 +7,7 @@ namespace interlock::cli {
 
 void print_connection_help(const LocalCluster& cluster) {
   const node::ClusterConfig& config = cluster.get_config();
-  const SiteSet sites = config.topology.get_active_sites();
-  const SiteId site = sites.get_min();
-  const kv::NodeEndpoints& node =
-      config.get_node({site, config.topology.get_site(site).get_target_voters().get_min()});
+  const node::NodeConfig& node = config.get_node({1, 1});
   const std::string password_path =
       absl::StrReplaceAll(cluster.get_directory().get_password_path().string(), {{"'", R"('\'')"}});
   fmt::print(
@@ -19,7 +16,8 @@ void print_connection_help(const LocalCluster& cluster) {
       "  psql:     PGPASSWORD=$(cat '{password_path}') psql -h {host} -p {sql_port} -U {user} "
       "{database}\n"
       "  web page: http://{host}:{http_port}/ (same user and password)\n",
-      fmt::arg("site_count", sites.size()), fmt::arg("node_count", config.list_nodes().size()),
+      fmt::arg("site_count", config.sites.size()),
+      fmt::arg("node_count", config.list_nodes().size()),
       fmt::arg("range", format_round_trip_range(cluster.read_round_trip_range())),
       fmt::arg("password_path", password_path), fmt::arg("host", node.host),
       fmt::arg("sql_port", node.sql_port), fmt::arg("http_port", node.http_port),

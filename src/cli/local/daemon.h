@@ -23,7 +23,6 @@ class Daemon {
   // Runs this executable with `arguments` in a new session. The daemon must not be running.
   void start(std::vector<std::string> arguments) const;
   std::optional<pid_t> find_pid() const;
-  bool has_ever_started() const { return std::filesystem::exists(lock_path_); }
   bool is_paused() const;
   // Does nothing if the daemon is not running.
   void send_signal(int signal_number) const;

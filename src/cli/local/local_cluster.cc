@@ -4,18 +4,15 @@
 
 #include <algorithm>
 #include <csignal>
-#include <mutex>
 #include <stdexcept>
 #include <thread>
 
 #include "base/error.h"
+#include "cli/backup/backup_directory.h"
 #include "cli/backup/restore.h"
-#include "cli/backup/restored_topology.h"
-#include "cli/common/directory_lock.h"
 #include "cli/common/parallel.h"
 #include "cli/common/sql_connection.h"
 #include "cli/proxy/wan_proxy.h"
-#include "cli/topology/topology_client.h"
 #include "net/preamble.h"
 #include "node/node.h"
 #include "storage/io/file.h"
@@ -28,7 +25,6 @@ constexpr NodeId default_nodes_per_site = 3;
 constexpr std::uint16_t default_base_port = 6400;
 constexpr Duration start_timeout = 180s;
 constexpr Duration stop_timeout = 20s;
-constexpr Duration removal_exit_timeout = 3s;
 constexpr Duration poll_interval = 50ms;
 
 // Written last when a cluster is created, so it also marks the directory as complete.
@@ -64,10 +60,8 @@ void check_links(const std::string& connection_string) {
   }
 }
 
-// The command line that created a cluster still starts it after a change of the topology.
-void check_unchanged(std::string_view option, std::optional<unsigned> requested, unsigned founding,
-                     unsigned current) {
-  if (!requested || requested == founding || requested == current) return;
+void check_unchanged(std::string_view option, std::optional<unsigned> requested, unsigned current) {
+  if (requested.value_or(current) == current) return;
   throw std::runtime_error(
       fmt::format("the existing cluster has {} {}, not {}; use another --data-dir", option, current,
                   *requested));
@@ -92,18 +86,15 @@ LocalCluster LocalCluster::configure(const std::filesystem::path& path,
 }
 
 void LocalCluster::create(const ClusterDirectory& directory, const LocalClusterOptions& options) {
-  std::optional<RestoreSource> source;
-  if (options.backup_directory) source.emplace(*options.backup_directory, options.recovery);
+  const std::optional<std::string>& backup = options.backup_directory;
   const SiteId site_count = options.site_count.value_or(
-      source ? SiteId(get_restored_sites(source->get_topology()).size()) : default_site_count);
+      backup ? SiteId(read_manifest(*backup).size()) : default_site_count);
+  if (backup) verify_backup(*backup, site_count);
+  const std::optional<RecoveryTarget> target = options.recovery.find_target(site_count);
   node::ClusterConfig config;
-  config.topology = kv::Topology::make_founding(
-      std::vector<NodeId>(site_count, options.nodes_per_site.value_or(default_nodes_per_site)));
-  if (source) {
-    config.topology = make_restored_topology(source->get_topology(), config.topology.sites);
-    source->verify_backup();
-  }
-  assign_local_endpoints(config.topology, options.base_port.value_or(default_base_port));
+  config.sites =
+      make_local_sites(site_count, options.nodes_per_site.value_or(default_nodes_per_site),
+                       options.base_port.value_or(default_base_port));
   assign_settings(config, options.settings);
   directory.create(config);
   config = node::load_config(directory.get_config_path());
@@ -111,25 +102,24 @@ void LocalCluster::create(const ClusterDirectory& directory, const LocalClusterO
   run_in_parallel(addresses.size(), [&](std::size_t index) {
     const node::NodeOptions node{config, addresses[index],
                                  get_node_path(directory, addresses[index])};
-    source ? source->restore_node(node) : node::initialize_data_directory(node);
+    backup ? restore_node(*backup, node, target) : node::initialize_data_directory(node);
   });
   storage::replace_file(directory.get_path() / round_trip_file_name, format_round_trip_range({}));
 }
 
 void LocalCluster::reconfigure(const LocalClusterOptions& options) {
-  const kv::Topology& topology = config_.topology;
-  const SiteSet sites = topology.get_connected_sites();
-  const kv::Topology::Site& first_site = topology.get_site(sites.get_min());
-  check_unchanged("--sites", options.site_count, topology.founding_site_count, sites.size());
-  check_unchanged("--nodes-per-site", options.nodes_per_site, first_site.founding_node_count,
-                  first_site.get_connected_nodes().size());
+  const auto site_count = static_cast<SiteId>(config_.sites.size());
+  const auto nodes_per_site = static_cast<NodeId>(config_.sites.front().nodes.size());
+  check_unchanged("--sites", options.site_count, site_count);
+  check_unchanged("--nodes-per-site", options.nodes_per_site, nodes_per_site);
 
   node::ClusterConfig config = config_;
-  if (options.base_port && options.base_port != get_base_port(topology))
-    assign_local_endpoints(config.topology, *options.base_port);
+  if (options.base_port) {
+    config.sites = make_local_sites(site_count, nodes_per_site, *options.base_port);
+  }
   assign_settings(config, options.settings);
   const RoundTripRange range = options.round_trip_range.value_or(read_round_trip_range());
-  if (config.topology == topology && config.settings == config_.settings &&
+  if (config.sites == config_.sites && config.settings == config_.settings &&
       range == read_round_trip_range()) {
     return;
   }
@@ -146,7 +136,7 @@ void LocalCluster::reconfigure(const LocalClusterOptions& options) {
 void LocalCluster::start() const {
   std::vector<NodeAddress> stopped_nodes = config_.list_nodes();
   std::erase_if(stopped_nodes, [&](NodeAddress node) { return get_node_daemon(node).find_pid(); });
-  for (const NodeAddress address : stopped_nodes) check_node_ports(config_.get_node(address));
+  for (const NodeAddress address : stopped_nodes) check_node_ports(address);
 
   std::vector<Daemon> started_daemons = get_node_daemons(stopped_nodes);
   try {
@@ -158,14 +148,8 @@ void LocalCluster::start() const {
       started_daemons.push_back(proxy);
     }
     for (const NodeAddress address : stopped_nodes) start_node(address, false);
-    wait_for_nodes(config_.list_nodes(), [this](const NodeHealth& node) {
-      // A node that a later topology has removed exits.
-      return node.is_serving || node.is_changing() ||
-             (!get_node_daemon(node.address).find_pid() && is_config_outdated());
-    });
-    if (!is_config_outdated()) return wait_for_links();
-    TopologyClient(directory_.get_config_path()).refresh_config();
-    LocalCluster(directory_.get_path()).start();
+    wait_for_nodes(config_.list_nodes(), [](const NodeHealth& node) { return node.is_serving; });
+    wait_for_links();
   } catch (...) {
     Daemon::stop_all(started_daemons, SIGKILL, stop_timeout);
     throw;
@@ -174,27 +158,15 @@ void LocalCluster::start() const {
 
 void LocalCluster::stop() const {
   Daemon::stop_all(get_node_daemons(config_.list_nodes()), SIGTERM, stop_timeout);
-  stop_removed_nodes();
   Daemon::stop_all({get_proxy_daemon()}, SIGKILL, stop_timeout);
 }
 
-void LocalCluster::stop_removed_nodes() const {
-  std::vector<Daemon> daemons;
-  for (SiteId site = 1; site <= config_.topology.sites.size(); ++site) {
-    for (NodeId node = 1; node <= config_.topology.get_site(site).nodes.size(); ++node) {
-      if (config_.topology.is_removed({site, node}))
-        daemons.push_back(get_node_daemon({site, node}));
-    }
-  }
-  Daemon::stop_all(daemons, SIGCONT, removal_exit_timeout);
-}
-
 std::vector<NodeAddress> LocalCluster::select_nodes(SiteId site, std::optional<NodeId> node) const {
+  config_.get_node({site, node.value_or(1)});
   std::vector<NodeAddress> addresses = config_.list_nodes();
   std::erase_if(addresses, [&](NodeAddress address) {
     return address != NodeAddress{site, node.value_or(address.node)};
   });
-  if (addresses.empty()) config_.get_node({site, node.value_or(1)});  // It throws the cause.
   return addresses;
 }
 
@@ -205,18 +177,6 @@ void LocalCluster::kill_nodes(const std::vector<NodeAddress>& addresses) const {
 void LocalCluster::restart_nodes(const std::vector<NodeAddress>& addresses,
                                  bool is_recovery_forced) const {
   Daemon::stop_all(get_node_daemons(addresses), SIGTERM, stop_timeout);
-  start_nodes(addresses, is_recovery_forced);
-}
-
-void LocalCluster::wait_for_running_nodes(const std::vector<NodeAddress>& addresses) const {
-  wait_for_nodes(addresses, [this](const NodeHealth& node) {
-    return (node.is_serving && node.epoch >= config_.topology.epoch) ||
-           !get_node_daemon(node.address).find_pid();
-  });
-}
-
-void LocalCluster::start_nodes(const std::vector<NodeAddress>& addresses,
-                               bool is_recovery_forced) const {
   for (const NodeAddress address : addresses) start_node(address, is_recovery_forced);
   wait_for_nodes(addresses, [](const NodeHealth& node) { return node.is_reachable(); });
 }
@@ -227,7 +187,7 @@ void LocalCluster::signal_nodes(const std::vector<NodeAddress>& addresses,
 }
 
 void LocalCluster::partition_site(SiteId site) const {
-  select_nodes(site);
+  config_.get_node({site, 1});
   open_partitions().insert_site(site);
 }
 
@@ -260,13 +220,11 @@ std::vector<NodeHealth> LocalCluster::get_status() const {
 }
 
 std::vector<std::string> LocalCluster::list_connection_strings() const {
-  std::vector<std::vector<NodeAddress>> sites(config_.topology.sites.size());
+  std::vector<std::vector<NodeAddress>> sites(config_.sites.size());
   for (const NodeHealth& node : get_status()) sites[node.address.site - 1].push_back(node.address);
-  const SiteSet active_sites = config_.topology.get_active_sites();
-  std::vector<std::string> connection_strings(
-      sites.size(), get_connection_string(sites[active_sites.get_min() - 1]));
-  for (const SiteId site : active_sites)
-    connection_strings[site - 1] = get_connection_string(sites[site - 1]);
+  std::vector<std::string> connection_strings;
+  connection_strings.reserve(sites.size());
+  for (const auto& nodes : sites) connection_strings.push_back(get_connection_string(nodes));
   return connection_strings;
 }
 
@@ -281,35 +239,36 @@ RoundTripRange LocalCluster::read_round_trip_range() const {
 Daemon LocalCluster::get_proxy_daemon() const { return Daemon(directory_.get_path() / "proxy"); }
 
 std::string LocalCluster::get_connection_string(const std::vector<NodeAddress>& addresses) const {
+  std::vector<std::string> hosts;
+  std::vector<std::uint16_t> ports;
+  for (const NodeAddress address : addresses) {
+    hosts.push_back(config_.get_node(address).host);
+    ports.push_back(config_.get_node(address).sql_port);
+  }
   // A paused node accepts connections, so only the timeout moves a client on to the next.
-  return fmt::format("{} user={} password={} dbname={} connect_timeout=10",
-                     format_hosts_and_ports(config_, addresses), config_.administrator_name,
+  return fmt::format("host={} port={} user={} password={} dbname={} connect_timeout=10",
+                     fmt::join(hosts, ","), fmt::join(ports, ","), config_.administrator_name,
                      directory_.read_password(), config_.database);
 }
 
 void LocalCluster::run_proxy() const {
   const RoundTripRange range = read_round_trip_range();
-  std::mutex mutex;
-  kv::Topology topology = config_.topology;  // Guarded by mutex.
+  const std::vector<NodeAddress> nodes = config_.list_nodes();
   const auto select_route = [&](std::string_view header) -> std::optional<ProxyRoute> {
     net::EncodedPreamble bytes;
     std::ranges::copy(header, bytes.begin());
     const Result<net::Preamble> preamble = net::decode_preamble(bytes);
-    if (!preamble.has_value()) return std::nullopt;
-    const NodeAddress source = preamble->source;
-    const NodeAddress target = preamble->destination;
-    const std::lock_guard lock(mutex);
-    const auto are_known = [&] { return topology.find_node(source) && topology.find_node(target); };
-    if (!are_known()) topology = node::load_config(directory_.get_config_path()).topology;
-    if (!are_known()) return std::nullopt;
-    const kv::NodeEndpoints& endpoints = topology.find_node(target)->endpoints;
-    if (endpoints.host.empty()) return std::nullopt;
-    // A later site does not change the delay between two earlier ones.
-    const SiteId site_count = std::max({topology.founding_site_count, source.site, target.site});
-    return ProxyRoute{{endpoints.host, endpoints.peer_port},
-                      get_round_trip_time(range, site_count, source.site, target.site),
-                      source,
-                      target};
+    if (!preamble.has_value() || !std::ranges::binary_search(nodes, preamble->source) ||
+        !std::ranges::binary_search(nodes, preamble->destination)) {
+      return std::nullopt;
+    }
+    const SiteId source_site = preamble->source.site;
+    const SiteId target_site = preamble->destination.site;
+    const node::NodeConfig& target = config_.get_node(preamble->destination);
+    return ProxyRoute{{target.host, target.peer_port},
+                      get_round_trip_time(range, config_.sites.size(), source_site, target_site),
+                      preamble->source,
+                      preamble->destination};
   };
   run_wan_proxy({{get_proxy_address(), sizeof(net::EncodedPreamble), select_route}},
                 directory_.get_path() / partition_file_name);
@@ -327,31 +286,29 @@ std::vector<Daemon> LocalCluster::get_node_daemons(
   return daemons;
 }
 
-net::Endpoint LocalCluster::get_proxy_address() const {
-  const kv::NodeEndpoints& node = config_.get_node(config_.list_nodes().front());
-  return {node.wan_host, node.wan_port};
+const net::Endpoint& LocalCluster::get_proxy_address() const {
+  return config_.get_node({1, 1}).wan_address.value();
+}
+
+void LocalCluster::check_node_ports(NodeAddress address) const {
+  const node::NodeConfig& node = config_.get_node(address);
+  for (const std::uint16_t port : {node.sql_port, node.http_port, node.peer_port}) {
+    check_port_available({node.host, port});
+  }
 }
 
 void LocalCluster::start_node(NodeAddress address, bool is_recovery_forced) const {
-  const FileDescriptor lock = lock_directory(directory_.get_path());
-  const Daemon daemon = get_node_daemon(address);
-  if (daemon.find_pid()) return;
-  // A node that has run and lost its disk must copy its site's data instead.
-  if (config_.topology.get_site(address.site).state == kv::SiteState::joining &&
-      !daemon.has_ever_started() && !storage::has_node_data(get_data_directory(address))) {
-    node::initialize_data_directory({config_, address, get_data_directory(address)});
-  }
   std::vector<std::string> arguments = {"node", "--config=" + directory_.get_config_path().string(),
                                         fmt::format("--site={}", address.site),
                                         fmt::format("--node={}", address.node),
                                         "--data-dir=" + get_data_directory(address).string()};
   arguments.push_back("--partition-file=" + (directory_.get_path() / partition_file_name).string());
   if (is_recovery_forced) arguments.emplace_back("--force-recovery");
-  daemon.start(std::move(arguments));
+  get_node_daemon(address).start(std::move(arguments));
 }
 
 void LocalCluster::wait_for_nodes(const std::vector<NodeAddress>& addresses,
-                                  const std::function<bool(const NodeHealth&)>& is_ready) const {
+                                  bool (*is_ready)(const NodeHealth&)) const {
   const auto deadline = std::chrono::steady_clock::now() + start_timeout;
   for (;; std::this_thread::sleep_for(poll_interval)) {
     bool are_all_ready = true;
@@ -371,14 +328,9 @@ void LocalCluster::wait_for_nodes(const std::vector<NodeAddress>& addresses,
   }
 }
 
-bool LocalCluster::is_config_outdated() const {
-  return get_latest_epoch(fetch_health(config_, config_.list_nodes())) > config_.topology.epoch;
-}
-
 void LocalCluster::wait_for_links() const {
   const auto deadline = std::chrono::steady_clock::now() + start_timeout;
-  run_in_parallel(config_.topology.sites.size(), [&](SiteId index) {
-    if (!config_.topology.get_active_sites().contains(index + 1)) return;
+  run_in_parallel(config_.sites.size(), [&](SiteId index) {
     for (;; std::this_thread::sleep_for(poll_interval)) {
       try {
         return check_links(get_connection_string(select_nodes(index + 1)));

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -13,7 +12,6 @@
 #include "cli/local/daemon.h"
 #include "cli/local/local_topology.h"
 #include "cli/proxy/partition_set.h"
-#include "net/endpoint.h"
 #include "node/config.h"
 
 namespace interlock::cli {
@@ -40,23 +38,15 @@ class LocalCluster {
                                 const LocalClusterOptions& options);
 
   // Starts the processes that are not running, and returns when every site commits. After a
-  // failure, stops the processes that it started. It rewrites an outdated cluster file, but does
-  // not wait for a running change of the topology.
+  // failure, stops the processes that it started.
   void start() const;
   void stop() const;
-  // Waits a moment for the exits of removed nodes, and then kills them.
-  void stop_removed_nodes() const;
 
   // Returns `node`, or all nodes of `site`. Throws if they do not exist.
   std::vector<NodeAddress> select_nodes(SiteId site, std::optional<NodeId> node = {}) const;
   void kill_nodes(const std::vector<NodeAddress>& addresses) const;
-  // Starts those that are not running. Returns when all answer health checks, which may be before
-  // they have caught up.
-  void start_nodes(const std::vector<NodeAddress>& addresses,
-                   bool is_recovery_forced = false) const;
-  // Waits until each of the nodes serves or has stopped.
-  void wait_for_running_nodes(const std::vector<NodeAddress>& addresses) const;
-  // As start_nodes(), after a graceful stop of the running ones.
+  // Stops running nodes gracefully, then starts all. Returns when they answer health checks, which
+  // may be before they have caught up.
   void restart_nodes(const std::vector<NodeAddress>& addresses, bool is_recovery_forced) const;
   void signal_nodes(const std::vector<NodeAddress>& addresses, int signal_number) const;
   void partition_site(SiteId site) const;
@@ -72,7 +62,6 @@ class LocalCluster {
   Daemon get_proxy_daemon() const;
   Daemon get_node_daemon(NodeAddress address) const;
   // Returns libpq's connection string for the administrator at each site, with its leader first.
-  // Site S is at index S - 1. A site that accepts no clients has the string of an active one.
   std::vector<std::string> list_connection_strings() const;
 
   // The body of the proxy process.
@@ -84,13 +73,12 @@ class LocalCluster {
 
   std::string get_connection_string(const std::vector<NodeAddress>& addresses) const;
   std::vector<Daemon> get_node_daemons(const std::vector<NodeAddress>& addresses) const;
-  net::Endpoint get_proxy_address() const;
+  const net::Endpoint& get_proxy_address() const;
+  void check_node_ports(NodeAddress address) const;
   void start_node(NodeAddress address, bool is_recovery_forced) const;
   // Polls until `is_ready` holds for all `addresses`. Throws if one exits, or after a timeout.
   void wait_for_nodes(const std::vector<NodeAddress>& addresses,
-                      const std::function<bool(const NodeHealth&)>& is_ready) const;
-  // True if a node knows a later topology than the cluster file.
-  bool is_config_outdated() const;
+                      bool (*is_ready)(const NodeHealth&)) const;
   // Polls until every site can reach every other. Throws after a timeout.
   void wait_for_links() const;
 

@@ -9,8 +9,6 @@
 #include <stdexcept>
 #include <tuple>
 
-#include "cli/proxy/wan_proxy.h"
-
 namespace interlock::cli {
 namespace {
 
@@ -56,48 +54,25 @@ Duration get_round_trip_time(const RoundTripRange& range, SiteId site_count, Sit
   return range.minimum + (range.maximum - range.minimum) * rank / (pair_count - 1);
 }
 
-void assign_local_endpoints(kv::Topology& topology, std::uint16_t base_port) {
-  const std::vector<NodeAddress> addresses = node::list_nodes(topology);
-  const std::vector<kv::NodeEndpoints> endpoints =
-      make_local_endpoints(addresses.size(), base_port, base_port + 3 * addresses.size());
-  for (kv::Topology::Site& site : topology.sites) {
-    for (kv::Topology::Node& node : site.nodes) node.endpoints = {};
-  }
-  for (std::size_t index = 0; const auto [site, node] : addresses)
-    topology.get_site(site).nodes[node - 1].endpoints = endpoints[index++];
-}
-
-std::uint16_t get_base_port(const kv::Topology& topology) {
-  for (const kv::Topology::Site& site : topology.sites) {
-    for (const kv::Topology::Node& node : site.nodes) {
-      if (node.endpoints.sql_port != 0) return node.endpoints.sql_port;
-    }
-  }
-  return 0;
-}
-
-std::vector<kv::NodeEndpoints> make_local_endpoints(unsigned node_count, unsigned base_port,
-                                                    unsigned proxy_port) {
-  const unsigned last_port = std::max(base_port + 3 * node_count - 1, proxy_port);
-  if (last_port > std::numeric_limits<std::uint16_t>::max()) {
+std::vector<node::SiteConfig> make_local_sites(SiteId site_count, NodeId nodes_per_site,
+                                               std::uint16_t base_port) {
+  const unsigned node_count = site_count * nodes_per_site;
+  const unsigned proxy_port = base_port + 3 * node_count;
+  if (proxy_port > std::numeric_limits<std::uint16_t>::max()) {
     throw std::invalid_argument(fmt::format("--base-port {} is too high: {} nodes need {} ports",
-                                            base_port, node_count, last_port - base_port + 1));
+                                            base_port, node_count, 3 * node_count + 1));
   }
-  std::vector<kv::NodeEndpoints> nodes;
-  for (unsigned port = base_port; port < base_port + node_count; ++port) {
-    nodes.push_back({.host = loopback_host,
-                     .sql_port = static_cast<std::uint16_t>(port),
-                     .peer_port = static_cast<std::uint16_t>(port + 2 * node_count),
-                     .http_port = static_cast<std::uint16_t>(port + node_count),
-                     .wan_host = loopback_host,
-                     .wan_port = static_cast<std::uint16_t>(proxy_port)});
+  std::vector<node::SiteConfig> sites(site_count);
+  for (unsigned index = 0; index < node_count; ++index) {
+    sites[index / nodes_per_site].nodes.push_back({
+        .host = loopback_host,
+        .sql_port = static_cast<std::uint16_t>(base_port + index),
+        .peer_port = static_cast<std::uint16_t>(base_port + 2 * node_count + index),
+        .http_port = static_cast<std::uint16_t>(base_port + node_count + index),
+        .wan_address = net::Endpoint{loopback_host, static_cast<std::uint16_t>(proxy_port)},
+    });
   }
-  return nodes;
-}
-
-void check_node_ports(const kv::NodeEndpoints& node) {
-  for (const std::uint16_t port : {node.sql_port, node.http_port, node.peer_port})
-    check_port_available({node.host, port});
+  return sites;
 }
 
 }  // namespace interlock::cli

@@ -27,16 +27,9 @@ std::string format_round_trip_range(const RoundTripRange& range);
 Duration get_round_trip_time(const RoundTripRange& range, SiteId site_count, SiteId first,
                              SiteId second);
 
-// Places every node that is not removed on 127.0.0.1. With N such nodes, the ports from `base_port`
-// are N SQL ports, N HTTP ports, N peer ports and the WAN proxy's port.
-void assign_local_endpoints(kv::Topology& topology, std::uint16_t base_port);
-// Returns the `base_port` of the last such assignment.
-std::uint16_t get_base_port(const kv::Topology& topology);
-
-// Returns the endpoints of `node_count` nodes, with the same order of ports from `base_port`.
-std::vector<kv::NodeEndpoints> make_local_endpoints(unsigned node_count, unsigned base_port,
-                                                    unsigned proxy_port);
-// Throws std::runtime_error if a port of `node` is in use.
-void check_node_ports(const kv::NodeEndpoints& node);
+// Places every node on 127.0.0.1. With N nodes in all, the ports from `base_port` are N SQL ports,
+// N HTTP ports, N peer ports and the WAN proxy's port.
+std::vector<node::SiteConfig> make_local_sites(SiteId site_count, NodeId nodes_per_site,
+                                               std::uint16_t base_port);
 
 }  // namespace interlock::cli

@@ -16,8 +16,8 @@ static_assert(max_site_count < 64, "the mask has one bit for each site");
 struct PartitionSet::Masks {
   std::atomic<std::uint64_t> sites;
   // By site, with one bit for each node.
-  std::array<std::atomic<std::uint64_t>, max_site_count + 1> wan_nodes;
-  std::array<std::atomic<std::uint64_t>, max_site_count + 1> isolated_nodes;
+  std::array<std::atomic<std::uint16_t>, max_site_count + 1> wan_nodes;
+  std::array<std::atomic<std::uint16_t>, max_site_count + 1> isolated_nodes;
 };
 
 PartitionSet::PartitionSet(const std::filesystem::path& file) {
@@ -37,7 +37,7 @@ PartitionSet::~PartitionSet() { munmap(masks_, sizeof(Masks)); }
 void PartitionSet::insert_site(SiteId site) { masks_->sites |= std::uint64_t{1} << site; }
 
 void PartitionSet::insert_node(NodeAddress node, bool is_wan_only) {
-  const std::uint64_t bit = std::uint64_t{1} << node.node;
+  const auto bit = static_cast<std::uint16_t>(1U << node.node);
   masks_->wan_nodes[node.site] |= bit;
   if (!is_wan_only) masks_->isolated_nodes[node.site] |= bit;
 }

@@ -92,10 +92,6 @@ void add_node_metrics(MetricWriter& writer, const NodeReport& report) {
   writer.add_metric("interlock_leader", "1 if this node leads its site.",
                     raft.role == raft::Role::leader);
   writer.add_metric("interlock_recovering", "1 until this node has caught up.", raft.is_recovering);
-  writer.add_metric("interlock_topology_epoch", "The newest epoch that this node knows.",
-                    report.topology->epoch);
-  writer.add_metric("interlock_topology_changing", "1 while sites or nodes are added or removed.",
-                    report.topology->find_changing_site() != 0);
   writer.add_metric("interlock_raft_term", "The Raft term.", raft.term);
   writer.add_metric("interlock_raft_last_index", "The last log index.", raft.last_index);
   writer.add_metric("interlock_raft_commit_index", "The last committed index.", raft.commit_index);

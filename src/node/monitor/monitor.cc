@@ -55,8 +55,8 @@ std::optional<StatusQuery> parse_status_query(const std::string& text) {
 }
 
 net::Endpoint get_http_endpoint(const NodeOptions& options) {
-  const kv::NodeEndpoints& self = options.config.get_node(options.address);
-  return {options.config.get_listen_host(options.address), self.http_port};
+  const NodeConfig& self = options.config.get_node(options.address);
+  return {self.get_listen_host(), self.http_port};
 }
 
 }  // namespace
@@ -71,7 +71,7 @@ Monitor::Monitor(net::EventLoop& loop, ReplicaThread& replica, SessionDirectory&
       gateway_(loop, replica, options),
       views_(gateway_.get_service(), std::bind_front(&Monitor::record_view, this)),
       sessions_(sessions),
-      histories_(max_site_count),
+      histories_(options.config.sites.size()),
       server_(loop, get_http_endpoint(options), tls,
               std::bind_front(&Monitor::handle_request, this)),
       next_sample_time_(net::read_clock() + background_sample_interval) {}
@@ -126,7 +126,7 @@ void Monitor::serve_status(const net::HttpRequest& request, Responder respond) {
                             "30 up to 1800\n"});
   }
   std::vector<ViewKey> keys;
-  for (const SiteId site : get_report_().topology->get_connected_sites()) {
+  for (SiteId site = 1; site <= histories_.size(); ++site) {
     for (const kv::SystemView& view : kv::get_system_views()) {
       keys.push_back(make_status_view_key(site, view.name, query->range_seconds));
     }
@@ -157,7 +157,7 @@ void Monitor::record_view(const ViewKey& key, const Result<proto::TextTable>& ta
 
 void Monitor::sample_sites() {
   const bool is_serving = get_report_().is_serving();
-  for (const SiteId site : get_report_().topology->get_connected_sites()) {
+  for (SiteId site = 1; site <= histories_.size(); ++site) {
     if (is_serving) {
       views_.refresh_views({{site, timeouts_view}, {site, sites_view}}, nullptr);
     } else {

@@ -42,7 +42,7 @@ class Monitor {
   LocalGateway gateway_;
   ViewCache views_;
   SessionCache sessions_;
-  std::vector<SiteHistory> histories_;  // Site S is histories_[S - 1].
+  std::vector<SiteHistory> histories_;  // In site order.
   net::HttpServer server_;
   TimePoint next_sample_time_;
 };

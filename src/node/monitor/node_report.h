@@ -12,18 +12,10 @@ struct NodeReport {
   NodeAddress address;
   ReplicaReport replica;
   SqlCounters sql;
-  bool is_refusing_clients = false;
+  bool is_stopping = false;
   WallTime start_time;
-  std::shared_ptr<const kv::Topology> topology;
 
-  bool is_serving() const { return replica.status.is_serving && !is_refusing_clients; }
-
-  // Returns the state of its site, or its own if the site is active.
-  std::string_view get_state() const {
-    const kv::SiteState site_state = topology->get_site(address.site).state;
-    if (site_state != kv::SiteState::active) return kv::get_state_name(site_state);
-    return kv::get_state_name(topology->find_node(address)->state);
-  }
+  bool is_serving() const { return replica.status.is_serving && !is_stopping; }
 
   // Returns "leader", "follower", "candidate" or "recovering".
   std::string_view get_role() const {

@@ -65,7 +65,9 @@ Json convert_history(const SiteHistory& history, WallTime since) {
 
 Json list_nodes(std::uint64_t node_mask) {
   Json nodes = Json::array();
-  for (const NodeId node : NodeSet::from_mask(node_mask)) nodes.push_back(node);
+  for (NodeId node = 1; node <= max_nodes_per_site; ++node) {
+    if ((node_mask >> node & 1) != 0) nodes.push_back(node);
+  }
   return nodes;
 }
 
@@ -129,8 +131,6 @@ Json make_health(const NodeReport& report) {
                  {"node", report.address.node},
                  {"role", report.get_role()},
                  {"is_serving", report.is_serving()}};
-  if (report.topology->epoch != 0)
-    health.update(Json{{"state", report.get_state()}, {"epoch", report.topology->epoch}});
   if (!report.replica.status.problem.empty()) health["problem"] = report.replica.status.problem;
   return health;
 }
@@ -166,7 +166,7 @@ std::string format_status(const NodeReport& report, const ViewCache& views,
     view_rows[std::string(view.name)] = Json::array();
   }
   Json sites;
-  for (const SiteId site : report.topology->get_connected_sites()) {
+  for (SiteId site = 1; site <= histories.size(); ++site) {
     Json error;
     for (const kv::SystemView& view : kv::get_system_views()) {
       if (const auto table = views.get_view(make_status_view_key(site, view.name, range_seconds));
@@ -177,8 +177,6 @@ std::string format_status(const NodeReport& report, const ViewCache& views,
       }
     }
     sites.push_back({{"site", site},
-                     {"state", kv::get_state_name(report.topology->get_site(site).state)},
-                     {"is_changing", site == report.topology->find_changing_site()},
                      {"error", std::move(error)},
                      {"history", convert_history(histories[site - 1], since)}});
   }

@@ -16,7 +16,7 @@ ViewKey make_status_view_key(SiteId site, std::string_view view, std::uint32_t r
 
 std::string format_health(const NodeReport& report);
 
-// `histories` has one element for each site number. The document holds their samples after `since`.
+// `histories` has one element for each site. The document holds their samples after `since`.
 std::string format_status(const NodeReport& report, const ViewCache& views,
                           const proto::SessionReport& sessions,
                           std::span<const SiteHistory> histories, WallTime since,

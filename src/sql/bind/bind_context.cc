@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "sql/catalog/keys.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/types/utf8.h"
 
@@ -88,8 +87,7 @@ const SearchPath& BindContext::get_search_path() const {
 std::string BindContext::resolve_relation(const PgQuery__RangeVar& relation) const {
   const std::string key = get_binding_key(relation, get_search_path());
   if (stored_bindings != nullptr) return stored_bindings->relations.at(key).current_name;
-  std::string name =
-      catalog.resolve_name(NameKind::relation, get_qualified_name(relation), get_search_path());
+  std::string name = catalog.resolve_name(NameKind::relation, get_qualified_name(relation));
   if (recorded_bindings != nullptr) recorded_bindings->relations[key].current_name = name;
   return name;
 }
@@ -154,51 +152,22 @@ std::shared_ptr<const View> BindContext::find_view(const PgQuery__RangeVar& rela
 
 ScopeRange BindContext::make_range(const PgQuery__RangeVar& relation,
                                    std::vector<ScopeColumn> columns) const {
-  ScopeRange range = bind_columns(get_binding_key(relation, get_search_path()), std::move(columns));
-  range.name = relation.alias != nullptr ? relation.alias->aliasname : relation.relname;
-  return range;
-}
-
-ScopeRange BindContext::make_result_range(const std::string& row_type,
-                                          std::vector<ScopeColumn> outputs) const {
-  const std::shared_ptr<const Table> table = catalog.find_table(row_type);
-  std::vector<ScopeColumn> columns;
-  for (ScopeColumn& output : outputs) {
-    while (table != nullptr && table->columns[columns.size()].is_hidden) columns.emplace_back();
-    columns.push_back(std::move(output));
-  }
-  const std::string key = row_type + "%rowtype";
-  if (!row_type.empty() && recorded_bindings != nullptr)
-    recorded_bindings->relations[key].current_name = row_type;
-  // Text from before cluster version 3 lacks the key.
-  const NameBindings* bindings = stored_bindings != nullptr ? stored_bindings : recorded_bindings;
-  if (bindings == nullptr || !bindings->relations.contains(key) ||
-      bindings->relations.at(key).current_name != row_type) {
-    std::erase_if(columns, [](const ScopeColumn& column) { return column.name.empty(); });
-    return {.columns = std::move(columns)};
-  }
-  return bind_columns(key, std::move(columns));
-}
-
-ScopeRange BindContext::bind_columns(const std::string& key,
-                                     std::vector<ScopeColumn> columns) const {
-  ScopeRange range;
-  for (std::uint32_t position = 0; position < columns.size(); ++position) {
-    columns[position].position = position;
-    if (!columns[position].name.empty()) range.columns.push_back(columns[position]);
-  }
+  const std::string key = get_binding_key(relation, get_search_path());
+  ScopeRange range{relation.alias != nullptr ? relation.alias->aliasname : relation.relname};
   if (stored_bindings != nullptr) {
-    range.current_columns = std::exchange(range.columns, {});
-    for (const auto& [position, name] : stored_bindings->relations.at(key).columns)
+    for (const auto& [position, name] : stored_bindings->relations.at(key).columns) {
       range.columns.push_back({name, std::move(columns[position].value), nullptr, position});
-  } else if (recorded_bindings != nullptr) {
-    range.current_columns = range.columns;
-    for (ScopeColumn& column : range.columns) {
-      column.record_use = [bindings = recorded_bindings, key, name = column.name,
-                           position = column.position] {
-        bindings->relations[key].columns[position] = name;
-      };
     }
+    return range;
+  }
+  for (std::uint32_t position = 0; position < columns.size(); ++position) {
+    if (columns[position].name.empty()) continue;
+    ScopeColumn& column = range.columns.emplace_back(std::move(columns[position]));
+    column.position = position;
+    if (recorded_bindings == nullptr) continue;
+    column.record_use = [bindings = recorded_bindings, key, name = column.name, position] {
+      bindings->relations[key].columns[position] = name;
+    };
   }
   return range;
 }
@@ -218,7 +187,6 @@ ScopeRange BindContext::make_range(const PgQuery__RangeVar& relation,
 }
 
 void BindContext::require_definition(std::string key, std::string row) const {
-  if (is_temporary_key(key)) return;  // No site has it, and no other session can change it.
   std::vector<KeyValue>& definitions = get_plan().definitions;
   if (std::ranges::count(definitions, key, &KeyValue::key) != 0) return;
   definitions.push_back({std::move(key), std::move(row)});

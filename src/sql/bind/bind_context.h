@@ -49,7 +49,6 @@ struct BoundQuery {
   LogicalNode node;
   std::vector<Expression> outputs;  // Over the columns of `node`.
   std::vector<std::string> names;
-  std::string row_type;  // For a call of a function that returns a relation's rows, its name.
 };
 
 struct Aggregation;
@@ -123,10 +122,6 @@ struct BindContext {
   // indexed by position, and the hidden ones have no name.
   ScopeRange make_range(const PgQuery__RangeVar& relation, std::vector<ScopeColumn> columns) const;
   ScopeRange make_range(const PgQuery__RangeVar& relation, const TableColumns& source) const;
-  // As make_range(), for the `outputs` of a function with that BoundQuery::row_type.
-  ScopeRange make_result_range(const std::string& row_type, std::vector<ScopeColumn> outputs) const;
-  // Implements both, for the relation with `key` in NameBindings::relations.
-  ScopeRange bind_columns(const std::string& key, std::vector<ScopeColumn> columns) const;
   // Makes the plan invalid once the catalog row at `key` is no longer `row`.
   void require_definition(std::string key, std::string row) const;
   // Makes the plan need `privileges`, which may be 0, on the relation of `range`, and SELECT on

@@ -217,9 +217,8 @@ class FromBinder {
     // The arguments of a function see the items before it, even without the word LATERAL.
     const Scope scope = make_lateral_scope();
     ExpressionBinder binder(context_, scope, {"functions in FROM", true});
-    ScopeRange result;
+    BoundQuery result;
     std::vector<LogicalNode> nodes;
-    bool has_row_type = false;
     const NodeList items(range.functions, range.n_functions);
     for (const Node* item : items) {
       refuse_if(range.n_coldeflist != 0 ||
@@ -227,26 +226,22 @@ class FromBinder {
                 "a column definition list");
       if (items.size() > 1) context_.budget.count_statement();
       BoundQuery function = binder.bind_table_function(*get_items(*item).front());
-      ScopeRange part = context_.make_result_range(function.row_type, compute_columns(function));
-      std::ranges::move(list_row_fields(part), std::back_inserter(result.current_columns));
-      std::ranges::move(part.columns, std::back_inserter(result.columns));
-      has_row_type |= !function.row_type.empty();
+      compute_outputs(context_, function);
+      std::ranges::move(function.outputs, std::back_inserter(result.outputs));
+      std::ranges::move(function.names, std::back_inserter(result.names));
       nodes.push_back(std::move(function.node));
     }
-    result.name = get_column_name(*get_items(*items.front()).front());
+    std::string name = get_column_name(*get_items(*items.front()).front());
     // The alias of a scalar function also names its column.
-    if (range.alias != nullptr && !has_row_type && result.columns.size() == 1 &&
-        result.columns.front().name == result.name) {
-      result.columns.front().name = range.alias->aliasname;
+    if (range.alias != nullptr && result.names == std::vector{name}) {
+      result.names.front() = range.alias->aliasname;
     }
-    ScopeColumn ordinality{"ordinality"};
-    LogicalNode node =
-        zip_rows(context_, std::move(nodes), range.ordinality != 0 ? &ordinality.value : nullptr);
-    if (range.ordinality != 0)
-      result.columns.push_back(result.current_columns.emplace_back(std::move(ordinality)));
-    result.is_scalar = result.current_columns.size() == 1 && !has_row_type;
-    if (!has_row_type) result.current_columns.clear();
-    return add_range(std::move(node), std::move(result), range.alias);
+    if (range.ordinality != 0) result.names.emplace_back("ordinality");
+    result.node = zip_rows(context_, std::move(nodes),
+                           range.ordinality != 0 ? &result.outputs.emplace_back() : nullptr);
+    FromClause from = add_query(std::move(result), std::move(name), range.alias);
+    from.scope.ranges.front().is_scalar = from.scope.columns.size() == 1;
+    return from;
   }
 
   // `side` is an input that an outer join can replace with NULLs.
@@ -306,39 +301,19 @@ class FromBinder {
   std::vector<const Scope*> preceding_scopes_;  // What a LATERAL item can see.
 };
 
-// Makes `node`, a Scan, read the columns of its table's unique keys. Every read locks the row's
-// existence and the columns that it uses, so the Scan then blocks what FOR KEY SHARE does.
-void read_key_columns(LogicalNode& node) {
-  const auto& scan = *node.get_if<logical::Scan>();
-  std::vector<Expression> keys;
-  // An update of the first index's key excludes every lock.
-  for (const Index& index : std::span(scan.table->indexes).subspan(1)) {
-    if (!index.is_unique || !index.is_plain()) continue;
-    for (const std::uint32_t position : index.columns)
-      keys.push_back(make_column(scan.first_column + position, scan.table->columns[position].type));
-  }
-  if (keys.empty()) return;
-  Expression always_true = make_call(">=", make_call("num_nulls", std::move(keys)),
-                                     make_constant(Value(std::int64_t{0}), TypeId::integer));
-  node = make_filter(std::move(node), {std::move(always_true)});
-}
-
 // A routine and a WITH query do not inherit the locking clause of the query that uses them.
-void lock_scans(BindContext& context, LogicalNode& node, const ScopeRange& range,
-                PgQuery__LockClauseStrength strength, LockWait lock_wait) {
+void lock_scans(BindContext& context, LogicalNode& node, const ScopeRange& range, bool is_exclusive,
+                LockWait lock_wait) {
   if (auto* scan = node.get_if<logical::Scan>()) {
     if (scan->first_column < range.first_column || scan->first_column >= range.end_column) return;
     context.shared->privileges.add_row_lock(scan->first_column);
-    // NOWAIT and SKIP LOCKED are implemented only for locks on whole rows.
-    if (strength == PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORKEYSHARE && lock_wait == LockWait::wait)
-      return read_key_columns(node);
-    const bool is_exclusive = strength >= PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORNOKEYUPDATE;
     (is_exclusive ? scan->is_for_update : scan->is_for_share) = true;
     scan->lock_wait = std::max(scan->lock_wait, lock_wait);
   } else if (node.get_if<logical::With>() != nullptr) {
-    lock_scans(context, node.inputs[1], range, strength, lock_wait);
+    lock_scans(context, node.inputs[1], range, is_exclusive, lock_wait);
   } else if (node.get_if<logical::Call>() == nullptr) {
-    for (LogicalNode& input : node.inputs) lock_scans(context, input, range, strength, lock_wait);
+    for (LogicalNode& input : node.inputs)
+      lock_scans(context, input, range, is_exclusive, lock_wait);
   }
 }
 
@@ -365,8 +340,8 @@ void apply_locking_clause(BindContext& context, const PgQuery__LockingClause& cl
   }
   // Only a transaction that has written is certain to keep its locks.
   context.shared->is_write |= !ranges.empty();
-  for (const ScopeRange* range : ranges)
-    lock_scans(context, node, *range, clause.strength, lock_wait);
+  const bool is_exclusive = clause.strength >= PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORNOKEYUPDATE;
+  for (const ScopeRange* range : ranges) lock_scans(context, node, *range, is_exclusive, lock_wait);
 }
 
 LogicalNode zip_rows(BindContext& context, std::vector<LogicalNode> inputs,

@@ -1,7 +1,6 @@
 // The methods of ExpressionBinder for operators, IN, BETWEEN and row comparisons.
 
 #include <algorithm>
-#include <functional>
 #include <iterator>
 
 #include "sql/bind/expression_binder.h"
@@ -90,25 +89,7 @@ Expression ExpressionBinder::bind_distinctness(const Node& left, const Node& rig
 Expression ExpressionBinder::bind_in_list(const Node& operand, NodeList items) {
   if (!is_row(operand)) {
     Expression bound_operand = bind_expression(operand);
-    std::vector<Expression> values = bind_list(items);
-    if (!is_volatile(bound_operand))
-      return make_in_list(std::move(bound_operand), std::move(values));
-    // PostgreSQL evaluates the operand for each item, but once for several items without columns.
-    const auto has_column = [](const Expression& value) {
-      return contains_kind(value, ExpressionKind::column);
-    };
-    std::vector<Expression> invariants = values;
-    std::erase_if(invariants, has_column);
-    std::vector<Expression> tests;
-    if (invariants.size() > 1) {
-      tests.push_back(infer_parameters(make_in_list(bound_operand, std::move(invariants))));
-      std::erase_if(values, std::not_fn(has_column));
-    }
-    for (Expression& value : values) {
-      context_.budget.count_copy(bound_operand);
-      tests.push_back(infer_parameters(make_in_list(bound_operand, make_list(std::move(value)))));
-    }
-    return tests.size() == 1 ? std::move(tests.front()) : make_or(std::move(tests));
+    return make_in_list(std::move(bound_operand), bind_list(items));
   }
   std::vector<Expression> alternatives;
   for (const Node* item : items) alternatives.push_back(bind_comparison("=", operand, *item));
@@ -131,9 +112,8 @@ Expression ExpressionBinder::bind_between(const PgQuery__AExpr& expression, bool
 std::vector<Expression> ExpressionBinder::bind_fields(const Node& node) {
   std::vector<Expression> fields;
   const ScopeRange* range = find_whole_row(node);
-  if (const auto* columns = find_record_columns(node); range != nullptr || columns != nullptr) {
-    std::ranges::transform(range != nullptr ? list_row_fields(*range) : *columns,
-                           std::back_inserter(fields), use_column);
+  if (const auto* columns = range != nullptr ? &range->columns : find_record_columns(node)) {
+    std::ranges::transform(*columns, std::back_inserter(fields), use_column);
     return fields;
   }
   if (!is_row(node)) return make_list(bind_expression(node));

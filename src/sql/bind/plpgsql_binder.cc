@@ -72,7 +72,7 @@ class ProcedureBinder {
     return !signature_.results.empty() && signature_.output_parameters.empty();
   }
 
-  void declare_trigger_variables(Steps& steps) {
+  void declare_trigger_variables() {
     const std::size_t column_count = signature_.trigger_column_count;
     std::array<std::vector<Variable>, 2> records;
     for (std::size_t index = 0; index < signature_.parameters.size(); ++index) {
@@ -85,12 +85,9 @@ class ProcedureBinder {
       }
     }
     for (std::size_t index = 0; index < records.size(); ++index) {
-      Variable& record = builder_.declare_variable(index == 0 ? "old" : "new",
-                                                   builder_.allocate_variable(TypeId::boolean));
+      Variable& record = builder_.declare_variable(index == 0 ? "old" : "new", {});
       record.kind = Variable::Kind::row;
       record.fields = std::move(records.at(index));
-      steps.push_back(
-          make_assignment(record.value, make_boolean(record.name != signature_.null_record)));
     }
     for (const auto& [name, type] : signature_.results)
       results_.push_back({name, builder_.allocate_variable(type)});
@@ -110,27 +107,17 @@ class ProcedureBinder {
       node = node->coalesce_expr->args[is_null_record(node->coalesce_expr->args[0]) ? 1 : 0];
       sql = parse_query("SELECT " + deparse_expression(*node)).front();
     }
-    // An unused RETURN NEW would make the write read every column.
-    if (signature_.is_after_trigger && builder_.scope.find_record(*node) != nullptr)
-      return steps.push_back({StepKind::finish});
-    if (BoundQuery row = builder_.bind_row(sql); !row.outputs.empty()) {
+    if (BoundQuery row = builder_.bind_row(sql); !row.outputs.empty() && !is_null_record(node)) {
       check_result_types(row);
       builder_.assign_row(results_, std::move(row), steps);
-      Step step{StepKind::return_row};
+      Step& step = steps.emplace_back(Step{StepKind::return_row});
       for (const Variable& result : results_) step.values.push_back(result.value);
-      if (const Variable* record = builder_.scope.find_record(*node)) {
-        // The first test is usually constant, which lets the trigger be inlined.
-        Step field_test = make_branch(make_not(record->make_null_test()), {step});
-        step = make_branch(record->value, {step});
-        step.alternatives.push_back(std::move(field_test));
-      }
-      steps.push_back(std::move(step));
     }
     steps.push_back({StepKind::finish});
   }
 
   void declare_parameters(Steps& steps) {
-    if (signature_.returns_trigger) return declare_trigger_variables(steps);
+    if (signature_.returns_trigger) return declare_trigger_variables();
     std::vector<Expression> arguments;
     std::vector<Expression> null_tests;
     for (const auto& [name, type] : signature_.parameters) {
@@ -170,10 +157,9 @@ class ProcedureBinder {
   }
 
   // Binds statements that may not run, or not to their end. So afterwards a record has the fields
-  // that it had before any of them.
+  // that
+  // it had before any of them.
   void bind_statements(std::span<const Statement> statements, Steps& steps) {
-    // A loop must not check the records of its body before it starts.
-    builder_.scope.unchecked_records = nullptr;
     std::vector<std::pair<Variable*, Variable>> earlier_records;
     for (const Statement& statement : statements) {
       for (Variable& variable : builder_.scope.variables) {
@@ -185,16 +171,15 @@ class ProcedureBinder {
     for (const auto& [record, earlier] : earlier_records) {
       record->merge_fields(earlier.fields);
       record->is_ambiguous |= earlier.is_ambiguous;
-      record->may_be_unassigned |= earlier.may_be_unassigned;
     }
   }
 
   void bind_statement(const Statement& statement, Steps& steps) {
     switch (statement.kind) {
       case StatementKind::assignment:
-        return builder_.check_records(steps, [&] { builder_.bind_assignment(statement, steps); });
+        return builder_.bind_assignment(statement, steps);
       case StatementKind::cursor:
-        return builder_.check_records(steps, [&] { bind_cursor_statement(statement, steps); });
+        return bind_cursor_statement(statement, steps);
       case StatementKind::conditional:
         return bind_conditional(statement, steps);
       case StatementKind::loop:
@@ -214,7 +199,7 @@ class ProcedureBinder {
         return steps.push_back(
             {StepKind::raise_error, {}, get_current_error("RAISE without parameters")});
       case StatementKind::diagnostics:
-        return builder_.check_records(steps, [&] { bind_diagnostics(statement, steps); });
+        return bind_diagnostics(statement, steps);
       default:
         return bind_block(statement, steps);
     }
@@ -222,28 +207,17 @@ class ProcedureBinder {
 
   // The handlers of a block do not cover its declarations.
   void bind_block(const Statement& statement, Steps& steps) {
-    std::vector<const Variable*> assigned_records;
-    for (const Variable& variable : builder_.scope.variables) {
-      if (!variable.fields.empty() && !variable.may_be_unassigned)
-        assigned_records.push_back(&variable);
-    }
     Step block{StepKind::block};
     const auto scope = enter_scope(statement, block);
     for (const Statement& member : statement.body) {
       if (member.kind == StatementKind::declaration) {
-        builder_.check_records(steps,
-                               [&] { builder_.bind_declaration(member, statement.label, steps); });
+        builder_.bind_declaration(member, statement.label, steps);
       } else {
         bind_statement(member, block.body);
       }
     }
     if (statement.alternatives.empty()) return steps.push_back(std::move(block));
 
-    // An error may have skipped any assignment of the body.
-    for (Variable& variable : builder_.scope.variables) {
-      variable.may_be_unassigned |= variable.kind == Variable::Kind::record &&
-                                    std::ranges::count(assigned_records, &variable) == 0;
-    }
     const std::vector<Expression> outer_error = std::exchange(current_error_, {});
     while (current_error_.size() < procedure::error_fields.size()) {
       block.targets.push_back(
@@ -433,7 +407,6 @@ class ProcedureBinder {
           source != nullptr && !source->fields.empty()) {
         BoundQuery row = builder_.bind_row(statement.sql[0]);
         builder_.define_fields(*target, row);
-        target->may_be_unassigned = true;
       }
     }
   }
@@ -557,12 +530,12 @@ class ProcedureBinder {
       throw_error(error_code::datatype_mismatch, "RETURN cannot have a parameter in this routine");
     }
     Step step{is_row ? StepKind::return_row : StepKind::finish};
-    if (statement.sql[0] && !signature_.row_type.empty()) {
+    if (statement.sql[0] && signature_.returns_row) {
       BoundQuery row = builder_.bind_row(statement.sql[0]);
       if (!row.outputs.empty()) check_result_types(row);
       builder_.assign_row(results_, std::move(row), steps);
     }
-    if (statement.sql[0] && signature_.row_type.empty()) {
+    if (statement.sql[0] && !signature_.returns_row) {
       step.values.push_back(builder_.bind_value(statement.sql[0], results_[0].value.type, steps));
       step.targets.push_back(results_[0].value.index);
     } else if (is_row) {

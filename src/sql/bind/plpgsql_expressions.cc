@@ -1,11 +1,8 @@
 #include "sql/bind/plpgsql_expressions.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <cstddef>
-#include <utility>
 
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/query_binder.h"
@@ -29,23 +26,6 @@ const Node& get_only_target(const plpgsql::Sql& sql) {
   const PgQuery__SelectStmt& select = *sql.value().node->select_stmt;
   if (select.n_target_list == 1) return *select.target_list[0]->res_target->val;
   throw_error(error_code::syntax_error, "query returned {} columns", select.n_target_list);
-}
-
-// Returns the Variable::value of `target` after `source`, if any, is assigned to it.
-Expression bind_record_state(VariableScope& scope, const plpgsql::Sql& source, Variable& target) {
-  const bool has_own_type = target.kind == Variable::Kind::row;
-  if (!source || get_only_target(source).node_case == PG_QUERY__NODE__NODE_A_CONST) {
-    target.may_be_unassigned = !has_own_type;
-    return make_constant({}, TypeId::boolean);
-  }
-  const Node& node = get_only_target(source);
-  Expression is_constructor =
-      make_constant(Value(node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR), TypeId::boolean);
-  const Variable* record = scope.find_record(node);
-  if (record == nullptr) return is_constructor;
-  if (record->kind == Variable::Kind::row) return make_coalesce({record->value, is_constructor});
-  target.may_be_unassigned = !has_own_type && record->may_be_unassigned;
-  return record->value;
 }
 
 }  // namespace
@@ -126,8 +106,7 @@ void ProcedureBuilder::bind_declaration(const plpgsql::Statement& statement,
     BoundQuery row = statement.sql[1] ? bind_row(statement.sql[1]) : BoundQuery{make_single_row()};
     if (columns.empty()) define_fields(variable, row);
     assign_row(variable.fields, std::move(row), steps);
-    steps.push_back(
-        make_assignment(variable.value, bind_record_state(scope, statement.sql[1], variable)));
+    steps.push_back(make_assignment(variable.value, make_constant({}, TypeId::boolean)));
   } else {
     const Type type = resolve_declared_type(statement);
     variable.name = statement.targets[0][0];
@@ -161,7 +140,6 @@ Expression ProcedureBuilder::bind_value(const plpgsql::Sql& sql, std::optional<T
                                         Steps& steps) {
   Expression value = make_constant({}, type.value_or(TypeId::unknown));
   defer_errors(steps, [&] {
-    const int earlier_subquery_count = scope.bound_subquery_count;
     BoundQuery query = bind_query(context_, *sql.value().node->select_stmt);
     if (query.outputs.size() != 1) {
       throw_error(error_code::syntax_error, "query returned {} columns", query.outputs.size());
@@ -169,14 +147,7 @@ Expression ProcedureBuilder::bind_value(const plpgsql::Sql& sql, std::optional<T
     Expression& output = query.outputs.front();
     const Type output_type = output.type.id == TypeId::unknown ? TypeId::text : output.type;
     output = convert_value(std::move(output), type.value_or(output_type));
-    // PostgreSQL runs an expression with a subquery as a query, which sets ROW_COUNT.
-    const bool sets_row_count =
-        scope.bound_subquery_count != earlier_subquery_count && is_single_row(query.node);
     value = materialize_value(std::move(query), steps);
-    if (sets_row_count) {
-      steps.push_back(make_assignment(make_parameter(procedure.row_count, TypeId::bigint),
-                                      make_constant(Value(1), TypeId::bigint)));
-    }
   });
   return value;
 }
@@ -184,7 +155,7 @@ Expression ProcedureBuilder::bind_value(const plpgsql::Sql& sql, std::optional<T
 void ProcedureBuilder::defer_errors(Steps& steps, absl::FunctionRef<void()> bind) {
   const bool had_routine_write = context_.shared->has_routine_write;
   try {
-    check_records(steps, bind);
+    bind();
   } catch (const Error& error) {
     if (error.code == error_code::undefined_table || error.code == error_code::undefined_column ||
         error.code == error_code::undefined_function) {
@@ -202,24 +173,6 @@ void ProcedureBuilder::defer_errors(Steps& steps, absl::FunctionRef<void()> bind
     context_.shared->is_write = false;
     context_.shared->has_routine_write |= had_routine_write;
     steps.push_back(make_failure(error.code, error.message));
-  }
-}
-
-void ProcedureBuilder::check_records(Steps& steps, absl::FunctionRef<void()> bind) {
-  const std::ptrdiff_t first_step_index = std::ssize(steps);
-  std::vector<Variable> unchecked_records;
-  const absl::Cleanup restore_collector =
-      [this, outer = std::exchange(scope.unchecked_records, &unchecked_records)] {
-        scope.unchecked_records = outer;
-      };
-  bind();
-  // As in PostgreSQL, the statement fails even if its evaluation would not reach the field.
-  for (const Variable& record : unchecked_records) {
-    steps.insert(
-        steps.begin() + first_step_index,
-        make_branch(make_is_null(record.value),
-                    {make_failure(error_code::object_not_in_prerequisite_state,
-                                  fmt::format("record \"{}\" is not assigned yet", record.name))}));
   }
 }
 
@@ -250,20 +203,20 @@ void ProcedureBuilder::assign_value(const Variable& target, Expression value, St
 }
 
 void ProcedureBuilder::bind_assignment(const plpgsql::Statement& statement, Steps& steps) {
-  Variable& target = get_target(statement.targets[0]);
+  const Variable& target = get_target(statement.targets[0]);
   if (target.kind != Variable::Kind::scalar) {
     BoundQuery row = bind_row(statement.sql[0]);
     const std::vector<Variable> fields =
         row.outputs.empty() ? target.fields : resolve_targets(statement.targets, row);
     assign_row(fields, std::move(row), steps);
-    return steps.push_back(
-        make_assignment(target.value, bind_record_state(scope, statement.sql[0], target)));
+    const bool is_constructor =
+        get_only_target(statement.sql[0]).node_case == PG_QUERY__NODE__NODE_ROW_EXPR;
+    return steps.push_back(make_assignment(
+        target.value, make_constant(is_constructor ? Value(true) : Value(), TypeId::boolean)));
   }
   const Type type = target.value.type;
-  if (!statement.sql[1]) {
-    assign_value(target, bind_value(statement.sql[0], type, steps), steps);
-    return mark_assigned(statement.targets, steps);
-  }
+  if (!statement.sql[1])
+    return assign_value(target, bind_value(statement.sql[0], type, steps), steps);
   Expression element =
       bind_value(statement.sql[0], type.is_array() ? type.get_element() : type, steps);
   const PgQuery__AIndirection& subscripts = *get_only_target(statement.sql[1]).a_indirection;
@@ -275,7 +228,6 @@ void ProcedureBuilder::bind_assignment(const plpgsql::Statement& statement, Step
   assign_value(
       target, materialize_value({make_single_row(), make_list(std::move(array)), {"array"}}, steps),
       steps);
-  mark_assigned(statement.targets, steps);
 }
 
 BoundQuery ProcedureBuilder::bind_row(const plpgsql::Sql& sql) {
@@ -286,7 +238,10 @@ BoundQuery ProcedureBuilder::bind_row(const plpgsql::Sql& sql) {
   BoundQuery row{make_single_row()};
   refuse_if(select.n_from_clause != 0 || select.where_clause != nullptr,
             "a query as the value of a record");
-  if (Variable* record = scope.find_record(node)) {
+  Variable* record = node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF
+                         ? scope.find_reference(*node.column_ref)
+                         : nullptr;
+  if (record != nullptr && record->kind != Variable::Kind::scalar) {
     for (const ScopeColumn& column : record->list_columns()) {
       row.outputs.push_back(column.value);
       row.names.push_back(column.name);
@@ -314,18 +269,14 @@ void ProcedureBuilder::assign_row(std::span<const Variable> targets, BoundQuery 
     return steps.push_back(add_query(std::move(row), targets));
   }
   Step step{.kind = StepKind::assign, .values = std::move(row.outputs)};
-  for (const Variable& target : targets) {
-    if (step.values.size() == step.targets.size())
-      step.values.push_back(make_constant({}, target.value.type));
-    step.targets.push_back(target.value.index);
-  }
+  for (const Variable& target : targets) step.targets.push_back(target.value.index);
+  step.values.resize(targets.size());
   steps.push_back(std::move(step));
 }
 
 void ProcedureBuilder::define_fields(Variable& record, BoundQuery& query) {
   record.fields.clear();
   record.is_ambiguous = false;
-  record.may_be_unassigned = false;
   for (Expression& output : query.outputs) {
     if (output.type.id == TypeId::unknown) output = convert_value(std::move(output), TypeId::text);
     const std::string& name = query.names[record.fields.size()];
@@ -371,13 +322,9 @@ std::vector<Variable> ProcedureBuilder::resolve_targets(std::span<const plpgsql:
 }
 
 void ProcedureBuilder::mark_assigned(std::span<const plpgsql::Name> names, Steps& steps) {
-  for (const plpgsql::Name& name : names) {
-    const Variable* record = &get_target(name);
-    if (record->kind == Variable::Kind::scalar && name.size() > 1)
-      record = scope.find_variable(std::span(name).first(name.size() - 1));
-    if (record == nullptr || record->kind == Variable::Kind::scalar) continue;
-    steps.push_back(make_assignment(record->value, make_constant(Value(true), TypeId::boolean)));
-  }
+  if (names.empty() || get_target(names[0]).kind == Variable::Kind::scalar) return;
+  steps.push_back(
+      make_assignment(get_target(names[0]).value, make_constant(Value(true), TypeId::boolean)));
 }
 
 Step ProcedureBuilder::add_query(BoundQuery query, std::span<const Variable> targets) {
@@ -411,8 +358,12 @@ void ProcedureBuilder::replace_refused_queries() {
 }
 
 Expression ProcedureBuilder::bind_raise_argument(const plpgsql::Sql& sql, Steps& steps) {
-  const Variable* record = scope.find_record(get_only_target(sql));
-  if (record == nullptr) return bind_value(sql, {}, steps);
+  const Node& node = get_only_target(sql);
+  const Variable* record = node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF
+                               ? scope.find_reference(*node.column_ref)
+                               : nullptr;
+  if (record == nullptr || record->kind == Variable::Kind::scalar)
+    return bind_value(sql, {}, steps);
   return record->guard_null(make_call(record_text_function_name, bind_row(sql).outputs));
 }
 

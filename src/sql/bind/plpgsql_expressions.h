@@ -42,17 +42,13 @@ class ProcedureBuilder {
 
   // Returns the scalars that the columns of `query` are assigned to.
   std::vector<Variable> resolve_targets(std::span<const plpgsql::Name> names, BoundQuery& query);
-  // A record is not NULL once it is the target of a query or one of its fields is assigned, even if
-  // all its fields are.
+  // A record that is the target of a query is not NULL, even if all its fields are.
   void mark_assigned(std::span<const plpgsql::Name> names, Steps& steps);
   // Makes the outputs of `query` the fields of `record`.
   void define_fields(Variable& record, BoundQuery& query);
   // Calls `bind`. If that fails on an invalid literal or an unknown name, the error is raised only
   // when `steps` run, where a handler can catch it.
   void defer_errors(Steps& steps, absl::FunctionRef<void()> bind);
-  // Calls `bind`, and precedes its steps by a check of each record whose field it uses and that may
-  // be unassigned.
-  void check_records(Steps& steps, absl::FunctionRef<void()> bind);
   // Returns a step that runs `query`, which is the only one bound since the last call. A target
   // without a column becomes NULL.
   procedure::Step add_query(BoundQuery query, std::span<const Variable> targets);

@@ -20,20 +20,14 @@ const std::vector<ScopeColumn>& Variable::list_columns() {
   return columns;
 }
 
-Expression Variable::make_null_test() const {
-  std::vector<Expression> tests = {
-      make_is_distinct(value, make_constant(Value(true), TypeId::boolean))};
-  for (const Variable& field : fields) tests.push_back(make_is_null(field.value));
-  return make_and(std::move(tests));
-}
-
 Expression Variable::guard_null(Expression result) const {
+  std::vector<Expression> tests = {make_is_null(value)};
+  for (const Variable& field : fields) tests.push_back(make_is_null(field.value));
   Expression null = make_constant({}, result.type);
-  return make_case(make_list(make_null_test(), std::move(null), std::move(result)));
+  return make_case(make_list(make_and(std::move(tests)), std::move(null), std::move(result)));
 }
 
 void Variable::merge_fields(const std::vector<Variable>& other_fields) {
-  may_be_unassigned |= other_fields.empty();
   if (other_fields.empty() ||
       std::ranges::equal(fields, other_fields, {}, &Variable::value, &Variable::value))
     return;
@@ -56,12 +50,6 @@ Variable* VariableScope::find_reference(const PgQuery__ColumnRef& reference) {
   return name.empty() ? nullptr : find_variable(name);
 }
 
-Variable* VariableScope::find_record(const Node& node) {
-  if (node.node_case != PG_QUERY__NODE__NODE_COLUMN_REF) return nullptr;
-  Variable* variable = find_reference(*node.column_ref);
-  return variable != nullptr && variable->kind != Variable::Kind::scalar ? variable : nullptr;
-}
-
 Variable* VariableScope::find_variable(std::span<const std::string> name) {
   for (Variable& variable : variables) {
     const bool has_label = name.size() > 1 && name[0] == variable.label && name[1] == variable.name;
@@ -69,10 +57,7 @@ Variable* VariableScope::find_variable(std::span<const std::string> name) {
     if (path.front() != variable.name || path.size() > 2) continue;
     if (path.size() == 1) return &variable;
     const auto field = std::ranges::find(variable.fields, path.back(), &Variable::name);
-    if (field == variable.fields.end()) continue;
-    if (variable.may_be_unassigned && unchecked_records != nullptr)
-      unchecked_records->push_back({variable.name, variable.value});
-    return &*field;
+    if (field != variable.fields.end()) return &*field;
   }
   return nullptr;
 }

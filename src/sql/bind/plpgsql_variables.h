@@ -25,7 +25,6 @@ struct Variable {
   // These are for a row or record, and throw Error unless its fields are known.
   void check_assigned() const;
   const std::vector<ScopeColumn>& list_columns();
-  Expression make_null_test() const;
   // Returns `result`, a function of the whole record, or NULL if the record is NULL.
   Expression guard_null(Expression result) const;
 
@@ -33,16 +32,14 @@ struct Variable {
   void merge_fields(const std::vector<Variable>& other_fields);
 
   std::string name;
-  // A parameter. That of a row or record is NULL until it is assigned, and true if the record is
-  // not NULL even when all its fields are. A cursor uses only its id.
+  // A parameter. A row or record is NULL if this and all its fields are. A cursor uses only its id.
   Expression value;
   Kind kind = Kind::scalar;
   std::vector<Variable> fields;
   std::string label;  // Of its block.
   bool is_constant = false;
   bool is_not_null = false;
-  bool is_ambiguous = false;       // The type of this record or field depends on the control flow.
-  bool may_be_unassigned = false;  // Some paths to the current statement do not assign this record.
+  bool is_ambiguous = false;  // The type of this record or field depends on the control flow.
   const plpgsql::Statement* declaration = nullptr;  // Of a cursor.
   std::vector<ScopeColumn> columns;                 // The result of list_columns().
 };
@@ -53,15 +50,10 @@ struct VariableScope {
   Variable* find_variable(std::span<const std::string> name);
   // As find_variable(), and ignores a final ".*".
   Variable* find_reference(const PgQuery__ColumnRef& reference);
-  // Returns the row or record that `node` names, or nullptr.
-  Variable* find_record(const Node& node);
 
   std::list<Variable> variables;  // The innermost first.
   // For a name that is also a column's: "error", "use_variable" or "use_column".
   std::string conflict_rule;
-  // Unless null, it collects the records that may_be_unassigned when one of their fields is bound.
-  std::vector<Variable>* unchecked_records = nullptr;
-  int bound_subquery_count = 0;
 };
 
 }  // namespace interlock::sql

@@ -50,13 +50,6 @@ void bind_options(NodeList options, Signature& signature) {
   }
 }
 
-std::string resolve_row_type(const BindContext& context,
-                             const std::vector<std::string_view>& names) {
-  return context.catalog.resolve_name(NameKind::relation,
-                                      {names.size() > 1 ? names.front() : "", names.back()},
-                                      context.get_search_path());
-}
-
 // A parameter or result has no type modifier.
 Type bind_parameter_type(const BindContext& context, const PgQuery__TypeName& name) {
   if (name.pct_type == 0) return context.resolve_type(name).id;
@@ -134,11 +127,11 @@ Signature bind_signature(const BindContext& context, const PgQuery__CreateFuncti
   }
   if (return_type->pct_type == 0 && return_type->n_array_bounds == 0 &&
       !find_type_by_name(type_name)) {
-    const auto names = get_strings({return_type->names, return_type->n_names});
-    signature.results = find_row_type(context, names);
-    if (!signature.results.empty()) signature.row_type = resolve_row_type(context, names);
+    signature.results =
+        find_row_type(context, get_strings({return_type->names, return_type->n_names}));
+    signature.returns_row = !signature.results.empty();
   }
-  if (signature.row_type.empty() && type_name != "void") {
+  if (!signature.returns_row && type_name != "void") {
     signature.results.push_back({signature.name, bind_parameter_type(context, *return_type)});
   }
   return signature;
@@ -263,7 +256,9 @@ BoundQuery bind_body(BindContext& context, const PgQuery__CreateFunctionStmt& no
 std::vector<ResultColumn> find_row_type(const BindContext& context,
                                         const std::vector<std::string_view>& names) {
   std::vector<ResultColumn> columns;
-  const std::string name = resolve_row_type(context, names);
+  const std::string name = context.catalog.resolve_name(
+      NameKind::relation, {names.size() > 1 ? names.front() : "", names.back()},
+      context.get_search_path());
   if (const auto table = context.catalog.find_table(name)) {
     for (const Column& column : table->columns) {
       if (!column.is_hidden) columns.push_back({column.name, column.type});
@@ -346,7 +341,6 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
     signature.results = trigger->results;
     signature.trigger_column_count = trigger->results.size();
     signature.null_record = trigger->null_record;
-    signature.is_after_trigger = trigger->is_after_trigger;
     signature.returns_set = true;
     signature.is_strict = false;
   }
@@ -363,15 +357,13 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
   if (signature.is_security_definer) {
     nested.definer_role = nested.relation_role = get_access(context.catalog, object).owner;
     // With the session's path, a caller could run its own functions with the owner's privileges.
-    nested.routine_search_path =
-        SearchPath{std::string(context.catalog.split_name(routine->name).schema),
-                   std::string(public_schema), std::string(temporary_schema)};
+    nested.routine_search_path = SearchPath{
+        std::string(context.catalog.split_name(routine->name).schema), std::string(public_schema)};
   }
   if (signature.search_path) nested.routine_search_path = signature.search_path;
   BoundQuery query = bind_body(nested, node, signature);
   auto& call = *query.node.get_if<logical::Call>();
   call.routine = routine;
-  query.row_type = signature.row_type;
   for (std::size_t index = 0; index < arguments.size(); ++index) {
     call.arguments[index].value = std::move(values[index]);
   }

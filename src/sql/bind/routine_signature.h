@@ -21,12 +21,11 @@ struct Signature {
   std::vector<std::size_t> input_numbers;
   std::vector<std::size_t> output_numbers;
   std::vector<const Node*> defaults;  // For each of `parameters`; nullptr if it has none.
-  std::string row_type;               // The table or view whose columns `results` are, if any.
+  bool returns_row = false;           // `results` are the columns of a table or view.
   bool returns_trigger = false;
   // Of the table whose trigger calls it. The first parameters are then the fields of OLD and NEW.
   std::size_t trigger_column_count = 0;
-  std::string_view null_record;   // "old" for an INSERT, and "new" for a DELETE.
-  bool is_after_trigger = false;  // Its result is ignored.
+  std::string_view null_record;  // "old" for an INSERT, and "new" for a DELETE.
   bool returns_set = false;
   bool is_volatile = true;
   bool is_security_definer = false;

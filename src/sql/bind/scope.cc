@@ -21,13 +21,11 @@ Expression name_column(const ScopeColumn& column) {
   return column.value;
 }
 
-std::vector<ScopeColumn> list_row_fields(const ScopeRange& range) {
-  if (range.table == nullptr && range.current_columns.empty()) return range.columns;
-  std::vector<ScopeColumn> fields =
-      range.table != nullptr ? make_table_range(*range.table, "", range.first_column).columns
-                             : range.current_columns;
-  for (ScopeColumn& field : fields) field.relation_read = range.relation_read;
-  return fields;
+void use_whole_row(const ScopeRange& range) {
+  for (std::uint32_t position = 0; position < range.table->columns.size(); ++position) {
+    if (!range.table->columns[position].is_hidden)
+      use_column({.position = position, .relation_read = range.relation_read});
+  }
 }
 
 const ScopeRange* Scope::find_range(std::string_view name) const {
@@ -71,8 +69,7 @@ ScopeRange make_table_range(const Table& table, std::string_view name, ColumnId 
   for (std::uint32_t position = 0; position < table.columns.size(); ++position) {
     const Column& column = table.columns[position];
     if (column.is_hidden) continue;
-    range.columns.push_back(
-        {column.name, make_column(first_column + position, column.type), nullptr, position});
+    range.columns.push_back({column.name, make_column(first_column + position, column.type)});
   }
   return range;
 }

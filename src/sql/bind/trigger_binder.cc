@@ -13,7 +13,6 @@
 #include <vector>
 
 #include "sql/bind/routine_binder.h"
-#include "sql/bind/target_lock.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/node_builder.h"
 
@@ -39,9 +38,6 @@ bool evaluate_symbolically(std::span<const Step> steps, ColumnValues& variables,
     }
     if (step.kind == StepKind::return_row) {
       row = std::move(values);
-    } else if (step.kind == StepKind::branch && values[0].kind == ExpressionKind::constant) {
-      const std::vector<Step>& taken = values[0].value.is_true() ? step.body : step.alternatives;
-      if (!evaluate_symbolically(taken, variables, row)) return false;
     } else if (step.kind != StepKind::assign &&
                (step.kind != StepKind::block || !step.alternatives.empty() ||
                 !evaluate_symbolically(step.body, variables, row))) {
@@ -73,67 +69,6 @@ std::optional<Values> inline_call(const logical::Call& call) {
   }
   for (Expression& value : *row) replace_columns(value, arguments);
   return row;
-}
-
-// Recognizes only that a value never differs from itself.
-bool can_be_true(const Expression& condition) {
-  switch (condition.kind) {
-    case ExpressionKind::logical_and:
-      return std::ranges::all_of(condition.arguments, can_be_true);
-    case ExpressionKind::logical_or:
-      return std::ranges::any_of(condition.arguments, can_be_true);
-    case ExpressionKind::is_distinct:
-    case ExpressionKind::not_equal:
-    case ExpressionKind::less:
-    case ExpressionKind::greater:
-      return condition.arguments[0] != condition.arguments[1] || is_volatile(condition);
-    default:
-      return true;
-  }
-}
-
-// False if WHEN needs a change of a column that has the same expression in both rows.
-bool can_fire(const Trigger& trigger, const Values& old_row, const Values& new_row) {
-  if (!trigger.condition) return true;
-  ColumnValues values;
-  for (std::uint32_t position = 0; position < old_row.size(); ++position) {
-    values[position] = old_row[position];
-    values[first_expression_column + position] = new_row[position];
-  }
-  Expression condition = trigger.condition->value;
-  replace_columns(condition, values);
-  return can_be_true(condition);
-}
-
-// Passes NULL for each argument of `node`, a Call, that its body does not read, because the write
-// locks every column that a trigger gets. `subqueries` are those of the body.
-void clear_unused_arguments(LogicalNode& node, std::span<const Subquery> subqueries) {
-  ColumnSet used_ids;
-  const auto add_expression = [&](const Expression& expression) {
-    visit_nodes(expression, [&](const Expression& operand) {
-      if (operand.kind == ExpressionKind::parameter || operand.kind == ExpressionKind::column)
-        used_ids.insert(operand.index);
-    });
-  };
-  const auto add_tree = [&](const LogicalNode& root) {
-    visit_tree(root, [&](const LogicalNode& inner) {
-      visit_expressions(inner, add_expression);
-      visit_read_columns(inner, [&](ColumnId id) { used_ids.insert(id); });
-    });
-  };
-  auto& call = *node.get_if<logical::Call>();
-  procedure::visit_steps(call.procedure.value().block, [&](const Step& step) {
-    std::ranges::for_each(step.values, add_expression);
-    used_ids.insert(step.columns.begin(), step.columns.end());
-  });
-  std::ranges::for_each(node.inputs, add_tree);
-  for (const Subquery& subquery : subqueries) {
-    add_tree(subquery.query);
-    add_expression(subquery.result);
-  }
-  for (auto& [id, value] : call.arguments) {
-    if (!used_ids.contains(id)) value = make_constant({}, value.type);
-  }
 }
 
 class TriggerBinder {
@@ -177,7 +112,7 @@ class TriggerBinder {
       fire_before(write.inputs.front(), nulls_, insert.templates.front().columns);
       if (is_single_row(write.inputs.front())) write.inputs.clear();
     }
-    return join_after_calls(std::move(write), bind_after_calls(nulls_, columns_));
+    return fire_after(std::move(write), nulls_, columns_);
   }
 
   LogicalNode bind_modify(LogicalNode write) {
@@ -186,33 +121,25 @@ class TriggerBinder {
     visit_tree(std::as_const(input), [&](const LogicalNode& node) {
       has_join |= node.get_if<logical::Join>() != nullptr;
     });
-    // A join may produce a row twice.
-    if (has_join && !list_triggers(true).empty()) input = keep_one_match(std::move(input), target_);
-    std::vector<Assignment>& assignments = write.get_if<logical::Modify>()->assignments;
-    assignments = fire_before_modify(input);
-    if (event_ == Trigger::on_delete || list_triggers(false).empty())
-      return join_after_calls(std::move(write), bind_after_calls(columns_, nulls_));
-
-    // The write returns new values, so OLD needs a copy of each column that may change.
-    Values old_row = columns_;
-    std::vector<ComputedColumn> copies;
-    for (std::uint32_t position = 0; position < columns_.size(); ++position) {
-      if (!table_.columns[position].generated_value &&
-          std::ranges::count(assignments, position, &Assignment::column) == 0)
-        continue;
-      old_row[position] = context_.allocate_column(columns_[position].type);
-      copies.push_back({old_row[position].index, columns_[position]});
+    if (has_join && !list_triggers(true).empty()) {
+      // A join may produce a row twice.
+      logical::Sort sort;
+      logical::Unique unique;
+      for (const std::uint32_t position : table_.get_primary_key().columns) {
+        sort.keys.push_back({unique.columns.emplace_back(target_.first_column + position)});
+      }
+      input = make_logical_node(std::move(unique),
+                                make_logical_node(std::move(sort), std::move(input)));
     }
-    std::vector<LogicalNode> calls = bind_after_calls(old_row, columns_);
-    if (calls.empty()) return write;
-    std::erase_if(copies, [&](const ComputedColumn& copy) {
-      return std::ranges::none_of(calls, [&](const LogicalNode& call) {
-        return find_free_columns(call).contains(copy.id);
-      });
-    });
+    write.get_if<logical::Modify>()->assignments = fire_before_modify(input);
+    if (event_ == Trigger::on_delete || list_triggers(false).empty())
+      return fire_after(std::move(write), columns_, nulls_);
+    Values old_row;
+    std::vector<ComputedColumn> copies;
+    for (const Expression& column : columns_)
+      copies.push_back({old_row.emplace_back(context_.allocate_column(column.type)).index, column});
     input = make_project(std::move(input), std::move(copies));
-    relax_target_lock(write);
-    return join_after_calls(std::move(write), std::move(calls));
+    return fire_after(std::move(write), old_row, columns_);
   }
 
  private:
@@ -232,7 +159,7 @@ class TriggerBinder {
 
   // Its outputs are the visible columns.
   BoundQuery bind_call(const Trigger& trigger, const Values& old_row, const Values& new_row) {
-    Signature signature{.is_after_trigger = (trigger.type & Trigger::before) == 0};
+    Signature signature;
     signature.null_record = event_ == Trigger::on_insert   ? "old"
                             : event_ == Trigger::on_delete ? "new"
                                                            : "";
@@ -279,16 +206,15 @@ class TriggerBinder {
     BoundQuery query =
         bind_routine_body(nested, context_.catalog.find_routine(trigger.function_name),
                           std::move(arguments), &signature);
-    query.node.get_if<logical::Call>()->is_trigger = true;
     if (trigger.condition)
-      add_condition(trigger.condition->value, signature.is_after_trigger, condition_columns,
+      add_condition(trigger.condition->value, condition_columns,
                     *query.node.get_if<logical::Call>());
     return query;
   }
 
-  // Unless `condition` holds, `call` returns its row unchanged, or nothing if `is_after`.
-  void add_condition(Expression condition, bool is_after,
-                     std::span<const std::uint32_t> condition_columns, logical::Call& call) const {
+  // Makes `call` return its row unchanged unless `condition` holds.
+  void add_condition(Expression condition, std::span<const std::uint32_t> condition_columns,
+                     logical::Call& call) const {
     ColumnValues parameters;
     Step unchanged_row{StepKind::return_row};
     for (std::size_t index = 0; index < condition_columns.size(); ++index) {
@@ -300,15 +226,15 @@ class TriggerBinder {
     }
     replace_columns(condition, parameters);
     std::vector<Step>& body = call.procedure.value().block.body;
-    std::vector<Step> skipping_steps = {{StepKind::finish}};
-    if (!is_after) skipping_steps.insert(skipping_steps.begin(), std::move(unchanged_row));
-    body.insert(body.begin(),
-                {StepKind::branch, {}, {std::move(condition)}, {}, std::move(skipping_steps)});
+    body.insert(body.begin(), {StepKind::branch,
+                               {},
+                               {std::move(condition)},
+                               {},
+                               {std::move(unchanged_row), {StepKind::finish}}});
   }
 
   void fire_before(LogicalNode& input, const Values& old_row, Values& new_row) {
     for (const Trigger* trigger : list_triggers(true)) {
-      if (!can_fire(*trigger, old_row, new_row)) continue;
       BoundQuery call = bind_call(*trigger, old_row, new_row);
       if (std::optional<Values> row = inline_call(*call.node.get_if<logical::Call>())) {
         call.outputs = std::move(*row);
@@ -338,22 +264,13 @@ class TriggerBinder {
     return assignments;
   }
 
-  std::vector<LogicalNode> bind_after_calls(const Values& old_row, const Values& new_row) {
-    std::vector<LogicalNode> calls;
-    for (const Trigger* trigger : list_triggers(false)) {
-      if (!can_fire(*trigger, old_row, new_row)) continue;
-      const std::size_t first_subquery = context_.get_plan().subqueries.size();
-      calls.push_back(bind_call(*trigger, old_row, new_row).node);
-      clear_unused_arguments(calls.back(),
-                             std::span(context_.get_plan().subqueries).subspan(first_subquery));
+  LogicalNode fire_after(LogicalNode write, const Values& old_row, const Values& new_row) {
+    const std::vector<const Trigger*> triggers = list_triggers(false);
+    for (const Trigger* trigger : triggers) {
+      write = join_call(std::move(write), bind_call(*trigger, old_row, new_row).node,
+                        logical::JoinKind::left);
     }
-    return calls;
-  }
-
-  LogicalNode join_after_calls(LogicalNode write, std::vector<LogicalNode> calls) {
-    if (calls.empty()) return write;
-    for (LogicalNode& call : calls)
-      write = join_call(std::move(write), std::move(call), logical::JoinKind::left);
+    if (triggers.empty()) return write;
     // The Sort runs every call, even if its consumer needs only the first row.
     return make_logical_node(logical::Sort{{{marker_.index}}}, std::move(write));
   }

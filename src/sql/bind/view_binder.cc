@@ -15,26 +15,17 @@ BoundQuery bind_view(BindContext& context, const View& view) {
   nested.relation_role = get_access(context.catalog, identify_object(view)).owner;
   BoundQuery query = bind_query(nested, *parsed.node->view_stmt->query->select_stmt);
   compute_outputs(nested, query);
-  // CREATE OR REPLACE FUNCTION may change a result type.
-  if (!std::ranges::equal(
-          describe_outputs(query), view.columns, {},
-          [](const ResultColumn& column) { return column.type.id; },
-          [](const ViewColumn& column) { return column.type.id; })) {
-    throw_error(
-        error_code::datatype_mismatch,
-        "the query of view \"{}\" no longer has the view's column types: create the view again",
-        view.name);
-  }
   std::ranges::transform(view.columns, query.names.begin(), &ViewColumn::name);
   return query;
 }
 
-View bind_view_definition(BindContext& context, const PgQuery__ViewStmt& node, std::string name,
+View bind_view_definition(BindContext& context, const PgQuery__ViewStmt& node,
                           std::string_view text) {
   refuse_if(node.with_check_option != PG_QUERY__VIEW_CHECK_OPTION__NO_CHECK_OPTION,
             "WITH CHECK OPTION");
   refuse_if(node.n_options != 0, "an option of a view");
-  View view{.name = std::move(name), .definition = std::string(text)};
+  View view{.name = context.catalog.make_new_name(get_qualified_name(*node.view)),
+            .definition = std::string(text)};
   BindContext nested = context.make_nested("view " + view.name, nullptr);
   nested.query = context.query;
   view.bindings.search_path = context.get_search_path();

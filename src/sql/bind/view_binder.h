@@ -11,7 +11,7 @@ namespace interlock::sql {
 BoundQuery bind_view(BindContext& context, const View& view);
 
 // Validates CREATE VIEW. `text` is the statement's SQL.
-View bind_view_definition(BindContext& context, const PgQuery__ViewStmt& node, std::string name,
+View bind_view_definition(BindContext& context, const PgQuery__ViewStmt& node,
                           std::string_view text);
 
 // Binds `text`, the query of the system view `name`.

@@ -100,8 +100,8 @@ std::string_view get_kind_name(ObjectKind kind) { return get_definition(kind).na
 Privileges get_all_privileges(ObjectKind kind) { return get_definition(kind).all_privileges; }
 
 std::string make_access_key(std::string_view descriptor_key) {
-  return std::string(descriptor_key)
-      .insert(kv::key_space_size, 1, static_cast<char>(CatalogRowKind::access));
+  return get_catalog_range(CatalogRowKind::access)
+      .begin.append(descriptor_key.substr(kv::key_space_size));
 }
 
 OwnedObject identify_object(const Table& table) {

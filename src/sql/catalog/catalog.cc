@@ -7,7 +7,6 @@
 #include "base/ascii.h"
 #include "base/big_endian.h"
 #include "base/error.h"
-#include "base/serialization.h"
 #include "sql/catalog/access.h"
 #include "sql/catalog/keys.h"
 #include "sql/parse/quoting.h"
@@ -82,18 +81,6 @@ void CatalogChange::put_user(const User& user) {
 
 void CatalogChange::drop_user(std::string_view name) { writes[make_user_key(name)] = std::nullopt; }
 
-void CatalogChange::put_topology(const kv::Topology& topology) {
-  writes[std::string(kv::topology_key)] = serialize_message(kv::encode_topology(topology));
-}
-
-Catalog::Catalog(std::span<const KeyValue> rows, const kv::Topology& initial_topology) {
-  std::vector<NodeId> node_counts;
-  for (SiteId site = 1; site <= initial_topology.founding_site_count; ++site)
-    node_counts.push_back(initial_topology.get_site(site).founding_node_count);
-  site_map_ = std::make_shared<SiteMap>(kv::Topology::make_founding(node_counts));
-  for (const KeyValue& row : rows) add_row(row.key, row.value);
-}
-
 Catalog::Catalog(std::span<const KeyValue> rows) {
   for (const KeyValue& row : rows) add_row(row.key, row.value);
 }
@@ -120,24 +107,17 @@ bool Catalog::is_later_version(std::uint64_t version, std::uint64_t other) {
 }
 
 bool Catalog::has_schema(std::string_view name) const {
-  return name == public_schema || name == temporary_schema || schemas_.contains(to_absl(name));
+  return name == public_schema || schemas_.contains(to_absl(name));
 }
 
 QualifiedName Catalog::split_name(std::string_view stored_name) const {
   const std::size_t dot = stored_name.find('.');
-  if (dot == std::string_view::npos ||
-      (!is_temporary_name(stored_name) && !schemas_.contains(to_absl(stored_name.substr(0, dot)))))
+  if (dot == std::string_view::npos || !schemas_.contains(to_absl(stored_name.substr(0, dot))))
     return {public_schema, stored_name};
   return {stored_name.substr(0, dot), stored_name.substr(dot + 1)};
 }
 
 std::string Catalog::resolve_name(NameKind kind, QualifiedName name, const SearchPath& path) const {
-  // Unless `path` has pg_temp, that comes first.
-  if (has_temporary_objects() && kind == NameKind::relation && name.schema.empty() &&
-      std::ranges::count(path, temporary_schema) == 0) {
-    std::string stored_name = make_stored_name(temporary_schema, name.name);
-    if (has_object(kind, stored_name)) return stored_name;
-  }
   const std::string own_schema(name.schema);
   for (const std::string& schema :
        own_schema.empty() ? std::span(path) : std::span(&own_schema, 1)) {
@@ -234,15 +214,12 @@ const Access* Catalog::find_access(std::string_view key) const {
 }
 
 void Catalog::add_row(std::string_view key, std::string_view row) {
-  if (is_temporary_key(key)) temporary_rows_[std::string(key)] = row;
   const std::optional<CatalogRowKind> kind = get_catalog_row_kind(key);
   if (kind == CatalogRowKind::catalog_version) version_ = load_big_endian(row);
-  if (kind == CatalogRowKind::topology)
-    site_map_ = std::make_shared<SiteMap>(kv::parse_topology_row(row));
   if (kind == CatalogRowKind::sequence) sequences_.add_row(row);
   if (kind == CatalogRowKind::table) {
     Table table = decode_table(row);
-    sequences_.add_implicit_sequences(table, get_topology().founding_site_count);
+    sequences_.add_implicit_sequences(table);
     add_descriptor(tables_, std::move(table));
   }
   if (kind == CatalogRowKind::routine) add_descriptor(routines_, decode_routine(row));
@@ -259,7 +236,6 @@ void Catalog::add_row(std::string_view key, std::string_view row) {
 }
 
 void Catalog::remove_row(std::string_view key) {
-  temporary_rows_.erase(to_absl(key));
   const std::optional<CatalogRowKind> kind = get_catalog_row_kind(key);
   if (kind == CatalogRowKind::sequence || kind == CatalogRowKind::table_version) {
     sequences_.remove_row(key);

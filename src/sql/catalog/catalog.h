@@ -14,7 +14,6 @@
 #include "kv/key_range.h"
 #include "sql/catalog/descriptors.h"
 #include "sql/catalog/sequence.h"
-#include "sql/catalog/site_map.h"
 #include "sql/parse/relation_name.h"
 
 namespace interlock::sql {
@@ -43,8 +42,6 @@ struct CatalogChange {
   void drop_type(std::string_view name);
   void put_user(const User& user);
   void drop_user(std::string_view name);
-  // Writes only the row. See change_topology() in sql/ddl/site_change.h.
-  void put_topology(const kv::Topology& topology);
 
   // The new version of the catalog, from Catalog::make_next_version().
   std::uint64_t version = 0;
@@ -66,12 +63,9 @@ class Catalog {
   template <typename T>
   using ByName = absl::btree_map<std::string, std::shared_ptr<const T>>;
 
-  // An empty catalog without sites.
+  // The catalog of a new cluster.
   Catalog() = default;
-  // `rows` are those of get_catalog_range(). If they have no topology, the catalog has epoch 0 of
-  // the cluster of `initial_topology`, which may be of any epoch. Throws Error.
-  Catalog(std::span<const KeyValue> rows, const kv::Topology& initial_topology);
-  // For a subset of the rows, such as the users. Do not plan statements with it.
+  // `rows` are those of get_catalog_range(). Throws Error.
   explicit Catalog(std::span<const KeyValue> rows);
 
   // Returns the catalog as it is after `change`.
@@ -85,18 +79,11 @@ class Catalog {
   // False if the versions are unordered, as those of release 0.2.0 are.
   static bool is_later_version(std::uint64_t version, std::uint64_t other);
 
-  const std::shared_ptr<const SiteMap>& get_site_map() const { return site_map_; }
-  const kv::Topology& get_topology() const { return site_map_->get_topology(); }
-  SiteSet get_active_sites() const { return site_map_->get_active_sites(); }
-  SiteSet get_catalog_sites() const { return site_map_->get_catalog_sites(); }
-
   // A session's copy has that session's path, so that plans are cached by catalog alone.
   const SearchPath& get_search_path() const { return search_path_; }
   void set_search_path(SearchPath path) { search_path_ = std::move(path); }
   bool has_schema(std::string_view name) const;
-  const absl::btree_set<std::string>& get_schemas() const {
-    return schemas_;
-  }  // Without public and pg_temp.
+  const absl::btree_set<std::string>& get_schemas() const { return schemas_; }  // Without public.
   // The result points into `stored_name`.
   QualifiedName split_name(std::string_view stored_name) const;
   // Returns the stored name of the object that `name` refers to, or one that no object has.
@@ -133,12 +120,6 @@ class Catalog {
   // `key` is that of a row of sql/catalog/access.h.
   const Access* find_access(std::string_view key) const;
 
-  // Only a session's own copy has any. See temporary_objects.h.
-  bool has_temporary_objects() const { return !temporary_rows_.empty(); }
-  const absl::btree_map<std::string, std::string>& get_temporary_rows() const {
-    return temporary_rows_;
-  }
-
   const SequenceSet& get_sequences() const { return sequences_; }
   const ByName<Table>& get_tables() const { return tables_; }
   const ByName<Routine>& get_routines() const { return routines_; }
@@ -150,7 +131,6 @@ class Catalog {
   void remove_row(std::string_view key);
 
   std::uint64_t version_ = 0;
-  std::shared_ptr<const SiteMap> site_map_ = std::make_shared<SiteMap>();
   SequenceSet sequences_;
   ByName<Table> tables_;
   ByName<Routine> routines_;
@@ -161,7 +141,6 @@ class Catalog {
   SearchPath search_path_ = {std::string(public_schema)};
   ByName<User> users_;
   ByName<Access> accesses_;  // By key.
-  absl::btree_map<std::string, std::string> temporary_rows_;
 };
 
 }  // namespace interlock::sql

@@ -187,26 +187,6 @@ Index decode_index(const proto::Index& encoded) {
   return index;
 }
 
-// Throws Error if a key or a trigger of `table` names a column that it lacks.
-void check_column_positions(const Table& table) {
-  const auto check_list = [&](std::span<const std::uint32_t> positions,
-                              std::size_t expression_count = 0) {
-    for (const std::uint32_t position : positions) {
-      if (position >= table.columns.size() &&
-          position - first_expression_column >= expression_count)
-        throw_malformed_encoding();
-    }
-  };
-  for (const Index& index : table.indexes) {
-    if (index.columns.empty()) throw_malformed_encoding();
-    check_list(index.columns, index.expressions.size());
-  }
-  check_list(table.get_primary_key().columns);
-  check_list(table.referenced_columns);
-  for (const ForeignKey& key : table.foreign_keys) check_list(key.columns);
-  for (const Trigger& trigger : table.triggers) check_list(trigger.columns);
-}
-
 }  // namespace
 
 std::optional<std::uint32_t> Table::find_column(std::string_view column_name) const {
@@ -337,7 +317,6 @@ std::string encode_table(const Table& table) {
   encoded.set_indexed_table_name(table.indexed_table_name);
   encoded.set_is_mirrored(table.is_mirrored);
   encoded.set_is_replicated(table.is_replicated);
-  encoded.set_commit_action(static_cast<std::uint32_t>(table.commit_action));
   return serialize_descriptor(encoded);
 }
 
@@ -348,13 +327,11 @@ Table decode_table(std::string_view row) {
               .name = encoded.name(),
               .fixed_site = encoded.fixed_site(),
               .is_mirrored = encoded.is_mirrored(),
-              .is_replicated = encoded.is_replicated(),
-              .commit_action = static_cast<CommitAction>(encoded.commit_action())};
+              .is_replicated = encoded.is_replicated()};
   for (const auto& column : encoded.columns()) table.columns.push_back(decode_column(column));
   for (const auto& index : encoded.indexes()) table.indexes.push_back(decode_index(index));
-  if (table.indexes.empty()) throw_malformed_encoding();
   // A descriptor may lack is_primary on the index that holds the rows.
-  table.indexes[0].is_primary = table.indexes[0].is_constraint;
+  if (!table.indexes.empty()) table.indexes[0].is_primary = table.indexes[0].is_constraint;
   for (const auto& check : encoded.checks()) table.checks.push_back(decode_check(check));
   for (const auto& key : encoded.foreign_keys())
     table.foreign_keys.push_back(decode_foreign_key(key));
@@ -362,7 +339,6 @@ Table decode_table(std::string_view row) {
   table.referenced_columns = decode_list(encoded.referenced_columns());
   table.indexed_table_name = encoded.indexed_table_name();
   for (const auto& trigger : encoded.triggers()) table.triggers.push_back(decode_trigger(trigger));
-  check_column_positions(table);
   return table;
 }
 

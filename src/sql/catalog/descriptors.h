@@ -142,13 +142,6 @@ struct Trigger {
   std::vector<std::string> arguments;
 };
 
-// The upper half of the id of each temporary table and sequence, and of no other.
-inline constexpr std::uint64_t temporary_id_prefix = 0xfefe'fefe;
-constexpr bool is_temporary_id(std::uint64_t id) { return id >> 32 == temporary_id_prefix; }
-
-// The ON COMMIT clause of a temporary table.
-enum class CommitAction : std::uint8_t { preserve_rows = 0, delete_rows = 1, drop = 2 };
-
 // Columns are only ever appended, so their positions are stable.
 struct Table {
   // Skips hidden columns.
@@ -156,7 +149,6 @@ struct Table {
   // Returns the position of a unique index that a foreign key to `key_columns` can use.
   std::optional<std::uint32_t> find_unique_index(std::span<const std::uint32_t> key_columns) const;
   bool has_constraint(std::string_view constraint_name) const;
-  bool is_temporary() const { return is_temporary_id(id); }
   bool is_internal() const { return !indexed_table_name.empty(); }
   const Index& get_primary_key() const { return indexes.front(); }
   bool has_hidden_key() const { return columns[get_primary_key().columns.back()].is_hidden; }
@@ -185,7 +177,6 @@ struct Table {
   std::vector<Trigger> triggers;  // Sorted by name, which is the order in which they fire.
   std::string
       indexed_table_name;  // Set for the entry table of a global key, which clients do not see.
-  CommitAction commit_action = CommitAction::preserve_rows;
 };
 
 // Visits each expression that `table` stores, with its SQL.

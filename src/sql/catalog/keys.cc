@@ -5,19 +5,15 @@
 namespace interlock::sql {
 namespace {
 
-// The first byte of a key space is 1 for these, 2 for tables and indexes, and 3 for temporary ones.
+// The first byte of a key space is 1 for these, and 2 for tables and indexes.
 constexpr KeySpace catalog_key_space{0x0100'0000'0000'0001};
 constexpr KeySpace sequence_key_space{0x0100'0000'0000'0002};
 constexpr KeySpace job_key_space{0x0100'0000'0000'0010};
 constexpr KeySpace advisory_lock_key_space{0x0100'0000'0000'0040};
-constexpr KeySpace temporary_catalog_key_space{0x0100'0000'0000'0100};
-constexpr KeySpace topology_job_key_space{0x0100'0000'0000'0400};
 constexpr std::uint64_t first_table_key_space = 0x0200'0000'0000'0000;
-constexpr std::uint64_t first_temporary_key_space = 0x0300'0000'0000'0000;
 
-std::string make_catalog_key(CatalogRowKind kind, std::string_view suffix = {},
-                             bool is_temporary = false) {
-  std::string key = make_key_prefix(is_temporary ? temporary_catalog_key_space : catalog_key_space);
+std::string make_catalog_key(CatalogRowKind kind, std::string_view suffix = {}) {
+  std::string key = make_key_prefix(catalog_key_space);
   key += static_cast<char>(kind);
   key += suffix;
   return key;
@@ -28,19 +24,10 @@ kv::KeyRange make_prefix_range(const std::string& prefix) { return {prefix, pref
 
 std::string encode_table_id(std::uint64_t table_id) { return encode_version(table_id); }
 
-std::string make_key_of_id(CatalogRowKind kind, std::uint64_t id) {
-  return make_catalog_key(kind, encode_table_id(id), is_temporary_id(id));
-}
-
-std::string make_key_of_name(CatalogRowKind kind, std::string_view name) {
-  return make_catalog_key(kind, name, is_temporary_name(name));
-}
-
 }  // namespace
 
-KeySpace make_key_space(std::uint64_t random_bits, bool is_temporary) {
-  return KeySpace{(is_temporary ? first_temporary_key_space : first_table_key_space) |
-                  (random_bits >> 8)};
+KeySpace make_key_space(std::uint64_t random_bits) {
+  return KeySpace{first_table_key_space | (random_bits >> 8)};
 }
 
 std::string make_key_prefix(KeySpace key_space) {
@@ -64,13 +51,8 @@ kv::KeyRange get_catalog_range(CatalogRowKind kind) {
           make_catalog_key(static_cast<CatalogRowKind>(static_cast<char>(kind) + 1))};
 }
 
-bool is_temporary_key(std::string_view key) {
-  return key.starts_with(make_key_prefix(temporary_catalog_key_space));
-}
-
 std::optional<CatalogRowKind> get_catalog_row_kind(std::string_view key) {
-  if (key.size() <= kv::key_space_size ||
-      (!key.starts_with(make_key_prefix(catalog_key_space)) && !is_temporary_key(key))) {
+  if (key.size() <= kv::key_space_size || !key.starts_with(make_key_prefix(catalog_key_space))) {
     return std::nullopt;
   }
   return static_cast<CatalogRowKind>(key[kv::key_space_size]);
@@ -87,40 +69,35 @@ std::string make_standalone_marker_key() {
 }
 
 std::string make_truncation_marker_key(std::uint64_t table_id) {
-  return make_key_of_id(CatalogRowKind::truncation_marker, table_id);
+  return make_catalog_key(CatalogRowKind::truncation_marker, encode_table_id(table_id));
 }
 
 std::string make_table_key(std::uint64_t table_id) {
-  return make_key_of_id(CatalogRowKind::table, table_id);
+  return make_catalog_key(CatalogRowKind::table, encode_table_id(table_id));
 }
 
 std::string make_table_version_key(std::uint64_t table_id) {
-  return make_key_of_id(CatalogRowKind::table_version, table_id);
-}
-
-std::string make_sequence_descriptor_key(std::uint64_t sequence_id) {
-  return make_key_of_id(CatalogRowKind::sequence, sequence_id);
+  return make_catalog_key(CatalogRowKind::table_version, encode_table_id(table_id));
 }
 
 std::string make_routine_key(std::string_view name) {
-  return make_key_of_name(CatalogRowKind::routine, name);
+  return make_catalog_key(CatalogRowKind::routine, name);
 }
 
 std::string make_schema_key(std::string_view name) {
-  return make_catalog_key(CatalogRowKind::schema, name, name == temporary_schema);
+  return make_catalog_key(CatalogRowKind::schema, name);
 }
 
 std::string make_type_key(std::string_view name) {
-  return make_key_of_name(CatalogRowKind::type, name);
+  return make_catalog_key(CatalogRowKind::type, name);
 }
 
 std::string make_object_record_key(std::string_view identity) {
-  return make_catalog_key(CatalogRowKind::object_record, identity,
-                          identity.starts_with(temporary_schema));
+  return make_catalog_key(CatalogRowKind::object_record, identity);
 }
 
 std::string make_view_key(std::string_view name) {
-  return make_key_of_name(CatalogRowKind::view, name);
+  return make_catalog_key(CatalogRowKind::view, name);
 }
 
 std::string make_user_key(std::string_view name) {
@@ -147,8 +124,6 @@ std::string make_advisory_lock_key(std::string_view name) {
   return make_key_prefix(advisory_lock_key_space).append(name);
 }
 
-kv::KeyRange get_advisory_lock_range() { return get_key_range(advisory_lock_key_space); }
-
 kv::KeyRange get_job_range() { return get_key_range(job_key_space); }
 
 kv::KeyRange get_job_range(KeySpace index) {
@@ -162,9 +137,5 @@ std::string make_job_progress_key(KeySpace index) { return get_job_range(index).
 KeySpace get_job_key_space(std::string_view key) {
   return KeySpace{load_big_endian(key.substr(kv::key_space_size, kv::key_space_size))};
 }
-
-std::string make_topology_status_key() { return make_key_prefix(topology_job_key_space) + 's'; }
-
-std::string make_copy_progress_key() { return make_key_prefix(topology_job_key_space) + 'p'; }
 
 }  // namespace interlock::sql

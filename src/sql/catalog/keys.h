@@ -12,20 +12,18 @@
 namespace interlock::sql {
 
 // Returns a key space for a new table or index, or for one that TRUNCATE replaces.
-KeySpace make_key_space(std::uint64_t random_bits, bool is_temporary = false);
+KeySpace make_key_space(std::uint64_t random_bits);
 std::string make_key_prefix(KeySpace key_space);
 kv::KeyRange get_key_range(KeySpace key_space);
-// True for a key of a permanent table or its index.
+// True for a key of a table or an index.
 bool is_table_key(std::string_view key);
 
 enum class CatalogRowKind : char {
   access = 'a',
   catalog_version = 'c',
-  barrier = 'd',  // At kv::barrier_key. It is locked after the version, and before the tables.
   routine = 'f',
   schema = 'n',
   object_record = 'o',
-  topology = 'p',  // At kv::topology_key.
   sequence = 'q',
   standalone_marker = 's',
   table = 't',
@@ -40,10 +38,7 @@ enum class CatalogRowKind : char {
 kv::KeyRange get_catalog_range();
 kv::KeyRange get_catalog_range(CatalogRowKind kind);
 
-// True for the key of a temporary object's catalog row, which is outside get_catalog_range().
-bool is_temporary_key(std::string_view key);
-
-// Returns nullopt for a key that is neither in the catalog range nor temporary.
+// Returns nullopt for a key outside the catalog range.
 std::optional<CatalogRowKind> get_catalog_row_kind(std::string_view key);
 // Returns what follows the kind in a catalog key: a table id or a name.
 std::string_view get_catalog_key_suffix(std::string_view key);
@@ -56,7 +51,6 @@ std::string make_standalone_marker_key();
 std::string make_truncation_marker_key(std::uint64_t table_id);
 std::string make_table_key(std::uint64_t table_id);
 std::string make_table_version_key(std::uint64_t table_id);
-std::string make_sequence_descriptor_key(std::uint64_t sequence_id);
 std::string make_routine_key(std::string_view name);
 std::string make_view_key(std::string_view name);
 std::string make_schema_key(std::string_view name);
@@ -72,7 +66,6 @@ kv::KeyRange get_sequence_range(std::uint64_t table_id);
 
 // The holders of an advisory lock. It is outside the catalog range.
 std::string make_advisory_lock_key(std::string_view name);
-kv::KeyRange get_advisory_lock_range();
 
 // The rows of the jobs that build indexes (sql/ddl/index_build.h). They are outside the catalog
 // range, and each job's are at one site.
@@ -82,10 +75,5 @@ std::string make_job_owner_key(KeySpace index);
 std::string make_job_progress_key(KeySpace index);
 // Returns the index of a key in get_job_range().
 KeySpace get_job_key_space(std::string_view key);
-
-// The rows of the job that changes the topology. They are outside the catalog range, and each step
-// erases them. The first is at the driver's site, and the second at a copying site.
-std::string make_topology_status_key();
-std::string make_copy_progress_key();
 
 }  // namespace interlock::sql

@@ -57,8 +57,7 @@ void append_table(const Table& table, QualifiedName name, std::vector<CatalogObj
 }  // namespace
 
 std::string CatalogObject::get_identity() const {
-  std::string tag(name.schema == temporary_schema ? temporary_schema : "");
-  tag += static_cast<char>(kind);
+  const char tag = static_cast<char>(kind);
   if (sequence != nullptr) return fmt::format("{}{:x}", tag, sequence->id);
   if (kind == ObjectClass::table || kind == ObjectClass::column_default)
     return fmt::format("{}{:x}.{}", tag, table->id, position);
@@ -133,14 +132,12 @@ void update_object_records(const Catalog& catalog, CatalogChange& change, bool i
   for (const auto& [identity, record] : after.get_object_records()) {
     if (identity.empty() || used_records.contains(record.get())) continue;
     change.writes[make_object_record_key(identity)] = std::nullopt;
-    if (is_renaming && !identity.starts_with(temporary_schema))
-      dropped_records.emplace(ObjectClass{identity.front()}, record.get());
+    if (is_renaming) dropped_records.emplace(ObjectClass{identity.front()}, record.get());
   }
 
   std::uint32_t next_oid = get_next_oid(after);
   for (const CatalogObject& object : objects) {
-    // The next OID is shared, so a temporary object keeps its derived one.
-    if (object.record != nullptr || object.name.schema == temporary_schema) continue;
+    if (object.record != nullptr) continue;
     ObjectRecord record{next_oid};
     if (const auto dropped = dropped_records.lower_bound(object.kind);
         dropped != dropped_records.end() && dropped->first == object.kind) {

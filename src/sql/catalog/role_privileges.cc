@@ -106,10 +106,6 @@ Privileges RolePrivileges::get_privileges(const OwnedObject& object,
     if (covers_column(grant, column) && is_grantee(grant)) privileges |= grant.privileges;
   }
   const bool is_schema = object.kind == ObjectKind::schema;
-  if (is_schema && object.name == temporary_schema) {
-    const bool can_create = (get_privileges(identify_database(""), {}) & privilege::temporary) != 0;
-    return privilege::usage | (can_create ? privilege::create : 0);
-  }
   if (has_privileges_of(predefined_role::read_all_data)) {
     privileges |= is_schema ? privilege::usage : privilege::select;
   }

@@ -28,20 +28,9 @@ const proto::SequenceOrigin& get_origin(const Sequence& sequence,
 // Returns how many increments after the origin's value that of `position` is.
 Wide get_step(const Sequence& sequence, SiteId site, const proto::SequenceOrigin& origin,
               std::uint64_t position) {
-  const std::uint64_t modulus = sequence.modulus;
-  const std::uint64_t rank = (site + modulus - origin.first_site() % modulus) % modulus;
-  // The sites of a class also take turns from first_site on, which thus gets the first value.
-  const auto get_turn = [&](SiteId id) { return std::pair(id < origin.first_site(), id); };
-  int sharing_site_count = 0;
-  int sharing_index = 0;
-  for (const SiteId other : sequence.counter_sites) {
-    if (other % modulus != site % modulus) continue;
-    if (get_turn(other) < get_turn(site)) ++sharing_index;
-    ++sharing_site_count;
-  }
-  const Wide class_block =
-      Wide{position / sequence.block_size} * sharing_site_count + sharing_index;
-  const Wide block = class_block * modulus + rank;
+  const std::uint64_t site_count = sequence.site_count;
+  const std::uint64_t rank = (site + site_count - origin.first_site() % site_count) % site_count;
+  const Wide block = Wide{position / sequence.block_size} * site_count + rank;
   return block * sequence.block_size + position % sequence.block_size +
          (origin.is_called() ? 1 : 0);
 }
@@ -67,39 +56,14 @@ std::int64_t get_step_value(const Sequence& sequence, const proto::SequenceOrigi
                                    (excess - 1) % count_values(sequence) * sequence.increment);
 }
 
-// Returns the counter sites of a sequence whose row does not list them.
-SiteSet get_default_counter_sites(SiteId modulus, const proto::SequenceOrigin& origin) {
-  return modulus == 1 ? SiteSet{origin.first_site()} : SiteSet::from_count(modulus);
-}
-
 }  // namespace
 
-bool Sequence::is_implicit() const {
-  return get_catalog_row_kind(defining_key) != CatalogRowKind::sequence;
-}
-
-bool Sequence::is_distributed(const Table* owner) const {
-  return !is_cycling && !is_temporary_id(id) &&
-         ((owner != nullptr && owner->fixed_site == 0) ||
-          count_values(*this) >= min_shared_value_count);
-}
-
-void Sequence::choose_layout(const Table* owner, const SiteMap& sites, SiteId first_site) {
+void Sequence::choose_layout(const Table* owner, SiteId cluster_site_count) {
   const bool is_partitioned = owner != nullptr && owner->fixed_site == 0;
+  const bool is_shared =
+      !is_cycling && (is_partitioned || count_values(*this) >= min_shared_value_count);
+  site_count = is_shared ? cluster_site_count : SiteId{1};
   block_size = is_partitioned ? 1 : default_block_size;
-  counter_sites = sites.get_active_sites();
-  if (!is_distributed(owner)) {
-    counter_sites = {get_counter_site(first_site)};
-    modulus = 1;
-    return;
-  }
-  modulus = sites.get_modulus();
-  if (!is_partitioned) return;
-  // A global key keeps its modulus, and the entry of a value should stay at that value's site.
-  for (const Index& index : owner->indexes) {
-    if (index.is_global() && index.columns == std::vector{owner_column})
-      modulus = index.global_site_count;
-  }
 }
 
 proto::SequenceOrigin Sequence::make_origin(std::int64_t value, bool is_called,
@@ -107,18 +71,25 @@ proto::SequenceOrigin Sequence::make_origin(std::int64_t value, bool is_called,
   proto::SequenceOrigin result;
   result.set_value(value);
   result.set_is_called(is_called);
-  result.set_first_site(get_counter_site(home_site));
-  if (block_size == 1 && modulus > 1) {
+  result.set_first_site(home_site);
+  if (block_size == 1 && site_count > 1) {
     // With an increment of 1, site s gets the values that are congruent to s.
-    const Wide count = static_cast<std::uint32_t>(modulus);
+    const Wide count = static_cast<std::uint32_t>(site_count);
     const Wide first = Wide{value} + (is_called ? increment : 0);
     result.set_first_site(static_cast<std::uint32_t>(((first - 1) % count + count) % count + 1));
   }
   return result;
 }
 
+std::vector<SiteId> Sequence::get_counter_sites() const {
+  std::vector<SiteId> sites;
+  for (SiteId site = 1; site <= site_count; ++site) sites.push_back(get_counter_site(site));
+  return sites;
+}
+
 SiteId Sequence::get_counter_site(SiteId home_site) const {
-  return counter_sites.contains(home_site) ? home_site : counter_sites.get_min();
+  if (site_count == 1) return origin.first_site();
+  return (home_site - 1) % site_count + 1;
 }
 
 std::int64_t Sequence::get_value(SiteId site, const proto::CounterState& counter,
@@ -154,17 +125,27 @@ std::uint64_t Sequence::find_position_after(SiteId site, const proto::CounterSta
 proto::SequenceOrigin Sequence::find_last_value(
     const std::vector<proto::CounterState>& counters) const {
   proto::SequenceOrigin last = get_origin(*this, counters.front());
+  const std::vector<SiteId> sites = get_counter_sites();
   Wide last_step = -1;
-  auto counter = counters.begin();
-  for (const SiteId site : counter_sites) {
-    if (const std::uint64_t position = (counter++)->position(); position != 0)
-      last_step = std::max(last_step, get_step(*this, site, last, position - 1));
+  for (std::size_t index = 0; index < sites.size(); ++index) {
+    if (counters[index].position() == 0) continue;
+    last_step =
+        std::max(last_step, get_step(*this, sites[index], last, counters[index].position() - 1));
   }
   if (last_step < 0) return last;
   if (!is_cycling) last_step = std::min(last_step, get_last_step(*this, last));
   last.set_value(get_step_value(*this, last, last_step));
   last.set_is_called(true);
   return last;
+}
+
+Sequence resolve_site_count(Sequence sequence, SiteId site_count) {
+  if (sequence.site_count == 0) sequence.site_count = site_count;
+  return sequence;
+}
+
+std::string make_sequence_descriptor_key(std::uint64_t sequence_id) {
+  return get_catalog_range(CatalogRowKind::sequence).begin + encode_version(sequence_id);
 }
 
 std::string encode_sequence(const Sequence& sequence) {
@@ -184,9 +165,7 @@ std::string encode_sequence(const Sequence& sequence) {
   encoded.set_is_identity(sequence.is_identity);
   encoded.set_counter_key(sequence.counter_key);
   *encoded.mutable_origin() = sequence.origin;
-  encoded.set_modulus(sequence.modulus);
-  if (sequence.counter_sites != get_default_counter_sites(sequence.modulus, sequence.origin))
-    encoded.set_counter_sites(sequence.counter_sites.get_mask());
+  encoded.set_site_count(sequence.site_count);
   encoded.set_block_size(sequence.block_size);
   return serialize_message(encoded);
 }
@@ -209,36 +188,31 @@ SequenceSet::Pointer SequenceSet::find_by_id(std::uint64_t id) const {
 void SequenceSet::add_row(std::string_view row) {
   proto::Sequence encoded;
   if (!parse_message(row, encoded) || encoded.format_version() != format_version ||
-      !find_type_by_oid(encoded.type_oid()) || encoded.increment() == 0 || encoded.modulus() == 0 ||
-      encoded.modulus() > max_site_count || encoded.origin().first_site() > max_site_count ||
-      encoded.block_size() == 0) {
+      !find_type_by_oid(encoded.type_oid()) || encoded.increment() == 0 ||
+      encoded.site_count() == 0 || encoded.block_size() == 0) {
     throw_malformed_encoding();
   }
-  add_sequence(
-      {.id = encoded.id(),
-       .name = encoded.name(),
-       .type = *find_type_by_oid(encoded.type_oid()),
-       .start = encoded.start(),
-       .increment = encoded.increment(),
-       .min_value = encoded.min_value(),
-       .max_value = encoded.max_value(),
-       .cache_size = encoded.cache_size(),
-       .is_cycling = encoded.is_cycling(),
-       .owner_table_id = encoded.owner_table_id(),
-       .owner_column = encoded.owner_column(),
-       .is_identity = encoded.is_identity(),
-       .counter_key = encoded.counter_key(),
-       .origin = encoded.origin(),
-       .counter_sites = encoded.counter_sites() != 0
-                            ? SiteSet::from_mask(encoded.counter_sites())
-                            : get_default_counter_sites(encoded.modulus(), encoded.origin()),
-       .modulus = encoded.modulus(),
-       .block_size = encoded.block_size(),
-       .defining_key = make_sequence_descriptor_key(encoded.id()),
-       .defining_row = std::string(row)});
+  add_sequence({.id = encoded.id(),
+                .name = encoded.name(),
+                .type = *find_type_by_oid(encoded.type_oid()),
+                .start = encoded.start(),
+                .increment = encoded.increment(),
+                .min_value = encoded.min_value(),
+                .max_value = encoded.max_value(),
+                .cache_size = encoded.cache_size(),
+                .is_cycling = encoded.is_cycling(),
+                .owner_table_id = encoded.owner_table_id(),
+                .owner_column = encoded.owner_column(),
+                .is_identity = encoded.is_identity(),
+                .counter_key = encoded.counter_key(),
+                .origin = encoded.origin(),
+                .site_count = encoded.site_count(),
+                .block_size = encoded.block_size(),
+                .defining_key = make_sequence_descriptor_key(encoded.id()),
+                .defining_row = std::string(row)});
 }
 
-void SequenceSet::add_implicit_sequences(const Table& table, SiteId founding_site_count) {
+void SequenceSet::add_implicit_sequences(const Table& table) {
   for (std::uint32_t position = 0; position < table.columns.size(); ++position) {
     const Column& column = table.columns[position];
     if (column.identity == Identity::none || column.sequence_id != 0) continue;
@@ -250,12 +224,11 @@ void SequenceSet::add_implicit_sequences(const Table& table, SiteId founding_sit
                       .owner_column = position,
                       .is_identity = true,
                       .counter_key = make_sequence_key(table.id, position),
-                      .modulus = table.fixed_site == 0 ? founding_site_count : SiteId{1},
+                      .site_count = table.fixed_site == 0 ? SiteId{0} : SiteId{1},
                       .defining_key = make_table_version_key(table.id),
                       .defining_row = encode_version(table.version)};
     sequence.origin.set_value(1);
     sequence.origin.set_first_site(std::max<std::uint32_t>(table.fixed_site, 1));
-    sequence.counter_sites = get_default_counter_sites(sequence.modulus, sequence.origin);
     add_sequence(std::move(sequence));
   }
 }

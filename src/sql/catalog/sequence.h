@@ -12,26 +12,20 @@
 #include "base/ids.h"
 #include "proto/sequence.pb.h"
 #include "sql/catalog/descriptors.h"
-#include "sql/catalog/site_map.h"
 
 namespace interlock::sql {
 
 // Each site hands out a sequence's values from a counter of its own, so none waits for the WAN. The
-// values from `origin` on are dealt in blocks of `block_size` to `modulus` residue classes in turn.
-// A site uses the class of its number. Sites that were added later share a class with an earlier
-// one, and take its blocks in turn, so the earlier site's values keep their residue and thus the
-// site of their global key entries. A counter's *position* counts the values of its site.
+// values from `origin` on are dealt in blocks of `block_size` to `site_count` sites in turn. A
+// counter's *position* counts the values of its site. A site above `site_count` would share another
+// one's counter, so the values do not depend on how many sites the cluster has later.
 struct Sequence {
-  bool is_implicit() const;  // See SequenceSet.
-  // Returns whether every site should have a counter. `owner` is the table of owner_table_id, or
-  // null.
-  bool is_distributed(const Table* owner) const;
-  // Chooses the layout of new counters. A single one is at `first_site`, if that is active.
-  void choose_layout(const Table* owner, const SiteMap& sites, SiteId first_site);
+  // Chooses the layout of a new counter. `owner` is the table of owner_table_id, or null.
+  void choose_layout(const Table* owner, SiteId cluster_site_count);
   // Returns the origin whose first value is `value`, or follows it if `is_called`.
   proto::SequenceOrigin make_origin(std::int64_t value, bool is_called, SiteId home_site) const;
 
-  // Returns `home_site` if that has a counter.
+  std::vector<SiteId> get_counter_sites() const;
   SiteId get_counter_site(SiteId home_site) const;
   // `counter` is the state at `site`. Throws Error (2200H) past the end of the sequence.
   std::int64_t get_value(SiteId site, const proto::CounterState& counter,
@@ -40,7 +34,7 @@ struct Sequence {
   std::uint64_t find_position_after(SiteId site, const proto::CounterState& counter,
                                     std::int64_t value) const;
   // Returns the origin that continues after every value handed out. `counters` has the state at
-  // each of counter_sites.
+  // each of get_counter_sites().
   proto::SequenceOrigin find_last_value(const std::vector<proto::CounterState>& counters) const;
 
   std::uint64_t id = 0;  // Random.
@@ -58,10 +52,9 @@ struct Sequence {
 
   // Changes with the layout and the options, so that a rollback restores the old counters.
   std::string counter_key;
-  // setval() overrides the origin in each counter.
+  // With one site, first_site has the counter. setval() overrides the origin in each counter.
   proto::SequenceOrigin origin;
-  SiteSet counter_sites;  // See sql/ddl/counter_move.h for how they follow the topology.
-  SiteId modulus = 1;
+  SiteId site_count = 1;  // In an implicit sequence, 0 stands for that of the cluster.
   std::uint64_t block_size = 1;
 
   // The catalog row that defines the sequence, which operations on its counters check.
@@ -69,6 +62,7 @@ struct Sequence {
   std::string defining_row;
 };
 
+std::string make_sequence_descriptor_key(std::uint64_t sequence_id);
 std::string encode_sequence(const Sequence& sequence);
 // Returns the id of the sequence of an identity column.
 std::uint64_t get_sequence_id(const Table& table, std::uint32_t column);
@@ -85,7 +79,7 @@ class SequenceSet {
   const absl::btree_map<std::uint64_t, Pointer>& get_all() const { return by_id_; }
 
   void add_row(std::string_view row);  // Throws Error.
-  void add_implicit_sequences(const Table& table, SiteId founding_site_count);
+  void add_implicit_sequences(const Table& table);
   // Removes the sequences that the catalog row at `key` defines.
   void remove_row(std::string_view key);
 
@@ -95,5 +89,8 @@ class SequenceSet {
   absl::btree_map<std::uint64_t, Pointer> by_id_;
   absl::btree_map<std::string, Pointer> by_name_;
 };
+
+// Returns `sequence`, with the cluster's `site_count` if it is implicit.
+Sequence resolve_site_count(Sequence sequence, SiteId site_count);
 
 }  // namespace interlock::sql

@@ -2,10 +2,10 @@
 
 #include "sql/bind/write_binder.h"
 #include "sql/ddl/commands.h"
+#include "sql/ddl/mirrored_option.h"
 #include "sql/ddl/sequence_commands.h"
 #include "sql/ddl/table_change.h"
 #include "sql/ddl/table_editor.h"
-#include "sql/ddl/table_options.h"
 #include "sql/expression/evaluator.h"
 #include "sql/plan/work_limit.h"
 
@@ -70,25 +70,10 @@ void apply_command(SchemaContext& context, TableEditor& editor,
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterConstraint:
       return editor.alter_constraint(*command.def->constraint);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions: {
-      const bool is_reset = command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions;
-      return apply_table_options(editor,
-                                 read_table_options(context, get_items(*command.def), is_reset));
-    }
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions:
+      return alter_table_options(editor, command);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType:
       return editor.change_type(resolve_column(table, command.name), *command.def->column_def);
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetStatistics:
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetOptions:
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetOptions:
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetStorage:
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetCompression:
-      resolve_column(table, command.name);
-      return report_no_effect(context, "this setting of a column");
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_ClusterOn:
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropCluster:
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetLogged:
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetUnLogged:
-      return report_no_effect(context, "this setting of a table");
     default:
       // The names have the form AT_SetTableSpace.
       const std::string_view name = protobuf_c_enum_descriptor_get_value(
@@ -117,9 +102,7 @@ AlterPhase get_alter_phase(const Node* node) {
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
       return AlterPhase::set_not_null;
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint:
-      return command.def->constraint->n_keys != 0 || is_set(command.def->constraint->indexname)
-                 ? AlterPhase::add_key
-                 : AlterPhase::add_rule;
+      return command.def->constraint->n_keys != 0 ? AlterPhase::add_key : AlterPhase::add_rule;
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddIdentity:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
       return command.def != nullptr ? AlterPhase::add_rule : AlterPhase::drop;
@@ -162,7 +145,6 @@ Task<> alter_table(SchemaContext& context) {
     if (type == PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType)
       co_await change_identity_type(context, editor.get_table(), *command->alter_table_cmd);
   }
-  check_placement(editor.get_table());
   TableEdit edit = editor.take_edit();
   const bool adds_only_index =
       node.n_cmds == 1 && edit.added_indexes.size() == 1 && !edit.needs_rewrite &&

@@ -6,9 +6,10 @@
 
 namespace interlock::sql {
 
-std::vector<SiteSpan> get_row_spans(const Table& table, const SiteMap& sites) {
+std::vector<SiteSpan> get_row_spans(const Table& table, SiteId site_count) {
   std::vector<SiteSpan> spans;
-  for (const SiteId site : sites.get_table_sites(table)) {
+  for (SiteId site = 1; site <= site_count; ++site) {
+    if (table.fixed_site != 0 && table.get_only_site(site) != site) continue;
     spans.push_back({site, *make_key_span(table.get_primary_key(), {})});
   }
   return spans;
@@ -19,12 +20,12 @@ std::uint32_t find_index_position(const Table& table, KeySpace key_space) {
 }
 
 SiteOperations build_validation_operations(const std::shared_ptr<const Table>& table,
-                                           const RowValidation& validation, const SiteMap& sites,
+                                           const RowValidation& validation, SiteId site_count,
                                            Environment& environment) {
   const Program program(table, {.filter = validation.violation,
                                 .outputs = {make_constant(Value(true), TypeId::boolean)}});
   SiteOperations operations;
-  for (const SiteSpan& span : get_row_spans(*table, sites)) {
+  for (const SiteSpan& span : get_row_spans(*table, site_count)) {
     operations.push_back({span.site});
     program.build_operation({.spans = {&span.span, 1}, .limit = 1}, environment,
                             operations.back().operation);

@@ -18,14 +18,13 @@ namespace {
 constexpr Duration confirmation_delay = 500ms;
 
 struct SiteCatalog {
-  SiteId id;
   std::vector<KeyValue> rows;
   Catalog catalog;
 };
 
-Task<bool> have_equal_versions(JobContext& context, SiteSet sites) {
+Task<bool> have_equal_versions(JobContext& context) {
   const std::vector<std::vector<KeyValue>> site_rows =
-      co_await context.scan_each_site(sites, get_catalog_range(CatalogRowKind::catalog_version));
+      co_await context.scan_each_site(get_catalog_range(CatalogRowKind::catalog_version));
   std::set<std::string> versions;
   for (const std::vector<KeyValue>& rows : site_rows) {
     versions.insert(rows.empty() ? "" : rows.front().value);
@@ -99,37 +98,34 @@ CatalogChange restart_index_builds(const std::vector<SiteCatalog>& sites, const 
 
 }  // namespace
 
-Task<std::string> repair_catalogs(JobContext& context, SiteSet site_ids) {
-  if (co_await have_equal_versions(context, site_ids)) co_return std::string();
+Task<std::string> repair_catalogs(JobContext& context) {
+  if (co_await have_equal_versions(context)) co_return std::string();
   co_await context.sleep_for(confirmation_delay);
-  if (co_await have_equal_versions(context, site_ids)) co_return std::string();
+  if (co_await have_equal_versions(context)) co_return std::string();
 
   SiteOperations reads;
-  for (const SiteId site : site_ids) reads.push_back({site, make_catalog_read_operation()});
+  for (SiteId site = 1; site <= context.get_site_count(); ++site) {
+    reads.push_back({site, make_catalog_read_operation()});
+  }
   const OperationResults results = co_await context.run_transaction(std::move(reads));
   std::vector<SiteCatalog> sites;
-  for (const SiteId site : site_ids) {
-    const proto::OperationResult& result = results[sites.size()];
-    sites.push_back({site, decode_scanned_rows(result),
-                     decode_catalog(result, context.get_initial_topology())});
+  for (const proto::OperationResult& result : results) {
+    sites.push_back({decode_scanned_rows(result), decode_catalog(result)});
   }
   const SiteCatalog& newest = choose_newest(sites);
-  if (newest.catalog.get_catalog_sites() != site_ids) {
-    throw Error(error_code::stale_catalog, "the topology changed concurrently");
-  }
   Environment& environment = context.get_environment();
   const CatalogChange rebuild = restart_index_builds(sites, newest.catalog, environment);
   const std::uint64_t version = newest.catalog.make_next_version(environment.draw_random_bits());
 
   SiteOperations changes;
   std::vector<SiteId> stale_sites;
-  for (const SiteCatalog& site : sites) {
-    const std::uint64_t site_version = site.catalog.get_version();
-    if (site_version != newest.catalog.get_version()) stale_sites.push_back(site.id);
-    CatalogChange change = compute_difference(site, newest);
+  for (SiteId site = 1; site <= context.get_site_count(); ++site) {
+    const Catalog& catalog = sites[site - 1].catalog;
+    if (catalog.get_version() != newest.catalog.get_version()) stale_sites.push_back(site);
+    CatalogChange change = compute_difference(sites[site - 1], newest);
     for (const auto& [key, row] : rebuild.writes) change.writes[key] = row;
     change.version = version;
-    changes.push_back({site.id, make_catalog_change_operation(site_version, change)});
+    changes.push_back({site, make_catalog_change_operation(catalog.get_version(), change)});
   }
   if (stale_sites.empty()) co_return std::string();
   co_await context.run_transaction(std::move(changes));

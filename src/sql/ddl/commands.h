@@ -18,7 +18,6 @@ Task<> alter_table(SchemaContext& context);
 
 // In rename_commands.cc.
 Task<> rename_relation(SchemaContext& context);
-Task<> set_table_schema(SchemaContext& context);
 Task<> rename_column(SchemaContext& context);
 Task<> rename_constraint(SchemaContext& context);
 

@@ -8,11 +8,9 @@
 #include "sql/bind/write_binder.h"
 #include "sql/ddl/commands.h"
 #include "sql/ddl/dependencies.h"
-#include "sql/ddl/like_clause.h"
+#include "sql/ddl/mirrored_option.h"
 #include "sql/ddl/table_change.h"
 #include "sql/ddl/table_editor.h"
-#include "sql/ddl/table_options.h"
-#include "sql/ddl/temporary_objects.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/lexer.h"
 #include "sql/parse/quoting.h"
@@ -25,38 +23,43 @@ struct DeclaredConstraint {
   std::optional<std::uint32_t> column;
 };
 
-CommitAction bind_commit_action(PgQuery__OnCommitAction action, std::string_view table_name) {
-  if (action != PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP && !is_temporary_name(table_name)) {
-    throw Error(error_code::invalid_table_definition,
-                "ON COMMIT can only be used on temporary tables");
+// Returns the value of the site_column option, or an empty string.
+std::string read_table_options(SchemaContext& context, NodeList options) {
+  std::string site_column;
+  for (const Node* node : options) {
+    const std::string_view name = node->def_elem->defname;
+
+    if (name == "fillfactor") {
+      context.get_session().add_notice("fillfactor has no effect: rows are not stored in pages");
+      continue;
+    }
+    if (name == mirrored_option_name || name == replicated_option_name) continue;
+    refuse_if(name != "site_column", fmt::format("the table option \"{}\"", name));
+    if (!site_column.empty())
+      throw_error(error_code::invalid_parameter_value, "site_column must name one column");
+    site_column = read_site_column(*node->def_elem);
   }
-  if (action == PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_DROP) return CommitAction::drop;
-  return action == PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_DELETE_ROWS ? CommitAction::delete_rows
-                                                                    : CommitAction::preserve_rows;
+  return site_column;
 }
 
 // `columns` precede those of `node`.
-Task<> add_table(SchemaContext& context, const PgQuery__CreateStmt& node,
-                 std::span<const ResultColumn> columns) {
-  const TableOptions options = read_table_options(context, {node.options, node.n_options});
+Table build_table(SchemaContext& context, const PgQuery__CreateStmt& node,
+                  std::span<const ResultColumn> columns = {}) {
+  const std::string site_column = read_table_options(context, {node.options, node.n_options});
   const SiteId home_site = context.get_session().get_home_site();
-  const std::string table_name = context.make_relation_name(*node.relation);
   // The layout of a column's sequence depends on fixed_site.
-  TableEditor editor(context, {.id = context.draw_relation_id(table_name),
-                               .name = table_name,
-                               .fixed_site = options.site_column ? SiteId{} : home_site,
-                               .commit_action = bind_commit_action(node.oncommit, table_name)});
+  TableEditor editor(context, {.id = context.draw_id(),
+                               .name = context.make_relation_name(*node.relation),
+                               .fixed_site = site_column.empty() ? home_site : SiteId{}});
+  editor.get_table().is_mirrored =
+      read_mirrored_option({node.options, node.n_options}).value_or(false);
   for (const auto& [name, type] : columns) editor.append_column({name, type});
+  apply_replicated_option(context, {node.options, node.n_options}, editor.get_table());
   std::vector<DeclaredConstraint> constraints;
-  std::vector<LikeClause> like_clauses;
   for (const Node* element : NodeList(node.table_elts, node.n_table_elts)) {
     if (element->node_case == PG_QUERY__NODE__NODE_CONSTRAINT) {
       constraints.push_back({*element->constraint});
       constraints.back().constraint.skip_validation = 0;  // There is no row.
-      continue;
-    }
-    if (element->node_case == PG_QUERY__NODE__NODE_TABLE_LIKE_CLAUSE) {
-      like_clauses.emplace_back(context, editor, *element->table_like_clause);
       continue;
     }
     if (element->node_case != PG_QUERY__NODE__NODE_COLUMN_DEF) {
@@ -78,21 +81,13 @@ Task<> add_table(SchemaContext& context, const PgQuery__CreateStmt& node,
   const auto others = std::ranges::stable_partition(constraints, [](const auto& declared) {
     return declared.constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY;
   });
-  for (LikeClause& clause : like_clauses) clause.copy_primary_key(editor);
+  if (others.size() == constraints.size()) editor.add_hidden_key();
   for (const auto& [constraint, column] : std::span(constraints.begin(), others.begin())) {
     editor.add_constraint(constraint, column);
   }
-  if (editor.get_table().indexes.empty()) editor.add_hidden_key();
-  apply_table_options(editor, options);
-  check_placement(editor.get_table());
-  for (LikeClause& clause : like_clauses) clause.copy_constraints(editor);
+  if (!site_column.empty()) editor.set_site_column(site_column);
   for (const auto& [constraint, column] : others) editor.add_constraint(constraint, column);
-
-  const Table table = editor.take_edit().table;
-  CatalogChange change;
-  change.put_table(table);
-  co_await context.apply_change(context.get_session(), std::move(change));
-  for (const LikeClause& clause : like_clauses) co_await clause.copy_comments(table.id);
+  return editor.take_edit().table;
 }
 
 IndexDefinition bind_index(TableEditor& editor, const PgQuery__IndexStmt& node) {
@@ -100,6 +95,7 @@ IndexDefinition bind_index(TableEditor& editor, const PgQuery__IndexStmt& node) 
   refuse_if(std::string_view(node.access_method) != "btree",
             fmt::format("the index method {}", node.access_method));
   refuse_if(node.nulls_not_distinct != 0, "NULLS NOT DISTINCT");
+  refuse_if(node.n_options != 0 || is_set(node.table_space), "WITH or TABLESPACE for an index");
   IndexDefinition index{.name = node.idxname, .is_unique = node.unique != 0};
   for (const Node* item : NodeList(node.index_params, node.n_index_params)) {
     const PgQuery__IndexElem& element = *item->index_elem;
@@ -162,12 +158,15 @@ Task<> create_table(SchemaContext& context) {
   refuse_if(node.partspec != nullptr || node.partbound != nullptr, "PARTITION BY or PARTITION OF");
   refuse_if(node.n_inh_relations != 0, "INHERITS");
   refuse_if(node.of_typename != nullptr, "CREATE TABLE OF");
+  refuse_if(node.oncommit != PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP, "ON COMMIT");
   refuse_if(is_set(node.tablespacename) || is_set(node.access_method), "TABLESPACE or USING");
   if (!context.check_new_relation(context.make_relation_name(*node.relation),
                                   node.if_not_exists != 0)) {
     co_return;
   }
-  co_await add_table(context, node, {});
+  CatalogChange change;
+  change.put_table(build_table(context, node));
+  co_await context.apply_change(context.get_session(), std::move(change));
 }
 
 Task<> create_table_as(SchemaContext& context) {
@@ -175,6 +174,7 @@ Task<> create_table_as(SchemaContext& context) {
   const PgQuery__IntoClause& target = *node.into;
   refuse_if(node.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE, "CREATE MATERIALIZED VIEW");
   refuse_if(node.query->node_case != PG_QUERY__NODE__NODE_SELECT_STMT, "CREATE TABLE AS EXECUTE");
+  refuse_if(target.on_commit != PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP, "ON COMMIT");
   refuse_if(is_set(target.table_space_name) || is_set(target.access_method), "TABLESPACE or USING");
   const std::string name = context.make_relation_name(*target.rel);
   if (!context.check_new_relation(name, node.if_not_exists != 0)) co_return;
@@ -189,26 +189,17 @@ Task<> create_table_as(SchemaContext& context) {
   rename_outputs(query, {target.col_names, target.n_col_names}, name);
   PgQuery__CreateStmt definition = PG_QUERY__CREATE_STMT__INIT;
   definition.relation = target.rel;
-  definition.oncommit = target.on_commit;
   definition.options = target.options;
   definition.n_options = target.n_options;
-  const std::vector<ResultColumn> columns = describe_outputs(query);
-  co_await add_table(context, definition, columns);
+  CatalogChange change;
+  change.put_table(build_table(context, definition, describe_outputs(query)));
+  co_await context.apply_change(context.get_session(), std::move(change));
   if (target.skip_data != 0) co_return;
 
-  // The insert sees the table under another name, because `name` may hide a relation that the query
-  // reads from a later schema of the search path.
-  Table renamed = *context.get_catalog().find_table(name);
-  renamed.name =
-      context.get_catalog().make_sibling_name(name, fmt::format("pg_create_{:x}", renamed.id));
-  CatalogChange renaming;
-  renaming.put_table(renamed);
-  const auto catalog =
-      std::make_shared<const Catalog>(context.get_catalog().apply_change(renaming));
-  std::string insert =
-      fmt::format("INSERT INTO {} SELECT * FROM ({}\n) query",
-                  catalog->format_qualified_name(renamed.name), get_query_text(context.get_text()));
-  context.row_count = (co_await context.run_query(std::move(insert), catalog)).row_count;
+  std::string insert = fmt::format("INSERT INTO {} SELECT * FROM ({}\n) query",
+                                   context.get_catalog().format_qualified_name(name),
+                                   get_query_text(context.get_text()));
+  context.row_count = (co_await context.run_query(std::move(insert))).row_count;
 }
 
 Task<> create_index(SchemaContext& context) {
@@ -224,7 +215,6 @@ Task<> create_index(SchemaContext& context) {
   };
   co_await wait_for_index_builds(context, is_awaited);
   TableEditor editor(context, context.get_current_table(table_name));
-  check_index_options(context, {node.options, node.n_options}, node.table_space);
   IndexDefinition definition = bind_index(editor, node);
   if (!context.check_new_relation(context.get_catalog().make_sibling_name(table_name, node.idxname),
                                   node.if_not_exists != 0))
@@ -236,17 +226,8 @@ Task<> create_index(SchemaContext& context) {
 
 Task<> create_view(SchemaContext& context) {
   const PgQuery__ViewStmt& node = *context.get_node().view_stmt;
-  View view = bind_view_definition(context.get_bind_context(), node,
-                                   context.make_relation_name(*node.view), context.get_text());
-  if (!is_temporary_name(view.name) && uses_temporary_relation(view.bindings)) {
-    std::string persistence = "t";
-    PgQuery__RangeVar relation = *node.view;
-    relation.relpersistence = persistence.data();
-    view.name = context.make_relation_name(relation);
-    context.get_session().add_notice(
-        fmt::format("view \"{}\" will be a temporary view", relation.relname));
-  }
-  const std::string& name = view.name;
+  const std::string name = context.make_relation_name(*node.view);
+  View view = bind_view_definition(context.get_bind_context(), node, context.get_text());
   record_environment(context, view.bindings);
   const std::shared_ptr<const View> existing = context.get_catalog().find_view(name);
   if (node.replace != 0 && existing == nullptr && context.has_relation(name)) {

@@ -48,7 +48,6 @@ std::optional<std::string> follow_change(NameBindings& bindings, const Catalog& 
 std::optional<NameBindings> bind_stored_routine(SchemaContext& context, const Routine& routine) {
   const auto statement_kind = context.get_node().node_case;
   if (statement_kind != PG_QUERY__NODE__NODE_ALTER_TABLE_STMT &&
-      statement_kind != PG_QUERY__NODE__NODE_ALTER_OBJECT_SCHEMA_STMT &&
       statement_kind != PG_QUERY__NODE__NODE_RENAME_STMT) {
     return std::nullopt;
   }

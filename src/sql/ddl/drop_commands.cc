@@ -118,7 +118,7 @@ Task<> truncate_tables(SchemaContext& context) {
     if (node.restart_seqs != 0) store_owned_sequences(context, table, true);
     for (Index& index : table.indexes) {
       change.drop_key_space(index.key_space);
-      index.key_space = context.draw_key_space(table);
+      index.key_space = context.draw_key_space();
       index.state = IndexState::ready;
     }
     change.writes[make_truncation_marker_key(table.id)] = std::nullopt;

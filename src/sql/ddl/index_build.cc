@@ -38,7 +38,7 @@ IndexBuild::IndexBuild(JobContext& context, Catalog catalog, KeySpace key_space,
       max_attempt_count_(max_attempt_count),
       owner_id_(encode_version(context.get_environment().draw_random_bits())),
       table_(find_indexed_table(catalog_, key_space)),
-      job_(make_initial_job(*table_, *catalog_.get_site_map())) {}
+      job_(make_initial_job(*table_, context.get_site_count())) {}
 
 proto::Operation IndexBuild::record_job(proto::IndexJob job) {
   job_ = std::move(job);
@@ -109,7 +109,7 @@ Task<> IndexBuild::reload_state() {
   operations.push_back({context_.get_home_site(), make_catalog_read_operation()});
   operations.push_back({context_.get_home_site(), make_scan_operation(get_job_range(key_space_))});
   const OperationResults results = co_await context_.run_transaction(std::move(operations));
-  Catalog catalog = decode_catalog(results[0], context_.get_initial_topology());
+  Catalog catalog = decode_catalog(results[0]);
   if (catalog.get_version() != catalog_.get_version()) failure_count_ = 0;
   catalog_ = std::move(catalog);
   table_ = find_indexed_table(catalog_, key_space_);
@@ -139,7 +139,7 @@ Task<> IndexBuild::validate_rows() {
     if (!index.is_primary) break;
     const RowValidation validation = make_not_null_validation(*table_, column);
     SiteOperations operations = build_validation_operations(
-        table_, validation, *catalog_.get_site_map(), context_.get_environment());
+        table_, validation, context_.get_site_count(), context_.get_environment());
     const std::size_t result_count = operations.size();
     // The checkpoint's lock keeps other drivers out for as long as the scan takes.
     if (is_recorded_) operations.push_back({context_.get_home_site(), make_checkpoint_operation()});
@@ -161,11 +161,9 @@ Task<> IndexBuild::backfill_next_chunks() {
   std::vector<std::vector<SiteSpan>> round_spans;
   std::vector<SiteOperations> rounds;
   std::vector<SiteSpan> remainders;
-  std::vector<std::size_t> span_counts(max_site_count + 1);  // By site.
-  const SiteSet sites = catalog_.get_site_map()->get_table_sites(*table_);
+  std::vector<std::size_t> span_counts(context_.get_site_count() + 1);  // By site.
   for (const proto::IndexJob::Span& encoded : job_.spans()) {
     const SiteSpan span{encoded.site(), {encoded.begin(), encoded.end()}, encoded.is_chunk()};
-    if (!sites.contains(span.site)) continue;  // It is being retired, so it has no rows to index.
     const std::size_t index = span_counts.at(span.site)++;
     if (index >= concurrent_chunk_count) {
       remainders.push_back(span);
@@ -229,7 +227,7 @@ Task<> IndexBuild::finish_build() {
   add_history_row(catalog_, context_.get_cluster_version(), change);
   change.writes[make_standalone_marker_key()] = std::nullopt;
   const proto::Operation operation = make_catalog_change_operation(catalog_.get_version(), change);
-  for (const SiteId site : catalog_.get_catalog_sites()) {
+  for (SiteId site = 1; site <= context_.get_site_count(); ++site) {
     operations.push_back({site, operation});
   }
   co_await context_.run_transaction(std::move(operations));
@@ -247,9 +245,9 @@ proto::Operation IndexBuild::make_checkpoint_operation() {
   return operation;
 }
 
-proto::IndexJob make_initial_job(const Table& table, const SiteMap& sites) {
+proto::IndexJob make_initial_job(const Table& table, SiteId site_count) {
   proto::IndexJob job;
-  set_spans(job, get_row_spans(table, sites));
+  set_spans(job, get_row_spans(table, site_count));
   return job;
 }
 
@@ -258,6 +256,10 @@ std::shared_ptr<const Table> find_indexed_table(const Catalog& catalog, KeySpace
     if (find_index_position(*table, key_space) < table->indexes.size()) return table;
   }
   return nullptr;
+}
+
+proto::Operation make_table_check_operation(const Table& table) {
+  return make_check_operation(make_table_version_key(table.id), encode_version(table.version));
 }
 
 }  // namespace interlock::sql

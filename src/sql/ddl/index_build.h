@@ -70,9 +70,12 @@ class IndexBuild {
 };
 
 // Returns the job of an index of `table` that has visited no row.
-proto::IndexJob make_initial_job(const Table& table, const SiteMap& sites);
+proto::IndexJob make_initial_job(const Table& table, SiteId site_count);
 
 // Returns the table that has the index `key_space`, or null.
 std::shared_ptr<const Table> find_indexed_table(const Catalog& catalog, KeySpace key_space);
+
+// Fails with stale_catalog unless the site has this version of `table`.
+proto::Operation make_table_check_operation(const Table& table);
 
 }  // namespace interlock::sql

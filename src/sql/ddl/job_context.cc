@@ -18,14 +18,13 @@ Task<Catalog> JobContext::read_home_catalog() {
   SiteOperations operations;
   operations.push_back({get_home_site(), make_catalog_read_operation()});
   const OperationResults results = co_await run_transaction(std::move(operations));
-  co_return decode_catalog(results.front(), get_initial_topology());
+  co_return decode_catalog(results.front());
 }
 
-Task<std::vector<std::vector<KeyValue>>> JobContext::scan_each_site(SiteSet sites,
-                                                                    kv::KeyRange range) {
+Task<std::vector<std::vector<KeyValue>>> JobContext::scan_each_site(kv::KeyRange range) {
   const proto::Operation scan = make_unlocked_scan_operation(range);
   std::vector<SiteOperations> rounds;
-  for (const SiteId site : sites) {
+  for (SiteId site = 1; site <= get_site_count(); ++site) {
     rounds.emplace_back().push_back({site, scan});
   }
   const RoundResults results = co_await run_transactions(std::move(rounds));

@@ -19,8 +19,7 @@ class JobContext {
   virtual ~JobContext() = default;
 
   virtual SiteId get_home_site() const = 0;
-  // For decode_catalog(). The current sites are those of a Catalog.
-  virtual const kv::Topology& get_initial_topology() const = 0;
+  virtual SiteId get_site_count() const = 0;
   virtual ClusterVersion get_cluster_version() const = 0;
   virtual Environment& get_environment() = 0;
 
@@ -32,9 +31,9 @@ class JobContext {
   // These throw Error.
   Task<OperationResults> run_transaction(SiteOperations operations);
   Task<Catalog> read_home_catalog();
-  // Returns the rows of `range` at `sites`, in site order. They are not read at one instant,
-  // because a lock held across the WAN would abort clients' schema changes.
-  Task<std::vector<std::vector<KeyValue>>> scan_each_site(SiteSet sites, kv::KeyRange range);
+  // Returns the rows of `range` in site order. The sites are not read at one instant, because a
+  // lock held across the WAN would abort clients' schema changes.
+  Task<std::vector<std::vector<KeyValue>>> scan_each_site(kv::KeyRange range);
 };
 
 // True if the same transaction may succeed later. That includes an unknown outcome, so every step

@@ -7,14 +7,12 @@
 #include "sql/catalog/keys.h"
 #include "sql/catalog/objects.h"
 #include "sql/catalog/role_privileges.h"
-#include "sql/catalog/temporary_objects.h"
 #include "sql/ddl/commands.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/global_keys.h"
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/sequence_commands.h"
-#include "sql/ddl/temporary_objects.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/expression/builtin_function.h"
 
@@ -70,21 +68,11 @@ SchemaContext::SchemaContext(StatementContext& session, const ParsedStatement& p
     : session_(session),
       parsed_(parsed),
       role_(environment.role.value_or(std::string(public_role))),
-      process_id_(environment.process_id),
       run_access_statement_(environment.run_access_statement),
-      estimate_row_count_(environment.estimate_row_count),
       catalog_(environment.catalog),
       bind_context_{*environment.catalog, *environment.system_objects, budget_, parsed.query} {}
 
-std::uint64_t SchemaContext::draw_relation_id(std::string_view name) {
-  const std::uint64_t id = draw_id();
-  if (is_temporary_name(name)) return temporary_id_prefix << 32 | id >> 32;
-  return is_temporary_id(id) ? ~id : id;
-}
-
-KeySpace SchemaContext::draw_key_space(const Table& table) {
-  return make_key_space(draw_id(), table.is_temporary());
-}
+KeySpace SchemaContext::draw_key_space() { return make_key_space(draw_id()); }
 
 const Table& SchemaContext::get_current_table(std::string_view name) const {
   if (const std::shared_ptr<const Table> table = catalog_->find_table(name)) return *table;
@@ -152,11 +140,9 @@ void SchemaContext::check_privileges(const PlanPrivileges* privileges) const {
 PrepareEnvironment SchemaContext::make_environment() const {
   return {.catalog = catalog_,
           .system_objects = &bind_context_.system_objects,
-          .estimate_row_count = estimate_row_count_,
           .role = role_,
           .run_access_statement = run_access_statement_,
-          .is_nested = true,
-          .process_id = process_id_};
+          .is_nested = true};
 }
 
 void SchemaContext::require_version_3(std::string_view construct) const {
@@ -167,12 +153,6 @@ void SchemaContext::require_version_3(std::string_view construct) const {
 SiteOperations SchemaContext::build_change_operations(CatalogChange& change) {
   check_change_permitted(*this, change);
   update_sequences(*this, change);
-  // The change could give the home site a table or a counter after it was found to have none.
-  if (!catalog_->get_active_sites().contains(session_.get_home_site())) {
-    throw_error(error_code::serialization_failure,
-                "site {} is not active, so it cannot change the schema", session_.get_home_site());
-  }
-  check_temporary_objects(*catalog_, change);
   update_foreign_keys(*this, change);
   update_entry_tables(*this, change);
   update_dependents(*this, change);
@@ -182,32 +162,17 @@ SiteOperations SchemaContext::build_change_operations(CatalogChange& change) {
                           get_node().node_case == PG_QUERY__NODE__NODE_RENAME_STMT);
   }
   update_access(*this, change);
-
-  CatalogChange shared = change;
-  CatalogChange temporary = extract_temporary_writes(shared, process_id_);
-  const bool is_temporary =
-      shared.writes.size() < change.writes.size() &&
-      std::ranges::none_of(
-          shared.writes,
-          [](const auto& write) { return get_catalog_row_kind(write.first).has_value(); });
-  SiteOperations operations;
-  if (is_temporary) {
-    change.version = catalog_->get_version();
-    temporary.dropped_ranges = change.dropped_ranges;
-  } else {
-    shared.version = change.version = catalog_->make_next_version(draw_id());
-    if (session_.get_cluster_version() < ClusterVersion::v3) {
-      check_version_2_functions(catalog_->apply_change(change));
-    }
-    add_history_row(*catalog_, session_.get_cluster_version(), shared);
-    if (session_.is_whole_transaction()) shared.writes[make_standalone_marker_key()] = std::nullopt;
-    const proto::Operation operation =
-        make_catalog_change_operation(catalog_->get_version(), shared);
-    for (const SiteId site : catalog_->get_catalog_sites()) operations.push_back({site, operation});
-    session_.record_catalog_lock();
+  change.version = catalog_->make_next_version(draw_id());
+  if (session_.get_cluster_version() < ClusterVersion::v3) {
+    check_version_2_functions(catalog_->apply_change(change));
   }
-  if (is_temporary || !temporary.writes.empty())
-    operations.push_back({session_.get_home_site(), make_write_operation(temporary)});
+  add_history_row(*catalog_, session_.get_cluster_version(), change);
+  if (session_.is_whole_transaction()) change.writes[make_standalone_marker_key()] = std::nullopt;
+  const proto::Operation operation = make_catalog_change_operation(catalog_->get_version(), change);
+  SiteOperations operations;
+  for (SiteId site = 1; site <= session_.get_site_count(); ++site) {
+    operations.push_back({site, operation});
+  }
   return operations;
 }
 
@@ -217,18 +182,10 @@ void SchemaContext::set_catalog(Catalog catalog) {
 }
 
 std::string SchemaContext::make_relation_name(const PgQuery__RangeVar& relation) const {
-  QualifiedName name = get_qualified_name(relation);
-  // An UNLOGGED table is logged like any other.
-  if (*relation.relpersistence == 't') {
-    if (!name.schema.empty() && name.schema != temporary_schema) {
-      throw Error(error_code::invalid_table_definition,
-                  "cannot create temporary relation in non-temporary schema");
-    }
-    name.schema = temporary_schema;
-  }
-  std::string stored_name = catalog_->make_new_name(name);
-  if (is_temporary_name(stored_name)) require_version_3("a temporary relation");
-  return stored_name;
+  refuse_if(std::string_view(relation.relpersistence) != "p" ||
+                std::string_view(relation.schemaname) == "pg_temp",
+            "a TEMPORARY or UNLOGGED table");
+  return catalog_->make_new_name(get_qualified_name(relation));
 }
 
 }  // namespace interlock::sql

@@ -34,9 +34,7 @@ class SchemaContext {
 
   // Returns a new id or version.
   std::uint64_t draw_id() { return session_.get_environment().draw_random_bits(); }
-  // Returns the id for a new table or sequence with the stored name `name`.
-  std::uint64_t draw_relation_id(std::string_view name);
-  KeySpace draw_key_space(const Table& table);
+  KeySpace draw_key_space();
 
   // These return stored names: of a relation that the statement creates, and of what a name refers
   // to.
@@ -81,9 +79,7 @@ class SchemaContext {
   StatementContext& session_;
   const ParsedStatement& parsed_;
   const std::string role_;
-  const std::uint32_t process_id_;
   const decltype(PrepareEnvironment::run_access_statement) run_access_statement_;
-  RowCountEstimator estimate_row_count_;
   std::shared_ptr<const Catalog> catalog_;
   std::vector<Sequence> pending_sequences_;
   BindBudget budget_;

@@ -92,10 +92,6 @@ std::optional<Command> find_command(const Node& node) {
       return Command{"ALTER SEQUENCE", alter_sequence};
     case PG_QUERY__NODE__NODE_RENAME_STMT:
       return get_rename_command(*node.rename_stmt);
-    case PG_QUERY__NODE__NODE_ALTER_OBJECT_SCHEMA_STMT:
-      refuse_if(node.alter_object_schema_stmt->object_type != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE,
-                "SET SCHEMA for this kind of object");
-      return Command{"ALTER TABLE", set_table_schema};
     case PG_QUERY__NODE__NODE_CREATE_SCHEMA_STMT:
       return Command{"CREATE SCHEMA", create_schema};
     case PG_QUERY__NODE__NODE_CREATE_ENUM_STMT:

@@ -53,9 +53,9 @@ void start_counter(SchemaContext& context, Sequence& sequence, const Table* owne
   const StatementContext& session = context.get_session();
   const bool is_fixed = owner != nullptr && owner->fixed_site != 0;
   sequence.counter_key = make_sequence_key(context.draw_id(), 0);
-  const SiteId first_site = is_fixed ? owner->fixed_site : session.get_home_site();
-  sequence.choose_layout(owner, *context.get_catalog().get_site_map(), first_site);
-  sequence.origin = sequence.make_origin(value, is_called, first_site);
+  sequence.choose_layout(owner, session.get_site_count());
+  sequence.origin = sequence.make_origin(value, is_called,
+                                         is_fixed ? owner->fixed_site : session.get_home_site());
 }
 
 // Calls `edit` for each column that takes its values from `sequence`, and stores their tables.
@@ -110,6 +110,7 @@ const Table* apply_owner_option(SchemaContext& context, Sequence& sequence, Node
 // have come. Locks on the counters themselves would outlive a ROLLBACK TO, and block nextval().
 Task<proto::SequenceOrigin> read_last_value(SchemaContext& context, Sequence sequence) {
   StatementContext& session = context.get_session();
+  sequence = resolve_site_count(std::move(sequence), session.get_site_count());
   CatalogChange lock;
   lock.writes[sequence.defining_key] = sequence.defining_row;
   Task<> locking = context.apply_change(session, std::move(lock));
@@ -118,7 +119,7 @@ Task<proto::SequenceOrigin> read_last_value(SchemaContext& context, Sequence seq
   proto::CounterCommand command;
   command.set_key(sequence.counter_key);
   std::vector<SiteOperations> rounds(1);
-  for (const SiteId site : sequence.counter_sites)
+  for (const SiteId site : sequence.get_counter_sites())
     rounds[0].push_back({site, make_counter_operation(command)});
   const AutonomousResults results = co_await session.run_autonomous_transactions(std::move(rounds));
   if (!results[0].has_value()) {
@@ -146,7 +147,8 @@ Task<> apply_alteration(SchemaContext& context, Sequence& sequence, NodeList opt
 }
 
 void drop_sequence(const Sequence& sequence, CatalogChange& change) {
-  if (!sequence.is_implicit()) change.writes[sequence.defining_key] = std::nullopt;
+  if (get_catalog_row_kind(sequence.defining_key) == CatalogRowKind::sequence)
+    change.writes[sequence.defining_key] = std::nullopt;
   change.dropped_ranges.push_back({sequence.counter_key, sequence.counter_key + '\0'});
 }
 
@@ -185,8 +187,7 @@ bool drops_owner(const CatalogChange& change, const Sequence& sequence) {
 Task<> create_sequence(SchemaContext& context) {
   const PgQuery__CreateSeqStmt& node = *context.get_node().create_seq_stmt;
   const NodeList options(node.options, node.n_options);
-  Sequence sequence{.name = context.make_relation_name(*node.sequence)};
-  sequence.id = context.draw_relation_id(sequence.name);
+  Sequence sequence{.id = context.draw_id(), .name = context.make_relation_name(*node.sequence)};
   if (!context.check_new_relation(sequence.name, node.if_not_exists != 0)) co_return;
   const std::optional<std::int64_t> restart = apply_sequence_options(sequence, options, true);
   const Table* owner = apply_owner_option(context, sequence, options);
@@ -212,16 +213,12 @@ Task<> rename_sequence(SchemaContext& context) {
   const auto original =
       find_sequence(context, context.resolve_relation(*node.relation), node.missing_ok != 0);
   if (original == nullptr) co_return;
-  Task<> renaming = set_sequence_name(
-      context, original->id, context.get_catalog().make_sibling_name(original->name, node.newname));
-  co_await renaming;
-}
 
-Task<> set_sequence_name(SchemaContext& context, std::uint64_t id, std::string name) {
-  context.check_new_relation(name, false);
-  Sequence sequence = *context.get_catalog().get_sequences().find_by_id(id);
-  sequence.name = std::move(name);
-  return store_sequence(context, std::move(sequence));
+  Sequence sequence = resolve_site_count(*original, context.get_session().get_site_count());
+  sequence.name = context.get_catalog().make_sibling_name(sequence.name, node.newname);
+  context.check_new_relation(sequence.name, false);
+  Task<> storing = store_sequence(context, std::move(sequence));
+  co_await storing;
 }
 
 void add_sequence_drop(SchemaContext& context, const Sequence& sequence, CatalogChange& change) {
@@ -254,7 +251,7 @@ void add_owned_sequence(SchemaContext& context, Table& table, std::uint32_t posi
         table.name, get_qualified_name(get_items(*option->arg)).name);
     context.check_new_relation(name, false);
   }
-  Sequence sequence{.id = context.draw_relation_id(table.name),
+  Sequence sequence{.id = context.draw_id(),
                     .name = std::move(name),
                     .type = column.type.id,
                     .owner_table_id = table.id,
@@ -264,18 +261,6 @@ void add_owned_sequence(SchemaContext& context, Table& table, std::uint32_t posi
   start_counter(context, sequence, &table, restart.value_or(sequence.start), false);
   column.sequence_id = sequence.id;
   if (!is_identity) column.default_text = format_default(context, sequence);
-  context.put_sequence(std::move(sequence));
-}
-
-void copy_identity_sequence(SchemaContext& context, Table& table, std::uint32_t position,
-                            std::string_view name, const Sequence& source) {
-  Sequence sequence = source;
-  sequence.id = context.draw_relation_id(table.name);
-  sequence.name = context.get_catalog().make_sibling_name(table.name, name);
-  sequence.owner_table_id = table.id;
-  sequence.owner_column = position;
-  start_counter(context, sequence, &table, sequence.start, false);
-  table.columns[position].sequence_id = sequence.id;
   context.put_sequence(std::move(sequence));
 }
 
@@ -304,7 +289,7 @@ bool set_sequence_default(SchemaContext& context, Column& column, const Node& ex
 void store_owned_sequences(SchemaContext& context, Table& table, bool should_restart) {
   for (const auto& [id, original] : context.get_catalog().get_sequences().get_all()) {
     if (original->owner_table_id != table.id) continue;
-    Sequence sequence = *original;
+    Sequence sequence = resolve_site_count(*original, context.get_session().get_site_count());
     if (sequence.is_identity) table.columns[sequence.owner_column].sequence_id = id;
     if (should_restart) start_counter(context, sequence, &table, sequence.start, false);
     context.put_sequence(std::move(sequence));

@@ -15,19 +15,13 @@ Task<> alter_sequence(SchemaContext& context);
 Task<> rename_sequence(SchemaContext& context);
 Task<> drop_sequences(SchemaContext& context);
 
-// Gives the sequence `id` the stored name `name`.
-Task<> set_sequence_name(SchemaContext& context, std::uint64_t id, std::string name);
-
 void add_sequence_drop(SchemaContext& context, const Sequence& sequence, CatalogChange& change);
 
-// The next four change `table`, and record their sequences in SchemaContext::put_sequence().
+// The next three change `table`, and record their sequences in SchemaContext::put_sequence().
 
 // Gives a serial or identity column a new sequence.
 void add_owned_sequence(SchemaContext& context, Table& table, std::uint32_t column,
                         std::string name, NodeList options, bool is_identity);
-// Gives an identity column a new sequence with the options of `source`.
-void copy_identity_sequence(SchemaContext& context, Table& table, std::uint32_t column,
-                            std::string_view name, const Sequence& source);
 // Returns false unless `expression` is nextval() of a constant name.
 bool set_sequence_default(SchemaContext& context, Column& column, const Node& expression);
 // Stores the table's implicit sequences, so that they keep their names. With `should_restart`, all

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "sql/catalog/keys.h"
-#include "sql/catalog/temporary_objects.h"
 #include "sql/ddl/backfill.h"
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/global_keys.h"
@@ -25,9 +24,7 @@ class StatementJobContext final : public JobContext {
   explicit StatementJobContext(StatementContext& session) : session_(session) {}
 
   SiteId get_home_site() const override { return session_.get_home_site(); }
-  const kv::Topology& get_initial_topology() const override {
-    return session_.get_initial_topology();
-  }
+  SiteId get_site_count() const override { return session_.get_site_count(); }
   ClusterVersion get_cluster_version() const override { return session_.get_cluster_version(); }
   Environment& get_environment() override { return session_.get_environment(); }
   Task<RoundResults> run_transactions(std::vector<SiteOperations> rounds) override {
@@ -61,11 +58,10 @@ Error make_unknown_outcome_error(std::string_view index_name) {
 Task<Catalog> wait_for_index_build(JobContext& context, KeySpace key_space) {
   for (std::uint32_t failure_count = 0;;) {
     try {
-      Catalog catalog = co_await context.read_home_catalog();
-      // Only an active site can drive its jobs.
       const std::vector<std::vector<KeyValue>> job_rows =
-          co_await context.scan_each_site(catalog.get_active_sites(), get_job_range(key_space));
+          co_await context.scan_each_site(get_job_range(key_space));
       if (std::ranges::all_of(job_rows, &std::vector<KeyValue>::empty)) {
+        Catalog catalog = co_await context.read_home_catalog();
         if (find_indexed_table(catalog, key_space) == nullptr) co_return catalog;
         // Unless it is published, the index has no job, and so may have no driver.
         IndexBuild build(context, std::move(catalog), key_space, max_attempt_count);
@@ -110,7 +106,7 @@ class IndexAddition {
     CatalogChange change;
     change.put_table(table_);
     const std::shared_ptr<const Table> original = schema_.get_catalog().find_table(table_.name);
-    proto::IndexJob job = make_initial_job(table_, *schema_.get_catalog().get_site_map());
+    proto::IndexJob job = make_initial_job(table_, context_.get_site_count());
     for (const std::uint32_t column : index_.list_used_columns()) {
       if (table_.columns[column].is_not_null && !original->columns[column].is_not_null) {
         job.add_nullable_columns(column);
@@ -199,13 +195,13 @@ Task<> apply_table_edit(SchemaContext& context, TableEdit edit) {
   const std::shared_ptr<const Table> table = context.get_catalog().find_table(edit.table.name);
   for (const RowValidation& validation : edit.validations) {
     SiteOperations operations = build_validation_operations(
-        table, validation, *context.get_catalog().get_site_map(), session.get_environment());
+        table, validation, session.get_site_count(), session.get_environment());
     const OperationResults results =
         co_await session.run_operations(std::move(operations), Continuation::more_rounds);
     check_validation_results(validation, results);
   }
   for (const KeySpace key_space : edit.added_indexes) {
-    std::vector<SiteSpan> spans = get_row_spans(*table, *context.get_catalog().get_site_map());
+    std::vector<SiteSpan> spans = get_row_spans(*table, session.get_site_count());
     const Program program = make_backfill_program(table, key_space);
     while (!spans.empty()) {
       SiteOperations operations;
@@ -230,8 +226,7 @@ Task<> apply_table_edit(SchemaContext& context, TableEdit edit) {
 Task<> apply_index_addition(SchemaContext& context, TableEdit edit) {
   // During an online build, a write to a unique index depends on how far the backfill of its own
   // copy has come, which would make the copies diverge.
-  if (!context.get_session().is_whole_transaction() || edit.table.is_temporary() ||
-      edit.table.indexes.back().is_global() ||
+  if (!context.get_session().is_whole_transaction() || edit.table.indexes.back().is_global() ||
       (edit.table.is_replicated && edit.table.indexes.back().is_unique)) {
     co_await apply_table_edit(context, std::move(edit));
     co_return;
@@ -249,8 +244,8 @@ Task<> wait_for_index_builds(SchemaContext& context,
                   index->name);
     }
     try {
-      const Catalog catalog = co_await wait_for_index_build(job_context, index->key_space);
-      context.set_catalog(attach_temporary_objects(catalog, context.get_catalog()));
+      Catalog catalog = co_await wait_for_index_build(job_context, index->key_space);
+      context.set_catalog(std::move(catalog));
     } catch (const Error& error) {
       throw make_step_error(error, index->name);
     }

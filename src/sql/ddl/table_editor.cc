@@ -8,10 +8,10 @@
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/sequence_commands.h"
-#include "sql/ddl/table_options.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/node_builder.h"
+#include "sql/types/utf8.h"
 
 namespace interlock::sql {
 namespace {
@@ -44,24 +44,6 @@ void check_storable(Type type) {
   refuse_if((type.is_array() ? type.get_element() : type).is_object_reference() ||
                 type.is_vector() || type.id == TypeId::numbered_element,
             fmt::format("a column of type {}", format_type(type)));
-}
-
-// Migrations name generated constraints and sequences, so this shortens as PostgreSQL does: the
-// longer of the first two parts loses a byte until the result fits an identifier.
-std::string join_name(std::string_view table_name, std::string_view column_names,
-                      std::string_view suffix) {
-  constexpr std::size_t max_identifier_size = 63;
-  const std::string_view separator = column_names.empty() ? "" : "_";
-  std::size_t table_size = table_name.size();
-  std::size_t columns_size = column_names.size();
-  while (table_size + separator.size() + columns_size + 1 + suffix.size() > max_identifier_size)
-    --(table_size > columns_size ? table_size : columns_size);
-  const auto truncate = [](std::string_view text, std::size_t size) {
-    while (size < text.size() && (text[size] & 0xc0) == 0x80) --size;  // Inside a character.
-    return text.substr(0, size);
-  };
-  return fmt::format("{}{}{}_{}", truncate(table_name, table_size), separator,
-                     truncate(column_names, columns_size), suffix);
 }
 
 RowValidation make_check_validation(const Table& table, const CheckConstraint& check) {
@@ -258,6 +240,7 @@ void TableEditor::add_check(const PgQuery__Constraint& constraint) {
   if (columns.size() != 1) columns.clear();
   const std::string name =
       is_set(constraint.conname) ? constraint.conname : generate_name(columns, "check");
+  check_new_constraint(name);
   CheckConstraint check{name, std::move(condition), deparse_expression(*constraint.raw_expr),
                         constraint.skip_validation != 0};
   if (check.is_not_valid) {
@@ -265,17 +248,10 @@ void TableEditor::add_check(const PgQuery__Constraint& constraint) {
   } else {
     edit_.validations.push_back(make_check_validation(table, check));
   }
-  insert_check(std::move(check));
-}
-
-void TableEditor::insert_check(CheckConstraint check) {
-  std::vector<CheckConstraint>& checks = edit_.table.checks;
-  if (check.domain_name.empty()) check_new_constraint(check.name);
-  // Those of domains come first.
   const auto follows = [&](const CheckConstraint& other) {
-    return other.domain_name.empty() && (!check.domain_name.empty() || other.name > check.name);
+    return other.domain_name.empty() && other.name > name;
   };
-  checks.insert(std::ranges::find_if(checks, follows), std::move(check));
+  table.checks.insert(std::ranges::find_if(table.checks, follows), std::move(check));
 }
 
 void TableEditor::add_foreign_key(const PgQuery__Constraint& constraint,
@@ -337,8 +313,10 @@ void TableEditor::alter_constraint(const PgQuery__Constraint& constraint) {
 void TableEditor::add_key(const PgQuery__Constraint& constraint,
                           std::optional<std::uint32_t> column) {
   refuse_if(constraint.nulls_not_distinct != 0, "NULLS NOT DISTINCT");
-  check_index_options(context_, {constraint.options, constraint.n_options}, constraint.indexspace);
-  if (is_set(constraint.indexname)) return adopt_index(constraint);
+
+  refuse_if(
+      constraint.n_options != 0 || is_set(constraint.indexspace) || is_set(constraint.indexname),
+      "WITH or USING INDEX in a constraint");
   Table& table = edit_.table;
   IndexDefinition definition{.name = constraint.conname, .is_unique = true, .is_constraint = true};
   definition.columns =
@@ -347,47 +325,18 @@ void TableEditor::add_key(const PgQuery__Constraint& constraint,
   if (constraint.n_including != 0)
     definition.included_columns =
         resolve_columns(table, get_strings({constraint.including, constraint.n_including}));
-  definition.is_primary = constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY;
-  add_index(std::move(definition));
-}
-
-// Rows keep their hidden key, so a primary key added later is a unique index on NOT NULL columns.
-void TableEditor::prepare_primary_key(std::span<const std::uint32_t> columns) {
-  if (std::ranges::any_of(edit_.table.indexes, &Index::is_primary)) {
-    throw_error(error_code::invalid_table_definition,
-                "multiple primary keys for table \"{}\" are not allowed", edit_.table.name);
-  }
-  for (const std::uint32_t position : columns) set_not_null(position, true);
-}
-
-void TableEditor::adopt_index(const PgQuery__Constraint& constraint) {
-  std::vector<Index>& indexes = edit_.table.indexes;
-  const std::string_view name = constraint.indexname;
-  const auto index = std::ranges::find(indexes, name, &Index::name);
-  // The first index is a constraint already, or hidden.
-  if (index == indexes.end() || (index == indexes.begin() && !index->is_constraint))
-    throw_error(error_code::undefined_object, "index \"{}\" does not exist", name);
-  if (index->is_constraint || index->state != IndexState::ready) {
-    throw_error(error_code::object_not_in_prerequisite_state, "index \"{}\" is {}", name,
-                index->is_constraint ? "already associated with a constraint" : "not valid");
-  }
-  if (!index->is_unique || !index->is_plain() || index->order != IndexOrder()) {
-    throw_error(error_code::wrong_object_type,
-                "index \"{}\" must be unique, and have no expression, predicate or sort option",
-                name);
-  }
-  if (is_set(constraint.conname) && constraint.conname != name) {
-    if (is_name_used(constraint.conname))
-      throw_error(error_code::duplicate_table, "relation \"{}\" already exists",
-                  constraint.conname);
-    index->name = constraint.conname;
-  }
-  check_new_constraint(index->name);
   if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY) {
-    prepare_primary_key(index->columns);
-    index->is_primary = true;
+    // Rows keep their hidden key, so a primary key added later is a unique index on NOT NULL
+    // columns.
+    if (std::ranges::any_of(table.indexes, &Index::is_primary)) {
+      throw_error(error_code::invalid_table_definition,
+                  "multiple primary keys for table \"{}\" are not allowed", table.name);
+    }
+    definition.is_primary = true;
+    if (definition.name.empty()) definition.name = generate_name({}, "pkey");
+    for (const std::uint32_t position : definition.columns) set_not_null(position, true);
   }
-  index->is_constraint = true;
+  add_index(std::move(definition));
 }
 
 void TableEditor::add_hidden_key() {
@@ -407,14 +356,9 @@ void TableEditor::add_index(IndexDefinition definition) {
                 "a table can have at most {} indexes, of at most {} columns each", max_index_count,
                 max_index_column_count);
   }
-  if (definition.is_primary) prepare_primary_key(definition.columns);
-  if (definition.name.empty() && definition.is_primary) {
-    definition.name = generate_name({}, "pkey");
-  } else if (definition.name.empty()) {
-    std::vector<std::uint32_t> columns = definition.columns;
-    std::ranges::copy(definition.included_columns, std::back_inserter(columns));
-    definition.name =
-        generate_name(columns, definition.is_constraint ? "key" : "idx", definition.expressions);
+  if (definition.name.empty()) {
+    definition.name = generate_name(definition.columns, definition.is_constraint ? "key" : "idx",
+                                    definition.expressions);
   } else if (is_name_used(definition.name)) {
     throw_error(error_code::duplicate_table, "relation \"{}\" already exists", definition.name);
   }
@@ -426,7 +370,7 @@ void TableEditor::add_index(IndexDefinition definition) {
                 format_type(key.value.type));
   }
   if (!table.indexes.empty()) place_unique_key(definition);
-  definition.key_space = context_.draw_key_space(table);
+  definition.key_space = context_.draw_key_space();
   table.indexes.push_back(std::move(definition));
   edit_.added_indexes.push_back(table.indexes.back().key_space);
 }
@@ -437,8 +381,7 @@ void TableEditor::place_unique_key(Index& index) {
       index.is_unique && table.fixed_site == 0 &&
       std::ranges::count(index.columns, table.get_primary_key().columns.front()) == 0;
   if (is_global) context_.require_version_3("a unique key without the site column");
-  index.global_site_count =
-      is_global ? context_.get_catalog().get_site_map()->get_modulus() : SiteId{};
+  index.global_site_count = is_global ? context_.get_session().get_site_count() : SiteId{};
   for (const Expression& key : index.list_keys(table)) {
     refuse_if(is_global && key.type.is_array(), "an array in a unique key without the site column");
   }
@@ -463,7 +406,7 @@ void TableEditor::set_site_column(std::string_view name) {
   if (position != key.columns.front()) {
     set_not_null(position, true);
     Index row_key{.name = key.is_primary ? generate_name({}, "hidden_key") : key.name,
-                  .key_space = context_.draw_key_space(table),
+                  .key_space = context_.draw_key_space(),
                   .columns = {position},
                   .is_unique = true};
     std::ranges::remove_copy(key.columns, std::back_inserter(row_key.columns), position);
@@ -471,15 +414,6 @@ void TableEditor::set_site_column(std::string_view name) {
     table.indexes.insert(table.indexes.begin(), std::move(row_key));
   }
   for (Index& index : table.indexes) place_unique_key(index);
-  request_rewrite();
-}
-
-void TableEditor::set_replicated(bool is_replicated) {
-  Table& table = edit_.table;
-  if (table.is_replicated == is_replicated) return;
-  context_.require_version_3("a replicated table");
-  table.is_replicated = is_replicated;
-  if (table.fixed_site != 0) table.fixed_site = context_.get_session().get_home_site();
   request_rewrite();
 }
 
@@ -654,19 +588,24 @@ bool TableEditor::is_name_used(std::string_view name) const {
 std::string TableEditor::generate_name(std::span<const std::uint32_t> columns,
                                        std::string_view suffix,
                                        std::span<const StoredExpression> expressions) const {
-  std::string column_names;
+  std::string base(context_.get_catalog().split_name(edit_.table.name).name);
   for (const std::uint32_t column : columns) {
-    if (!column_names.empty()) column_names += '_';
-    column_names +=
-        column < first_expression_column
-            ? edit_.table.columns[column].name
-            : get_column_name(
-                  *parse_stored_text(expressions[column - first_expression_column].text).node);
+    base +=
+        "_" +
+        (column < first_expression_column
+             ? edit_.table.columns[column].name
+             : get_column_name(
+                   *parse_stored_text(expressions[column - first_expression_column].text).node));
   }
-  const std::string_view table_name = context_.get_catalog().split_name(edit_.table.name).name;
-  std::string name = join_name(table_name, column_names, suffix);
-  for (int number = 1; is_name_used(name); ++number)
-    name = join_name(table_name, column_names, fmt::format("{}{}", suffix, number));
+  // The parser truncates identifiers to 63 bytes, so a longer name could never be dropped.
+  constexpr std::size_t max_stem_size = 59;
+  while (base.size() + suffix.size() > max_stem_size) {
+    base.resize(get_prefix_size(base, count_characters(base) - 1));
+  }
+  std::string name = fmt::format("{}_{}", base, suffix);
+  for (int number = 1; is_name_used(name); ++number) {
+    name = fmt::format("{}_{}{}", base, suffix, number);
+  }
   return name;
 }
 

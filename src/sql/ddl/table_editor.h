@@ -43,8 +43,6 @@ class TableEditor {
   std::uint32_t append_column(Column column);
   // Adds a CHECK constraint or any kind of key. `column` is set for a column constraint.
   void add_constraint(const PgQuery__Constraint& constraint, std::optional<std::uint32_t> column);
-  // `check` is bound already, and existing rows are not validated.
-  void insert_check(CheckConstraint check);
   void add_hidden_key();
   void add_index(IndexDefinition definition);
   // `constraint` is GENERATED AS IDENTITY.
@@ -60,8 +58,6 @@ class TableEditor {
   void change_type(std::uint32_t column, const PgQuery__ColumnDef& definition);
   // An empty `name` puts all rows at the statement's home site.
   void set_site_column(std::string_view name);
-  // A table that stops being replicated stays at the session's site.
-  void set_replicated(bool is_replicated);
   void request_rewrite() { edit_.needs_rewrite = true; }
   // Binds an expression whose value depends only on the table's columns.
   StoredExpression bind_immutable(const Node& node, std::string_view construct);
@@ -71,10 +67,6 @@ class TableEditor {
   void validate_constraint(std::string_view name);
   // Applies the DEFERRABLE and INITIALLY clauses of ALTER CONSTRAINT.
   void alter_constraint(const PgQuery__Constraint& constraint);
-
-  // Returns a name such as bookings_price_check, with a number if that is in use.
-  std::string generate_name(std::span<const std::uint32_t> columns, std::string_view suffix,
-                            std::span<const StoredExpression> expressions = {}) const;
 
   Table& get_table() { return edit_.table; }
   // Returns the result, with a new version.
@@ -91,12 +83,11 @@ class TableEditor {
   void check_new_constraint(std::string_view name) const;
   void check_constraint_exists(std::string_view name) const;
   void add_key(const PgQuery__Constraint& constraint, std::optional<std::uint32_t> column);
-  // For ADD CONSTRAINT ... USING INDEX.
-  void adopt_index(const PgQuery__Constraint& constraint);
-  // Requires that the table has no primary key yet.
-  void prepare_primary_key(std::span<const std::uint32_t> columns);
   void apply_column_constraint(const PgQuery__Constraint& constraint, std::uint32_t column);
   bool is_name_used(std::string_view name) const;
+  // Returns a name such as bookings_price_check, with a number if that is in use.
+  std::string generate_name(std::span<const std::uint32_t> columns, std::string_view suffix,
+                            std::span<const StoredExpression> expressions = {}) const;
 
   SchemaContext& context_;
   TableEdit edit_;

@@ -21,7 +21,7 @@ namespace {
 
 // Returns a table of another name and id that has the rows of `original`, and no constraint.
 Table make_source_table(SchemaContext& context, const Table& original) {
-  Table source{.id = context.draw_relation_id(original.name),
+  Table source{.id = context.draw_id(),
                .version = context.draw_id(),
                .fixed_site = original.fixed_site,
                .is_replicated = original.is_replicated};
@@ -80,7 +80,7 @@ Task<> rewrite_table(SchemaContext& context, TableEdit edit) {
     change.drop_key_space(index.key_space);
   for (Column& column : table.columns) column.missing_value = Value();
   for (Index& index : table.indexes) {
-    index.key_space = context.draw_key_space(table);
+    index.key_space = context.draw_key_space();
     index.state = IndexState::ready;
   }
   change.put_table(source);

@@ -16,13 +16,7 @@ constexpr std::size_t max_key_combination_count = 100'000;
 constexpr std::size_t max_disjunction_count = 4;
 
 constexpr int unique_key_score = 10'000;
-// Of an equality, by the number of values that its column is likely to have. Any one exceeds a
-// range in the requested order, and any two exceed any one.
-constexpr int flag_equality_score = 12;
-constexpr int text_equality_score = 14;
-constexpr int number_equality_score = 19;
-constexpr int reference_equality_score = 23;
-constexpr int unweighted_equality_score = 16;
+constexpr int equality_score = 16;
 constexpr int range_score = 8;
 constexpr int order_score = 2;
 constexpr int primary_key_score = 1;
@@ -79,29 +73,6 @@ bool is_implied(const KeyPattern& pattern, const KeyConditionPointer& condition)
   return condition != nullptr &&
          (condition == pattern.site || condition == pattern.lower_bound ||
           condition == pattern.upper_bound || std::ranges::count(pattern.prefix, condition) != 0);
-}
-
-// An index on a status is not only slower than one on a reference: transactions that share no row
-// would all lock the same range of it.
-int get_equality_score(const Table& table, std::uint32_t position) {
-  if (position >= first_expression_column) return number_equality_score;
-  const Column& column = table.columns[position];
-  const TypeId type = column.type.id;
-  if (type == TypeId::boolean || type == TypeId::single_byte_char ||
-      type >= TypeId::first_user_type) {
-    return flag_equality_score;
-  }
-  const bool is_reference = std::ranges::any_of(table.foreign_keys, [&](const ForeignKey& key) {
-    return std::ranges::count(key.columns, position) != 0;
-  });
-  if (is_reference || type == TypeId::uuid) return reference_equality_score;
-  // Many rows keep a constant default.
-  if (column.default_value && column.default_value->kind == ExpressionKind::constant) {
-    return flag_equality_score;
-  }
-  const bool has_few_values = type == TypeId::text || type == TypeId::varchar ||
-                              type == TypeId::character || type == TypeId::smallint;
-  return has_few_values ? text_equality_score : number_equality_score;
 }
 
 class PathChooser {
@@ -186,8 +157,7 @@ class PathChooser {
   }
 
   void consider_disjunction(const Expression& disjunction) {
-    constexpr std::size_t max_pair_count = 10 * max_key_combination_count;
-    if (disjunction.arguments.size() * conditions_.size() > max_pair_count) return;
+    if (disjunction.arguments.size() * conditions_.size() > max_key_combination_count) return;
     std::vector<Alternative> alternatives;
     for (const Expression& operand : disjunction.arguments) {
       Alternative& alternative = alternatives.emplace_back();
@@ -220,25 +190,19 @@ class PathChooser {
         conditions.insert(conditions.end(), conditions_.begin(), conditions_.end());
         KeyPattern& pattern = candidate.patterns.emplace_back(match_index(index, conditions));
         pattern.site_conditions = alternative.site_conditions;
+        // An alternative that selects whole sites reads no more than a scan without it.
+        const int bonus = position == 0 && !pattern.site_conditions.empty() ? range_score : 0;
+        candidate.score = std::min(candidate.score, compute_score(index, pattern) + bonus);
         combination_count += count_combinations(pattern);
         if (!std::ranges::all_of(alternative.conditions,
                                  std::bind_front(is_implied, std::cref(pattern)))) {
           candidate.implied_disjunction = nullptr;
         }
       }
-      // One key for each alternative is linear in the statement's size, however many there are.
-      if (alternatives.size() > 1 &&
-          combination_count > std::max(max_key_combination_count, alternatives.size()))
-        continue;
+      if (alternatives.size() > 1 && combination_count > max_key_combination_count) continue;
       candidate.is_reversed = match_order(index, candidate.patterns);
-      const bool stops_early = candidate.is_reversed && request_.prefers_order;
-      for (const KeyPattern& pattern : candidate.patterns) {
-        // An alternative that selects whole sites reads no more than a scan without it.
-        const int bonus = position == 0 && !pattern.site_conditions.empty() ? range_score : 0;
-        candidate.score =
-            std::min(candidate.score, compute_score(index, pattern, stops_early) + bonus);
-      }
-      candidate.score += (stops_early ? order_score : 0) + (position == 0 ? primary_key_score : 0);
+      candidate.score += (candidate.is_reversed && request_.prefers_order ? order_score : 0) +
+                         (position == 0 ? primary_key_score : 0);
       if (candidate.score > best_.score) best_ = std::move(candidate);
     }
   }
@@ -268,23 +232,17 @@ class PathChooser {
     return pattern;
   }
 
-  // If the scan `stops_early`, the number of rows under its prefix does not matter.
-  int compute_score(const Index& index, const KeyPattern& pattern, bool stops_early) const {
-    int score = (pattern.site != nullptr ? site_score : 0) + (index.predicate ? range_score : 0);
+  static int compute_score(const Index& index, const KeyPattern& pattern) {
+    const int score =
+        (pattern.site != nullptr ? site_score : 0) + (index.predicate ? range_score : 0);
     if (index.is_unique && pattern.prefix.size() == index.columns.size()) {
       return score + unique_key_score;
     }
-    for (const KeyConditionPointer& equality : pattern.prefix) {
-      if (equality == nullptr) continue;
-      if (!request_.weighs_columns) {
-        score += unweighted_equality_score;
-      } else {
-        score +=
-            stops_early ? reference_equality_score : get_equality_score(table_, equality->column);
-      }
-    }
+    const auto equality_count =
+        std::ssize(pattern.prefix) - std::ranges::count(pattern.prefix, nullptr);
     const bool has_range = pattern.lower_bound != nullptr || pattern.upper_bound != nullptr;
-    return score + (has_range ? range_score : 0);
+    return score + static_cast<int>(equality_count) * equality_score +
+           (has_range ? range_score : 0);
   }
 
   // Returns whether, within one site, the keys of `patterns` must be read backward to be in the
@@ -325,8 +283,6 @@ class PathChooser {
 };
 
 }  // namespace
-
-bool AccessPath::selects_unique_keys() const { return score >= unique_key_score; }
 
 void localize_columns(Expression& expression, const TableColumns& table) {
   rewrite_nodes(expression, [&](Expression& node) {

@@ -48,8 +48,6 @@ struct KeyPattern {
 
 // How a statement finds its rows in one table: the sites, the index and the keys. Immutable.
 struct AccessPath {
-  bool selects_unique_keys() const;  // Each of its spans has at most one row.
-
   std::shared_ptr<const Table> table;
   std::uint32_t index_position = 0;
   std::vector<KeyPattern> patterns;  // The union of these.
@@ -72,27 +70,23 @@ struct AccessRequest {
   std::vector<SortKey> order;         // SortKey::column is a column of the table.
   bool tests_all_conditions = false;  // Also those that the spans imply.
   bool prefers_order = false;  // The scan may end early, so the order is worth another index.
-  // False for the choice of cluster version 2, in which all columns are equally selective. The
-  // pages of one fragment may run on nodes of either release, and must use the same index.
-  bool weighs_columns = true;
 };
 
-// Chooses by rule, without statistics: a whole unique key, else the prefix that is likely to be the
-// most selective, else a range.
+// Chooses by rule, without statistics: a whole unique key, else the longest prefix, else a range.
 AccessPath choose_access_path(AccessRequest request);
 
 // Evaluates a path for one execution. The arguments must outlive it. Methods throw Error.
 class SpanCollector {
  public:
-  // Considers all `sites`, or only `local_site` if that is null. It chooses the copy of a
-  // replicated table at `local_site`.
-  SpanCollector(const AccessPath& path, const EvaluationContext& context, const SiteMap* sites,
-                SiteId local_site)
+  // Considers the sites from `first_site` to `last_site`. It chooses the copy of a replicated
+  // table at `home_site`, or by default at `first_site`.
+  SpanCollector(const AccessPath& path, const EvaluationContext& context, std::int64_t first_site,
+                std::int64_t last_site, SiteId home_site = 0)
       : path_(path),
         context_(context),
-        sites_(sites),
-        local_site_(local_site),
-        only_site_(path.table->get_only_site(local_site)) {}
+        first_site_(first_site),
+        last_site_(last_site),
+        only_site_(path.table->get_only_site(home_site != 0 ? home_site : SiteId(first_site))) {}
 
   // Adds the spans for the current values of the parameters. Returns true.
   bool add_spans();
@@ -101,15 +95,14 @@ class SpanCollector {
  private:
   void visit_values(const KeyCondition& condition, absl::FunctionRef<void(Value)> visitor) const;
   std::optional<KeyBound> evaluate_bound(const KeyConditionPointer& condition) const;
-  SiteId find_site(std::int64_t site_value) const;
   void add_site(const KeyPattern& pattern, std::int64_t site);
   void add_combinations(const KeyPattern& pattern, std::int64_t site, std::size_t position);
   void add_span(SiteId site, std::optional<KeySpan> span);
 
   const AccessPath& path_;
   const EvaluationContext& context_;
-  const SiteMap* sites_;
-  SiteId local_site_;
+  std::int64_t first_site_;
+  std::int64_t last_site_;
   SiteId only_site_;
   absl::InlinedVector<Value, 4> prefix_;
   SpansBySite result_;

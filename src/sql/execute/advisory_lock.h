@@ -4,7 +4,6 @@
 #include <string>
 #include <string_view>
 
-#include "base/ids.h"
 #include "kv/operation_executor.h"
 
 namespace interlock::sql {
@@ -16,22 +15,16 @@ struct AdvisoryLockRequest {
   enum class Action : std::uint8_t { acquire = 0, renew = 1, release = 2 };
 
   Action action = Action::acquire;
-  SiteId site = 0;  // That runs the operation.
   std::string key;
   std::uint64_t session_id = 0;  // The holders of one session do not conflict.
   std::uint64_t holder_id = 0;
   bool is_exclusive = true;
-  bool is_ending = false;  // Its transaction is committing, and the release will follow.
   // Timestamps of the gateway's clock.
   std::uint64_t current_time = 0;
   std::uint64_t expiry_time = 0;
 };
 
-// The result's data if only holders that are ending kept the request from acquiring the lock.
-inline constexpr std::string_view advisory_lock_ending_result = "ending";
-
-// The operation is idempotent. Its row_count is 1 if the holder has the lock afterwards. It fails
-// with stale_catalog if `request.site` is closed, because its successor then has the locks.
+// The operation is idempotent. Its row_count is 1 if the holder has the lock afterwards.
 proto::Operation make_advisory_lock_operation(const AdvisoryLockRequest& request);
 
 // Throws Error.

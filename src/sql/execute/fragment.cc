@@ -170,8 +170,6 @@ class Decoder {
     std::apply([this](auto&... fields) { (read(fields), ...); }, list_fields(structure));
   }
 
-  bool is_at_end() const { return input_.empty(); }
-
  private:
   std::string_view input_;
   TableFinder find_table_;
@@ -201,7 +199,6 @@ void encode_fragment(const Fragment& fragment, std::string& output) {
   const TreeSummary summary = summarize_tree(plan, plan.root);
   encoder.write(std::vector(summary.subqueries.begin(), summary.subqueries.end()));
   for (const std::uint32_t index : summary.subqueries) encoder.write(plan.subqueries[index]);
-  if (fragment.weighs_columns) encoder.write(fragment.weighs_columns);
 }
 
 Fragment decode_fragment(std::string_view input, TableFinder find_table) {
@@ -220,10 +217,6 @@ Fragment decode_fragment(std::string_view input, TableFinder find_table) {
     plan.subqueries.resize(index + 1);
     decoder.read(plan.subqueries[index]);
   }
-  if (!decoder.is_at_end()) decoder.read(fragment.weighs_columns);
-  visit_tree(plan.root, [&](LogicalNode& node) {
-    if (auto* scan = node.get_if<Scan>()) scan->weighs_columns = fragment.weighs_columns;
-  });
   return fragment;
 }
 

@@ -32,8 +32,6 @@ struct Fragment {
     ProgramDefinition definition;
   };
   std::optional<Write> write;
-  // Becomes Scan::weighs_columns at the site. Needs ClusterVersion::v3.
-  bool weighs_columns = false;
   // If set, the gateway has chosen the index, and supplies the spans. Never encoded.
   std::optional<ScanMethod> given_method;
 };

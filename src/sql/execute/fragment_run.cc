@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "kv/transaction_service.h"
-#include "sql/logical/join_limits.h"
 #include "sql/operators/row_operators.h"
 
 namespace interlock::sql {
@@ -46,33 +45,12 @@ class SiteCompiler final : public PlanCompiler {
     const logical::Scan* scan = find_unclaimed_scan(node);
     if (scan != nullptr && claimed_scans_.insert(scan).second)
       return compile_claim(node, *scan, demand);
-    if (find_filtered_scan(node) != nullptr) return make_table_scan(plan_scan(node, demand));
-    if (!can_group_in_parallel(node)) return compile_node(node, demand);
-    return make_grouping_scan(plan_scan(node.inputs[0], make_input_demand(node, {})),
-                              {*node.get_if<logical::Group>()});
+    const LogicalNode& source = node.get_if<logical::Filter>() != nullptr ? node.inputs[0] : node;
+    if (source.get_if<logical::Scan>() == nullptr) return compile_node(node, demand);
+    return make_table_scan(plan_scan(node, demand));
   }
 
  private:
-  // Returns null unless `node` is a Scan, or a Filter directly above one.
-  static const logical::Scan* find_filtered_scan(const LogicalNode& node) {
-    const LogicalNode& source = node.get_if<logical::Filter>() != nullptr ? node.inputs[0] : node;
-    return source.get_if<logical::Scan>();
-  }
-
-  // For a grouping below the root. One that runs for each outer row would spend its time on the
-  // partitions' frames, and repeat their random numbers.
-  bool can_group_in_parallel(const LogicalNode& node) const {
-    const auto* group = node.get_if<logical::Group>();
-    if (group == nullptr || !has_partial_form(*group)) return false;
-    const logical::Scan* scan = find_filtered_scan(node.inputs[0]);
-    if (scan == nullptr || scan->lock_wait != LockWait::wait) return false;
-    const TreeSummary summary = summarize(node);
-    return summary.subqueries.empty() && !summary.uses_environment &&
-           std::ranges::all_of(summary.free_columns, [this](ColumnId column) {
-             return std::ranges::count(fragment_.parameters, column) != 0;
-           });
-  }
-
   const logical::Scan* find_unclaimed_scan(const LogicalNode& node) const {
     return find_skipping_scan(
         node, [this](const logical::Scan& scan) { return claimed_scans_.contains(&scan); });
@@ -126,14 +104,6 @@ class SiteCompiler final : public PlanCompiler {
     plan.method.access = get_scan_access(read_columns, scan.is_for_update, scan.is_for_share);
     plan.method.index_access = get_scan_access({}, scan.is_for_update, scan.is_for_share);
     plan.method.peeks = scan.lock_wait == LockWait::skip || scan.lock_wait == LockWait::peek;
-    if (!scan.is_for_update && !scan.is_for_share && scan.lock_wait == LockWait::wait) {
-      kv::ColumnMask used_columns;
-      for (const ColumnId column : demand.columns) {
-        if (scan.contains(column))
-          used_columns |= kv::ColumnMask::from_column(column - scan.first_column);
-      }
-      plan.bounded_filter = BoundedFilter::create(*scan.table, plan.conditions, used_columns);
-    }
     plan.refuses_waits = scan.lock_wait == LockWait::fail;
     return plan;
   }
@@ -142,7 +112,7 @@ class SiteCompiler final : public PlanCompiler {
     const bool may_have_limit = root_.get_if<logical::Group>() == nullptr;
     join.first_chunk_size = may_stop_early || may_have_limit ? 1 : 256;
     join.max_chunk_size = 1024;
-    join.first_scan_attempt = logical::min_hashing_left_row_count;
+    join.first_scan_attempt = 4096;
   }
   SubqueryPlan::FunctionCall compile_function(const SessionFunction&) const override {
     throw_malformed_encoding();

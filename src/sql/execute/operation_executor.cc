@@ -48,18 +48,6 @@ void run_program(ProgramRun& run) {
   throw_malformed_encoding();
 }
 
-bool is_planned_program(const proto::Operation& operation) {
-  return operation.program().starts_with(static_cast<char>(Opcode::run_program)) ||
-         operation.program().starts_with(static_cast<char>(Opcode::run_fragment));
-}
-
-// True if `error` depends only on the values that were read. Classes 21 and 22 are cardinality
-// violations and data exceptions.
-bool is_value_error(const Error& error) {
-  return error.code.starts_with("21") || error.code.starts_with("22") ||
-         error.code == error_code::feature_not_supported;
-}
-
 // What Operation.program decodes to: a read or a write.
 using CachedProgram = std::variant<CompiledFragment, DecodedProgram>;
 
@@ -69,13 +57,7 @@ class Executor final : public kv::OperationExecutor {
 
   proto::OperationResult execute_operation(const proto::Operation& operation,
                                            kv::TransactionView& view) override {
-    proto::OperationResult result;
-    try {
-      result = run_operation(operation, view);
-    } catch (const Error& error) {
-      if (!operation.returns_value_error() || !is_value_error(error)) throw;
-      result.set_value_error(serialize_message(kv::encode_error(error)));
-    }
+    proto::OperationResult result = run_operation(operation, view);
     if (result.row_count() == 0 && operation.has_no_row_error()) {
       throw kv::decode_error(operation.no_row_error());
     }
@@ -90,7 +72,10 @@ class Executor final : public kv::OperationExecutor {
     if (operation.program().starts_with(static_cast<char>(Opcode::sequence_counter))) {
       return sequence_counters_.run_operation(operation, view);
     }
-    if (!is_planned_program(operation)) return run_raw_operation(operation, view);
+    if (!operation.program().starts_with(static_cast<char>(Opcode::run_program)) &&
+        !operation.program().starts_with(static_cast<char>(Opcode::run_fragment))) {
+      return run_raw_operation(operation, view);
+    }
     view.charge_work(base_work + decoding_work_per_byte *
                                      (operation.program().size() + operation.arguments().size()));
     const std::shared_ptr<const CachedProgram> cached = get_program(operation.program(), view);
@@ -113,10 +98,6 @@ class Executor final : public kv::OperationExecutor {
                    arguments,       view};
     run_program(run);
     return std::move(run.result);
-  }
-
-  bool is_pure(const proto::Operation& operation) const override {
-    return is_planned_program(operation);
   }
 
   std::optional<std::int64_t> get_counter(std::string_view row,

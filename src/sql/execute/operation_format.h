@@ -25,8 +25,6 @@ enum class Opcode : char {
   run_fragment = 9,      // Since cluster version 2. See encode_fragment().
   put = 16,              // Since cluster version 2.
   scan_unlocked = 17,    // Since cluster version 2.
-  scan_leading = 18,     // Since cluster version 3.
-  test_existence = 19,   // Since cluster version 3.
   advisory_lock = 40,    // Since cluster version 3.
 };
 

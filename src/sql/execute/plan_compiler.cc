@@ -119,8 +119,7 @@ AccessRequest make_access_request(const logical::Scan& scan, Conditions conditio
       .order = demand.order,
       // An index entry that is read without a lock may not match its row.
       .tests_all_conditions = scan.lock_wait == LockWait::skip || scan.lock_wait == LockWait::peek,
-      .prefers_order = demand.may_stop_early,
-      .weighs_columns = scan.weighs_columns};
+      .prefers_order = demand.may_stop_early};
   if (demand.lookup) request.optional_conditions = demand.lookup->conditions;
   for (Conditions* list : {&request.conditions, &request.optional_conditions}) {
     for (Expression& condition : *list) localize_columns(condition, scan);

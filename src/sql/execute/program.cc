@@ -11,11 +11,8 @@
 #include "kv/transaction_service.h"
 #include "proto/program.pb.h"
 #include "sql/catalog/keys.h"
-#include "sql/execute/access_path.h"
-#include "sql/execute/bounded_filter.h"
 #include "sql/execute/fragment.h"
 #include "sql/execute/operation_format.h"
-#include "sql/execute/plan_compiler.h"
 #include "sql/execute/row_codec.h"
 #include "sql/execute/update_plan.h"
 #include "sql/expression/row_id.h"
@@ -55,17 +52,12 @@ void declare_span_locks(std::span<const KeySpan> spans, bool is_limited, const k
 
 kv::ColumnMask find_used_columns(ProgramDefinition& definition) {
   kv::ColumnMask columns;
-  visit_expressions(definition, [&](const Expression& root) { columns |= find_column_mask(root); });
+  visit_expressions(definition, [&](const Expression& root) {
+    visit_nodes(root, [&](const Expression& node) {
+      if (node.kind == ExpressionKind::column) columns |= kv::ColumnMask::from_column(node.index);
+    });
+  });
   return columns;
-}
-
-// Returns the access with which a scan first reads its rows by key. It is `access` unless the scan
-// has a BoundedFilter.
-kv::Access get_key_access(const kv::Access& access, const Table& table,
-                          std::span<const Expression> conditions, kv::ColumnMask used_columns) {
-  if (access.covers(kv::Access::shared)) return access;
-  const auto filter = BoundedFilter::create(table, conditions, used_columns);
-  return filter ? filter->access : access;
 }
 
 // Returns the smallest span that has the primary keys of `rows`.
@@ -112,12 +104,6 @@ Program::Program(std::shared_ptr<const Table> table, ProgramDefinition definitio
   } else if (definition_.kind == ProgramKind::select) {
     row_access_ = get_scan_access(find_used_columns(definition_), definition_.is_for_update,
                                   definition_.is_for_share);
-    if (definition_.filter) {
-      ProgramDefinition unfiltered = definition_;
-      unfiltered.filter.reset();
-      key_access_ = get_key_access(row_access_, *table_, {&*definition_.filter, 1},
-                                   find_used_columns(unfiltered));
-    }
   } else if (definition_.kind == ProgramKind::backfill) {
     row_access_ = kv::Access::shared;
   }
@@ -168,7 +154,7 @@ void Program::build_operation(const Arguments& arguments, Environment& environme
   // Only the site can find how much of a range a limit leaves to be locked.
   const bool is_limited =
       is_backfill ? arguments.limit != no_row_limit : ends_at_limit(definition_, arguments.limit);
-  declare_span_locks(spans, is_limited, get_span_access(spans), operation);
+  declare_span_locks(spans, is_limited, get_span_access(spans.size()), operation);
   if (!insert_span) declare_row_locks(arguments.rows, operation);
   if (row_access_.is_read_only()) return;
   // A site before cluster version 3 ignores a lock's columns, and reads as exclusively as it
@@ -192,17 +178,16 @@ bool Program::declare_reservation(const Arguments& arguments, Environment& envir
   return true;
 }
 
-kv::Access Program::get_span_access(std::span<const KeySpan> spans) const {
+kv::Access Program::get_span_access(std::size_t span_count) const {
   const bool is_primary = definition_.index_position == 0;
   if (definition_.kind == ProgramKind::update) {
     const kv::Access access =
-        spans.size() > max_column_locked_row_count ? update_plan_->get_bulk_access() : row_access_;
+        span_count > max_column_locked_row_count ? update_plan_->get_bulk_access() : row_access_;
     return is_primary ? access : update_plan_->get_index_access(access);
   }
   if (definition_.kind == ProgramKind::select && !is_primary) {
     return get_scan_access({}, definition_.is_for_update, definition_.is_for_share);
   }
-  if (key_access_ && BoundedFilter::is_suitable_for(spans)) return *key_access_;
   return update_plan_ ? kv::Access::exclusive : row_access_;
 }
 
@@ -222,7 +207,7 @@ std::optional<KeySpan> Program::find_bulk_insert_span(const Arguments& arguments
     for (const std::uint32_t column : table_->get_primary_key().columns) {
       const Expression& expression = definition_.series_columns[column];
       if (is_row_id_generator(expression)) {
-        row[column] = predict_site_row_id(environment, index);
+        row[column] = get_row_id_bound(environment, /*is_upper=*/index > 0);
         continue;
       }
       if (is_volatile(expression)) return std::nullopt;
@@ -255,9 +240,7 @@ void Program::declare_row_locks(std::span<const Row> rows, proto::Operation& ope
             return table_->columns[column].generated_value.has_value();
           }))
         continue;
-      // An entry that cannot cause the conflict is needed only if the row is inserted.
-      const auto is_null = [&](std::uint32_t column) { return row[column].is_null(); };
-      if (may_exist && (!index.is_unique || std::ranges::any_of(index.columns, is_null))) continue;
+      if (may_exist && !index.is_unique) continue;
       declare_lock(
           make_index_entry_key(index, row, primary_key),
           update_plan_ ? update_plan_->get_index_access(row_access_) : kv::Access::existence);
@@ -281,27 +264,16 @@ FragmentProgram::FragmentProgram(const Fragment& fragment) : parameters_(fragmen
         columns |= kv::ColumnMask::from_column(column - scan->first_column);
     };
     std::ranges::for_each(fragment.plan.result_columns, add_column);
-    Conditions conditions;  // Of the Filter directly above the scan.
     for (const LogicalNode* node = &fragment.plan.root; !node->inputs.empty();
          node = node->inputs.data()) {
       // A view's Project also computes columns that nothing uses.
       if (node->get_if<logical::Project>() != nullptr) continue;
-      if (node->get_if<logical::Filter>() != nullptr && node->inputs[0].inputs.empty()) {
-        conditions = get_scan_conditions(*node);
-        continue;
-      }
       visit_read_columns(*node, add_column);
       visit_expressions(*node, [&](const Expression& expression) {
         std::ranges::for_each(find_columns(expression), add_column);
       });
     }
-    const kv::ColumnMask used_columns = columns;
-    for (Expression& condition : conditions) {
-      std::ranges::for_each(find_columns(condition), add_column);
-      localize_columns(condition, *scan);
-    }
     declared_access_ = get_scan_access(columns, scan->is_for_update, scan->is_for_share);
-    key_access_ = get_key_access(*declared_access_, *scan->table, conditions, used_columns);
   }
   prototype_.set_has_locking_clause(
       !fragment.write && std::ranges::any_of(summary.scans, [](const logical::Scan* scan) {
@@ -329,9 +301,7 @@ void FragmentProgram::build_operation(const Arguments& arguments, SiteId site,
   operation.set_is_bulk(spans.empty() || spans.size() > max_inline_key_count ||
                         !std::ranges::all_of(spans, &KeySpan::is_point));
   if (!declared_access_) return;
-  declare_span_locks(spans, arguments.limit != no_row_limit,
-                     BoundedFilter::is_suitable_for(spans) ? key_access_ : *declared_access_,
-                     operation);
+  declare_span_locks(spans, arguments.limit != no_row_limit, *declared_access_, operation);
 }
 
 void decode_result_rows(const proto::OperationResult& result, std::vector<Row>& rows) {

@@ -66,7 +66,7 @@ class Program {
                                                Environment& environment) const;
   bool declare_reservation(const Arguments& arguments, Environment& environment,
                            proto::Operation& operation) const;
-  kv::Access get_span_access(std::span<const KeySpan> spans) const;
+  kv::Access get_span_access(std::size_t span_count) const;
   void declare_row_locks(std::span<const Row> rows, proto::Operation& operation) const;
 
   std::shared_ptr<const Table> table_;
@@ -78,7 +78,6 @@ class Program {
   bool uses_environment_ = false;
   std::shared_ptr<const UpdatePlan> update_plan_;  // Null without assignments.
   kv::Access row_access_ = kv::Access::exclusive;
-  std::optional<kv::Access> key_access_;  // Replaces it where a select may use a BoundedFilter.
 };
 
 struct Fragment;
@@ -98,7 +97,6 @@ class FragmentProgram {
   std::vector<std::uint32_t> parameters_;
   bool uses_environment_ = false;
   std::optional<kv::Access> declared_access_;  // Of the first scan, unless it declares no lock.
-  kv::Access key_access_;  // Replaces it where the scan may use a BoundedFilter.
 };
 
 // Appends the output rows of `result` to `rows`. For a write, OperationResult.row_count is the

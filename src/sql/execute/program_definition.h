@@ -70,15 +70,6 @@ inline bool ends_at_limit(const ProgramDefinition& definition, std::uint64_t lim
          !definition.is_aggregate && definition.sort_keys.empty();
 }
 
-// Returns the table's columns that a localized `expression` names.
-inline kv::ColumnMask find_column_mask(const Expression& expression) {
-  kv::ColumnMask columns;
-  visit_nodes(expression, [&](const Expression& node) {
-    if (node.kind == ExpressionKind::column) columns |= kv::ColumnMask::from_column(node.index);
-  });
-  return columns;
-}
-
 // Returns the access of a scan that reads `columns`.
 inline kv::Access get_scan_access(kv::ColumnMask columns, bool is_for_update, bool is_for_share) {
   if (is_for_update) return kv::Access::for_update;

@@ -19,20 +19,16 @@ proto::Operation make_operation(Opcode opcode) {
   return operation;
 }
 
+void add_exclusive_lock(proto::Operation& operation, std::string_view key) {
+  proto::Lock& lock = *operation.add_locks();
+  lock.set_key(std::string(key));
+  lock.set_is_exclusive(true);
+}
+
 // The arguments of an operation that writes end with a write batch.
 void add_write(proto::Operation& operation, const kv::Write& write) {
   kv::append_write(*operation.mutable_arguments(), write);
   if (write.kind != kv::WriteKind::erase_range) add_exclusive_lock(operation, write.key);
-}
-
-void add_writes(proto::Operation& operation, const CatalogChange& change) {
-  for (const auto& [key, row] : change.writes) {
-    add_write(operation, row ? kv::Write{kv::WriteKind::put, key, *row}
-                             : kv::Write{kv::WriteKind::erase, key, {}});
-  }
-  for (const kv::KeyRange& range : change.dropped_ranges) {
-    add_write(operation, {kv::WriteKind::erase_range, range.begin, range.end});
-  }
 }
 
 void apply_writes(std::string_view batch, kv::TransactionView& view) {
@@ -83,32 +79,6 @@ proto::OperationResult run_scan(const kv::KeyRange& range, kv::TransactionView& 
   return result;
 }
 
-proto::OperationResult run_leading_scan(std::string_view arguments, kv::TransactionView& view) {
-  constexpr std::size_t max_result_bytes = std::size_t{1} << 20;
-  const std::uint64_t max_row_count = consume_varint(arguments);
-  proto::OperationResult result;
-  view.scan_leading_rows(decode_range(arguments), kv::Access::shared, kv::ScanOrder::ascending,
-                         [&](std::string_view key, std::string_view row) {
-                           append_scanned_row(result, key, row);
-                           result.set_row_count(result.row_count() + 1);
-                           const bool is_full = result.row_count() >= max_row_count ||
-                                                result.data().size() >= max_result_bytes;
-                           if (is_full) result.set_resume_key(std::string(key) + '\0');
-                           return !is_full;
-                         });
-  return result;
-}
-
-proto::OperationResult run_existence_test(const kv::KeyRange& range, kv::TransactionView& view) {
-  proto::OperationResult result;
-  view.scan_leading_rows(range, kv::Access::existence, kv::ScanOrder::ascending,
-                         [&](std::string_view, std::string_view) {
-                           result.set_row_count(1);
-                           return false;
-                         });
-  return result;
-}
-
 proto::OperationResult run_unlocked_scan(const kv::KeyRange& range, kv::TransactionView& view) {
   proto::OperationResult result;
   view.scan_rows_unlocked(range, std::bind_front(append_scanned_row, std::ref(result)));
@@ -140,21 +110,6 @@ proto::Operation make_get_operation(const std::string& key) {
   return operation;
 }
 
-proto::Operation make_leading_scan_operation(const kv::KeyRange& range, std::uint64_t row_count) {
-  proto::Operation operation = make_range_operation(Opcode::scan_leading, range);
-  std::string prefix;
-  append_varint(prefix, row_count);
-  operation.mutable_arguments()->insert(0, prefix);
-  operation.set_is_bulk(true);
-  return operation;
-}
-
-proto::Operation make_existence_operation(const kv::KeyRange& range) {
-  proto::Operation operation = make_range_operation(Opcode::test_existence, range);
-  operation.set_is_bulk(true);
-  return operation;
-}
-
 proto::Operation make_unlocked_scan_operation(const kv::KeyRange& range) {
   return make_range_operation(Opcode::scan_unlocked, range);
 }
@@ -165,16 +120,6 @@ proto::Operation make_check_operation(std::string key, std::string expected_row)
   check.set_key(std::move(key));
   check.set_expected_value(std::move(expected_row));
   return operation;
-}
-
-proto::Operation make_table_check_operation(const Table& table) {
-  return make_check_operation(make_table_version_key(table.id), encode_version(table.version));
-}
-
-void add_exclusive_lock(proto::Operation& operation, std::string_view key) {
-  proto::Lock& lock = *operation.add_locks();
-  lock.set_key(std::string(key));
-  lock.set_is_exclusive(true);
 }
 
 proto::Operation make_catalog_read_operation() { return make_scan_operation(get_catalog_range()); }
@@ -191,25 +136,13 @@ std::vector<KeyValue> decode_scanned_rows(const proto::OperationResult& result) 
   return rows;
 }
 
-Catalog decode_catalog(const proto::OperationResult& result, const kv::Topology& initial_topology) {
-  return {decode_scanned_rows(result), initial_topology};
+Catalog decode_catalog(const proto::OperationResult& result) {
+  return Catalog(decode_scanned_rows(result));
 }
 
 proto::Operation make_put_operation(const std::vector<KeyValue>& rows) {
   proto::Operation operation = make_operation(Opcode::put);
   for (const auto& [key, row] : rows) add_write(operation, {kv::WriteKind::put, key, row});
-  return operation;
-}
-
-proto::Operation make_write_operation(std::string_view writes) {
-  proto::Operation operation = make_operation(Opcode::put);
-  kv::visit_writes(writes, [&](const kv::Write& write) { add_write(operation, write); });
-  return operation;
-}
-
-proto::Operation make_write_operation(const CatalogChange& change) {
-  proto::Operation operation = make_operation(Opcode::put);
-  add_writes(operation, change);
   return operation;
 }
 
@@ -234,7 +167,13 @@ proto::Operation make_catalog_change_operation(std::uint64_t expected_version,
   append_varint(*operation.mutable_arguments(), expected_version);
   add_write(operation,
             {kv::WriteKind::put, make_catalog_version_key(), encode_version(change.version)});
-  add_writes(operation, change);
+  for (const auto& [key, row] : change.writes) {
+    add_write(operation, row ? kv::Write{kv::WriteKind::put, key, *row}
+                             : kv::Write{kv::WriteKind::erase, key, {}});
+  }
+  for (const kv::KeyRange& range : change.dropped_ranges) {
+    add_write(operation, {kv::WriteKind::erase_range, range.begin, range.end});
+  }
   return operation;
 }
 
@@ -245,10 +184,6 @@ proto::OperationResult run_raw_operation(const proto::Operation& operation,
   switch (static_cast<Opcode>(consume_byte(program))) {
     case Opcode::scan:
       return run_scan(decode_range(arguments), view);
-    case Opcode::scan_leading:
-      return run_leading_scan(arguments, view);
-    case Opcode::test_existence:
-      return run_existence_test(decode_range(arguments), view);
     case Opcode::get:
       return run_get(arguments, view);
     case Opcode::scan_unlocked:

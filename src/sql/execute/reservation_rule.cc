@@ -22,17 +22,14 @@ bool is_exact(Type type) { return type.is_integer() || type.id == TypeId::numeri
 
 bool fits_counter(Type type) {
   return type.is_integer() ||
-         (type.id == TypeId::numeric && (!type.has_modifier() || type.get_scale() >= 0));
+         (type.id == TypeId::numeric && type.has_modifier() &&
+          type.get_precision() <= max_counter_precision && type.get_scale() >= 0);
 }
 
-// A value outside the range is no error: it refuses the reservation, and the UPDATE reads it.
 IntegerRange get_counter_range(Type type) {
   if (type.is_integer()) return get_integer_range(type.id);
   std::int64_t limit = 1;
-  const int precision = type.has_modifier()
-                            ? std::min<int>(type.get_precision(), max_counter_precision)
-                            : max_counter_precision;
-  for (int digit = 0; digit < precision; ++digit) limit *= 10;
+  for (int digit = 0; digit < type.get_precision(); ++digit) limit *= 10;
   return {1 - limit, limit - 1};
 }
 
@@ -107,20 +104,15 @@ bool narrow_bound(const kv::LinearExpression& expression, CounterSum min, Counte
 
 ReservationRule::ReservationRule(const Table& table, const std::vector<Assignment>& assignments) {
   for (const Column& column : table.columns) {
-    std::optional<int>& scale = scales_.emplace_back();
-    if (column.type.is_integer()) {
-      scale = 0;
-    } else if (fits_counter(column.type) && column.type.has_modifier()) {
-      scale = column.type.get_scale();
-    }
-    roles_.push_back(scale ? Role::term : Role::factor);
+    const bool fits = fits_counter(column.type);
+    roles_.push_back(fits ? Role::term : Role::factor);
+    scales_.push_back(fits && !column.type.is_integer() ? column.type.get_scale() : 0);
   }
   // A row does not store these.
-  const auto& key_columns = table.get_primary_key().columns;
-  for (const std::uint32_t column : key_columns) roles_[column] = Role::factor;
+  for (const std::uint32_t column : table.get_primary_key().columns) roles_[column] = Role::factor;
+  const std::vector<Role> unassigned_roles = roles_;
   for (const Assignment& assignment : assignments) {
-    if (fits_counter(table.columns.at(assignment.column).type) &&
-        std::ranges::count(key_columns, assignment.column) == 0) {
+    if (unassigned_roles.at(assignment.column) == Role::term) {
       roles_[assignment.column] = Role::counter;
       std::vector<Constraint> ranges;
       if (auto counter = make_counter(assignment, table.columns[assignment.column].type, ranges)) {
@@ -154,18 +146,6 @@ std::optional<ReservationRule::Counter> ReservationRule::make_counter(
     ranges.pop_back();
   }
   return Counter{assignment.column, std::move(*sum), range.min, range.max};
-}
-
-bool ReservationRule::needs_row_scale() const {
-  return std::ranges::any_of(counters_,
-                             [this](const Counter& counter) { return !scales_[counter.column]; });
-}
-
-// No lock covers the row's value, so the reservation must have a bound on its scale.
-int ReservationRule::get_scale(std::uint32_t column, const EvaluationContext& context) const {
-  if (scales_[column]) return *scales_[column];
-  const Value& value = context.columns[column];
-  return value.is_null() ? 0 : value.get_numeric().get_scale();
 }
 
 bool ReservationRule::is_counter(std::uint32_t column) const {
@@ -212,8 +192,6 @@ std::optional<ReservationRule::Sum> ReservationRule::linearize_operator(
                                                           : !expression.type.has_modifier();
     return keeps_value ? linearize(operands[0], min_role, ranges) : std::nullopt;
   }
-  // No reservation is granted if a term or a factor is NULL. The UPDATE itself then runs.
-  if (expression.kind == ExpressionKind::coalesce) return linearize(operands[0], min_role, ranges);
   if (expression.kind != ExpressionKind::call) return std::nullopt;
   const std::string_view name = expression.function->name;
   if (name == "*" && operands.size() == 2 && mentions_counter(expression)) {
@@ -281,13 +259,8 @@ std::optional<kv::Reservation> ReservationRule::compute_reservation(
         if (!product) return std::nullopt;
         amount = amount + *product;
       }
-      const int scale = get_scale(column, context);
-      if (!scales_[column] && (amount.scale > scale || !narrow_bound({{column | kv::scale_flag}},
-                                                                     scale, scale, reservation))) {
-        return std::nullopt;
-      }
-      const CounterSum delta = amount.round_down(scale);
-      if (delta != amount.round_up(scale) || delta < -INT64_MAX || delta > INT64_MAX ||
+      const CounterSum delta = amount.round_down(scales_[column]);
+      if (delta != amount.round_up(scales_[column]) || delta < -INT64_MAX || delta > INT64_MAX ||
           !narrow_bound({{column}}, min_units - std::min<CounterSum>(delta, 0),
                         max_units - std::max<CounterSum>(delta, 0), reservation)) {
         return std::nullopt;
@@ -316,7 +289,7 @@ bool ReservationRule::add_bound(const Constraint& constraint, const EvaluationCo
       constant = constant + *product;
       continue;
     }
-    product->scale += get_scale(*term.column, context);
+    product->scale += scales_[*term.column];
     scale = std::max(scale, product->scale);
     auto* entry = std::ranges::lower_bound(coefficients, *term.column, {}, &Coefficient::first);
     if (entry == coefficients.end() || entry->first != *term.column) {

@@ -13,18 +13,16 @@ namespace interlock::sql {
 
 // Turns the part of an UPDATE that concerns its *counters* into a kv::Reservation.
 //
-// A counter is an integer or numeric column to which the UPDATE adds an
+// A counter is a column, an integer or a numeric(p,s) with p <= 18, to which the UPDATE adds an
 // amount that depends on no counter. Each condition on a counter must compare two expressions that
-// are linear in the counters. Other such columns of a fixed scale may be terms too. Every other
-// operand is a *factor*, which is evaluated, and whose columns the UPDATE therefore reads.
+// are linear in the counters. Other columns of those types may be terms too. Every other operand is
+// a *factor*, which is evaluated, and whose columns the UPDATE therefore reads.
 class ReservationRule {
  public:
   // Finds the counters among `assignments`.
   ReservationRule(const Table& table, const std::vector<Assignment>& assignments);
 
   bool has_counters() const { return !counters_.empty(); }
-  // True if a counter is a numeric without a declared scale, so that each row has its own.
-  bool needs_row_scale() const;
   bool is_counter(std::uint32_t column) const;
   bool mentions_counter(const Expression& expression) const;
 
@@ -34,8 +32,7 @@ class ReservationRule {
   void visit_factors(absl::FunctionRef<void(const Expression&)> visitor) const;
 
   // Returns nullopt if only the UPDATE itself can handle these values: a factor that is NULL, too
-  // large or fails, an amount that would be rounded or would change the scale, or bounds that
-  // exclude every value.
+  // large or fails, an amount that would be rounded, or bounds that exclude every value.
   std::optional<kv::Reservation> compute_reservation(const EvaluationContext& context) const;
   // Returns false if a proto::Reservation cannot express `reservation`, a result of this rule.
   bool encode_reservation(const kv::Reservation& reservation, proto::Reservation& encoded) const;
@@ -75,12 +72,11 @@ class ReservationRule {
   std::optional<Counter> make_counter(const Assignment& assignment, Type type,
                                       std::vector<Constraint>& ranges) const;
   bool mentions_role(const Expression& expression, Role role) const;
-  int get_scale(std::uint32_t column, const EvaluationContext& context) const;
   bool add_bound(const Constraint& constraint, const EvaluationContext& context,
                  kv::Reservation& reservation) const;
 
-  std::vector<Role> roles_;                 // By column, like `scales_`.
-  std::vector<std::optional<int>> scales_;  // nullopt if each row has its own.
+  std::vector<Role> roles_;  // By column, like `scales_`.
+  std::vector<int> scales_;
   std::vector<Counter> counters_;
   std::vector<Constraint> constraints_;
 };

@@ -3,7 +3,6 @@
 #include "base/big_endian.h"
 #include "base/check.h"
 #include "kv/key_range.h"
-#include "kv/reservation.h"
 #include "sql/catalog/keys.h"
 #include "sql/execute/column_update.h"
 #include "sql/expression/evaluator.h"
@@ -154,13 +153,12 @@ void RowCodec::append_assignment(std::uint32_t column, const Value& value,
 }
 
 std::optional<std::int64_t> get_row_counter(std::string_view row, std::uint32_t column) {
-  row = seek_column(row, column & ~kv::scale_flag);
+  row = seek_column(row, column);
   if (row.empty()) return std::nullopt;
   const Value value = consume_value(row);
-  const bool is_scale = (column & kv::scale_flag) != 0;
-  if (value.get_kind() == ValueKind::integer) return is_scale ? 0 : value.get_integer();
-  if (value.get_kind() != ValueKind::numeric) return std::nullopt;
-  return is_scale ? value.get_numeric().get_scale() : value.get_numeric().get_coefficient();
+  if (value.get_kind() == ValueKind::integer) return value.get_integer();
+  if (value.get_kind() == ValueKind::numeric) return value.get_numeric().get_coefficient();
+  return std::nullopt;
 }
 
 }  // namespace interlock::sql

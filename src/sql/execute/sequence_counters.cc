@@ -44,7 +44,6 @@ proto::Operation make_counter_operation(const proto::CounterCommand& command) {
   proto::Operation operation;
   operation.set_program(std::string(1, static_cast<char>(Opcode::sequence_counter)));
   operation.set_arguments(serialize_message(command));
-  operation.set_skips_barrier(true);
   proto::Lock& lock = *operation.add_locks();
   lock.set_key(command.key());
   lock.set_is_exclusive(command.refill_token() != 0);
@@ -81,8 +80,7 @@ proto::OperationResult SequenceCounters::run_operation(const proto::Operation& o
     lease->second.next_position = end;
   } else if (end > state.position() && !can_write) {
     state.set_needs_refill(true);
-  } else if (end > state.position() || (command.has_min_position() && !has_lease)) {
-    // A former leader may still have a lease below `min_position`, and may be elected again.
+  } else if (end > state.position()) {
     const std::uint64_t spare_count =
         command.has_take_count() ? std::clamp(end / 16, min_refill_size, max_refill_size) : 0;
     view.put_row(command.key(),

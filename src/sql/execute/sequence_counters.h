@@ -23,7 +23,7 @@ proto::CounterState decode_counter_state(const proto::OperationResult& result);
 // A counter's row has a limit that no position has reached, and the random token of the *refill*
 // that wrote it. Only the process that ran this refill has the token in memory, with the next
 // position, so it alone can hand out the positions below the limit. It does so under a shared lock,
-// and its leadership is confirmed afterwards (see SequenceClient). After an aborted refill or a
+// and the transaction layer confirms its leadership before it replies. After an aborted refill or a
 // new leader the tokens differ, and the next refill starts at the limit. Thread-safe.
 class SequenceCounters {
  public:

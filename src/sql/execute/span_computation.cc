@@ -49,9 +49,7 @@ bool SpanCollector::add_spans() {
     if (only_site_ != 0) {
       add_site(pattern, only_site_);
     } else if (pattern.site == nullptr) {
-      const SiteSet values =
-          sites_ != nullptr ? sites_->get_site_values(*path_.table) : SiteSet{local_site_};
-      for (const SiteId site : values) add_site(pattern, site);
+      for (std::int64_t site = first_site_; site <= last_site_; ++site) add_site(pattern, site);
     } else {
       visit_values(*pattern.site, [&](const Value& site) {
         if (!site.is_null()) add_site(pattern, site.get_integer());
@@ -86,14 +84,8 @@ std::optional<KeyBound> SpanCollector::evaluate_bound(const KeyConditionPointer&
       condition->is_inclusive()};
 }
 
-// Returns 0 if no site that is considered has rows with `site_value`.
-SiteId SpanCollector::find_site(std::int64_t site_value) const {
-  if (sites_ == nullptr) return site_value == local_site_ ? local_site_ : SiteId{};
-  return only_site_ != 0 ? only_site_ : sites_->find_partition_site(*path_.table, site_value);
-}
-
 void SpanCollector::add_site(const KeyPattern& pattern, std::int64_t site) {
-  if (find_site(site) == 0) return;
+  if (site < first_site_ || site > last_site_) return;
   const Value site_value(site);
   const EvaluationContext context{
       {&site_value, 1}, context_.parameters, context_.environment, context_.subqueries};
@@ -110,9 +102,9 @@ void SpanCollector::add_site(const KeyPattern& pattern, std::int64_t site) {
 void SpanCollector::add_combinations(const KeyPattern& pattern, std::int64_t site,
                                      std::size_t position) {
   if (position == pattern.prefix.size()) {
-    add_span(find_site(site), make_key_span(path_.table->indexes[path_.index_position], prefix_,
-                                            evaluate_bound(pattern.lower_bound),
-                                            evaluate_bound(pattern.upper_bound)));
+    add_span(static_cast<SiteId>(site), make_key_span(path_.table->indexes[path_.index_position],
+                                                      prefix_, evaluate_bound(pattern.lower_bound),
+                                                      evaluate_bound(pattern.upper_bound)));
   } else if (const KeyConditionPointer& condition = pattern.prefix[position]) {
     visit_values(*condition, [&](Value value) {
       prefix_[position] = std::move(value);

@@ -1,8 +1,6 @@
 #include "sql/execute/table_scan.h"
 
-#include <algorithm>
 #include <array>
-#include <functional>
 
 #include "sql/execute/row_codec.h"
 
@@ -20,61 +18,33 @@ class TableScan final : public Operator {
 
   const ScanPlan& get_plan() const { return plan_; }
 
-  // The result may point into `storage`.
-  std::span<const KeySpan> get_spans(SiteFrame& frame, SpansBySite& storage) const {
-    if (!plan_.path) return frame.given_spans;
-    storage = compute_spans(frame);
-    if (storage.empty()) return {};
-    return storage.front().spans;
-  }
-
   // Sets the row in `frame`, and returns whether it satisfies the conditions.
   bool load_row(Frame& frame, RowTester& tester, std::string_view key, std::string_view row) const {
-    return tester.test_row(decode_row(frame, key, row));
-  }
-
- private:
-  EvaluationContext decode_row(Frame& frame, std::string_view key, std::string_view row) const {
     const auto columns = std::span(frame.values).subspan(plan_.columns.first_column);
     frame.charge_row();
     codec_.decode_row(key, row, columns);
-    return {columns, frame.values, frame.get_context().environment, &frame};
+    return tester.test_row({columns, frame.values, frame.get_context().environment, &frame});
   }
 
-  // As load_row(), for a row that was read with the access of the BoundedFilter.
-  bool load_bounded_row(SiteFrame& frame, RowTester& tester, std::string_view key,
-                        std::string_view row) const {
-    const BoundedFilter& filter = *plan_.bounded_filter;
-    const EvaluationContext context = decode_row(frame, key, row);
-    const std::optional<kv::Reservation> bounds = filter.rule.compute_reservation(context);
-    if (bounds && frame.view.reserve_row(key, *bounds)) {
-      return RowTester(filter.other_conditions).test_row(context);
-    }
-    std::string row_with_counters;
-    return frame.view.read_row(key, plan_.method.access, row_with_counters) &&
-           load_row(frame, tester, key, row_with_counters);
-  }
-
+ private:
   Continuation start_inputs(Frame&) const override { return Continuation::may_fail; }
 
   bool produce_rows(Frame& base_frame, RowConsumer consumer) const override {
     auto& frame = static_cast<SiteFrame&>(base_frame);
-    SpansBySite span_storage;
-    const std::span<const KeySpan> spans = get_spans(frame, span_storage);
+    const SpansBySite computed = plan_.path ? compute_spans(frame) : SpansBySite();
+    std::span<const KeySpan> spans;
+    if (!plan_.path) spans = frame.given_spans;
+    if (!computed.empty()) spans = computed.front().spans;
 
     if (plan_.refuses_waits) frame.view.refuse_waits();
     ScanMethod method = plan_.method;
     const bool has_limit = plan_.ends_at_result_limit && frame.missing_row_count != no_row_limit;
     method.locks_visited_keys_only |= has_limit;
-    const bool is_bounded = plan_.bounded_filter && BoundedFilter::is_suitable_for(spans);
-    if (is_bounded) method.access = plan_.bounded_filter->access;
     RowTester tester(plan_.conditions);
     std::uint64_t row_count = 0;
     const auto visit_row = [&](std::string_view key, std::string_view row) {
       ++row_count;
-      const bool is_match = is_bounded ? load_bounded_row(frame, tester, key, row)
-                                       : load_row(frame, tester, key, row);
-      return !is_match || consumer();
+      return !load_row(frame, tester, key, row) || consumer();
     };
     // A scan that may end early reads, and so locks, few rows that it does not visit.
     const auto get_chunk_size = [&] {
@@ -89,8 +59,7 @@ class TableScan final : public Operator {
   }
 
   SpansBySite compute_spans(SiteFrame& frame) const {
-    SpanCollector collector(*plan_.path, frame.get_context(), nullptr,
-                            static_cast<SiteId>(frame.site));
+    SpanCollector collector(*plan_.path, frame.get_context(), frame.site, frame.site);
     if (plan_.lookup) {
       plan_.lookup->get_left_rows(frame)([&] { return collector.add_spans(); });
     } else {
@@ -175,10 +144,6 @@ class GroupingScan final : public Operator {
       partitions = {};
       return sequential_->run(frame, consumer);
     }
-    if (partitions[0] &&
-        std::all_of(partitions.begin() + 1, partitions.end(), std::logical_not())) {
-      return produce_only_partition(*partitions[0], frame, consumer);
-    }
     GroupTable total(frame, group_);
     for (std::unique_ptr<Partition>& partition : partitions) {
       if (partition) total.merge_table(std::exchange(partition, nullptr)->table);
@@ -186,25 +151,13 @@ class GroupingScan final : public Operator {
     return total.produce_groups(consumer);
   }
 
-  // A short scan has one partition, whose groups need no merge.
-  bool produce_only_partition(Partition& partition, Frame& frame, RowConsumer consumer) const {
-    const ColumnIds& results =
-        group_.partial_outputs ? *group_.partial_outputs : group_.group.results;
-    const Row& values = partition.frame.values;
-    return partition.table.produce_groups([&] {
-      for (const ComputedColumn& key : group_.group.keys) frame.values[key.id] = values[key.id];
-      for (const ColumnId column : results) frame.values[column] = values[column];
-      return consumer();
-    });
-  }
-
   // Returns false if only a sequential scan can do it, which can end a page at a key.
   bool group_partitions(SiteFrame& frame, Partitions& partitions) const {
     const ScanMethod& method = scan_->get_plan().method;
-    if (method.index_position != 0 || !method.access.is_read_only()) return false;
-    SpansBySite span_storage;
-    const std::span<const KeySpan> spans = scan_->get_spans(frame, span_storage);
-    if (std::ranges::any_of(spans, &KeySpan::is_point)) return false;
+    if (method.index_position != 0 || !method.access.is_read_only() ||
+        std::ranges::any_of(frame.given_spans, &KeySpan::is_point)) {
+      return false;
+    }
     const bool has_keys = !group_.group.keys.empty();
     const std::size_t max_bytes = frame.page_bytes == 0
                                       ? max_partition_bytes
@@ -222,7 +175,7 @@ class GroupingScan final : public Operator {
       }
     };
     try {
-      for (const KeySpan& span : spans) {
+      for (const KeySpan& span : frame.given_spans) {
         frame.view.scan_partitions({span.begin, span.end}, method.access, partitions.size(),
                                    add_row);
       }

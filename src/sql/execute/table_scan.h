@@ -7,7 +7,6 @@
 
 #include "kv/operation_executor.h"
 #include "sql/execute/access_path.h"
-#include "sql/execute/bounded_filter.h"
 #include "sql/execute/span_reader.h"
 #include "sql/operators/grouping.h"
 #include "sql/operators/join.h"
@@ -35,9 +34,8 @@ struct ScanPlan {
   TableColumns columns;
   std::vector<bool> is_needed;  // By position.
   ScanMethod method;
-  std::vector<Expression> conditions;           // Localized.
-  std::optional<BoundedFilter> bounded_filter;  // Equivalent to `conditions`.
-  std::optional<AccessPath> path;               // If absent, the spans are SiteFrame::given_spans.
+  std::vector<Expression> conditions;  // Localized.
+  std::optional<AccessPath> path;      // If absent, the spans are SiteFrame::given_spans.
   std::shared_ptr<const KeyLookup> lookup;
   bool refuses_waits = false;
   bool is_first_scan = false;
@@ -49,7 +47,7 @@ OperatorPointer make_table_scan(ScanPlan plan);
 // omits a row that another transaction has locked, or that has changed since the scan.
 OperatorPointer make_row_claim(OperatorPointer input, TableColumns table, kv::Access access);
 // As make_grouping() over make_table_scan(), but on several threads while there are few groups.
-// `group` has a partial form, and neither has a subquery.
+// `group` returns partial rows and has no subquery, and `scan` reads the given spans.
 OperatorPointer make_grouping_scan(ScanPlan scan, GroupPlan group);
 
 }  // namespace interlock::sql

@@ -141,10 +141,9 @@ UpdatePlan::UpdatePlan(const Table& table, const ProgramDefinition& definition) 
       reserving->access.conflicts_with_own_reservation()) {
     reserving.reset();
   }
-  is_pure_reservation_ = reserving &&
-                         reserving->access.omit_reservation() == kv::Access::existence &&
-                         !reserving->rule.needs_row_scale() && reserving->conditions.empty() &&
-                         reserving->checks.empty() && definition.outputs.empty();
+  is_pure_reservation_ =
+      reserving && reserving->access.omit_reservation() == kv::Access::existence &&
+      reserving->conditions.empty() && reserving->checks.empty() && definition.outputs.empty();
 
   for (const CheckedCondition& check : checks) reads.add_columns(check.condition, &assigned);
   for (const Assignment& assignment : definition.assignments) reads.add_columns(assignment.value);

@@ -19,6 +19,9 @@
 namespace interlock::sql {
 namespace {
 
+constexpr auto weekday_names = std::to_array<std::string_view>(
+    {"sunday", "monday", "tuesday", "wednesday", "thursday", "friday", "saturday"});
+
 struct Field {
   std::string_view name;
   std::string_view source;  // The field of extract() that it shows.

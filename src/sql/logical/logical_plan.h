@@ -71,7 +71,6 @@ struct Scan : TableColumns {
   LockWait lock_wait = LockWait::wait;
   bool is_for_share = false;
   double row_count = default_row_count;  // Of the table; estimated only where it orders a join.
-  bool weighs_columns = true;            // See AccessRequest.
 };
 
 // No input. SELECT without FROM has one row and no columns.
@@ -261,7 +260,6 @@ struct Call {
   // Unless `returns_set`: the columns of the row of NULLs that stands for an empty result.
   ColumnIds result_columns;
   bool is_volatile = false;  // Its statements see the earlier writes of the calling statement.
-  bool is_trigger = false;
   // For PL/pgSQL. It decides which inputs run, and the rows have only `result_columns`.
   std::optional<procedure::Procedure> procedure;
   std::vector<RoutineStatement> statements;  // One for each input.

@@ -57,15 +57,6 @@ LogicalNode make_gate(LogicalNode input, Conditions conditions) {
   return make_logical_node(logical::Limit{std::move(count)}, std::move(input));
 }
 
-LogicalNode keep_one_match(LogicalNode input, const TableColumns& table) {
-  logical::Sort sort;
-  logical::Unique unique;
-  for (const std::uint32_t position : table.table->get_primary_key().columns) {
-    sort.keys.push_back({unique.columns.emplace_back(table.first_column + position)});
-  }
-  return make_logical_node(std::move(unique), make_logical_node(std::move(sort), std::move(input)));
-}
-
 void append_conjuncts(Expression condition, Conditions& conjuncts) {
   if (condition.kind != ExpressionKind::logical_and) {
     return conjuncts.push_back(std::move(condition));

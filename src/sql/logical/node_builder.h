@@ -37,9 +37,6 @@ LogicalNode make_project(LogicalNode input, std::vector<ComputedColumn> columns)
 // use its columns.
 LogicalNode make_gate(LogicalNode input, Conditions conditions);
 
-// Returns one row of `input` for each row of `table`.
-LogicalNode keep_one_match(LogicalNode input, const TableColumns& table);
-
 // Appends the operands of nested ANDs to `conjuncts`.
 void append_conjuncts(Expression condition, Conditions& conjuncts);
 

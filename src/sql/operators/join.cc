@@ -4,7 +4,6 @@
 
 #include <deque>
 
-#include "sql/logical/join_limits.h"
 #include "sql/operators/external_sorter.h"
 #include "sql/operators/key_table.h"
 #include "sql/operators/spool.h"
@@ -19,6 +18,8 @@ constexpr std::size_t partition_count = 32;
 // Partitioning cannot split the rows of one key.
 constexpr int max_partition_depth = 2;
 constexpr std::size_t max_chunk_bytes = std::size_t{4} << 20;
+// Searching for one key costs about as much as scanning this many rows.
+constexpr std::size_t rows_per_lookup = 16;
 
 void set_null(Frame& frame, const ColumnIds& columns) {
   for (const ColumnId column : columns) frame.values[column] = Value();
@@ -275,7 +276,7 @@ class LookupJoin final : public Operator {
             whole_table.emplace(frame, plan_)
                 .build(
                     [&](RowConsumer add_row) { return plan_.right->start_and_run(frame, add_row); },
-                    logical::scanned_rows_per_lookup * left_row_count);
+                    rows_per_lookup * left_row_count);
         if (!is_built) whole_table.reset();
       }
       const auto probe_row = [&] { return whole_table->probe(consumer); };

@@ -75,8 +75,6 @@ class ColocationCheck {
   bool check_scan(const logical::Scan& scan, const SiteValues& required) {
     const bool is_first = &scan == first_scan_;
     if (scan.table->is_replicated) return true;
-    // A site also stores the entries of retired sites, but a fragment reads only its own.
-    if (is_first && scan.table->is_internal()) return false;
     if (scan.table->fixed_site != 0) {
       if (!is_first)
         add_site(make_constant(Value(std::int64_t{scan.table->fixed_site}), TypeId::integer));

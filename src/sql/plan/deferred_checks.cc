@@ -21,7 +21,6 @@ struct DueCheck {
 
 struct CheckPlan : CompiledPlan {
   std::vector<DueCheck> checks;
-  std::shared_ptr<const SiteMap> sites;
 };
 
 class CheckStatement final : public Statement {
@@ -33,8 +32,7 @@ class CheckStatement final : public Statement {
 
   Task<StatementResult> execute(StatementContext& context, Row parameters) const override {
     const auto execution = std::make_shared<Execution>(
-        plan_, *plan_->sites, std::move(parameters), context,
-        [plan = plan_.get()](Execution& running) {
+        plan_, std::move(parameters), context, [plan = plan_.get()](Execution& running) {
           running.continuation = Continuation::more_rounds;
           for (const DueCheck& check : plan->checks) {
             check.foreign_key->verify_keys(running, check.keys, check.is_removal);
@@ -76,7 +74,6 @@ std::shared_ptr<const Statement> DeferredChecks::prepare_checks(const Catalog& c
   if (checks_.empty()) return nullptr;
 
   const auto plan = std::make_shared<CheckPlan>();
-  plan->sites = catalog.get_site_map();
   for (const auto& [name, table] : catalog.get_tables()) {
     for (const ForeignKey& key : table->foreign_keys) {
       for (const bool is_removal : {false, true}) {

@@ -42,15 +42,13 @@ std::size_t estimate_allocated_bytes(const SiteOperations& operations) {
 
 }  // namespace
 
-Execution::Execution(std::shared_ptr<const CompiledPlan> plan, const SiteMap& site_map,
-                     Row parameters, StatementContext& context,
-                     std::function<void(Execution&)> body)
+Execution::Execution(std::shared_ptr<const CompiledPlan> plan, Row parameters,
+                     StatementContext& context, std::function<void(Execution&)> body)
     : Frame(extend_row(std::move(parameters), plan->frame_size), own_environment,
             context.get_query_resources(), &plan->subqueries),
       home_site(context.get_home_site()),
-      sites(site_map),
+      site_count(context.get_site_count()),
       has_cursor(context.has_cursor()),
-      cluster_version(context.get_cluster_version()),
       plan_(std::move(plan)),
       body_(std::move(body)),
       fiber_([this] {
@@ -64,7 +62,6 @@ Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& co
   environment = context.get_environment();
   environment.work_meter = &self;
   environment.reads_clock = self.reads_clock;
-  environment.next_row_id_suffix = 0;
   // Statements that share a round overlap, so each has its own random numbers.
   for (std::uint64_t& word : environment.random_state) {
     word = context.get_environment().draw_random_bits();
@@ -80,8 +77,8 @@ Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& co
       // A task is often followed by another, which the gateway's thread then serves at once.
       if (self.make_task_ != nullptr) gateway_work = max_gateway_work / 8;
     }
-    std::uint32_t& row_id_run_count = context.get_environment().row_id_run_count;
-    row_id_run_count = std::max(row_id_run_count, environment.row_id_run_count);
+    std::uint32_t& row_id_count = context.get_environment().row_id_count;
+    row_id_count = std::max(row_id_count, environment.row_id_count);
     if (self.exception_) std::rethrow_exception(self.exception_);
     if (self.fiber_.is_done()) co_return;
     if (self.make_task_ == nullptr) continue;
@@ -90,7 +87,7 @@ Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& co
     try {
       co_await task;
     } catch (const Error& error) {
-      if (self.savepoint_offsets_.empty() || !context.can_recover_from(error)) throw;
+      if (self.savepoint_count_ == 0 || !context.can_recover_from(error)) throw;
       self.task_error_ = error;
       self.needs_rollback_ = true;
     }
@@ -130,33 +127,25 @@ std::uint64_t Execution::add_savepoint() {
   wait_for_queue();
   const auto savepoint = get_from_context<std::uint64_t>(
       [](StatementContext& context) { return context.add_savepoint(); });
-  savepoint_offsets_.push_back(unchecked_rows.size());
+  ++savepoint_count_;
   return savepoint;
 }
 
 void Execution::end_savepoint(std::uint64_t savepoint, bool rolls_back) {
+  --savepoint_count_;
   if (rolls_back) {
     needs_rollback_ = false;
     changed_rows.clear();
-    unchecked_rows.resize(savepoint_offsets_.back());
     clear_queue();
     forget_reads();
   }
-  savepoint_offsets_.pop_back();
   use_context(
       [&](StatementContext& context) { return context.end_savepoint(savepoint, rolls_back); });
 }
 
-bool Execution::can_defer_error(const Error& error) const {
-  // Classes 40, 53, 54 and 57 are aborts, exceeded limits and cancellation.
-  const std::string_view error_class = std::string_view(error.code).substr(0, 2);
-  return !needs_rollback_ && error.code != error_code::stale_catalog && error_class != "40" &&
-         error_class != "53" && error_class != "54" && error_class != "57";
-}
-
 proto::Operation* Execution::find_only_operation(std::size_t previous_count) {
-  if (submitted_count_ != previous_count + 1 || !last_primary_index_ || is_running_in_advance)
-    return nullptr;
+  // A probe may read for a row that is never needed, so its operations must not fail.
+  if (submitted_count_ != previous_count + 1 || !last_primary_index_ || is_probing) return nullptr;
   proto::Operation& operation = queued_operations_[*last_primary_index_].operation;
   return operation.page_bytes() == 0 ? &operation : nullptr;
 }
@@ -268,8 +257,7 @@ void Execution::forget_reads() {
 
 void Execution::run_round(Continuation later_work) {
   const ReplicationRound replication = std::exchange(replication_, {});
-  if (!replication.has_writes() || sites.get_catalog_sites().size() == 1)
-    return send_queue(later_work, nullptr);
+  if (!replication.has_writes() || site_count == 1) return send_queue(later_work, nullptr);
   send_queue(Continuation::more_rounds, &replication);
   if (!queued_operations_.empty() || is_dry_run) send_queue(later_work, nullptr);
 }
@@ -293,23 +281,20 @@ void Execution::send_queue(Continuation later_work, const ReplicationRound* repl
   for (const proto::OperationResult& result : results) {
     meter_.adopt_bytes(kv::QueryMeter::get_allocated_bytes(result.data()));
     has_paused_read_ |= !result.resume_key().empty();
+    changed_rows += result.changed_rows();
   }
   SiteOperations copies;
-  if (replication != nullptr)
-    copies = replication->build_operations(results, sites.get_catalog_sites());
+  if (replication != nullptr) copies = replication->build_operations(results, site_count);
   auto next_result = std::make_move_iterator(results.begin());
   for (const RequestPointer& request : queued_requests_) {
     const auto count = static_cast<std::ptrdiff_t>(request->operation_count);
-    for (std::ptrdiff_t index = 0; index < count && !request->has_known_changes; ++index)
-      changed_rows += next_result[index].changed_rows();
     if (request.use_count() > 1) request->results.assign(next_result, next_result + count);
     request->is_done = true;
     next_result += count;
   }
   clear_queue();
   if (replication == nullptr || (copies.empty() && !is_dry_run)) return;
-  if (trace)
-    trace->add_step(replication->describe_step(sites.get_catalog_sites()), 0, copies.size());
+  if (trace) trace->add_step(replication->describe_step(site_count), 0, copies.size());
   queued_operations_ = std::move(copies);
 }
 

@@ -25,7 +25,6 @@ struct Request {
   std::size_t operation_count = 0;
   bool is_done = false;
   OperationResults results;
-  bool has_known_changes = false;  // So those that its sites report are ignored.
 };
 
 using RequestPointer = std::shared_ptr<Request>;
@@ -47,9 +46,8 @@ struct ExecutionEnvironment {
 // the session may end the statement, which unwinds the fiber.
 class Execution final : private ExecutionEnvironment, public Frame, private kv::WorkMeter {
  public:
-  // `plan` owns `site_map`.
-  Execution(std::shared_ptr<const CompiledPlan> plan, const SiteMap& site_map, Row parameters,
-            StatementContext& context, std::function<void(Execution&)> body);
+  Execution(std::shared_ptr<const CompiledPlan> plan, Row parameters, StatementContext& context,
+            std::function<void(Execution&)> body);
 
   // Runs the body, and then the operations that it has left in the queue. Throws Error.
   static Task<> run(std::shared_ptr<Execution> execution, StatementContext& context);
@@ -67,10 +65,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   // Runs a round, unless the results have arrived already.
   const OperationResults& wait_for(const Request& request);
 
-  bool has_queued_operations() const { return !queued_operations_.empty(); }
   void wait_for_queue();
-  // As wait_for_queue(), but COMMIT and later statements never share the round.
-  void run_separate_round() { run_round(Continuation::more_rounds); }
 
   std::size_t get_submitted_count() const { return submitted_count_; }
   // Returns the operation that was submitted since get_submitted_count() was `previous_count`, if
@@ -83,9 +78,6 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   void end_savepoint(std::uint64_t savepoint, bool rolls_back);
   // True from such an error until the rollback.
   bool needs_rollback() const { return needs_rollback_; }
-  // True if `error`, which was thrown on the fiber, is that of a value and left the transaction
-  // intact. It need not be reported unless the value is used.
-  bool can_defer_error(const Error& error) const;
 
   // Returns null unless a probe has made the read with `key`.
   RequestPointer find_read(const std::string& key) const;
@@ -113,19 +105,17 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
 
   StatementResult result;  // Without the rows that were sent already.
   const SiteId home_site;
-  const SiteMap& sites;
+  const SiteId site_count;
   const bool has_cursor;
-  const ClusterVersion cluster_version;
   Row copied_values;                 // The rows of COPY FROM, concatenated.
   std::string changed_rows;          // Those that write_completion.h has yet to consume.
   bool awaits_changed_rows = false;  // A queued operation may report more.
-  // The changed rows whose foreign keys wait for the end of their statement. Those of a routine's
-  // statement follow those of its callers.
-  std::string unchecked_rows;
   bool returns_rows = false;
   bool is_nested = false;  // Its rows are not for the client.
   bool is_write = false;   // The statement writes.
   bool reads_clock = false;
+  // For a cursor with side effects: no row is computed before the client fetches it.
+  bool pauses_before_rows = false;
   std::uint64_t max_row_count = no_row_limit;  // A longer result is an error.
   std::unique_ptr<PlanTrace> trace;            // Only for EXPLAIN.
   std::vector<ReadMemo*> read_memos;
@@ -152,7 +142,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   std::size_t queued_bytes_ = 0;
   std::size_t submitted_count_ = 0;
   std::optional<std::size_t> last_primary_index_;  // In queued_operations_.
-  std::vector<std::size_t> savepoint_offsets_;     // The size of unchecked_rows at each savepoint.
+  int savepoint_count_ = 0;
   std::optional<Error> task_error_;
   bool needs_rollback_ = false;
   bool has_paused_read_ = false;

@@ -27,7 +27,7 @@ class ForeignKeyPlan {
 
   // Returns an operation that fails unless the parent has `key`. Nothing needs its result.
   SiteOperation build_check(const Row& key, Environment& environment, SiteId home_site,
-                            const SiteMap& sites) const;
+                            SiteId site_count) const;
   // Queues such operations.
   void submit_checks(Execution& execution, const KeySet& keys) const;
 

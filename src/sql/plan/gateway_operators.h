@@ -9,8 +9,6 @@
 // The operators that need the session, or that run whole statements.
 namespace interlock::sql {
 
-class Execution;
-
 OperatorPointer make_external_scan(logical::ExternalScan scan, const ColumnSet& needed_columns);
 
 Value call_session_function(const SessionFunction& function, Frame& frame, Row arguments);
@@ -24,16 +22,6 @@ OperatorPointer make_choice(std::function<bool(Frame&)> can_run, OperatorPointer
 // instead, so that only a row which reaches the subquery raises its error. They must have no side
 // effects.
 OperatorPointer make_subquery_fallback(OperatorPointer eager, OperatorPointer lazy);
-
-// Sends an empty page before it starts `input`, which suspends a cursor until its first FETCH.
-OperatorPointer make_pause(OperatorPointer input);
-
-// Computes `value`, a subquery, before it starts `input`. If that fails, `error` gets the error as
-// the argument of raise_error_function_name, and otherwise NULL.
-OperatorPointer make_guarded_subquery(OperatorPointer input, ComputedColumn value, ColumnId error);
-
-// Calls `prepare` before each start of `input`.
-OperatorPointer add_preparation(OperatorPointer input, std::function<void(Execution&)> prepare);
 
 struct CallPlan {
   logical::Call call;

@@ -18,9 +18,8 @@
 namespace interlock::sql {
 namespace {
 
-// The lock of an existing entry is shared, so upserts of one row do not exclude each other there.
 ProgramDefinition define_locking_read(const Table& entries) {
-  ProgramDefinition definition;
+  ProgramDefinition definition{.is_for_update = true};
   for (const Column& column : entries.columns)
     definition.outputs.push_back(make_column(definition.outputs.size(), column.type));
   return definition;
@@ -34,11 +33,9 @@ GlobalKeyPlan::GlobalKeyPlan(const Catalog& catalog, const Table& table,
       index_position_(index_position),
       entries_(get_entry_table(catalog, table.indexes[index_position])),
       insert_program_(entries_, {.kind = ProgramKind::insert}),
-      copy_program_(entries_,
-                    {.kind = ProgramKind::insert, .conflict_action = ConflictAction::do_nothing}),
       erase_program_(entries_, entries_->get_primary_key().columns, {.kind = ProgramKind::erase}),
-      lock_program_(entries_, entries_->get_primary_key().columns, define_locking_read(*entries_),
-                    /*inserts_absent_keys=*/true) {}
+      lock_program_(entries_, entries_->get_primary_key().columns, define_locking_read(*entries_)) {
+}
 
 std::optional<Row> GlobalKeyPlan::find_entry_key(std::span<const Value> row) const {
   const Index& index = table_.indexes[index_position_];
@@ -60,22 +57,16 @@ void GlobalKeyPlan::add_change(const ChangedRow& change, EntryChanges& changes) 
 }
 
 SiteOperations GlobalKeyPlan::build_insertions(const EntryChanges& changes,
-                                               Environment& environment,
-                                               const SiteMap& sites) const {
-  absl::btree_map<SiteId, std::vector<Row>> entries_by_site;
+                                               Environment& environment) const {
+  absl::btree_map<std::int64_t, std::vector<Row>> entries_by_site;
   for (const auto& [encoded, change] : changes) {
-    const SiteId site = sites.find_partition_site(*entries_, change.entry.front().get_integer());
     for (int count = change.count; count > 0; --count)
-      entries_by_site[site].push_back(change.entry);
+      entries_by_site[change.entry.front().get_integer()].push_back(change.entry);
   }
   SiteOperations operations;
   for (const auto& [site, entries] : entries_by_site) {
-    operations.push_back({.site = site, .is_secondary = true});
+    operations.push_back({.site = static_cast<SiteId>(site), .is_secondary = true});
     insert_program_.build_operation({.rows = entries}, environment, operations.back().operation);
-    if (const SiteId target = sites.find_drain_target(site); target != 0) {
-      operations.push_back({.site = target, .is_secondary = true});
-      copy_program_.build_operation({.rows = entries}, environment, operations.back().operation);
-    }
   }
   return operations;
 }
@@ -86,8 +77,7 @@ void GlobalKeyPlan::submit_changes(Execution& execution, const EntryChanges& cha
     if (change.count < 0) add_key(erased_keys, {change.entry.begin(), change.entry.end() - 1});
   }
   erase_program_.submit(execution, erased_keys);
-  SiteOperations insertions =
-      build_insertions(changes, execution.get_context().environment, execution.sites);
+  SiteOperations insertions = build_insertions(changes, execution.get_context().environment);
   std::optional<PlanTrace::Step> step;
   if (execution.trace && !insertions.empty()) {
     step = describe_program(insert_program_);

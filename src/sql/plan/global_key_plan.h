@@ -31,8 +31,7 @@ class GlobalKeyPlan {
 
   void add_change(const ChangedRow& change, EntryChanges& changes) const;
   // Returns the operations that insert entries. They fail with 23505 if another row has a key.
-  SiteOperations build_insertions(const EntryChanges& changes, Environment& environment,
-                                  const SiteMap& sites) const;
+  SiteOperations build_insertions(const EntryChanges& changes, Environment& environment) const;
   void submit_changes(Execution& execution, const EntryChanges& changes) const;
 
   // Returns the primary key of the entry of `row`, or nullopt if it has none.
@@ -46,9 +45,6 @@ class GlobalKeyPlan {
   std::uint32_t index_position_;
   std::shared_ptr<const Table> entries_;
   Program insert_program_;
-  // For the successor of a draining site. Until SiteDrain reaches a key, the successor may have an
-  // outdated entry from a canceled drain, which is not a conflict.
-  Program copy_program_;
   KeyedProgram erase_program_;
   KeyedProgram lock_program_;
 };

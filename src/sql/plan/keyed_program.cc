@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "sql/expression/expression_builder.h"
-#include "sql/plan/row_routing.h"
 #include "sql/types/key_encoding.h"
 
 namespace interlock::sql {
@@ -59,11 +58,9 @@ void add_key(KeySet& keys, Row key) {
 }
 
 KeyedProgram::KeyedProgram(const std::shared_ptr<const Table>& table,
-                           std::span<const std::uint32_t> columns, ProgramDefinition definition,
-                           bool inserts_absent_keys)
+                           std::span<const std::uint32_t> columns, ProgramDefinition definition)
     : path_(choose_path(table, columns)),
-      program_(table, complete_definition(std::move(definition), path_, columns)),
-      inserts_absent_keys_(inserts_absent_keys) {}
+      program_(table, complete_definition(std::move(definition), path_, columns)) {}
 
 std::vector<RequestPointer> KeyedProgram::submit(Execution& execution, const KeySet& keys,
                                                  std::span<const Value> parameters) const {
@@ -86,25 +83,17 @@ std::vector<RequestPointer> KeyedProgram::submit(Execution& execution, const Key
     values.insert(values.end(), parameters.begin(), parameters.end());
 
     const EvaluationContext context{{}, values, execution.get_context().environment};
-    SpanCollector collector(path_, context, &execution.sites, execution.home_site);
+    SpanCollector collector(path_, context, 1, execution.site_count, execution.home_site);
     collector.add_spans();
     SiteOperations operations;
     std::optional<PlanTrace::Step> step;
     if (execution.trace) step.emplace(describe_program(program_)).owner = this;
-    SpansBySite spans_by_site = collector.take_spans();
-    // No site has these keys only if the table's version is current.
-    if (spans_by_site.empty()) spans_by_site.push_back({execution.home_site});
-    for (const auto& [site, spans] : spans_by_site) {
+    for (const auto& [site, spans] : collector.take_spans()) {
       operations.push_back({site});
-      proto::Operation& operation = operations.back().operation;
       program_.build_operation({.parameters = values, .spans = spans}, context.environment,
-                               operation);
-      if (inserts_absent_keys_ && !operation.is_bulk()) {
-        for (proto::Lock& lock : *operation.mutable_locks()) lock.set_is_exclusive_if_absent(true);
-      }
+                               operations.back().operation);
       if (step) step->add_spans(site, spans);
     }
-    add_drain_copies(execution.sites, program_, operations);
     requests.push_back(execution.submit_secondary(std::move(operations), std::move(step)));
   }
   return requests;

@@ -26,10 +26,9 @@ void add_key(KeySet& keys, Row key);
 class KeyedProgram {
  public:
   // The parameters of `definition` are numbered from columns.size(). A select without outputs
-  // returns the keys that it finds. With `inserts_absent_keys`, a select of a few primary keys
-  // locks the absent ones exclusively, because the statement goes on to insert them.
+  // returns the keys that it finds.
   KeyedProgram(const std::shared_ptr<const Table>& table, std::span<const std::uint32_t> columns,
-               ProgramDefinition definition, bool inserts_absent_keys = false);
+               ProgramDefinition definition);
 
   // Queues the operations for `keys`.
   std::vector<RequestPointer> submit(Execution& execution, const KeySet& keys,
@@ -40,7 +39,6 @@ class KeyedProgram {
  private:
   AccessPath path_;
   Program program_;
-  bool inserts_absent_keys_;
 };
 
 // Returns the keys that a select has found. A request that has no results yet has found none.

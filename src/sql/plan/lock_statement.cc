@@ -17,15 +17,16 @@ constexpr int share_mode = 5;
 class LockStatement final : public Statement {
  public:
   LockStatement(StatementDescription description, std::vector<std::shared_ptr<const Table>> tables,
-                std::shared_ptr<const SiteMap> sites, int mode)
-      : tables_(std::move(tables)), sites_(std::move(sites)), mode_(mode) {
+                int mode)
+      : tables_(std::move(tables)), mode_(mode) {
     description_ = std::move(description);
   }
 
   Task<StatementResult> execute(StatementContext& context, Row) const override {
     SiteOperations operations;
     for (const std::shared_ptr<const Table>& table : tables_) {
-      proto::Operation operation = make_table_check_operation(*table);
+      proto::Operation operation =
+          make_check_operation(make_table_version_key(table->id), encode_version(table->version));
       if (mode_ < share_mode) {
         operations.push_back({context.get_home_site(), std::move(operation)});
         continue;
@@ -35,8 +36,10 @@ class LockStatement final : public Statement {
       lock.set_key(range.begin);
       lock.set_end_key(range.end);
       lock.set_is_exclusive(mode_ > share_mode);
-      for (const SiteId site : sites_->get_table_sites(*table))
-        operations.push_back({site, operation});
+      for (SiteId site = 1; site <= context.get_site_count(); ++site) {
+        if (table->fixed_site == 0 || table->get_only_site(site) == site)
+          operations.push_back({site, operation});
+      }
     }
     co_await context.run_operations(std::move(operations), Continuation::cannot_fail);
     co_return StatementResult{};
@@ -44,7 +47,6 @@ class LockStatement final : public Statement {
 
  private:
   std::vector<std::shared_ptr<const Table>> tables_;
-  std::shared_ptr<const SiteMap> sites_;
   int mode_;
 };
 
@@ -63,8 +65,7 @@ std::shared_ptr<const Statement> prepare_lock_statement(BindContext& context,
       .command = "LOCK TABLE",
       .effect = locks_rows ? StatementEffect::write : StatementEffect::read};
   description.privileges = context.shared->privileges.take_privileges(context.catalog);
-  return std::make_shared<LockStatement>(std::move(description), std::move(tables),
-                                         context.catalog.get_site_map(), node.mode);
+  return std::make_shared<LockStatement>(std::move(description), std::move(tables), node.mode);
 }
 
 }  // namespace interlock::sql

@@ -1,6 +1,5 @@
 #include "sql/plan/placement.h"
 
-#include "sql/expression/builtin_function.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/node_builder.h"
 #include "sql/operators/grouping.h"
@@ -40,18 +39,10 @@ Expression refer_to_column(ColumnId column, const TableColumns& table) {
 // True if `node` is the top of a program whose subqueries can run twice, and one of them uses no
 // row.
 bool has_fallible_invariant_subquery(const LogicalPlan& plan, const LogicalNode& node) {
-  if (plan.subqueries.empty()) return false;
-  const auto* insert = find_pipeline_source(node, false).get_if<logical::Insert>();
-  const bool has_conflict_subquery =
-      insert != nullptr &&
-      (std::ranges::any_of(insert->assignments, has_subquery, &Assignment::value) ||
-       std::ranges::any_of(insert->conditions, has_subquery));
-  if (!has_conflict_subquery) {
-    if (node.inputs.size() != 1) return false;
-    const LogicalNode& source = find_pipeline_source(node.inputs[0], false);
-    if (source.get_if<logical::Scan>() == nullptr && source.get_if<logical::Series>() == nullptr)
-      return false;
-  }
+  if (plan.subqueries.empty() || node.inputs.size() != 1) return false;
+  const LogicalNode& source = find_pipeline_source(node.inputs[0], false);
+  if (source.get_if<logical::Scan>() == nullptr && source.get_if<logical::Series>() == nullptr)
+    return false;
   bool is_found = false;
   bool has_side_effects = false;
   visit_tree(node, [&](const LogicalNode& member) {
@@ -88,11 +79,6 @@ ColumnIds list_partial_row(const logical::Group& group, const ColumnIds& partial
 
 }  // namespace
 
-bool is_fallible_projection(const LogicalNode& node) {
-  const auto* project = node.get_if<logical::Project>();
-  return project != nullptr && classify_work(project->columns) != Continuation::cannot_fail;
-}
-
 bool has_subquery_with_side_effects(const LogicalPlan& plan, const Expression& expression) {
   return has_subquery(expression) &&
          summarize_tree(plan, LogicalNode{logical::Filter{{expression}}}).has_side_effects;
@@ -107,26 +93,16 @@ bool must_run_to_end(const LogicalNode& statement) {
          statement.get_if<logical::Modify>() != nullptr;
 }
 
-GatewayCompiler::GatewayCompiler(const LogicalPlan& plan, ClusterVersion version,
-                                 bool is_for_cursor)
+GatewayCompiler::GatewayCompiler(const LogicalPlan& plan, ClusterVersion version, SiteId site_count)
     : PlanCompiler(plan),
       version_(version),
-      has_one_site_(plan.catalog->get_topology().sites.size() == 1),
-      has_interleaved_write_(has_interleaved_write(plan)),
-      is_for_cursor_(is_for_cursor) {
+      site_count_(site_count),
+      allows_paging_(!has_interleaved_write(plan)) {
   find_completion_points(plan.root, false);
   for (const Subquery& subquery : plan.subqueries) find_completion_points(subquery.query, false);
 }
 
 OperatorPointer GatewayCompiler::compile(const LogicalNode& node, const Demand& demand) {
-  if (&node == paused_node_) {
-    paused_node_ = nullptr;
-    return make_pause(compile(node, demand));
-  }
-  if (is_for_cursor_ && is_fallible_projection(node) && !is_single_row(node.inputs[0]) &&
-      !summarize(node).has_write) {
-    return compile_node(node, demand);
-  }
   OperatorPointer fragment = place_fragment(node, demand);
   OperatorPointer placed = fragment ? std::move(fragment) : compile_in_parts(node, demand);
   const auto point = completion_points_.find(&node);
@@ -135,7 +111,7 @@ OperatorPointer GatewayCompiler::compile(const LogicalNode& node, const Demand& 
       node.get_if<logical::Modify>() != nullptr) {
     return placed;
   }
-  return add_completion(std::move(placed), get_completion_scope(), point->second, false);
+  return add_completion(std::move(placed), completion_, point->second, false);
 }
 
 OperatorPointer GatewayCompiler::place_program(const LogicalNode& node, const Demand& demand) {
@@ -157,12 +133,8 @@ OperatorPointer GatewayCompiler::compile_in_parts(const LogicalNode& node, const
       return make_subquery_fallback(std::move(eager), compile_in_parts(node, demand));
     }
   }
-  if (OperatorPointer placed = place_row_by_row_write(node, demand)) return placed;
   if (OperatorPointer placed = place_single_row(node, demand)) return placed;
-  if (node.get_if<logical::Call>() != nullptr) {
-    const ScopedValue scope(outer_changes_column_, std::optional(allocate_column()));
-    return add_routine_entry(compile_call(node, demand), get_completion_scope());
-  }
+  if (node.get_if<logical::Call>() != nullptr) return compile_call(node, demand);
   if (const auto* scan = node.get_if<logical::ExternalScan>())
     return make_external_scan(*scan, demand.columns);
   return compile_node(node, demand);
@@ -170,8 +142,7 @@ OperatorPointer GatewayCompiler::compile_in_parts(const LogicalNode& node, const
 
 Fragment GatewayCompiler::make_fragment(LogicalNode root, const TreeSummary& summary) const {
   Fragment fragment{.plan = {.root = std::move(root), .frame_size = get_frame_size()},
-                    .parameters = {summary.free_columns.begin(), summary.free_columns.end()},
-                    .weighs_columns = version_ >= ClusterVersion::v3};
+                    .parameters = {summary.free_columns.begin(), summary.free_columns.end()}};
   for (const std::uint32_t index : summary.subqueries) {
     fragment.plan.subqueries.resize(index + 1);
     fragment.plan.subqueries[index] = get_plan().subqueries[index];
@@ -192,7 +163,7 @@ OperatorPointer GatewayCompiler::place_fragment(const LogicalNode& node, const D
   const LogicalNode& root = sort != nullptr && !demand.row_bound ? pipeline : node;
   const TreeSummary summary = summarize(root);
   if (summary.scans.size() < 2 || summary.scans.size() == demand.placed_scan_count ||
-      summary.needs_gateway || summary.shares_volatile_value || summary.reads_clock) {
+      summary.needs_gateway || summary.shares_volatile_value) {
     return nullptr;
   }
   // A site would hash the other tables again for each page, or search them for every row.
@@ -201,8 +172,8 @@ OperatorPointer GatewayCompiler::place_fragment(const LogicalNode& node, const D
     return nullptr;
   }
   std::optional<std::vector<Expression>> required_sites =
-      has_one_site_ ? std::vector<Expression>()
-                    : find_required_sites(get_plan(), root, scan, summary.free_columns);
+      site_count_ == 1 ? std::vector<Expression>()
+                       : find_required_sites(get_plan(), root, scan, summary.free_columns);
   if (!required_sites) return nullptr;
 
   Fragment fragment = make_fragment(root, summary);
@@ -210,7 +181,7 @@ OperatorPointer GatewayCompiler::place_fragment(const LogicalNode& node, const D
   const bool knows_spans =
       std::erase_if(conditions, has_subquery) == 0 && (sort == nullptr || !demand.row_bound);
   SiteReadPlan plan{.path = choose_access_path(make_access_request(*scan, conditions, {})),
-                    .allows_paging = !has_interleaved_write_};
+                    .allows_paging = allows_paging_};
   ColumnIds partial_columns;
   if (group != nullptr) {
     partial_columns = allocate_partial_columns(*group);
@@ -278,7 +249,7 @@ SiteReadPlan GatewayCompiler::plan_read(const logical::Scan& scan, Conditions co
   return {.path = choose_access_path(std::move(request)),
           .row_bound = demand.row_bound,
           .may_stop_early = demand.may_stop_early,
-          .allows_paging = !has_interleaved_write_,
+          .allows_paging = allows_paging_,
           .lookup = demand.lookup};
 }
 
@@ -423,8 +394,7 @@ OperatorPointer GatewayCompiler::place_group(const LogicalNode& node) {
   bool is_convertible = convert_list(conditions, *scan, subqueries);
   visit_expressions(definition, [&](Expression& expression) {
     expression = pipeline.expand(std::move(expression));
-    is_convertible = is_convertible && !reads_clock(expression) &&
-                     !has_subquery_with_side_effects(get_plan(), expression) &&
+    is_convertible = is_convertible && !has_subquery_with_side_effects(get_plan(), expression) &&
                      convert_expression(expression, *scan, subqueries);
   });
   if (!is_convertible || !pipeline.is_valid()) return nullptr;
@@ -513,8 +483,6 @@ OperatorPointer GatewayCompiler::add_read_ahead(OperatorPointer input,
                                                 const LogicalNode& input_node,
                                                 const Demand& input_demand, Probe probe) {
   if (input_demand.may_stop_early && summarize(input_node).has_side_effects) return input;
-  // A volatile call for a later row must see the writes of the earlier ones.
-  if (has_interleaved_write_ && has_volatile_expression(input_node)) return input;
   return make_read_ahead(std::move(input),
                          {select_output_columns(input_node, input_demand.columns), std::move(probe),
                           input_demand.row_bound, input_demand.may_stop_early});

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 
@@ -20,12 +19,7 @@ namespace interlock::sql {
 // some values of the parameters, so it has an alternative that is placed in smaller parts.
 class GatewayCompiler final : public PlanCompiler {
  public:
-  // A site computes a page at a time, and its error ends the transaction. So if `is_for_cursor`,
-  // the gateway computes the outputs that may fail.
-  GatewayCompiler(const LogicalPlan& plan, ClusterVersion version, bool is_for_cursor = false);
-
-  // Makes the statement wait for its client's first FETCH before it starts `node`.
-  void pause_before(const LogicalNode& node) { paused_node_ = &node; }
+  GatewayCompiler(const LogicalPlan& plan, ClusterVersion version, SiteId site_count);
 
   OperatorPointer compile(const LogicalNode& node, const Demand& demand) override;
   ClusterVersion get_cluster_version() const { return version_; }
@@ -51,14 +45,11 @@ class GatewayCompiler final : public PlanCompiler {
   OperatorPointer compile_procedure(const LogicalNode& node);
   OperatorPointer compile_call(const LogicalNode& node, const Demand& demand);
 
-  CompletionScope get_completion_scope() const { return {completion_, outer_changes_column_}; }
-
   // These are defined in write_placement.cc.
   OperatorPointer place_write(const LogicalNode& node, const Demand& demand);
   OperatorPointer compile_insert(const LogicalNode& node, Returning returning,
                                  SubqueryExtractor& subqueries,
                                  const WriteCompletion::TablePlan* completion);
-  OperatorPointer place_row_by_row_write(const LogicalNode& node, const Demand& demand);
   // A statement is completed after the last of its writes, of which WITH can give it several.
   void find_completion_points(const LogicalNode& node, bool is_in_common_table);
   OperatorPointer place_series_insert(const LogicalNode& node, ProgramDefinition definition,
@@ -87,20 +78,15 @@ class GatewayCompiler final : public PlanCompiler {
                                  const Demand& input_demand, Probe probe) override;
 
   ClusterVersion version_;
-  bool has_one_site_;  // No other site has ever existed, so all rows and entries are at site 1.
-  bool has_interleaved_write_;
-  bool is_for_cursor_;
-  const LogicalNode* paused_node_ = nullptr;
+  SiteId site_count_;
+  bool allows_paging_;
   // Set while the two plans of make_subquery_fallback() are compiled.
   enum class SubqueryTiming { undecided, eager, lazy };
   SubqueryTiming subquery_timing_ = SubqueryTiming::undecided;
   std::deque<LogicalNode> peeking_nodes_;  // The inputs of place_claim().
   std::shared_ptr<WriteCompletion> completion_ = std::make_shared<WriteCompletion>();
-  std::optional<ColumnId> outer_changes_column_;  // Of the call that is being compiled.
   absl::flat_hash_map<const LogicalNode*, CompletionPoint> completion_points_;
 };
-
-bool is_fallible_projection(const LogicalNode& node);
 
 // Such a subquery must not run before its statement, which may have no row that evaluates it.
 bool has_subquery_with_side_effects(const LogicalPlan& plan, const Expression& expression);

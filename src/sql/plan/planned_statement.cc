@@ -6,7 +6,6 @@
 #include "sql/plan/placement.h"
 #include "sql/plan/result_sender.h"
 #include "sql/plan/work_limit.h"
-#include "sql/rewrite/statement_visibility.h"
 
 namespace interlock::sql {
 namespace {
@@ -15,15 +14,13 @@ namespace {
 struct ExecutablePlan : CompiledPlan {
   ClusterVersion version{};
   ColumnIds result_columns;
-  std::shared_ptr<const SiteMap> sites;
   // They fail with stale_catalog if a routine or view has changed since planning.
   std::vector<proto::Operation> definition_checks;
   bool returns_rows = false;
   bool is_copy_from = false;
   bool is_write = false;
   bool has_write = false;  // Unlike is_write, also under EXPLAIN.
-  // For a cursor with side effects: no row is computed before the client fetches it.
-  bool pauses_before_rows = false;
+  bool has_side_effects = false;
   bool reads_clock = false;
   bool is_nested = false;
   LateReads late_reads{};
@@ -41,7 +38,8 @@ void run_plan(const ExecutablePlan& plan, Execution& execution) {
   StatementResult& result = execution.result;
   execution.returns_rows = plan.returns_rows && !execution.trace;
   ResultSender sender(execution, plan.late_reads);
-  const auto add_row = [&] {
+  if (execution.pauses_before_rows) execution.send_page();
+  plan.root->start_and_run(execution, [&] {
     if (++result.row_count > execution.max_row_count) {
       throw_error(error_code::feature_not_supported,
                   "fetching only {} rows of a query that writes for each row is not supported",
@@ -52,15 +50,9 @@ void run_plan(const ExecutablePlan& plan, Execution& execution) {
     const std::size_t size = result.rows.get_bytes().size();
     result.rows.add_row(execution.values, plan.result_columns);
     execution.charge_row(result.rows.get_bytes().size() - size);
-    if (plan.pauses_before_rows) execution.send_page();
+    if (execution.pauses_before_rows) execution.send_page();
     return true;
-  };
-  try {
-    plan.root->start_and_run(execution, add_row);
-  } catch (const Error& error) {
-    if (!execution.has_cursor || plan.has_write || !execution.can_defer_error(error)) throw;
-    result.next_row_error = std::make_shared<const Error>(error);
-  }
+  });
 }
 
 // Not thread-safe: it compiles the plan on first use, when the cluster's version is known.
@@ -76,7 +68,7 @@ class PlannedStatement final : public Statement {
     Row copied_values;
     if (plan->is_copy_from) copied_values.swap(parameters);
     const auto execution = std::make_shared<Execution>(
-        plan, *plan->sites, std::move(parameters), context,
+        plan, std::move(parameters), context,
         [executable = plan.get()](Execution& running) { run_plan(*executable, running); });
     execution->copied_values = std::move(copied_values);
     execution->is_write = plan->is_write && !context.get_environment().is_read_only;
@@ -84,6 +76,8 @@ class PlannedStatement final : public Statement {
     execution->is_nested = plan->is_nested;
     if (plan->is_nested) execution->continuation = Continuation::more_rounds;
     if (explain_mode_ != ExplainMode::none) co_return co_await explain(execution, context);
+    execution->pauses_before_rows =
+        plan->has_side_effects && !plan->is_write && context.has_cursor();
     if (const std::size_t row_limit =
             description_.writes_for_each_row ? context.take_row_limit() : 0) {
       execution->max_row_count = row_limit;
@@ -94,14 +88,13 @@ class PlannedStatement final : public Statement {
 
   SiteOperations build_counted_operations(StatementContext& context,
                                           std::span<Value> parameters) const override {
-    const ExecutablePlan& plan = *get_plan(context);
-    const CountedWrite* write = plan.counted_write;
+    const CountedWrite* write = get_plan(context)->counted_write;
     if (write == nullptr) return {};
     Environment& environment = context.get_environment();
     const ScopedWorkLimit limit(1ms, environment, context.get_query_resources());
     try {
-      SiteOperations operations = write->build_operations({parameters, parameters, environment},
-                                                          context.get_home_site(), *plan.sites);
+      SiteOperations operations = write->build_operations(
+          {parameters, parameters, environment}, context.get_home_site(), context.get_site_count());
       // Only an Execution sends the written rows to the other copies.
       const auto is_replicated = [](const SiteOperation& added) {
         return added.operation.has_replicated_writes();
@@ -117,32 +110,22 @@ class PlannedStatement final : public Statement {
  private:
   const std::shared_ptr<const ExecutablePlan>& get_plan(const StatementContext& context) const {
     if (!logical_plan_) return plan_;
-    const bool has_cursor_plan = !description_.changes_rows && (description_.has_side_effects ||
-                                                                description_.has_fallible_outputs);
-    const bool is_for_cursor = has_cursor_plan && context.has_cursor();
-    std::shared_ptr<const ExecutablePlan>& plan = is_for_cursor ? cursor_plan_ : plan_;
     const ClusterVersion version = context.get_cluster_version();
-    if (!plan || plan->version != version) plan = compile_plan(version, is_for_cursor);
+    if (!plan_ || plan_->version != version)
+      plan_ = compile_plan(version, context.get_site_count());
     // The version never decreases, and placement knows no later one.
-    if (version == latest_cluster_version && !has_cursor_plan) logical_plan_.reset();
-    return plan;
+    if (version == latest_cluster_version) logical_plan_.reset();
+    return plan_;
   }
 
   std::shared_ptr<const ExecutablePlan> compile_plan(ClusterVersion version,
-                                                     bool is_for_cursor) const {
-    // A cursor with side effects cannot be completed before its transaction writes, as others are.
-    // So it reads its tables when it is opened.
-    const bool pauses_before_rows = is_for_cursor && description_.has_side_effects;
-    std::optional<LogicalPlan> copy;
-    if (pauses_before_rows) copy = logical_plan_;
-    const LogicalNode* paused_node = copy ? &hoist_all_reads(*copy) : nullptr;
-    const LogicalPlan& logical = copy ? *copy : *logical_plan_;
-    GatewayCompiler compiler(logical, version, is_for_cursor);
-    if (paused_node != nullptr) compiler.pause_before(*paused_node);
+                                                     SiteId site_count) const {
+    const LogicalPlan& logical = *logical_plan_;
+    GatewayCompiler compiler(logical, version, site_count);
     const Demand demand{{logical.result_columns.begin(), logical.result_columns.end()}};
     auto plan = std::make_shared<ExecutablePlan>(
         ExecutablePlan{compiler.finish_plan(compiler.compile(logical.root, demand)), version,
-                       logical.result_columns, logical.catalog->get_site_map()});
+                       logical.result_columns});
     for (const auto& [key, row] : logical.definitions) {
       plan->definition_checks.push_back(make_check_operation(key, row));
     }
@@ -156,7 +139,7 @@ class PlannedStatement final : public Statement {
     });
     const TreeSummary summary = summarize_tree(logical, logical.root);
     plan->has_write = summary.has_write;
-    plan->pauses_before_rows = pauses_before_rows;
+    plan->has_side_effects = summary.has_side_effects;
     plan->reads_clock = summary.reads_clock;
     if (!plan->returns_rows && logical.definitions.empty() && !plan->reads_clock) {
       plan->counted_write = dynamic_cast<const CountedWrite*>(plan->root.get());
@@ -191,7 +174,6 @@ class PlannedStatement final : public Statement {
 
   mutable std::optional<LogicalPlan> logical_plan_;
   mutable std::shared_ptr<const ExecutablePlan> plan_;
-  mutable std::shared_ptr<const ExecutablePlan> cursor_plan_;
   ExplainMode explain_mode_;
 };
 

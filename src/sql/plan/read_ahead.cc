@@ -40,8 +40,6 @@ class ReadAhead final : public UnaryOperator {
     std::vector<bool> is_complete(chunk.get_record_count());
     // A single row gains nothing.
     while (is_complete.size() > 1 && !probe_rows(execution, chunk, memo, is_complete)) {
-      // A probe also ends at a step that it must leave to the consumer, such as a routine's error.
-      if (!execution.has_queued_operations()) break;
       // Inside another probe, this interrupts that one too.
       execution.wait_for_queue();
     }
@@ -56,7 +54,6 @@ class ReadAhead final : public UnaryOperator {
     const ScopedValue memo_scope(execution.probe_memo,
                                  execution.is_probing ? execution.probe_memo : &memo);
     const ScopedValue probing(execution.is_probing, true);
-    const ScopedValue in_advance(execution.is_running_in_advance, true);
     bool are_all_complete = true;
     std::size_t next_index = 0;
     chunk.replay_rows(plan_.columns, [&] {
@@ -69,8 +66,6 @@ class ReadAhead final : public UnaryOperator {
       } catch (const ProbeInterruption&) {
         are_all_complete = false;
       } catch (const Error&) {
-        // An uncorrelated subquery runs its round at once, in which an earlier write may fail.
-        if (execution.needs_rollback()) throw;
         is_complete[index] = true;  // The consumer reports it, if it needs this row.
       }
       return true;

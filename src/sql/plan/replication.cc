@@ -24,7 +24,7 @@ bool ReplicationRound::can_share_round(const SiteOperations& operations) const {
 }
 
 SiteOperations ReplicationRound::build_operations(const OperationResults& results,
-                                                  SiteSet sites) const {
+                                                  SiteId site_count) const {
   SiteOperations operations;
   for (const Write& write : writes_) {
     const std::string& batch = results[write.operation_index].replicated_writes();
@@ -32,17 +32,17 @@ SiteOperations ReplicationRound::build_operations(const OperationResults& result
     proto::Operation operation = make_replication_operation(batch);
     // They keep a concurrent schema change out, and tell the router which tables have changed.
     *operation.mutable_version_checks() = write.version_checks;
-    for (const SiteId site : sites) {
+    for (SiteId site = 1; site <= site_count; ++site) {
       if (site != source_site_) operations.push_back({site, operation});
     }
   }
   return operations;
 }
 
-PlanTrace::Step ReplicationRound::describe_step(SiteSet sites) const {
+PlanTrace::Step ReplicationRound::describe_step(SiteId site_count) const {
   PlanTrace::Step step{.action = "Replicate the written rows", .lock_mode = "exclusive"};
   step.is_write = true;
-  for (const SiteId site : sites) {
+  for (SiteId site = 1; site <= site_count; ++site) {
     if (site != source_site_) step.sites.insert(site);
   }
   return step;

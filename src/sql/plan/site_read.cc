@@ -3,8 +3,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/big_endian.h"
-#include "base/serialization.h"
-#include "kv/error_conversion.h"
 #include "sql/execute/operation_format.h"
 #include "sql/operators/external_sorter.h"
 #include "sql/operators/row_operators.h"
@@ -21,12 +19,6 @@ constexpr std::size_t min_page_bytes = std::size_t{64} << 10;
 constexpr std::size_t probe_page_bytes = std::size_t{8} << 10;
 // A read with a smaller limit has one page, so that COMMIT can join its round.
 constexpr std::uint64_t min_paged_row_count = 1000;
-
-[[noreturn]] void throw_value_error(const proto::OperationResult& result) {
-  proto::Error error;
-  if (!parse_message(result.value_error(), error)) throw_malformed_encoding();
-  throw kv::decode_error(error);
-}
 
 // Reads the result of each site page by page. A site keeps no state between pages.
 class SiteRead : public Operator {
@@ -59,7 +51,7 @@ class SiteRead : public Operator {
   virtual bool has_row_in_dry_run() const = 0;
 
   SpansBySite compute_spans(Execution& execution) const {
-    SpanCollector collector(plan_.path, execution.get_context(), &execution.sites,
+    SpanCollector collector(plan_.path, execution.get_context(), 1, execution.site_count,
                             execution.home_site);
     if (plan_.lookup) {
       plan_.lookup->get_left_rows(execution)([&] { return collector.add_spans(); });
@@ -126,7 +118,6 @@ class SiteRead : public Operator {
  private:
   static const proto::OperationResult& wait_for_page(Execution& execution, Stream& stream) {
     const proto::OperationResult& page = execution.wait_for(*stream.request)[stream.result_index];
-    if (!page.value_error().empty()) throw_value_error(page);
     stream.unread = page.data();
     return page;
   }
@@ -171,8 +162,6 @@ class SiteRead : public Operator {
         auto& [site, operation, is_secondary] = operations[index];
         site = streams[index].remainder.site;
         build_operation(execution, streams[index], operation);
-        operation.set_returns_value_error(execution.is_running_in_advance && !is_write() &&
-                                          execution.cluster_version >= ClusterVersion::v3);
         if (operation.is_bulk() || is_fragment()) {
           operation.set_page_bytes(state.page_bytes);
         }
@@ -190,7 +179,6 @@ class SiteRead : public Operator {
   }
 
   virtual bool is_fragment() const { return false; }
-  virtual bool is_write() const { return false; }
 
   std::string make_memo_key(const Execution& execution, std::span<const Stream> streams) const {
     std::string key;
@@ -267,9 +255,9 @@ class ProgramRead final : public SiteRead, public CountedWrite {
   }
 
   SiteOperations build_operations(const EvaluationContext& context, SiteId home_site,
-                                  const SiteMap& site_map) const override {
+                                  SiteId site_count) const override {
     if (!is_write()) return {};
-    SpanCollector collector(plan_.path, context, &site_map, home_site);
+    SpanCollector collector(plan_.path, context, 1, site_count);
     collector.add_spans();
     SpansBySite sites = collector.take_spans();
     if (sites.empty()) sites.push_back({home_site});
@@ -285,7 +273,7 @@ class ProgramRead final : public SiteRead, public CountedWrite {
   }
 
  private:
-  bool is_write() const override { return program_.get_definition().kind != ProgramKind::select; }
+  bool is_write() const { return program_.get_definition().kind != ProgramKind::select; }
 
   Continuation start_inputs(Frame& frame) const override {
     if (is_write()) Execution::from(frame).forget_reads();

@@ -9,7 +9,6 @@
 #include "sql/operators/spool.h"
 #include "sql/plan/execution.h"
 #include "sql/plan/gateway_operators.h"
-#include "sql/plan/row_routing.h"
 #include "sql/plan/site_read.h"
 #include "sql/types/cast.h"
 
@@ -165,7 +164,7 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
   }
 
   SiteOperations build_operations(const EvaluationContext& context, SiteId home_site,
-                                  const SiteMap& site_map) const override {
+                                  SiteId site_count) const override {
     if (input_ || has_subquery_ || !identity_columns_.empty()) return {};
     // Several rows may repeat a key, which an Execution checks once.
     if (completion_ != nullptr &&
@@ -174,23 +173,18 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
       return {};
     std::vector<Row> rows;
     rows.reserve(templates_.size());
-    RowSites sites;
-    for (const logical::RowTemplate& row : templates_) {
-      const Value& key = rows.emplace_back(evaluate_row(row, context))[get_site_column(table_)];
-      if (sites.emplace_back(site_map.find_row_site(table_, key, home_site)) == 0) return {};
-    }
+    for (const logical::RowTemplate& row : templates_) rows.push_back(evaluate_row(row, context));
     std::vector<std::uint32_t> row_operations;
-    SiteOperations operations = distribute_rows(rows, sites, context, home_site, row_operations);
+    SiteOperations operations =
+        distribute_rows(rows, context, home_site, site_count, row_operations);
     if (completion_ != nullptr) {
-      complete_counted_insert(*completion_, rows.front(), context.environment, home_site, site_map,
-                              operations);
+      complete_counted_insert(*completion_, rows.front(), context.environment, home_site,
+                              site_count, operations);
     }
     return operations;
   }
 
  private:
-  using RowSites = absl::InlinedVector<SiteId, 4>;
-
   struct Chunk {
     SiteOperations operations;
     std::vector<std::uint32_t> row_operations;
@@ -247,8 +241,7 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
       for (const auto& added : chunks.emplace_back(encode_chunk(execution, rows)).operations) {
         encoded_bytes += added.operation.arguments().size();
       }
-      check_byte_count(encoded_bytes / execution.sites.get_active_sites().size(),
-                       "the statement's input");
+      check_byte_count(encoded_bytes / execution.site_count, "the statement's input");
       encoded_memory.resize(encoded_bytes);
       rows.clear();
       row_bytes = 0;
@@ -284,8 +277,8 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
       }
       Submission& submission = submissions.emplace_back();
       SiteOperations operations =
-          distribute_rows(rows.first(sites.size()), sites, execution.get_context(),
-                          execution.home_site, submission.row_operations);
+          distribute_rows(rows.first(sites.size()), execution.get_context(), execution.home_site,
+                          execution.site_count, submission.row_operations, sites);
       std::optional<PlanTrace::Step> step = begin_step(execution);
       if (step) step->sites.insert(sites.begin(), sites.end());
       submission.request = execution.submit(std::move(operations), std::move(step));
@@ -299,21 +292,18 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
       if (!has_volatile_call_) assign_identity(execution, column, rows);
     }
     Chunk chunk{.step = begin_step(execution)};
-    RowSites sites;
-    sites.reserve(rows.size());
-    for (const Row& row : rows) {
-      const Value& key = row[get_site_column(table_)];
-      sites.push_back(get_row_site(execution, table_, key));
-      if (!chunk.step || key.is_null()) continue;
-      chunk.step->sites.insert(sites.back());
+    for (std::size_t index = 0; chunk.step && index < rows.size(); ++index) {
+      const Value& key = rows[index][get_site_column(table_)];
+      if (key.is_null()) continue;
+      chunk.step->sites.insert(
+          get_row_site(table_, key, execution.home_site, execution.site_count));
       ++chunk.step->key_count;
     }
     for (std::size_t index = 0; completion_ != nullptr && index < rows.size(); ++index) {
       reporter_.append_change({}, rows[index], chunk.changed_rows);
     }
-    chunk.operations = distribute_rows(rows, sites, execution.get_context(), execution.home_site,
-                                       chunk.row_operations);
-    add_drain_copies(execution.sites, program_, chunk.operations);
+    chunk.operations = distribute_rows(rows, execution.get_context(), execution.home_site,
+                                       execution.site_count, chunk.row_operations);
     return chunk;
   }
 
@@ -343,26 +333,33 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
     }
   }
 
-  // `sites` has the site of each of `rows`. Leaves `row_operations` empty if they are all equal.
-  SiteOperations distribute_rows(std::span<Row> rows, std::span<const SiteId> sites,
-                                 const EvaluationContext& context, SiteId home_site,
-                                 std::vector<std::uint32_t>& row_operations) const {
-    SiteSet used_sites;
-    for (const SiteId site : sites) used_sites.insert(site);
+  // Leaves `row_operations` empty if all rows are at one site. `sites` override their own.
+  SiteOperations distribute_rows(std::span<Row> rows, const EvaluationContext& context,
+                                 SiteId home_site, SiteId site_count,
+                                 std::vector<std::uint32_t>& row_operations,
+                                 std::span<const SiteId> sites = {}) const {
+    const auto get_site = [&](const Row& row) {
+      if (!sites.empty()) return sites[&row - rows.data()];
+      return get_row_site(table_, row[get_site_column(table_)], home_site, site_count);
+    };
     SiteOperations operations;
-    if (used_sites.size() <= 1) {
-      add_operation(context, sites.empty() ? home_site : sites.front(), {.rows = rows}, operations);
+    const SiteId first_site = rows.empty() ? home_site : get_site(rows[0]);
+    if (std::ranges::all_of(rows, [&](const Row& row) { return get_site(row) == first_site; })) {
+      add_operation(context, first_site, {.rows = rows}, operations);
       return operations;
     }
-    std::vector<std::vector<Row>> rows_by_site(used_sites.get_max() + 1);
-    for (std::size_t index = 0; index < rows.size(); ++index)
-      rows_by_site[sites[index]].push_back(std::move(rows[index]));
+    std::vector<std::vector<Row>> rows_by_site(site_count + 1);
+    for (Row& row : rows) {
+      row_operations.push_back(get_site(row));
+      rows_by_site[row_operations.back()].push_back(std::move(row));
+    }
     std::vector<std::uint32_t> site_operations(rows_by_site.size());
-    for (const SiteId site : used_sites) {
+    for (SiteId site = 1; site <= site_count; ++site) {
       site_operations[site] = operations.size();
+      if (rows_by_site[site].empty()) continue;
       add_operation(context, site, {.rows = rows_by_site[site]}, operations);
     }
-    for (const SiteId site : sites) row_operations.push_back(site_operations[site]);
+    for (std::uint32_t& operation : row_operations) operation = site_operations[operation];
     return operations;
   }
 
@@ -386,7 +383,8 @@ class SeriesInsert final : public ProgramWrite {
 
  private:
   void submit_writes(Execution& execution, Submissions& submissions) const override {
-    const SiteId site = get_row_site(execution, table_, execution.evaluate(site_));
+    const SiteId site =
+        get_row_site(table_, execution.evaluate(site_), execution.home_site, execution.site_count);
     Arguments arguments;
     if (const Row bounds = evaluate_series_bounds(series_, execution.get_context());
         !bounds.empty()) {
@@ -433,7 +431,8 @@ class KeyedWrite final : public ProgramWrite {
       if (!encode_key(table_.get_primary_key(), row, target.span.begin)) return true;
       target.is_repeated = !keys.insert_key(target.span.begin).is_new;
       if (target.is_repeated && !program_.get_definition().filter) return true;
-      target.site = get_row_site(execution, table_, row[get_site_column(table_)]);
+      target.site = get_row_site(table_, row[get_site_column(table_)], execution.home_site,
+                                 execution.site_count);
       execution.save_columns(input_columns_, target.input_row);
       byte_count += 2 * sizeof(Target) + target.span.begin.size() + target.input_row.size();
       grant.grow(byte_count + keys.get_byte_count());
@@ -510,8 +509,8 @@ OperatorPointer make_fragment_write(const Fragment& fragment, std::vector<Expres
   auto write = std::make_unique<FragmentWrite>(fragment, sites.front(), std::move(columns));
   const auto is_one_site = [sites = std::move(sites)](Frame& frame) {
     const Value first = frame.evaluate(sites.front());
-    return first.get_kind() == ValueKind::integer &&
-           Execution::from(frame).sites.is_active(first.get_integer()) &&
+    return first.get_kind() == ValueKind::integer && first.get_integer() >= 1 &&
+           first.get_integer() <= Execution::from(frame).site_count &&
            std::ranges::all_of(sites, [&](const Expression& expression) {
              const Value site = frame.evaluate(expression);
              return site.get_kind() == ValueKind::integer &&
@@ -519,6 +518,22 @@ OperatorPointer make_fragment_write(const Fragment& fragment, std::vector<Expres
            });
   };
   return make_choice(is_one_site, std::move(write), std::move(alternative));
+}
+
+SiteId get_row_site(const Table& table, const Value& value, SiteId home_site, SiteId site_count) {
+  if (table.fixed_site != 0) return table.get_only_site(home_site);
+  // The site reports the NOT NULL violation.
+  if (value.is_null()) return home_site;
+  if (value.get_integer() >= 1 && value.get_integer() <= site_count) {
+    return static_cast<SiteId>(value.get_integer());
+  }
+  const std::string& column_name = table.columns[get_site_column(table)].name;
+  Error error(error_code::check_violation,
+              fmt::format("site column \"{}\" of relation \"{}\" is {}, but must be from 1 to {}",
+                          column_name, table.name, value.get_integer(), site_count));
+  error.table_name = table.name;
+  error.column_name = column_name;
+  throw std::move(error);
 }
 
 }  // namespace interlock::sql

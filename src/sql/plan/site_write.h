@@ -11,6 +11,9 @@
 // returns a row for each row that it wrote, with the outputs of its program in `columns`.
 namespace interlock::sql {
 
+// Returns the site of a row whose first key column is `value`. Throws Error if there is none.
+SiteId get_row_site(const Table& table, const Value& value, SiteId home_site, SiteId site_count);
+
 // `input` is null if each of `templates` is one row. `completion` is null if the rows need none.
 OperatorPointer make_row_insert(OperatorPointer input, std::vector<logical::RowTemplate> templates,
                                 Program program, ColumnIds columns,

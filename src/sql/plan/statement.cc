@@ -9,7 +9,6 @@
 #include "sql/logical/tree_summary.h"
 #include "sql/parse/lexer.h"
 #include "sql/plan/lock_statement.h"
-#include "sql/plan/placement.h"
 #include "sql/plan/planned_statement.h"
 #include "sql/rewrite/rewrite.h"
 
@@ -79,10 +78,6 @@ StatementDescription describe_statement(BindContext& context, const Node& node, 
     for (const logical::Scan* scan : summary.scans)
       description.read_table_ids.push_back(scan->table->id);
     description.changes_rows = summary.has_write;
-    description.has_side_effects = summary.has_side_effects;
-    visit_tree(std::as_const(query.node), [&](const LogicalNode& member) {
-      description.has_fallible_outputs |= is_fallible_projection(member);
-    });
     description.writes_for_each_row =
         summary.has_write && writes_for_each_row(context.get_plan(), query.node);
   }
@@ -99,8 +94,7 @@ std::shared_ptr<const Statement> finish_plan(BindContext& context,
   plan.root = std::move(query.node);
   plan.catalog = environment.catalog;
   plan.is_nested = environment.is_nested;
-  rewrite_plan(plan, environment.estimate_row_count,
-               context.system_objects.find_function("interlock_home_site", 0));
+  rewrite_plan(plan, environment.estimate_row_count);
   return make_planned_statement(std::move(description), std::move(plan), mode);
 }
 

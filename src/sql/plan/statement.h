@@ -43,17 +43,12 @@ struct StatementDescription {
   // A read-only transaction may run it, and gets an error only if it reaches a write.
   bool writes_only_in_routines = false;
   bool writes_for_each_row = false;  // A query that calls a writing function for its rows.
-  // For a query: whether computing a row that is never fetched could be noticed.
-  bool has_side_effects = false;
-  bool has_fallible_outputs = false;
-  bool is_internal = false;  // The client did not send it, and gets no result.
+  bool is_internal = false;          // The client did not send it, and gets no result.
 };
 
 struct StatementResult {
   std::uint64_t row_count = 0;
   RowPage rows;
-  // For a cursor: the error of the row after `rows`, which only fetching that row reports.
-  std::shared_ptr<const Error> next_row_error;
 };
 
 // A prepared statement. Any number of sessions of one gateway thread may execute it at once.
@@ -88,8 +83,7 @@ struct PrepareEnvironment {
   // For a schema change: runs a statement on roles, owners or privileges as a part of it, and
   // returns the resulting catalog.
   std::function<Task<Catalog>(StatementContext&, ParsedStatement)> run_access_statement;
-  bool is_nested = false;        // It is a step of a schema change, which continues afterwards.
-  std::uint32_t process_id = 0;  // Of the session of a schema change.
+  bool is_nested = false;  // It is a step of a schema change, which continues afterwards.
 };
 
 // Binds and plans SELECT, INSERT, UPDATE, DELETE, CALL or EXPLAIN. A declared parameter type

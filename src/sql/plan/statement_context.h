@@ -52,8 +52,7 @@ class RoundRunner {
 class StatementContext : public RoundRunner {
  public:
   virtual SiteId get_home_site() const = 0;
-  // For decode_catalog(). A statement's sites are those of the Catalog that it was prepared with.
-  virtual const kv::Topology& get_initial_topology() const = 0;
+  virtual SiteId get_site_count() const = 0;
   virtual ClusterVersion get_cluster_version() const = 0;
   virtual Environment& get_environment() = 0;
   virtual DeferredChecks& get_deferred_checks() = 0;
@@ -98,9 +97,6 @@ class StatementContext : public RoundRunner {
   // Replaces the catalog with which the rest of this transaction is prepared. When the transaction
   // commits, the session must reload its shared catalog.
   virtual void set_transaction_catalog(std::shared_ptr<const Catalog> catalog) = 0;
-  // The transaction is about to lock the shared catalog, which a change of temporary objects does
-  // not.
-  virtual void record_catalog_lock() {}
 
   // True if this statement is all of its transaction: no BEGIN, and no other statement in its
   // batch. Such a statement may use autonomous transactions only, and then has no deadline.

@@ -1,6 +1,5 @@
 #include "sql/plan/write_completion.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
@@ -14,13 +13,10 @@
 #include <utility>
 #include <vector>
 
-#include "sql/expression/builtin_function.h"
-#include "sql/operators/key_table.h"
 #include "sql/operators/memory_grant.h"
 #include "sql/plan/deferred_checks.h"
-#include "sql/plan/gateway_operators.h"
-#include "sql/plan/row_routing.h"
 #include "sql/plan/site_read.h"
+#include "sql/plan/site_write.h"
 
 namespace interlock::sql {
 namespace {
@@ -29,40 +25,11 @@ namespace {
 // More keys are looked up together, and COMMIT follows.
 constexpr std::size_t max_direct_check_count = 64;
 
-// As in PostgreSQL, a key that goes from 1.0 to 1.00 has changed.
 bool has_equal_columns(const ChangedRow& change, std::span<const std::uint32_t> columns) {
   return !change.old_row.empty() && !change.new_row.empty() &&
          std::ranges::all_of(columns, [&](std::uint32_t column) {
-           return are_identical(change.old_row[column], change.new_row[column]);
+           return compare_values(change.old_row[column], change.new_row[column]) == 0;
          });
-}
-
-using KeyUpdates = std::vector<std::pair<Row, Row>>;  // Each old key with its new key.
-
-// Sites write their rows side by side, so a statement's `updates`, whose old keys differ, come in
-// any order. Returns them so that each key is left before it is taken: otherwise a cascade would
-// move some children twice. Throws Error if they exchange keys, which PostgreSQL refuses too.
-KeyUpdates sort_key_updates(KeyUpdates updates, const ForeignKey& foreign_key) {
-  absl::flat_hash_map<std::string, std::size_t> unsorted_indexes;
-  for (std::size_t index = 0; index < updates.size(); ++index)
-    unsorted_indexes.emplace(encode_key_values(updates[index].first), index);
-  KeyUpdates sorted;
-  for (const auto& update : updates) {
-    if (update.first.empty()) continue;
-    const std::string first_key = encode_key_values(update.first);
-    KeyUpdates chain;
-    std::string key = first_key;
-    while (const auto entry = unsorted_indexes.extract(key))
-      key =
-          encode_key_values(chain.emplace_back(std::exchange(updates[entry.mapped()], {})).second);
-    if (chain.size() > 1 && key == first_key) {
-      throw_error(error_code::unique_violation,
-                  "rows cannot exchange keys that foreign key \"{}\" cascades from",
-                  foreign_key.name);
-    }
-    std::move(chain.rbegin(), chain.rend(), std::back_inserter(sorted));
-  }
-  return sorted;
 }
 
 Task<> use_deferred_checks(StatementContext& context,
@@ -71,17 +38,20 @@ Task<> use_deferred_checks(StatementContext& context,
   co_return;
 }
 
-// One run of WriteCompletion::publish_changes().
-class Publication {
+// One run of WriteCompletion::complete_statement().
+class CompletionRun {
  public:
-  explicit Publication(Execution& execution) : execution_(execution), grant_(execution) {}
+  explicit CompletionRun(Execution& execution) : execution_(execution), grant_(execution) {}
 
   void add_change(const WriteCompletion::TablePlan& plan, const ChangedRow& change) {
     const std::size_t byte_count = estimate_row_bytes(change.new_row);
+    execution_.charge_row(byte_count);
     if (is_moved(*plan.table, change.old_row, change.new_row)) {
       reserve_memory(byte_count);
       const Value& site = change.new_row[plan.table->get_primary_key().columns.front()];
-      auto& [program, rows] = moves_[{plan.table->id, get_row_site(execution_, *plan.table, site)}];
+      auto& [program, rows] =
+          moves_[{plan.table->id,
+                  get_row_site(*plan.table, site, execution_.home_site, execution_.site_count)}];
       program = &plan.insert_program.value();
       rows.push_back(change.new_row);
     }
@@ -91,44 +61,6 @@ class Publication {
       key.add_change(change, changes);
       reserve_memory(std::max(byte_count, estimate_row_bytes(change.old_row)));
     }
-  }
-
-  void submit_writes() {
-    for (const auto& [destination, move] : moves_) {
-      SiteOperations operations(1, {destination.second});
-      move.program->build_operation({.rows = move.rows}, execution_.get_context().environment,
-                                    operations.front().operation);
-      execution_.submit_secondary(std::move(operations))->has_known_changes = true;
-    }
-    for (const auto& [index, entry] : entry_changes_)
-      entry.first->submit_changes(execution_, entry.second);
-  }
-
- private:
-  struct Move {
-    const Program* program = nullptr;
-    std::vector<Row> rows;
-  };
-
-  void reserve_memory(std::size_t byte_count) { grant_.grow(byte_count_ += byte_count); }
-
-  Execution& execution_;
-  MemoryGrant grant_;
-  std::size_t byte_count_ = 0;
-  // By table id and new site.
-  std::map<std::pair<std::uint64_t, SiteId>, Move> moves_;
-  // By table id and index position.
-  std::map<std::pair<std::uint64_t, std::uint32_t>,
-           std::pair<const GlobalKeyPlan*, GlobalKeyPlan::EntryChanges>>
-      entry_changes_;
-};
-
-// One run of WriteCompletion::complete_statement().
-class CompletionRun {
- public:
-  explicit CompletionRun(Execution& execution) : execution_(execution), grant_(execution) {}
-
-  void add_change(const WriteCompletion::TablePlan& plan, const ChangedRow& change) {
     for (const ForeignKeyPlan* key : plan.own_keys) {
       if (change.new_row.empty() || has_equal_columns(change, key->definition.columns)) continue;
       if (auto values = key->find_required_key(change.new_row))
@@ -139,15 +71,17 @@ class CompletionRun {
     }
   }
 
-  // Queues the actions that the changes since the last call require.
-  void submit_actions(const WriteCompletion& completion) {
-    const bool is_first_level = !has_run_action_;
+  // Queues the writes that the changes since the last call require.
+  void submit_writes() {
+    for (const auto& [destination, move] : std::exchange(moves_, {})) {
+      SiteOperations operations(1, {destination.second});
+      move.program->build_operation({.rows = move.rows}, execution_.get_context().environment,
+                                    operations.front().operation);
+      execution_.submit_secondary(std::move(operations));
+    }
+    for (const auto& [index, entry] : std::exchange(entry_changes_, {}))
+      entry.first->submit_changes(execution_, entry.second);
     for (Work& work : work_) {
-      // An action must find the rows that the previous one has moved to other sites.
-      if (std::exchange(may_have_moved_rows_, false)) completion.publish_changes(execution_);
-      const ForeignKey& definition = work.plan->definition;
-      if (is_first_level && definition.update_action == ReferentialAction::cascade)
-        work.updated_keys = sort_key_updates(std::move(work.updated_keys), definition);
       if (!work.deleted_keys.empty())
         submit_action(work.plan->delete_program.value(), std::exchange(work.deleted_keys, {}));
       // In the order of the parent's updates, because one may take the key that another has left.
@@ -182,7 +116,12 @@ class CompletionRun {
     KeySet removed_keys;     // The parent has lost them, but may have regained them.
     KeySet restricted_keys;  // No child may have them.
     KeySet deleted_keys;
-    KeyUpdates updated_keys;
+    std::vector<std::pair<Row, Row>> updated_keys;
+  };
+
+  struct Move {
+    const Program* program = nullptr;
+    std::vector<Row> rows;
   };
 
   Work& get_work(const ForeignKeyPlan& plan) {
@@ -226,11 +165,6 @@ class CompletionRun {
     execution_.forget_reads();
     action.submit(execution_, keys, parameters);
     const Program& program = action.get_program();
-    may_have_moved_rows_ |=
-        program.get_table().fixed_site == 0 &&
-        std::ranges::count(program.get_definition().assignments,
-                           program.get_table().get_primary_key().columns.front(),
-                           &Assignment::column) != 0;
     execution_.awaits_changed_rows |=
         ChangeReporter(program.get_table(), program.get_definition()).runs_at_site();
   }
@@ -261,17 +195,21 @@ class CompletionRun {
   MemoryGrant grant_;
   std::size_t byte_count_ = 0;
   std::vector<Work> work_;
+  std::map<std::pair<std::uint64_t, SiteId>, Move> moves_;  // By table id and new site.
+                                                            // By table id and index position.
+  std::map<std::pair<std::uint64_t, std::uint32_t>,
+           std::pair<const GlobalKeyPlan*, GlobalKeyPlan::EntryChanges>>
+      entry_changes_;
   bool has_run_action_ = false;
-  bool may_have_moved_rows_ = false;
 };
 
 // A write queues all of its operations when it starts.
 class Completion final : public Operator, public CountedWrite {
  public:
-  Completion(OperatorPointer input, CompletionScope scope, CompletionPoint point,
-             bool awaits_reports)
+  Completion(OperatorPointer input, std::shared_ptr<const WriteCompletion> completion,
+             CompletionPoint point, bool awaits_reports)
       : input_(std::move(input)),
-        scope_(std::move(scope)),
+        completion_(std::move(completion)),
         point_(point),
         awaits_reports_(awaits_reports),
         counted_write_(awaits_reports ? nullptr : dynamic_cast<const CountedWrite*>(input_.get())) {
@@ -280,19 +218,18 @@ class Completion final : public Operator, public CountedWrite {
   void discard_rows(Frame& frame) const override { input_->discard_rows(frame); }
 
   SiteOperations build_operations(const EvaluationContext& context, SiteId home_site,
-                                  const SiteMap& sites) const override {
+                                  SiteId site_count) const override {
     if (counted_write_ == nullptr) return {};
-    return counted_write_->build_operations(context, home_site, sites);
+    return counted_write_->build_operations(context, home_site, site_count);
   }
 
  private:
   Continuation start_inputs(Frame& frame) const override {
     Execution& execution = Execution::from(frame);
-    if (point_ == CompletionPoint::before_input) scope_.complete_statement(execution);
+    if (point_ == CompletionPoint::before_input) completion_->complete_statement(execution);
     const Continuation continuation = input_->start(frame);
     execution.awaits_changed_rows |= awaits_reports_;
-    if (point_ == CompletionPoint::later_with_moves) scope_.completion->publish_changes(execution);
-    if (point_ == CompletionPoint::after_input) scope_.complete_statement(execution);
+    if (point_ == CompletionPoint::after_input) completion_->complete_statement(execution);
     return continuation;
   }
 
@@ -301,40 +238,10 @@ class Completion final : public Operator, public CountedWrite {
   }
 
   OperatorPointer input_;
-  CompletionScope scope_;
+  std::shared_ptr<const WriteCompletion> completion_;
   CompletionPoint point_;
   bool awaits_reports_;
   const CountedWrite* counted_write_;
-};
-
-class RowByRowChecks final : public UnaryOperator {
- public:
-  RowByRowChecks(OperatorPointer input, CompletionScope scope, CompletionPoint point,
-                 ColumnIds upsert_key)
-      : UnaryOperator(std::move(input), Continuation::more_rounds),
-        scope_(std::move(scope)),
-        point_(point),
-        upsert_key_(std::move(upsert_key)) {}
-
- private:
-  bool produce_rows(Frame& frame, RowConsumer consumer) const override {
-    KeyTable written_keys;
-    MemoryGrant grant(frame);
-    const bool is_complete = input_->run(frame, [&] {
-      if (upsert_key_.empty() || frame.is_dry_run) return consumer();
-      std::string key;
-      frame.append_key(upsert_key_, key);
-      if (!written_keys.insert_key(key).is_new) throw_repeated_upsert();
-      grant.grow(written_keys.get_byte_count());
-      return consumer();
-    });
-    if (point_ != CompletionPoint::later) scope_.complete_statement(Execution::from(frame));
-    return is_complete;
-  }
-
-  CompletionScope scope_;
-  CompletionPoint point_;
-  ColumnIds upsert_key_;
 };
 
 }  // namespace
@@ -368,61 +275,34 @@ const WriteCompletion::TablePlan& WriteCompletion::add_table(
   return plan;
 }
 
-void WriteCompletion::visit_changes(
-    Execution& execution, std::string_view changes,
-    absl::FunctionRef<void(const TablePlan&, const ChangedRow&)> visitor) const {
-  ChangedRow change;
-  while (!changes.empty()) {
-    consume_changed_row(changes, change);
-    execution.charge_row(estimate_row_bytes(change.new_row));
-    visitor(tables_.at(change.table_id), change);
-  }
-}
-
-void WriteCompletion::publish_changes(Execution& execution) const {
+void WriteCompletion::complete_statement(Execution& execution) const {
   if (!execution.awaits_changed_rows && execution.changed_rows.empty()) return;
-  if (execution.is_probing) throw ProbeInterruption();
-  if (execution.awaits_changed_rows) execution.wait_for_queue();
-  execution.awaits_changed_rows = false;
-  const std::string changes = std::exchange(execution.changed_rows, {});
-  Publication publication(execution);
-  visit_changes(execution, changes, std::bind_front(&Publication::add_change, &publication));
-  publication.submit_writes();
-  execution.unchecked_rows += changes;
-}
-
-void WriteCompletion::complete_statement(Execution& execution, std::size_t offset) const {
-  publish_changes(execution);
-  std::string& changes = execution.unchecked_rows;
-  if (changes.size() <= offset) return;
   CompletionRun run(execution);
-  while (changes.size() > offset) {
-    visit_changes(execution, std::string_view(changes).substr(offset),
-                  std::bind_front(&CompletionRun::add_change, &run));
-    changes.resize(offset);
-    run.submit_actions(*this);
-    publish_changes(execution);
-  }
+  do {
+    if (execution.awaits_changed_rows) execution.wait_for_queue();
+    execution.awaits_changed_rows = false;
+    const std::string changes = std::exchange(execution.changed_rows, {});
+    ChangedRow change;
+    for (std::string_view unread = changes; !unread.empty();) {
+      consume_changed_row(unread, change);
+      run.add_change(tables_.at(change.table_id), change);
+    }
+    run.submit_writes();
+  } while (execution.awaits_changed_rows || !execution.changed_rows.empty());
   run.check_keys();
 }
 
-void CompletionScope::complete_statement(Execution& execution) const {
-  completion->complete_statement(
-      execution, outer_changes_column ? execution.values[*outer_changes_column].get_integer() : 0);
-}
-
 void complete_counted_insert(const WriteCompletion::TablePlan& plan, const Row& row,
-                             Environment& environment, SiteId home_site, const SiteMap& sites,
+                             Environment& environment, SiteId home_site, SiteId site_count,
                              SiteOperations& operations) {
   for (const GlobalKeyPlan& key : plan.global_keys) {
     GlobalKeyPlan::EntryChanges changes;
     key.add_change({.new_row = row}, changes);
-    std::ranges::move(key.build_insertions(changes, environment, sites),
-                      std::back_inserter(operations));
+    std::ranges::move(key.build_insertions(changes, environment), std::back_inserter(operations));
   }
   for (const ForeignKeyPlan* key : plan.own_keys) {
     if (const std::optional<Row> values = key->find_required_key(row)) {
-      operations.push_back(key->build_check(*values, environment, home_site, sites));
+      operations.push_back(key->build_check(*values, environment, home_site, site_count));
     }
   }
 }
@@ -431,11 +311,12 @@ std::vector<SiteId> find_conflict_sites(Execution& execution,
                                         const WriteCompletion::TablePlan& plan,
                                         std::optional<std::uint32_t> arbiter_position,
                                         std::span<const Row> rows) {
-  plan.completion->publish_changes(execution);  // The entries must match the rows.
+  plan.completion->complete_statement(execution);  // The entries must match the rows.
   std::vector<SiteId> own_sites;
   for (const Row& row : rows) {
-    own_sites.push_back(
-        get_row_site(execution, *plan.table, row[plan.table->get_primary_key().columns.front()]));
+    own_sites.push_back(get_row_site(*plan.table,
+                                     row[plan.table->get_primary_key().columns.front()],
+                                     execution.home_site, execution.site_count));
   }
   std::vector<SiteId> sites = own_sites;
   for (const GlobalKeyPlan& key : plan.global_keys) {
@@ -465,22 +346,11 @@ std::vector<SiteId> find_conflict_sites(Execution& execution,
   return sites;
 }
 
-OperatorPointer add_routine_entry(OperatorPointer call, CompletionScope scope) {
-  return add_preparation(std::move(call), [scope = std::move(scope)](Execution& execution) {
-    scope.completion->publish_changes(execution);
-    execution.values[scope.outer_changes_column.value()] = Value(execution.unchecked_rows.size());
-  });
-}
-
-OperatorPointer add_row_by_row_checks(OperatorPointer input, CompletionScope scope,
-                                      CompletionPoint point, ColumnIds upsert_key) {
-  return std::make_unique<RowByRowChecks>(std::move(input), std::move(scope), point,
-                                          std::move(upsert_key));
-}
-
-OperatorPointer add_completion(OperatorPointer input, CompletionScope scope, CompletionPoint point,
-                               bool awaits_reports) {
-  return std::make_unique<Completion>(std::move(input), std::move(scope), point, awaits_reports);
+OperatorPointer add_completion(OperatorPointer input,
+                               std::shared_ptr<const WriteCompletion> completion,
+                               CompletionPoint point, bool awaits_reports) {
+  return std::make_unique<Completion>(std::move(input), std::move(completion), point,
+                                      awaits_reports);
 }
 
 }  // namespace interlock::sql

@@ -15,14 +15,12 @@ namespace {
 
 // Localizes an expression of ON CONFLICT DO UPDATE, in which the proposed row follows the table's.
 void convert_conflict_expression(Expression& expression, const logical::Insert& insert,
-                                 SubqueryExtractor& subqueries, bool is_lazy) {
+                                 SubqueryExtractor& subqueries) {
   const TableColumns excluded{insert.table, insert.first_excluded_column};
   const auto is_row_column = [&](ColumnId id) {
     return insert.contains(id) || excluded.contains(id);
   };
-  refuse_if(is_lazy
-                ? !subqueries.extract_guarded(expression, is_row_column)
-                : !subqueries.extract(expression, is_row_column, SubqueryExtractor::Policy::forced),
+  refuse_if(!subqueries.extract(expression, is_row_column, SubqueryExtractor::Policy::forced),
             "a correlated subquery or a volatile call in ON CONFLICT DO UPDATE");
   rewrite_nodes(expression, [&](Expression& node) {
     if (node.kind != ExpressionKind::column) return;
@@ -86,16 +84,6 @@ bool locks_counter_in_scan(const LogicalNode& write) {
   const auto& modify = *write.get_if<logical::Modify>();
   return find_pipeline_source(write.inputs[0], false).get_if<logical::Scan>()->is_for_update &&
          !estimate_update_access(modify).adds.empty();
-}
-
-// Returns the write of `statement` below its RETURNING and its triggers, or null for a query.
-const LogicalNode* find_own_write(const LogicalNode& statement) {
-  if (find_written_table(statement) != nullptr) return &statement;
-  if (statement.get_if<logical::Call>() != nullptr) return nullptr;
-  for (const LogicalNode& input : statement.inputs) {
-    if (const LogicalNode* write = find_own_write(input)) return write;
-  }
-  return nullptr;
 }
 
 }  // namespace
@@ -163,43 +151,14 @@ OperatorPointer GatewayCompiler::place_write(const LogicalNode& node, const Dema
     if (!placed) placed = compile_keyed_modify(write, returning);
     if (!keeps_reservation) placed = add_write_fragment(write, returning, std::move(placed));
   }
-  const auto entry = completion_points_.find(&write);
-  if (entry != completion_points_.end() || completion != nullptr) {
-    CompletionPoint point =
-        entry != completion_points_.end() ? entry->second : CompletionPoint::after_input;
-    if (point == CompletionPoint::later && insert == nullptr &&
-        may_move_rows(*write.get_if<logical::Modify>())) {
-      point = CompletionPoint::later_with_moves;
-    }
-    placed =
-        add_completion(std::move(placed), get_completion_scope(), point, reporter.runs_at_site());
+  const auto point = completion_points_.find(&write);
+  if (point != completion_points_.end() || completion != nullptr) {
+    placed = add_completion(
+        std::move(placed), completion_,
+        point != completion_points_.end() ? point->second : CompletionPoint::after_input,
+        reporter.runs_at_site());
   }
   return subqueries.add_subqueries(std::move(placed));
-}
-
-OperatorPointer GatewayCompiler::place_row_by_row_write(const LogicalNode& node,
-                                                        const Demand& demand) {
-  if (node.get_if<logical::Join>() == nullptr || node.inputs[1].get_if<logical::Limit>() == nullptr)
-    return nullptr;
-  const LogicalNode& write = node.inputs[1].inputs[0];
-  const TableColumns* target = find_written_table(write);
-  if (target == nullptr) return nullptr;
-  const Table& table = *target->table;
-  // A row may refer to a later row, so the join completes the statement in place of `write`.
-  const CompletionPoint point = std::exchange(
-      completion_points_.try_emplace(&write, CompletionPoint::after_input).first->second,
-      CompletionPoint::later);
-  ColumnIds upsert_key;
-  Demand join_demand = demand;
-  if (const auto* insert = write.get_if<logical::Insert>();
-      insert != nullptr && insert->conflict_action == ConflictAction::do_update) {
-    for (const std::uint32_t position : table.get_primary_key().columns)
-      join_demand.columns.insert(upsert_key.emplace_back(insert->first_column + position));
-  }
-  OperatorPointer join = compile_node(node, join_demand);
-  completion_points_[&write] = point;  // An alternative may compile it again.
-  return add_row_by_row_checks(std::move(join), get_completion_scope(), point,
-                               std::move(upsert_key));
 }
 
 void GatewayCompiler::find_completion_points(const LogicalNode& node, bool is_in_common_table) {
@@ -212,9 +171,9 @@ void GatewayCompiler::find_completion_points(const LogicalNode& node, bool is_in
   }
   const LogicalNode* body = &node;
   while (body->get_if<logical::With>() != nullptr) body = &body->inputs[1];
-  const LogicalNode* write = find_own_write(*body);
-  if (write != nullptr) {
-    completion_points_[write] = CompletionPoint::after_input;
+  const LogicalNode& source = find_pipeline_source(*body, false);
+  if (find_written_table(source) != nullptr) {
+    completion_points_[&source] = CompletionPoint::after_input;
   } else {
     completion_points_[body] = CompletionPoint::before_input;
   }
@@ -226,7 +185,7 @@ void GatewayCompiler::find_completion_points(const LogicalNode& node, bool is_in
   // A WITH query that nothing reads runs after all of `node.inputs[1]`, so it is the last write.
   for (const LogicalNode* inner = &node; inner != body; inner = &inner->inputs[1])
     completion_points_.erase(&inner->inputs[1]);
-  if (write != nullptr) completion_points_[write] = CompletionPoint::later;
+  if (find_written_table(source) != nullptr) completion_points_[&source] = CompletionPoint::later;
   completion_points_[&node] = CompletionPoint::after_input;
 }
 
@@ -239,8 +198,7 @@ OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returni
   visit_expressions(definition, [&](Expression& expression) {
     refuse_if(has_subquery_with_side_effects(get_plan(), expression),
               "a volatile call in ON CONFLICT DO UPDATE");
-    convert_conflict_expression(expression, insert, subqueries,
-                                subquery_timing_ == SubqueryTiming::lazy);
+    convert_conflict_expression(expression, insert, subqueries);
   });
   definition.outputs = std::move(returning.outputs);
 
@@ -284,8 +242,7 @@ OperatorPointer GatewayCompiler::place_series_insert(const LogicalNode& node,
   const TableColumns number{std::make_shared<const Table>(Table{.columns = {Column()}}),
                             series->column};
   SubqueryExtractor subqueries(*this);
-  if (!pipeline.is_valid() || std::ranges::any_of(definition.series_columns, reads_clock) ||
-      !convert_list(conditions, number, subqueries) ||
+  if (!pipeline.is_valid() || !convert_list(conditions, number, subqueries) ||
       !convert_list(definition.series_columns, number, subqueries)) {
     return nullptr;
   }
@@ -304,8 +261,7 @@ OperatorPointer GatewayCompiler::place_series_insert(const LogicalNode& node,
 OperatorPointer GatewayCompiler::add_write_fragment(const LogicalNode& node,
                                                     const Returning& returning,
                                                     OperatorPointer alternative) {
-  if (const TreeSummary whole = summarize(node);
-      returning.passes_input_columns || whole.scans.size() < 2 || whole.reads_clock) {
+  if (returning.passes_input_columns || summarize(node).scans.size() < 2) {
     return alternative;
   }
   const auto& modify = *node.get_if<logical::Modify>();
@@ -323,8 +279,8 @@ OperatorPointer GatewayCompiler::add_write_fragment(const LogicalNode& node,
   if (!project.columns.empty()) root = make_logical_node(std::move(project), std::move(root));
   TreeSummary summary = summarize(root);
   std::optional<std::vector<Expression>> sites =
-      has_one_site_ ? std::vector{make_constant(Value(1), TypeId::integer)}
-                    : find_required_sites(get_plan(), root, nullptr, summary.free_columns);
+      site_count_ == 1 ? std::vector{make_constant(Value(1), TypeId::integer)}
+                       : find_required_sites(get_plan(), root, nullptr, summary.free_columns);
   if (summary.needs_gateway || !sites || sites->empty()) return alternative;
 
   const ColumnSet outputs = get_output_set(root);
@@ -364,10 +320,6 @@ OperatorPointer GatewayCompiler::place_modify(const LogicalNode& node, const Ret
   }
   if (!pipeline.is_valid()) return nullptr;
   SiteReadPlan plan = plan_read(*scan, std::move(conditions), {});
-  if (!plan.path.selects_unique_keys() &&
-      std::ranges::any_of(definition.assignments, reads_clock, &Assignment::value)) {
-    return nullptr;
-  }
   plan.columns = returning.columns;
   plan.allows_paging = false;
   return subqueries.add_subqueries(make_program_read(std::move(plan), std::move(definition)));
@@ -387,7 +339,7 @@ OperatorPointer GatewayCompiler::compile_keyed_modify(const LogicalNode& node,
   Demand demand{std::move(returning.input_columns)};
   const auto needs_gateway = [&](const Expression& value) {
     // An assignment must not fail for a row that the site's conditions reject.
-    return has_subquery(value) || reads_clock(value) ||
+    return has_subquery(value) ||
            (modify.conditions.empty() && std::ranges::any_of(find_columns(value), is_other_input));
   };
   visit_inputs(definition, [&](Expression& expression) {

@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <ranges>
 #include <utility>
 #include <vector>
 
@@ -57,76 +56,12 @@ std::optional<Subquery> make_site_lookup(LogicalPlan& plan, const logical::Scan&
                   .result = make_column(entries.first_column + values.size(), TypeId::integer)};
 }
 
-// Returns the one of `conditions` that is `column IN (...)` or `column = ANY (...)`, or null.
-const Expression* find_value_list(const Conditions& conditions, const Expression& column) {
-  const auto found = std::ranges::find_if(conditions, [&](const Expression& condition) {
-    return (condition.kind == ExpressionKind::in_list ||
-            condition.kind == ExpressionKind::in_array) &&
-           condition.arguments.front() == column && !is_volatile(condition) &&
-           !has_subquery(condition) &&
-           std::ranges::none_of(condition.arguments | std::views::drop(1),
-                                [](const Expression& value) {
-                                  return contains_kind(value, ExpressionKind::column);
-                                });
-  });
-  return found == conditions.end() ? nullptr : &*found;
-}
-
-// Returns a subquery for the site of all rows in a list of keys. Its value is NULL unless that is
-// one site, and `home_site` has all their entries, as it does for the identity values that it has
-// handed out. Asking other sites for entries would take as long as asking them for the rows.
-std::optional<Subquery> make_list_lookup(LogicalPlan& plan, const logical::Scan& scan,
-                                         const Index& index, const Conditions& conditions,
-                                         Expression home_site) {
-  if (!index.is_global() || index.global_site_count == 1 || index.state != IndexState::ready ||
-      !index.is_plain() || index.columns.size() != 1 ||
-      scan.table->columns[index.columns.front()].identity == Identity::none) {
-    return std::nullopt;
-  }
-  const Expression* list = find_value_list(conditions, index.list_keys(*scan.table).front());
-  if (list == nullptr) return std::nullopt;
-
-  // The columns of an entry are its own site, the key, and the site of the row.
-  const std::shared_ptr<const Table> table = get_entry_table(*plan.catalog, index);
-  const logical::Scan entries{{table, plan.allocate_columns(table->columns.size())}};
-  const auto get_entry_column = [&](std::uint32_t position) {
-    return make_column(entries.first_column + position, table->columns[position].type);
-  };
-  Conditions filter = {make_call("=", get_entry_column(0), std::move(home_site)), *list};
-  filter.back().arguments.front() = get_entry_column(1);
-
-  logical::Group group;
-  const auto add_aggregate = [&](std::string_view name) {
-    group.aggregates.push_back(make_aggregate(name, {get_entry_column(2)}));
-    return make_column(group.results.emplace_back(plan.allocate_columns()),
-                       group.aggregates.back().type);
-  };
-  const Expression entry_count = add_aggregate("count");
-  const Expression first_site = add_aggregate("min");
-  const Expression last_site = add_aggregate("max");
-  const Expression key_count =
-      list->kind == ExpressionKind::in_array
-          ? make_call("cardinality", {list->arguments.back()})
-          : make_constant(Value(list->arguments.size() - 1), TypeId::bigint);
-  return Subquery{.query = make_logical_node(
-                      std::move(group), make_filter(make_logical_node(entries), std::move(filter))),
-                  .result = make_case({make_and({make_call("=", entry_count, key_count),
-                                                 make_call("=", first_site, last_site)}),
-                                       first_site, make_constant(Value(), first_site.type)})};
-}
-
 }  // namespace
 
-void route_by_global_keys(LogicalPlan& plan, const SessionFunction* home_site_function) {
+void route_by_global_keys(LogicalPlan& plan) {
   std::vector<Subquery> lookups;
-  const auto refer_to_next_lookup = [&] {
-    return Expression{ExpressionKind::subquery, TypeId::integer,
-                      static_cast<std::uint32_t>(plan.subqueries.size() + lookups.size())};
-  };
   std::vector<LogicalNode*> filters;
-  std::size_t scan_count = 0;
   visit_tree_and_subqueries(plan, plan.root, [&](LogicalNode& node) {
-    scan_count += node.get_if<logical::Scan>() != nullptr ? 1 : 0;
     auto* filter = node.get_if<logical::Filter>();
     const auto* scan = filter != nullptr && !node.inputs.empty()
                            ? node.inputs[0].get_if<logical::Scan>()
@@ -152,24 +87,13 @@ void route_by_global_keys(LogicalPlan& plan, const SessionFunction* home_site_fu
           return uses_any(condition, {site.index});
         }))
       continue;
-    const std::size_t condition_count = conditions.size();
     for (const Index& index : scan.table->indexes) {
       std::optional<Subquery> lookup = make_site_lookup(plan, scan, index, local_conditions);
       if (!lookup) continue;
-      conditions.push_back(make_call("=", site, refer_to_next_lookup()));
-      lookups.push_back(std::move(*lookup));
-      break;
-    }
-    // Only the gateway knows the home site, so the lookup would keep a join from running at a site.
-    if (conditions.size() > condition_count || scan_count > 1 || home_site_function == nullptr)
-      continue;
-    for (const Index& index : scan.table->indexes) {
-      std::optional<Subquery> lookup =
-          make_list_lookup(plan, scan, index, local_conditions, refer_to_next_lookup());
-      if (!lookup) continue;
-      lookups.push_back(
-          {.use = SubqueryUse::session_function, .function = home_site_function, .is_call = true});
-      conditions.push_back(make_call("=", site, make_coalesce({refer_to_next_lookup(), site})));
+      conditions.push_back(
+          make_call("=", site,
+                    {ExpressionKind::subquery, TypeId::integer,
+                     static_cast<std::uint32_t>(plan.subqueries.size() + lookups.size())}));
       lookups.push_back(std::move(*lookup));
       break;
     }

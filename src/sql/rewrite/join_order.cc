@@ -4,7 +4,6 @@
 #include <limits>
 #include <numeric>
 
-#include "sql/logical/join_limits.h"
 #include "sql/rewrite/estimation.h"
 
 namespace interlock::sql {
@@ -110,12 +109,7 @@ class JoinOrderer {
 
     Step step{index, {std::clamp(left.row_count * match_count, 0.5, 1e100), left.cost}};
     step.estimate.cost += step.estimate.row_count;
-    // Only an unfiltered input has a certain size. After a filter, few searches may remain.
-    const bool must_hash =
-        joined_count_ == 1 &&
-        left.row_count >= std::max<double>(logical::min_hashing_left_row_count, 0.99 * left.cost) &&
-        info.estimate.cost <= logical::scanned_rows_per_lookup * left.row_count;
-    if (info.is_lateral || (right.cost < info.estimate.cost && !must_hash)) {
+    if (info.is_lateral || right.cost < info.estimate.cost) {
       step.estimate.cost += left.row_count * (lookup_cost + right.cost);
       return step;
     }

@@ -39,8 +39,7 @@ void add_row_counts(LogicalPlan& plan, const RowCountEstimator& estimate_row_cou
 
 }  // namespace
 
-void rewrite_plan(LogicalPlan& plan, const RowCountEstimator& estimate_row_count,
-                  const SessionFunction* home_site_function) {
+void rewrite_plan(LogicalPlan& plan, const RowCountEstimator& estimate_row_count) {
   check_depth(plan.root, 0);
   for (const Subquery& subquery : plan.subqueries) check_depth(subquery.query, 0);
   write_row_by_row(plan);
@@ -52,7 +51,7 @@ void rewrite_plan(LogicalPlan& plan, const RowCountEstimator& estimate_row_count
   push_conditions_and_limits(plan);
   limit_extreme_aggregates(plan);
   hoist_reads_before_writes(plan);
-  route_by_global_keys(plan, home_site_function);
+  route_by_global_keys(plan);
 }
 
 }  // namespace interlock::sql

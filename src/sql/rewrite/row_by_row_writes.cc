@@ -8,31 +8,16 @@
 namespace interlock::sql {
 namespace {
 
-// The check of a foreign key reads its parent too.
-bool reads_table(LogicalPlan& plan, LogicalNode& call, const Table& table) {
-  bool is_found = false;
-  visit_tree_and_subqueries(plan, call, [&](const LogicalNode& node) {
-    if (const auto* scan = node.get_if<logical::Scan>()) is_found |= scan->table->id == table.id;
-    if (const TableColumns* target = find_written_table(node))
-      is_found |=
-          std::ranges::count(target->table->foreign_keys, table.id, &ForeignKey::parent_id) != 0;
-  });
-  return is_found;
-}
-
 // Ignores conditions. Their results would depend on the order of the rows, and WHERE id = f() would
 // have to visit every row.
 bool has_call_that_reads(LogicalPlan& plan, LogicalNode& tree, const Table& table) {
   bool is_found = false;
   visit_tree(tree, [&](LogicalNode& node) {
     if (node.get_if<logical::Filter>() != nullptr) return;
-    const auto* call = node.get_if<logical::Call>();
-    is_found = is_found || (call != nullptr && call->is_trigger && call->is_volatile &&
-                            reads_table(plan, node, table));
     visit_subquery_expressions(node, [&](const Expression& expression) {
       Subquery& subquery = plan.subqueries[expression.index];
       is_found = is_found || (subquery.is_call && expression.value.is_true() &&
-                              reads_table(plan, subquery.query, table));
+                              find_effects(plan, subquery.query).read_tables.contains(table.id));
     });
   });
   return is_found;
@@ -70,36 +55,15 @@ std::optional<LogicalNode> split_insert(LogicalPlan& plan, LogicalNode& node) {
 std::optional<LogicalNode> split_modify(LogicalPlan& plan, LogicalNode& node) {
   auto& modify = *node.get_if<logical::Modify>();
   LogicalNode& input = node.inputs.front();
-  logical::Scan* scan = nullptr;
-  bool has_join = false;
-  bool has_trigger = false;
-  visit_tree(input, [&](LogicalNode& member) {
-    auto* candidate = member.get_if<logical::Scan>();
-    if (candidate != nullptr && candidate->first_column == modify.first_column) scan = candidate;
-    has_join |= member.get_if<logical::Join>() != nullptr;
-    has_trigger |=
-        member.get_if<logical::Call>() != nullptr && member.get_if<logical::Call>()->is_trigger;
-  });
+  auto* filter = input.get_if<logical::Filter>();
+  // A join may produce a row twice.
+  auto* scan = (filter != nullptr ? input.inputs.front() : input).get_if<logical::Scan>();
   if (scan == nullptr) return std::nullopt;
   const logical::Scan target = *scan;
   const ColumnId first_copy = scan->first_column =
       plan.allocate_columns(scan->table->columns.size());
-  // A join may produce a row twice, but the input of a trigger is free of duplicates already.
-  if (has_join && !has_trigger) {
-    input =
-        keep_one_match(make_filter(std::move(input), std::exchange(modify.conditions, {})), target);
-  }
   const auto use_copy = [&](Expression& value) { move_columns(value, target, first_copy); };
-  const auto use_copied_id = [&](ColumnId& id) {
-    if (target.contains(id)) id += first_copy - target.first_column;
-  };
-  visit_tree(input, [&](LogicalNode& member) {
-    visit_expressions(member, use_copy);
-    if (auto* unique = member.get_if<logical::Unique>())
-      std::ranges::for_each(unique->columns, use_copied_id);
-    if (auto* sort = member.get_if<logical::Sort>())
-      std::ranges::for_each(sort->keys, use_copied_id, &SortKey::column);
-  });
+  if (filter != nullptr) std::ranges::for_each(filter->conditions, use_copy);
 
   Conditions key;
   for (const std::uint32_t position : target.table->get_primary_key().columns) {
@@ -145,7 +109,7 @@ void rewrite_tree(LogicalPlan& plan, LogicalNode& node) {
 
 void write_row_by_row(LogicalPlan& plan) {
   for (Subquery& subquery : plan.subqueries) rewrite_tree(plan, subquery.query);
-  rewrite_tree(plan, plan.root);
+  if (!plan.subqueries.empty()) rewrite_tree(plan, plan.root);
 }
 
 }  // namespace interlock::sql

@@ -141,9 +141,8 @@ std::shared_ptr<const Statement> prepare_access_statement(const ParsedStatement&
 }
 
 PrepareEnvironment make_schema_environment(Session& session) {
-  PrepareEnvironment environment = make_prepare_environment(session);
+  PrepareEnvironment environment = make_prepare_environment(session.get_catalog());
   environment.role = session.get_authorization().get_current_role();
-  environment.process_id = session.get_process_id();
   environment.run_access_statement = std::bind_front(run_nested_statement, std::ref(session));
   return environment;
 }

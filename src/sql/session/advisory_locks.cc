@@ -29,8 +29,6 @@ constexpr Duration renewal_interval = 5s;
 // The rest of a lease covers the longest commit, and the difference between the nodes' clocks.
 constexpr Duration trusted_duration = 25s;
 constexpr Duration poll_interval = 50ms;
-// How long pg_try_advisory_lock() waits for the release of a holder that is ending.
-constexpr Duration ending_timeout = 2s;
 constexpr std::size_t max_lock_count = 1000;
 constexpr int max_release_attempt_count = 20;
 
@@ -46,22 +44,20 @@ class AdvisoryLease {
  public:
   using Action = AdvisoryLockRequest::Action;
 
-  AdvisoryLease(Engine& engine, SiteId key_site, AdvisoryLockRequest request)
-      : engine_(engine), key_site_(key_site), request_(std::move(request)) {}
+  AdvisoryLease(Engine& engine, SiteId site, AdvisoryLockRequest request)
+      : engine_(engine), site_(site), request_(std::move(request)) {}
 
   // The whole life of a lock. It tries until `deadline`, or without `should_wait` until a site
-  // answers that a holder is not ending.
+  // answers.
   static Task<> run(std::shared_ptr<AdvisoryLease> lease, bool should_wait, TimePoint deadline) {
     AdvisoryLease& self = *lease;
-    const TimePoint ending_deadline = self.engine_.environment.get_time() + ending_timeout;
     bool may_hold = false;
     std::optional<bool> is_granted;
     while (true) {
       is_granted = co_await self.send_request(Action::acquire);
       may_hold = is_granted.value_or(true);
-      const TimePoint now = self.engine_.environment.get_time();
-      const bool waits = should_wait || (self.is_behind_ending_holder_ && now < ending_deadline);
-      if (is_granted == true || (is_granted && !waits) || self.is_released_ || now >= deadline)
+      if (is_granted == true || (is_granted && !should_wait) || self.is_released_ ||
+          self.engine_.environment.get_time() >= deadline)
         break;
       co_await self.sleep_for(poll_interval);
     }
@@ -69,21 +65,15 @@ class AdvisoryLease {
     self.on_answer();
     while (self.is_held_ && !self.is_released_) {
       co_await self.sleep_for(is_granted ? renewal_interval : 10 * poll_interval);
-      if (self.is_released_) break;
-      const bool is_ending = self.request_.is_ending;
-      is_granted = co_await self.send_request(Action::renew);
+      if (!self.is_released_) is_granted = co_await self.send_request(Action::renew);
       self.is_held_ = is_granted.value_or(true);
-      if (is_ending && is_granted) self.report_end();
     }
     for (int count = 0; may_hold && count < max_release_attempt_count; ++count) {
       if (count > 0) co_await self.sleep_for(poll_interval);
       may_hold = !(co_await self.send_request(Action::release)).has_value();
     }
-    self.report_end();
-  }
-
-  SiteId get_site() const {
-    return engine_.catalog_cache.get_catalog()->get_topology().get_serving_site(key_site_);
+    self.has_ended = true;
+    self.on_end();
   }
 
   bool is_valid() const {
@@ -92,53 +82,35 @@ class AdvisoryLease {
 
   void request_release() {
     is_released_ = true;
-    end_sleep();
-  }
-  void announce_release() {
-    request_.is_ending = true;
-    end_sleep();
+    if (const auto wake = std::exchange(wake_, nullptr)) wake();
   }
 
   std::function<void()> on_answer;
   std::function<void()> on_end = [] {};
-  bool has_ended = false;  // It is released, or its site knows that it will be.
+  bool has_ended = false;
 
  private:
-  void end_sleep() {
-    if (const auto wake = std::exchange(wake_, nullptr)) wake();
-  }
-  void report_end() {
-    if (!std::exchange(has_ended, true)) on_end();
-  }
-
   // Returns nullopt if the outcome is unknown.
   Task<std::optional<bool>> send_request(Action action) {
     const TimePoint start_time = engine_.environment.get_time();
     request_.action = action;
-    request_.site = get_site();
     request_.current_time = to_timestamp(engine_.environment.get_wall_time());
     request_.expiry_time = request_.current_time + lease_duration / 1us;
     proto::Round round;
     round.set_commit(true);
     proto::Part& part = *round.add_parts();
-    part.set_site(request_.site);
+    part.set_site(site_);
     *part.add_operations() = make_advisory_lock_operation(request_);
     const Future<Result<proto::RoundResult>> finished;
     const std::unique_ptr<kv::Transaction> transaction = engine_.transactions.begin_transaction(0);
     transaction->run_round(std::move(round), finished.get_resolver());
     const Result<proto::RoundResult> result = co_await finished;
-    if (!result.has_value() || result->parts(0).has_error()) {
-      const std::string& code =
-          result.has_value() ? result->parts(0).error().code() : result.error().code;
-      if (code == error_code::stale_catalog) co_await reload_catalog(engine_);
-      co_return std::nullopt;
-    }
+    if (!result.has_value() || result->parts(0).has_error()) co_return std::nullopt;
     renewal_time_ = start_time;
-    is_behind_ending_holder_ = result->parts(0).results(0).data() == advisory_lock_ending_result;
     co_return result->parts(0).results(0).row_count() != 0;
   }
 
-  // end_sleep() ends it early.
+  // request_release() ends it early.
   Task<> sleep_for(Duration duration) {
     const Future<bool> woken;
     wake_ = [resolve = woken.get_resolver()] { resolve(true); };
@@ -147,12 +119,11 @@ class AdvisoryLease {
   }
 
   Engine& engine_;
-  SiteId key_site_;
+  SiteId site_;
   AdvisoryLockRequest request_;
   TimePoint renewal_time_;
   bool is_held_ = false;
   bool is_released_ = false;
-  bool is_behind_ending_holder_ = false;
   std::function<void()> wake_;
 };
 
@@ -171,10 +142,10 @@ Task<bool> AdvisoryLocks::acquire_lock(Session& session, Row key, Mode mode, boo
   Environment& environment = session.get_environment();
   if (session_id_ == 0) session_id_ = environment.draw_random_bits();
   const std::string name = encode_lock_name(key);
-  const SiteId modulus = engine.catalog_cache.get_catalog()->get_topology().founding_site_count;
-  const auto key_site = static_cast<SiteId>(compute_key_site(key, Value(modulus).get_integer()));
+  const auto site = static_cast<SiteId>(
+      compute_key_site(key, Value(engine.transactions.get_site_count()).get_integer()));
   const auto lease = std::make_shared<AdvisoryLease>(
-      engine, key_site,
+      engine, site,
       AdvisoryLockRequest{.key = make_advisory_lock_key(name),
                           .session_id = session_id_,
                           .holder_id = environment.draw_random_bits(),
@@ -183,11 +154,10 @@ Task<bool> AdvisoryLocks::acquire_lock(Session& session, Row key, Mode mode, boo
   const Duration timeout = lock_timeout != 0s ? lock_timeout : kv::transaction_timeout;
   const Future<bool> answered;
   lease->on_answer = [resolve = answered.get_resolver()] { resolve(true); };
-  engine.start_background_task(
-      AdvisoryLease::run(lease, should_wait, engine.environment.get_time() + timeout));
-
-  if (lease->get_site() != engine.transactions.get_home_site())
-    session.get_scheduler().count_round_trip(kv::RoundTripCause::advisory_lock);
+  std::erase_if(engine.background_tasks, [](const Task<>& task) { return task.is_done(); });
+  engine.background_tasks
+      .emplace_back(AdvisoryLease::run(lease, should_wait, engine.environment.get_time() + timeout))
+      .start();
 
   // If the statement is canceled, the end of its transaction releases the lock.
   locks_.push_back({name, {mode.is_exclusive, true}, lease});
@@ -225,16 +195,6 @@ void AdvisoryLocks::release_locks(bool ends_with_transaction) {
   }
 }
 
-void AdvisoryLocks::announce_releases() {
-  for (const Lock& lock : locks_) {
-    if (lock.mode.ends_with_transaction) lock.lease->announce_release();
-  }
-}
-
-void AdvisoryLocks::release_later_locks(std::size_t kept_lock_count) {
-  while (locks_.size() > kept_lock_count) release_lock_at(locks_.size() - 1);
-}
-
 Task<> AdvisoryLocks::wait_for_releases() {
   for (const auto leases = std::exchange(releases_, {});
        const std::shared_ptr<AdvisoryLease>& lease : leases) {
@@ -256,22 +216,21 @@ namespace {
 
 Value make_void_value() { return Value(std::string()); }
 
-AdvisoryLocks& get_locks_for_release(Session& session) {
-  session.get_changes().record_lock_release();
+AdvisoryLocks& get_locks_for_change(Session& session) {
+  session.get_scheduler().record_session_change();
   return session.get_transaction().get_advisory_locks();
 }
 
 Task<Value> call_lock(AdvisoryLocks::Mode mode, bool should_wait, Session& session, Row key) {
   if (std::ranges::any_of(key, &Value::is_null)) co_return Value();
-  session.get_changes().prepare_change();
-  const bool is_granted = co_await session.get_transaction().get_advisory_locks().acquire_lock(
+  const bool is_granted = co_await get_locks_for_change(session).acquire_lock(
       session, std::move(key), mode, should_wait);
   co_return should_wait ? make_void_value() : Value(is_granted);
 }
 
 Task<Value> call_unlock(AdvisoryLocks::Mode mode, Session& session, Row key) {
   if (std::ranges::any_of(key, &Value::is_null)) co_return Value();
-  AdvisoryLocks& locks = get_locks_for_release(session);
+  AdvisoryLocks& locks = get_locks_for_change(session);
   const bool was_held = locks.release_lock(key, mode);
   if (!was_held) {
     session.send_notice(
@@ -284,7 +243,7 @@ Task<Value> call_unlock(AdvisoryLocks::Mode mode, Session& session, Row key) {
 }
 
 Task<Value> call_unlock_all(Session& session, Row) {
-  AdvisoryLocks& locks = get_locks_for_release(session);
+  AdvisoryLocks& locks = get_locks_for_change(session);
   locks.release_locks(false);
   co_await locks.wait_for_releases();
   co_return make_void_value();

@@ -32,17 +32,12 @@ class AdvisoryLocks {
   ~AdvisoryLocks();
 
   bool is_empty() const { return locks_.empty() && releases_.empty(); }
-  std::size_t get_lock_count() const { return locks_.size(); }
 
   // Returns false if `should_wait` is false and another session has the lock.
   Task<bool> acquire_lock(Session& session, Row key, Mode mode, bool should_wait);
   // These only start the release. The first returns false if the session has no such lock.
   bool release_lock(const Row& key, Mode mode);
   void release_locks(bool ends_with_transaction);
-  void release_later_locks(std::size_t kept_lock_count);
-  // Tells the sites, during the commit round, that the transaction's locks are about to be
-  // released. A pg_try_advisory_lock() then waits for that, so COMMIT need not.
-  void announce_releases();
   // Returns once other sessions can acquire the released locks, or their sites have failed to
   // answer.
   Task<> wait_for_releases();

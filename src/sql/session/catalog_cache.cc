@@ -78,8 +78,7 @@ std::optional<Error> CatalogCache::install_catalog(Result<proto::RoundResult> re
   // A version check returns no rows.
   if (rows.data().empty() || rows.data() == encoded_catalog_) return std::nullopt;
   try {
-    catalog_ =
-        std::make_shared<Catalog>(decode_catalog(rows, transactions_.get_initial_topology()));
+    catalog_ = std::make_shared<Catalog>(decode_catalog(rows));
   } catch (const Error& error) {
     return error;
   }

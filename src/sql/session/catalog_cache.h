@@ -50,8 +50,7 @@ class CatalogCache {
   std::optional<Error> install_catalog(Result<proto::RoundResult> result);
 
   kv::TransactionService& transactions_;
-  std::shared_ptr<const Catalog> catalog_ =
-      std::make_shared<Catalog>(std::span<const KeyValue>(), transactions_.get_initial_topology());
+  std::shared_ptr<const Catalog> catalog_ = std::make_shared<Catalog>();
   std::string encoded_catalog_;
   std::unique_ptr<kv::Transaction> transaction_;  // The running read.
   std::vector<LoadCallback> running_callbacks_;

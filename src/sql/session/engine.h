@@ -32,8 +32,6 @@ class EngineEnvironment {
   // Returns the verifier to store for the PASSWORD option of CREATE USER or ALTER USER.
   virtual std::string create_password_verifier(std::string_view password) = 0;
   virtual kv::QueryResources& get_query_resources() = 0;
-  // Returns about how many rows of `range` this node stores, or 0 if unknown. Does not block.
-  virtual std::size_t estimate_home_row_count(const kv::KeyRange& range) const = 0;
   // Runs `work` on another thread, and then `on_done` on this one, possibly inside this call.
   virtual void run_on_worker(std::function<void()> work, std::function<void()> on_done) = 0;
   // `on_survey` runs on this thread within 2 s, possibly inside this call.
@@ -48,18 +46,11 @@ struct Engine {
       : transactions(service),
         environment(engine_environment),
         catalog_cache(service),
-        row_count_cache(service, std::bind_front(&EngineEnvironment::estimate_home_row_count,
-                                                 &engine_environment)),
+        row_count_cache(service),
         sequence_client(service, engine_environment) {}
 
   [[nodiscard]] TimerQueue::Timer start_timer(Duration delay, std::function<void()> callback) {
     return timers.start_timer(environment.get_time() + delay, std::move(callback));
-  }
-
-  // `task` may outlive the session that starts it.
-  void start_background_task(Task<> task) {
-    std::erase_if(background_tasks, [](const Task<>& other) { return other.is_done(); });
-    background_tasks.emplace_back(std::move(task)).start();
   }
 
   kv::TransactionService& transactions;
@@ -72,8 +63,7 @@ struct Engine {
   SequenceClient sequence_client;
   StatementCache statement_cache;
   SearchPathCache search_path_cache;
-  std::list<Task<>> background_tasks;
-  TimePoint next_orphan_search_time;  // See TemporarySchema.
+  std::list<Task<>> background_tasks;  // They outlive the sessions that started them.
   StatementStatistics statement_statistics;
 };
 

@@ -132,8 +132,8 @@ SiteId PendingStatement::get_home_site() const {
   return session_.get_engine().transactions.get_home_site();
 }
 
-const kv::Topology& PendingStatement::get_initial_topology() const {
-  return session_.get_engine().transactions.get_initial_topology();
+SiteId PendingStatement::get_site_count() const {
+  return session_.get_engine().transactions.get_site_count();
 }
 
 ClusterVersion PendingStatement::get_cluster_version() const {
@@ -256,8 +256,6 @@ Task<std::vector<Row>> PendingStatement::read_virtual_table(const VirtualTable& 
     read = session_.get_authorization().run_as_role(*definition.role, std::move(read));
   return request_task(std::move(read));
 }
-
-void PendingStatement::record_catalog_lock() { session_.get_transaction().record_catalog_lock(); }
 
 void PendingStatement::set_transaction_catalog(std::shared_ptr<const Catalog> catalog) {
   session_.get_transaction().set_catalog(std::move(catalog));

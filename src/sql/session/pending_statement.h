@@ -63,7 +63,7 @@ class PendingStatement final : public StatementContext {
   Task<OperationResults> run_operations(SiteOperations operations,
                                         Continuation continuation) override;
   SiteId get_home_site() const override;
-  const kv::Topology& get_initial_topology() const override;
+  SiteId get_site_count() const override;
   ClusterVersion get_cluster_version() const override;
   Task<> sleep_for(Duration duration) override;
   Environment& get_environment() override;
@@ -87,7 +87,6 @@ class PendingStatement final : public StatementContext {
   Task<Value> call_session_function(const SessionFunction& function, Row arguments) override;
   Task<std::vector<Row>> read_virtual_table(const VirtualTable& table) override;
   void set_transaction_catalog(std::shared_ptr<const Catalog> catalog) override;
-  void record_catalog_lock() override;
   bool is_whole_transaction() const override { return is_whole_transaction_; }
   Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations> rounds) override;
   Task<std::vector<std::int64_t>> allocate_identity_values(const Table& table, std::uint32_t column,

@@ -2,8 +2,6 @@
 
 #include <absl/strings/numbers.h>
 
-#include <algorithm>
-
 #include "kv/site_calls.h"
 #include "sql/catalog/keys.h"
 
@@ -15,31 +13,22 @@ constexpr std::size_t max_entry_count = 10'000;
 
 }  // namespace
 
-double RowCountCache::get_row_count(const Table& table, const SiteMap& site_map, TimePoint now) {
+double RowCountCache::get_row_count(const Table& table, TimePoint now) {
   if (entries_.size() > max_entry_count) entries_.clear();
   const KeySpace key_space = table.get_primary_key().key_space;
   std::shared_ptr<Entry>& entry = entries_[key_space];
   if (entry == nullptr) entry = std::make_shared<Entry>();
   if (now >= entry->refresh_time) {
-    // A report may be the table's first use in hours, and it is planned only once.
-    const bool is_outdated = now - refresh_interval >= entry->refresh_time;
     entry->refresh_time = now + refresh_interval;
     const kv::KeyRange range = get_key_range(key_space);
-    const auto home_row_count =
-        static_cast<double>(is_outdated ? estimate_home_row_count_(range) : 0);
     proto::SiteCall call;
     call.set_name(std::string(kv::site_call::estimate_row_count));
     call.add_arguments(range.begin);
     call.add_arguments(range.end);
-    const SiteSet sites = table.is_replicated ? SiteSet{transactions_.get_home_site()}
-                                              : site_map.get_table_sites(table);
-    absl::erase_if(entry->site_row_counts,
-                   [&](const auto& count) { return !sites.contains(count.first); });
-    for (const SiteId site : sites) {
-      double& site_row_count =
-          entry->site_row_counts.try_emplace(site, home_row_count).first->second;
-      if (site == transactions_.get_home_site())
-        site_row_count = std::max(site_row_count, home_row_count);
+    for (SiteId site = 1; site <= transactions_.get_site_count(); ++site) {
+      if (table.fixed_site != SiteId{} &&
+          table.get_only_site(transactions_.get_home_site()) != site)
+        continue;
       call.set_site(site);
       // A site that does not answer keeps its last estimate.
       transactions_.call_site(call, [entry, site](Result<proto::TextTable> result) {

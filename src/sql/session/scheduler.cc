@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "sql/session/autonomous_transactions.h"
 #include "sql/session/session.h"
 
 namespace interlock::sql {
@@ -23,7 +22,7 @@ Error make_lost_attempt_error(const Error& cause) {
   return error;
 }
 
-bool is_canceled(const Result<OperationResults>& result) {
+bool is_canceled(const Result<proto::RoundResult>& result) {
   return !result.has_value() && result.error().code == error_code::query_canceled;
 }
 
@@ -41,7 +40,7 @@ bool may_write(const PendingStatement& statement) {
 // True for an error, or a write that changed no row. A client may act on it without a COMMIT, so it
 // must not rest on speculative results, even if only the gateway's part of a plan derived it.
 bool has_negative_result(PendingStatement& statement) {
-  return statement.get_state() == State::failed || statement.get_result().next_row_error ||
+  return statement.get_state() == State::failed ||
          (statement.get_state() == State::succeeded && statement.counts_written_rows() &&
           statement.get_result().row_count == 0 && statement.get_result().rows.size() == 0);
 }
@@ -217,6 +216,13 @@ void Scheduler::mark_write_statements(MergedRound& merged) const {
   }
 }
 
+void Scheduler::start_round(kv::Transaction& transaction, proto::Round round,
+                            const Future<Result<proto::RoundResult>>& finished) {
+  if (cancel_reason_) return finished.get_resolver()(*cancel_reason_);
+  round.set_lock_timeout_us(session_.get_settings().get_lock_timeout().count());
+  transaction.run_round(std::move(round), finished.get_resolver());
+}
+
 Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round) {
   if (cancel_reason_) co_return *cancel_reason_;
   round.set_may_write(std::ranges::any_of(
@@ -227,7 +233,6 @@ Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round
     return statement->get_description().effect == StatementEffect::schema_change;
   }));
   round.set_speculative_sites(speculative_sites_);
-  round.set_required_term(required_term_);
   std::uint64_t sites = 0;
   for (const proto::Part& part : round.parts()) sites |= std::uint64_t{1} << part.site();
   const bool survives_errors = round.has_savepoint();
@@ -235,8 +240,7 @@ Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round
   has_sent_round_ = true;
   kv::Transaction& transaction = get_attempt();
   Future<Result<proto::RoundResult>> finished;
-  round.set_lock_timeout_us(session_.get_settings().get_lock_timeout().count());
-  transaction.run_round(std::move(round), finished.get_resolver());
+  start_round(transaction, std::move(round), finished);
   interrupt_wait_ = [&transaction] { transaction.cancel(); };
   Result<proto::RoundResult> result = co_await finished;
   interrupt_wait_ = nullptr;
@@ -302,13 +306,12 @@ void Scheduler::deliver_results(bool withholds_last_result) {
     if (first.get_state() != State::succeeded) return;
     if (withholds_last_result && statements_.size() == 1) return;
     if (first.has_run_round()) can_restart_ = false;
-    session_.get_changes().keep_changes();
     if (Cursor* cursor = first.get_cursor()) {
-      const StatementResult page = std::move(first.get_result());
+      const RowPage rows = std::move(first.get_result().rows);
       const bool is_suspended = first.is_suspended();
       std::unique_ptr<PendingStatement> statement = std::move(statements_.front());
       statements_.pop_front();
-      cursor->add_page(page, is_suspended ? std::move(statement) : nullptr);
+      cursor->add_page(rows, is_suspended ? std::move(statement) : nullptr);
       continue;
     }
     if (!first.get_description().is_internal) {
@@ -346,8 +349,8 @@ void Scheduler::abort() {
   has_written_ = false;
   has_sent_round_ = false;
   has_speculated_ = false;
-  required_term_ = 0;
   can_restart_ = true;
+  has_changed_session_ = false;
   is_id_revealed_ = false;
   has_attempt_ended_ = false;
   has_committed_ = false;
@@ -409,25 +412,44 @@ Task<TransactionId> Scheduler::reveal_transaction_id() {
 }
 
 Task<AutonomousResults> Scheduler::run_autonomous_transactions(std::vector<SiteOperations> rounds) {
+  struct AutonomousTransaction {
+    MergedRound merged;
+    MergedRound::Range range;
+    Future<Result<proto::RoundResult>> finished;
+    std::unique_ptr<kv::Transaction> transaction;
+  };
+  std::deque<AutonomousTransaction> running;
+  for (SiteOperations& operations : rounds) {
+    AutonomousTransaction& autonomous = running.emplace_back();
+    autonomous.range = autonomous.merged.add_operations(std::move(operations));
+    proto::Round round = autonomous.merged.take_round();
+    round.set_commit(true);
+    autonomous.transaction =
+        session_.get_engine().transactions.begin_transaction(session_.get_process_id());
+    start_round(*autonomous.transaction, std::move(round), autonomous.finished);
+  }
+  interrupt_wait_ = [&running] {
+    for (const AutonomousTransaction& autonomous : running) autonomous.transaction->cancel();
+  };
   AutonomousResults results;
-  if (cancel_reason_) {
-    results.assign(rounds.size(), *cancel_reason_);
-  } else {
-    AutonomousTransactions running(session_.get_engine().transactions, session_.get_process_id(),
-                                   session_.get_settings().get_lock_timeout(), std::move(rounds));
-    interrupt_wait_ = [&running] { running.cancel_transactions(); };
-    results = co_await running.wait_for_results();
-    interrupt_wait_ = nullptr;
+  std::optional<Error> cancellation;
+  for (; !running.empty(); running.pop_front()) {
+    AutonomousTransaction& autonomous = running.front();
+    Result<proto::RoundResult> result = co_await autonomous.finished;
+    if (is_canceled(result)) cancellation = cancel_reason_.value_or(result.error());
+    results.push_back(result.has_value() ? autonomous.merged.take_results(autonomous.range, *result)
+                                         : std::move(result.error()));
+    // A schema change that is partly committed must not run again from its start.
+    if (results.back().has_value() &&
+        statements_.back()->get_description().effect == StatementEffect::schema_change) {
+      can_restart_ = false;
+    }
   }
-  // A schema change that is partly committed must not run again from its start.
-  if (std::ranges::any_of(results, &Result<OperationResults>::has_value) &&
-      statements_.back()->get_description().effect == StatementEffect::schema_change) {
-    can_restart_ = false;
-  }
-  const auto canceled = std::ranges::find_if(results, is_canceled);
-  if (canceled == results.end()) co_return results;
+  interrupt_wait_ = nullptr;
+  if (!cancellation) co_return results;
   // A canceled statement may need further autonomous transactions to undo the earlier ones.
-  throw std::exchange(cancel_reason_, std::nullopt).value_or(canceled->error());
+  cancel_reason_.reset();
+  throw *cancellation;
 }
 
 Task<> Scheduler::sleep_for(Duration duration) {

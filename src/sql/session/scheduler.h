@@ -70,18 +70,17 @@ class Scheduler {
   // The client has received something that may rest on speculative results, such as a function's
   // notice.
   void forbid_restart() { can_restart_ = can_restart_ && !has_speculated_; }
+  // A function has changed a setting or an advisory lock, which a repetition would change again.
+  void record_session_change() { has_changed_session_ = true; }
+  bool has_changed_session() const { return has_changed_session_; }
   // Returns 0 unless the attempt holds locks or has been given an id.
   TransactionId get_transaction_id() const {
     return transaction_ ? transaction_->get_id() : TransactionId{};
   }
   // Of all of the session's rounds so far.
   const kv::RoundTripCounts& get_round_trips() const { return round_trips_; }
-  void count_round_trip(kv::RoundTripCause cause) { ++round_trips_[cause]; }
   bool has_sent_round() const { return has_sent_round_; }  // In this attempt.
   bool has_written() const { return has_written_; }
-  // The attempt uses a result that the home site's leader of `term` gave without a confirmation, so
-  // it may commit only in that term. See proto::Round::required_term.
-  void require_term(Term term) { required_term_ = required_term_ == 0 ? term : required_term_; }
 
   void discard_statements();
   // Also ends the attempt and releases its locks. The next round begins a new attempt.
@@ -125,6 +124,8 @@ class Scheduler {
   Task<> validate_speculation();
   Task<> serve_request(bool withholds_last_result);
   Task<> run_merged_round(bool should_commit);
+  void start_round(kv::Transaction& transaction, proto::Round round,
+                   const Future<Result<proto::RoundResult>>& finished);
   Task<Result<proto::RoundResult>> run_attempt_round(proto::Round round);
   void add_read_options(proto::Round& round) const;
   kv::Transaction& get_attempt();
@@ -139,8 +140,8 @@ class Scheduler {
   bool has_speculated_ = false;  // So its commit may fail, even if it has not written.
   // Bit N is set if the pending statements have results of site N that no lock protects.
   std::uint64_t speculative_sites_ = 0;
-  Term required_term_ = 0;  // The first. Terms only rise, so no attempt could meet two.
   bool can_restart_ = true;
+  bool has_changed_session_ = false;
   bool is_id_revealed_ = false;
   bool has_thrown_ = false;
   bool has_committed_ = false;      // Observably, so its statements must not be interrupted.

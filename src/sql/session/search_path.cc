@@ -14,17 +14,13 @@ std::shared_ptr<const Catalog> SearchPathCache::apply_search_path(
   SearchPath path;
   for (std::string& schema : parse_identifier_list(setting).value_or(SearchPath())) {
     if (schema == "$user") schema = user_name;
-    if ((catalog->has_schema(schema) || schema == "pg_catalog") &&
-        std::ranges::count(path, schema) == 0)
+    if (catalog->has_schema(schema) && std::ranges::count(path, schema) == 0)
       path.push_back(std::move(schema));
   }
   if (path == catalog->get_search_path()) return catalog;
 
   std::erase_if(copies_, [](const auto& entry) { return entry.second.expired(); });
-  // A version does not identify the temporary objects.
-  std::weak_ptr<const Catalog> unshared;
-  std::weak_ptr<const Catalog>& cached =
-      catalog->has_temporary_objects() ? unshared : copies_[{catalog->get_version(), path}];
+  std::weak_ptr<const Catalog>& cached = copies_[{catalog->get_version(), path}];
   if (auto copy = cached.lock()) return copy;
   const auto copy = std::make_shared<Catalog>(*catalog);
   copy->set_search_path(std::move(path));

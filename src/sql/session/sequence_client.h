@@ -32,27 +32,16 @@ class SequenceClient {
     proto::VersionCheck check;
   };
   using Commands = std::vector<std::pair<Counter, proto::CounterCommand>>;
-  struct Reply {
-    std::vector<proto::CounterState> states;  // One for each command.
-    // If not 0, they come from the home site's leader of this term, which may have been deposed.
-    Term unconfirmed_term = 0;
-  };
-  using Callback = std::function<void(Result<Reply>)>;
-  // With `deferred`, a counter of the home site is read without a confirmation of leadership, which
-  // would take as long as a commit. The positions are unique all the same. They follow all earlier
-  // ones if a transaction later commits in Reply::unconfirmed_term.
-  enum class Confirmation : char { immediate, deferred };
+  using Callback = std::function<void(Result<std::vector<proto::CounterState>>)>;
 
   SequenceClient(kv::TransactionService& transactions, EngineEnvironment& environment)
       : transactions_(transactions), environment_(environment) {}
 
   // Takes `count` consecutive positions, from that of the one resulting state. Requests that arrive
   // while one is running share the next transaction.
-  void take_positions(const Counter& counter, std::uint64_t count, Confirmation confirmation,
-                      Callback on_result);
+  void take_positions(const Counter& counter, std::uint64_t count, Callback on_result);
   // Runs `commands`, which are for different sites and have no key yet, in one transaction.
-  void run_commands(Commands commands, bool may_write, Confirmation confirmation,
-                    Callback on_result);
+  void run_commands(Commands commands, bool may_write, Callback on_result);
 
  private:
   struct Request {
@@ -62,7 +51,6 @@ class SequenceClient {
 
   struct Queue {
     Counter counter;
-    Confirmation confirmation;
     std::vector<Request> running;
     std::vector<Request> waiting;
   };

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/future.h"
-#include "sql/catalog/keys.h"
 #include "sql/parse/nodes.h"
 #include "sql/parse/quoting.h"
 #include "sql/parse/relation_name.h"
@@ -16,8 +15,6 @@ namespace interlock::sql {
 namespace {
 
 using CounterStates = std::vector<proto::CounterState>;
-using Confirmation = SequenceClient::Confirmation;
-using Reply = SequenceClient::Reply;
 
 // A transaction's answer is due 5 s after its deadline.
 constexpr Duration counter_timeout = 3s;
@@ -29,7 +26,7 @@ SiteId get_home_site(Session& session) { return session.get_engine().transaction
 SequenceClient::Counter make_counter(Session& session, const Sequence& sequence, SiteId site) {
   SequenceClient::Counter counter{site, sequence.counter_key};
   // The check would wait for the session's own schema change, which also excludes any other.
-  if (!session.get_transaction().holds_catalog_lock() && !is_temporary_id(sequence.id)) {
+  if (!session.get_transaction().get_catalog()) {
     counter.check.set_key(sequence.defining_key);
     counter.check.set_expected_value(sequence.defining_row);
   }
@@ -40,8 +37,8 @@ SequenceClient::Counter make_counter(Session& session, const Sequence& sequence,
 class CounterRequest {
  public:
   SequenceClient::Callback get_callback() const {
-    return [result = result_, resolve = event_.get_resolver()](Result<Reply> reply) {
-      result->emplace(std::move(reply));
+    return [result = result_, resolve = event_.get_resolver()](Result<CounterStates> states) {
+      result->emplace(std::move(states));
       resolve(true);
     };
   }
@@ -55,16 +52,15 @@ class CounterRequest {
                   "the counter of sequence \"{}\" did not answer within {} ms", sequence.name,
                   to_milliseconds(counter_timeout));
     }
-    Result<Reply>& reply = **result_;
-    if (!reply.has_value()) throw reply.error();
-    session.get_scheduler().require_term(reply->unconfirmed_term);
-    co_return std::move(reply->states);
+    Result<CounterStates>& states = **result_;
+    if (!states.has_value()) throw states.error();
+    co_return std::move(*states);
   }
 
  private:
   Future<bool> event_;
-  std::shared_ptr<std::optional<Result<Reply>>> result_ =
-      std::make_shared<std::optional<Result<Reply>>>();
+  std::shared_ptr<std::optional<Result<CounterStates>>> result_ =
+      std::make_shared<std::optional<Result<CounterStates>>>();
 };
 
 // Runs the command of `make_command` for each of the sequence's counters, by its index.
@@ -72,13 +68,13 @@ template <typename MakeCommand>
 Task<CounterStates> run_at_all_counters(Session& session, const Sequence& sequence, bool may_write,
                                         const MakeCommand& make_command) {
   SequenceClient::Commands commands;
-  for (const SiteId site : sequence.counter_sites) {
+  for (const SiteId site : sequence.get_counter_sites()) {
     commands.emplace_back(make_counter(session, sequence, site),
                           make_command(site, commands.size()));
   }
   CounterRequest request;
-  session.get_engine().sequence_client.run_commands(
-      std::move(commands), may_write, Confirmation::immediate, request.get_callback());
+  session.get_engine().sequence_client.run_commands(std::move(commands), may_write,
+                                                    request.get_callback());
   co_return co_await request.wait_for_result(session, sequence);
 }
 
@@ -87,21 +83,13 @@ Task<CounterStates> read_counters(Session& session, const Sequence& sequence) {
   co_return co_await run_at_all_counters(session, sequence, false, make_read);
 }
 
-// `table` is null unless an INSERT that was planned for it receives the values.
 Task<std::vector<std::int64_t>> take_values(Session& session, const Sequence& sequence,
-                                            std::size_t count, const Table* table) {
+                                            std::size_t count) {
   if (count == 0) co_return {};
   const SiteId site = sequence.get_counter_site(get_home_site(session));
-  SequenceClient::Counter counter = make_counter(session, sequence, site);
-  // The INSERT checks this version itself. A check here would queue behind a schema change that
-  // waits for the session's own lock on the table.
-  if (table != nullptr && sequence.is_implicit() &&
-      sequence.defining_row == encode_version(table->version))
-    counter.check.Clear();
   CounterRequest request;
-  session.get_engine().sequence_client.take_positions(
-      counter, count, table != nullptr ? Confirmation::deferred : Confirmation::immediate,
-      request.get_callback());
+  session.get_engine().sequence_client.take_positions(make_counter(session, sequence, site), count,
+                                                      request.get_callback());
   const CounterStates states = co_await request.wait_for_result(session, sequence);
   std::vector<std::int64_t> values(count);
   for (std::size_t index = 0; index < count; ++index) {
@@ -119,8 +107,12 @@ template <typename T, typename Find, typename Use>
 Task<T> use_sequence(Session& session, Find find, Use use) {
   for (bool is_current = false;; is_current = true) {
     try {
-      const SequenceSet::Pointer sequence = find(*session.get_catalog());
-      co_return co_await use(*sequence);
+      const SequenceSet::Pointer found = find(*session.get_catalog());
+      std::optional<Sequence> resolved;
+      if (found->site_count == 0)
+        resolved = resolve_site_count(*found, session.get_engine().transactions.get_site_count());
+      const Sequence& sequence = resolved ? *resolved : *found;
+      co_return co_await use(sequence);
     } catch (const Error& error) {
       if (is_current || (error.code != error_code::stale_catalog && !error.code.starts_with("42")))
         throw;
@@ -156,8 +148,7 @@ void check_writable(Session& session, const char* function) {
 
 Task<Value> take_next_value(Session& session, const Sequence& sequence, const Row&) {
   check_writable(session, "nextval()");
-  const std::vector<std::int64_t> values =
-      co_await take_values(session, sequence, 1, /*table=*/nullptr);
+  const std::vector<std::int64_t> values = co_await take_values(session, sequence, 1);
   co_return Value(values[0]);
 }
 
@@ -256,10 +247,10 @@ Task<std::vector<std::int64_t>> allocate_identity_values(Session& session, const
     if (auto sequence = catalog.get_sequences().find_by_id(id)) return sequence;
     throw Error(error_code::stale_catalog, "the column's sequence was dropped");
   };
-  return use_sequence<std::vector<std::int64_t>>(
-      session, find, [&session, &table, count](const Sequence& sequence) {
-        return take_values(session, sequence, count, &table);
-      });
+  return use_sequence<std::vector<std::int64_t>>(session, find,
+                                                 [&session, count](const Sequence& sequence) {
+                                                   return take_values(session, sequence, count);
+                                                 });
 }
 
 std::span<const SessionFunctionDefinition> get_sequence_functions() {

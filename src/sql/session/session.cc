@@ -8,7 +8,6 @@
 #include "sql/bind/privilege_collector.h"
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/schema_statement.h"
-#include "sql/ddl/temporary_objects.h"
 #include "sql/parse/nodes.h"
 #include "sql/plan/planned_statement.h"
 #include "sql/plan/work_limit.h"
@@ -44,7 +43,6 @@ Session::Session(Engine& engine, SessionClient& client, std::string user_name,
       activity_(*this),
       process_id_(process_id),
       settings_(std::move(settings)),
-      temporary_schema_(engine, process_id),
       transaction_(settings_, scheduler_),
       scheduler_(*this) {
   engine_.environment.fill_secure_random(
@@ -76,9 +74,8 @@ const std::shared_ptr<const Statement>& Session::get_plan(CachedStatement& state
   if (!is_in_large_step_)
     limit.emplace(max_planning_work, environment_, engine_.environment.get_query_resources());
   const std::shared_ptr<const Statement>& plan =
-      statement.get_plan(catalog, [&](const Table& table) {
-        return engine_.row_count_cache.get_row_count(table, *catalog->get_site_map(),
-                                                     engine_.environment.get_time());
+      statement.get_plan(catalog, [this](const Table& table) {
+        return engine_.row_count_cache.get_row_count(table, engine_.environment.get_time());
       });
   PlanPrivileges* privileges = plan->get_description().privileges.get();
   if (privileges == nullptr || !privileges->has_procedure ||
@@ -98,7 +95,6 @@ void Session::begin_statement() {
   begin_transaction();
   transaction_.count_statement();
   statement_memo_ = {};
-  environment_.next_row_id_suffix = 0;
   if (transaction_.get_statement_count() == 1) {
     environment_.statement_timestamp = environment_.transaction_timestamp;
   } else if (!scheduler_.has_pending_statements()) {
@@ -145,24 +141,21 @@ Task<> Session::execute_plan(std::shared_ptr<const Statement> plan, Row paramete
 
 Task<std::shared_ptr<Cursor>> Session::open_cursor(std::shared_ptr<const Statement> plan,
                                                    Row parameters, CursorOptions options) {
-  const StatementDescription& description = plan->get_description();
-  options.has_side_effects = description.has_side_effects && !description.changes_rows;
+  const bool is_write = plan->get_description().effect != StatementEffect::read;
   const auto cursor = std::make_shared<Cursor>(*this, options);
   opening_cursor_ = cursor;
   Task<> execution = execute_plan(plan, std::move(parameters), cursor.get());
   co_await execution;
   co_await flush_results();
-  if (description.effect != StatementEffect::read && !options.has_side_effects)
-    co_await cursor->run_to_end();
-  transaction_.add_cursor(cursor, description.read_table_ids);
+  if (is_write) co_await cursor->run_to_end();
+  transaction_.add_cursor(cursor, plan->get_description().read_table_ids);
   co_return std::exchange(opening_cursor_, nullptr);
 }
 
-Task<> Session::complete_cursors(bool is_commit) {
-  while (const std::shared_ptr<Cursor> cursor = transaction_.find_cursor_to_complete(is_commit)) {
+Task<> Session::complete_cursors(bool only_holdable) {
+  while (const std::shared_ptr<Cursor> cursor = transaction_.find_suspended_cursor(only_holdable)) {
     co_await flush_results();
     co_await cursor->run_to_end();
-    if (is_commit) cursor->report_row_error();
   }
 }
 
@@ -194,18 +187,6 @@ Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_b
   }
 }
 
-Task<> Session::discard_temporary_objects() {
-  return run_temporary_cleanup(prepare_temporary_discard(make_schema_environment(*this)));
-}
-
-Task<> Session::run_temporary_cleanup(std::shared_ptr<const Statement> statement) {
-  if (!statement) co_return;
-  co_await complete_cursors(false);
-  transaction_.begin_schema_change(get_catalog());
-  scheduler_.start_statement(std::move(statement), {}, false);
-  co_await scheduler_.finish_statements();
-}
-
 Task<> Session::finish_batch() {
   if (transaction_.get_status() == TransactionStatus::idle && transaction_.is_open()) {
     co_await commit_transaction(true);
@@ -220,7 +201,6 @@ void Session::end_batch() {
   is_single_query_ = false;
   batch_catalog_.reset();
   repeat_count_ = 0;
-  changes_.keep_changes();
 }
 
 Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat) {
@@ -233,8 +213,7 @@ Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat
     }
   }
   const bool should_repeat = co_await reload_after_failure(error);
-  if (should_repeat && can_repeat && ++repeat_count_ <= max_repeat_count &&
-      changes_.undo_changes()) {
+  if (should_repeat && can_repeat && ++repeat_count_ <= max_repeat_count) {
     // The repeated statement must not count twice: it may have to be the whole transaction.
     if (transaction_.is_first_implicit_statement() && !scheduler_.has_sent_round()) {
       transaction_.reset_statement_count();
@@ -253,7 +232,8 @@ Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat
 
 // Returns true if the failed statement may succeed with the reloaded catalog, or with newer rows.
 Task<bool> Session::reload_after_failure(Error& error) {
-  if (error.is_retryable() && scheduler_.has_failed_validation() && scheduler_.can_restart()) {
+  if (error.is_retryable() && scheduler_.has_failed_validation() && scheduler_.can_restart() &&
+      !scheduler_.has_changed_session()) {
     batch_catalog_.reset();
     transaction_.restart_attempt();
     co_return true;
@@ -286,9 +266,7 @@ void Session::cancel_statement() {
 
 const std::shared_ptr<const Catalog>& Session::get_catalog() const {
   const std::shared_ptr<const Catalog>& source =
-      transaction_.get_catalog()
-          ? transaction_.get_catalog()
-          : temporary_schema_.attach_objects(engine_.catalog_cache.get_catalog());
+      transaction_.get_catalog() ? transaction_.get_catalog() : engine_.catalog_cache.get_catalog();
   const std::string& setting = settings_.get_search_path();
   if (source->get_schemas().empty() && setting == default_search_path &&
       is_default_search_path(source->get_search_path()))
@@ -302,7 +280,7 @@ const std::shared_ptr<const Catalog>& Session::get_catalog() const {
 }
 
 Task<> Session::refresh_catalog(InDoubtChange in_doubt_change) {
-  // After a schema change the transaction keeps its own copy.
+  // After a schema change the transaction holds the catalog's lock, so its copy is current.
   if (transaction_.get_catalog()) co_return;
   const CatalogLoad load = co_await reload_catalog(engine_);
   const bool is_sufficient = load.is_usable && in_doubt_change == InDoubtChange::ignore;

@@ -15,10 +15,8 @@
 #include "sql/session/scheduler.h"
 #include "sql/session/sequence_functions.h"
 #include "sql/session/session_activity.h"
-#include "sql/session/session_changes.h"
 #include "sql/session/settings.h"
 #include "sql/session/statement_cache.h"
-#include "sql/session/temporary_schema.h"
 #include "sql/session/transaction_state.h"
 #include "sql/types/environment.h"
 
@@ -90,8 +88,6 @@ class Session {
                                             CursorOptions options);
   // Runs the checks of DeferredChecks::prepare_checks(). No statement may be pending.
   Task<> run_deferred_checks(bool is_commit);
-  // Drops the temporary objects. No statement may be pending.
-  Task<> discard_temporary_objects();
   // Delivers every pending result.
   Task<> flush_results() { return scheduler_.finish_statements(); }
   // As flush_results(), and commits unless a transaction block is open.
@@ -137,7 +133,6 @@ class Session {
   // The memory of all cursors of this session, which may outlive it.
   const std::shared_ptr<std::size_t>& get_cursor_bytes() const { return cursor_bytes_; }
   Settings& get_settings() { return settings_; }
-  SessionChanges& get_changes() { return changes_; }
   Environment& get_environment() {
     environment_.time_zone = settings_.get_time_zone();
     environment_.is_read_only = settings_.is_read_only();
@@ -149,10 +144,8 @@ class Session {
   std::uint32_t get_process_id() const { return process_id_; }
 
  private:
-  Task<> complete_cursors(bool is_commit);
+  Task<> complete_cursors(bool only_holdable);
   Task<> execute_schema_change(const ParsedStatement& parsed, bool ends_batch);
-  // Does nothing if `statement` is null.
-  Task<> run_temporary_cleanup(std::shared_ptr<const Statement> statement);
   Task<bool> reload_after_failure(Error& error);
   void end_batch();
 
@@ -189,11 +182,9 @@ class Session {
     std::shared_ptr<const Catalog> catalog;
   };
   mutable ResolvedCatalog resolved_;
-  mutable TemporarySchema temporary_schema_;
   // After an error its statement may be pending, although open_cursor() has ended.
   std::shared_ptr<Cursor> opening_cursor_;
   TransactionState transaction_;
-  SessionChanges changes_{settings_, transaction_.get_advisory_locks()};
   Scheduler scheduler_;  // Last, because its statements refer to the other members.
 };
 

@@ -131,8 +131,7 @@ void set_constraint_modes(Session& session, const PgQuery__ConstraintsSetStmt& s
       const bool is_searched =
           is_set(node->range_var->schemaname)
               ? schema == node->range_var->schemaname
-              : table->is_temporary() ||
-                    std::ranges::count(session.get_catalog()->get_search_path(), schema) != 0;
+              : std::ranges::count(session.get_catalog()->get_search_path(), schema) != 0;
       if (!is_searched || !table->has_constraint(name)) continue;
       is_found = true;
       const auto key = std::ranges::find(table->foreign_keys, name, &ForeignKey::name);
@@ -195,9 +194,6 @@ Task<> execute_command(Session& session, const PgQuery__Node& node,
       } else if (node.discard_stmt->target == PG_QUERY__DISCARD_MODE__DISCARD_SEQUENCES) {
         session.get_sequence_history() = {};
       }
-      if (node.discard_stmt->target == PG_QUERY__DISCARD_MODE__DISCARD_ALL ||
-          node.discard_stmt->target == PG_QUERY__DISCARD_MODE__DISCARD_TEMP)
-        co_await session.discard_temporary_objects();
       break;
     case PG_QUERY__NODE__NODE_DEALLOCATE_STMT:
       session.get_client().deallocate_statement(node.deallocate_stmt->name);

@@ -45,8 +45,7 @@ Task<Value> get_home_site(Session& session, Row) {
 }
 
 Task<Value> get_site_count(Session& session, Row) {
-  co_await session.refresh_catalog_once();
-  co_return Value(session.get_catalog()->get_active_sites().size());
+  co_return Value(session.get_engine().transactions.get_site_count());
 }
 
 Task<Value> get_setting(Session& session, Row arguments) {
@@ -64,7 +63,7 @@ Task<Value> set_setting(Session& session, Row arguments) {
   const std::string& name = arguments[0].get_string();
   std::optional<std::string_view> value;
   if (!arguments[1].is_null()) value = arguments[1].get_string();
-  session.get_changes().prepare_change();
+  session.get_scheduler().record_session_change();
   session.get_settings().set_value(name, value, arguments[2].is_true());
   if (Settings::is_identity(name)) co_await session.get_authorization().check_identity();
   co_return Value(session.get_settings().get_value(name));
@@ -98,7 +97,7 @@ Value get_first_value(const proto::TextTable& table) {
 
 SiteId get_site_argument(Session& session, const Value& argument) {
   const std::int64_t site = argument.get_integer();
-  const SiteId site_count = session.get_engine().transactions.get_known_topology()->sites.size();
+  const SiteId site_count = session.get_engine().transactions.get_site_count();
   if (site < 1 || site > site_count) {
     throw_error(error_code::invalid_parameter_value, "site {} is not between 1 and {}", site,
                 site_count);
@@ -111,19 +110,10 @@ Task<Value> get_transaction_status(Session& session, Row arguments) {
   const std::int64_t id = arguments[0].get_integer();
   proto::SiteCall call;
   call.set_site(interlock::get_home_site(static_cast<TransactionId>(id)));
-  kv::Topology topology = *session.get_engine().transactions.get_known_topology();
-  if (topology.find_site(call.site()) == nullptr) {
-    // A node that has just started knows only the sites of its cluster file.
-    co_await session.refresh_catalog_once();
-    topology = session.get_catalog()->get_topology();
-  }
-  if (id < 0 || topology.find_site(call.site()) == nullptr) {
+  if (id < 0 || call.site() == 0 ||
+      call.site() > session.get_engine().transactions.get_site_count()) {
     throw_error(error_code::invalid_parameter_value,
                 "transaction ID {} was not assigned by any site", id);
-  }
-  if (topology.get_site(call.site()).state == kv::SiteState::retired) {
-    throw_error(error_code::invalid_parameter_value,
-                "transaction ID {} was assigned by site {}, which is retired", id, call.site());
   }
   call.set_name(std::string(kv::site_call::get_transaction_status));
   call.add_arguments(std::to_string(id));
@@ -221,10 +211,7 @@ std::span<const SessionFunctionDefinition> get_session_functions() {
       {{"interlock_reset_timeouts", {integer}, integer}, call_tuner<reset_timeouts>},
       {{"interlock_resume_tuning", {}, integer}, call_tuner<resume_tuning>},
       {{"interlock_resume_tuning", {integer}, integer}, call_tuner<resume_tuning>},
-      {{"interlock_site_count", {}, integer, stable},
-       get_site_count,
-       false,
-       PendingStatement::TaskOrder::before_next_round},
+      {{"interlock_site_count", {}, integer, stable}, get_site_count, immediate},
 
       {{"pg_backend_pid", {}, integer, stable}, get_process_id, immediate},
       {{"pg_current_xact_id", {}, bigint, stable}, get_transaction_id},

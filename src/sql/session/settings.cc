@@ -23,9 +23,7 @@ constexpr std::size_t max_value_bytes = 8192;
 // Returns nullptr for an application's own parameter, whose name has a dot.
 const SettingDefinition* get_writable_definition(std::string_view name) {
   const SettingDefinition* definition = find_setting_definition(name);
-  if (definition == nullptr &&
-      (name.find('.') == std::string_view::npos || to_lower_case(name).starts_with("interlock.")))
-    throw_unrecognized(name);
+  if (definition == nullptr && name.find('.') == std::string_view::npos) throw_unrecognized(name);
   if (to_lower_case(name).starts_with("plpgsql.")) {
     throw_error(error_code::feature_not_supported, "the parameter \"{}\" is not supported", name);
   }

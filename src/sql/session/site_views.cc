@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <map>
 #include <utility>
 
 #include "base/future.h"
@@ -66,18 +65,14 @@ Task<proto::TextTable> call_site(Session& session, proto::SiteCall call) {
 
 Task<std::vector<proto::TextTable>> call_all_sites(Session& session, proto::SiteCall call) {
   kv::TransactionService& transactions = session.get_engine().transactions;
-  // The nodes of a joining site may not have been started yet.
-  const SiteSet sites = transactions.get_known_topology()->get_sites(
-      call.name() == "interlock_members" ? kv::SiteState::joining : kv::SiteState::copying,
-      kv::SiteState::closed);
-  std::map<SiteId, Future<Result<proto::TextTable>>> answers;
-  for (const SiteId site : sites) {
+  std::vector<Future<Result<proto::TextTable>>> answers(transactions.get_site_count());
+  for (SiteId site = 1; site <= answers.size(); ++site) {
     call.set_site(site);
-    transactions.call_site(call, answers[site].get_resolver());
+    transactions.call_site(call, answers[site - 1].get_resolver());
   }
   std::vector<proto::TextTable> tables;
-  for (const SiteId site : sites) {
-    Result<proto::TextTable> result = co_await answers[site];
+  for (SiteId site = 1; site <= answers.size(); ++site) {
+    Result<proto::TextTable> result = co_await answers[site - 1];
     if (result.has_value()) {
       tables.push_back(std::move(*result));
     } else {

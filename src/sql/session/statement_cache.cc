@@ -91,55 +91,39 @@ const std::shared_ptr<const Statement>& CachedStatement::get_plan(
       const double ratio = estimate(*assumed.first) / assumed.second;
       return ratio > max_row_count_ratio || ratio < 1 / max_row_count_ratio;
     };
-    if (!current_.is_for(catalog)) select_plans(catalog);
-    if (!current_.plan || std::ranges::any_of(current_.row_counts, is_outdated)) {
-      // Other sessions may replace `catalog` and `current_` while a large statement is prepared.
-      // NOLINTNEXTLINE(performance-unnecessary-copy-initialization)
-      const std::shared_ptr<const Catalog> used_catalog = catalog;
-      CatalogPlans plans{used_catalog};
-      plans.plan = prepare_query(parsed_, used_catalog, declared_types_, [&](const Table& table) {
-        return plans.row_counts.emplace_back(&table, estimate(table)).second;
+    if (plan_catalog_.owner_before(catalog) || catalog.owner_before(plan_catalog_) ||
+        std::ranges::any_of(row_counts_, is_outdated)) {
+      std::vector<std::pair<const Table*, double>> row_counts;
+      // Another session may replace `catalog` while a large statement is prepared.
+      std::weak_ptr<const Catalog> used_catalog = catalog;
+      plan_ = prepare_query(parsed_, catalog, declared_types_, [&](const Table& table) {
+        return row_counts.emplace_back(&table, estimate(table)).second;
       });
-      select_plans(used_catalog);
-      current_ = std::move(plans);
+      row_counts_ = std::move(row_counts);
+      plan_catalog_ = std::move(used_catalog);
+      role_plans_.clear();
     }
-  } else if (!current_.plan) {
+  } else if (!plan_) {
     StatementDescription description;
     if (kind_ == StatementKind::session_command) description = describe_command(*parsed_.node);
     description.parameter_types = declared_types_;
-    current_.plan = make_description_only(std::move(description));
+    plan_ = make_description_only(std::move(description));
   }
-  return current_.plan;
-}
-
-void CachedStatement::select_plans(const std::shared_ptr<const Catalog>& catalog) {
-  constexpr std::size_t max_other_plan_count = 16;
-  if (current_.is_for(catalog)) return;
-  const auto found = std::ranges::find_if(
-      other_plans_, [&](const CatalogPlans& plans) { return plans.is_for(catalog); });
-  CatalogPlans selected =
-      found != other_plans_.end() ? std::exchange(*found, {}) : CatalogPlans{catalog};
-  other_plans_.push_back(std::exchange(current_, std::move(selected)));
-  std::erase_if(other_plans_, [](const CatalogPlans& plans) { return plans.catalog.expired(); });
-  if (other_plans_.size() > max_other_plan_count) other_plans_.erase(other_plans_.begin());
+  return plan_;
 }
 
 const std::shared_ptr<const Statement>& CachedStatement::get_role_plan(
     const std::shared_ptr<const Catalog>& catalog, const std::string& role) {
-  select_plans(catalog);
-  if (const auto entry = current_.role_plans.find(role); entry != current_.role_plans.end())
-    return entry->second;
-  // As in get_plan(), `catalog` and `current_` may change meanwhile.
-  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization)
-  const std::shared_ptr<const Catalog> used_catalog = catalog;
-  const auto get_row_count = [row_counts = current_.row_counts](const Table& table) {
+  const auto get_row_count = [&](const Table& table) {
     const auto assumed =
-        std::ranges::find(row_counts, &table, &std::pair<const Table*, double>::first);
-    return assumed != row_counts.end() ? assumed->second : logical::default_row_count;
+        std::ranges::find(row_counts_, &table, &std::pair<const Table*, double>::first);
+    return assumed != row_counts_.end() ? assumed->second : logical::default_row_count;
   };
-  auto plan = prepare_query(parsed_, used_catalog, declared_types_, get_row_count, role);
-  select_plans(used_catalog);
-  return current_.role_plans[role] = std::move(plan);
+  const std::pair key(role, catalog->get_version());
+  if (const auto entry = role_plans_.find(key); entry != role_plans_.end()) return entry->second;
+  // Other sessions may change role_plans_ while a large statement is prepared.
+  auto plan = prepare_query(parsed_, catalog, declared_types_, get_row_count, role);
+  return role_plans_[key] = std::move(plan);
 }
 
 const std::shared_ptr<CachedStatement>& CachedStatement::get_cursor_query() {

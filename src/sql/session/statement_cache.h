@@ -30,7 +30,7 @@ enum class StatementKind {
 // Returns a plan that cannot be executed.
 std::shared_ptr<const Statement> make_description_only(StatementDescription description);
 
-// A parsed statement with its latest plans, shared by the sessions of one gateway thread.
+// A parsed statement with its latest plan, shared by the sessions of one gateway thread.
 class CachedStatement {
  public:
   // `parsed.node` is null for an empty query.
@@ -55,27 +55,15 @@ class CachedStatement {
   StatementTotalsCache& get_totals_cache() { return totals_cache_; }
 
  private:
-  struct CatalogPlans {
-    bool is_for(const std::shared_ptr<const Catalog>& other) const {
-      return !catalog.owner_before(other) && !other.owner_before(catalog);
-    }
-
-    std::weak_ptr<const Catalog> catalog;  // Weak, or every old catalog would stay in memory.
-    std::shared_ptr<const Statement> plan;
-    // What `plan` assumes. The tables belong to `catalog`.
-    std::vector<std::pair<const Table*, double>> row_counts;
-    std::map<std::string, std::shared_ptr<const Statement>> role_plans;
-  };
-
-  // Makes `current_` that of `catalog`. Its plan is null if there is none.
-  void select_plans(const std::shared_ptr<const Catalog>& catalog);
-
   ParsedStatement parsed_;
   std::vector<Type> declared_types_;
   StatementKind kind_ = StatementKind::empty;
-  CatalogPlans current_;
-  // Sessions with their own search path or temporary objects must not evict the others' plan.
-  std::vector<CatalogPlans> other_plans_;
+  std::shared_ptr<const Statement> plan_;
+  // By role and catalog version.
+  std::map<std::pair<std::string, std::uint64_t>, std::shared_ptr<const Statement>> role_plans_;
+  std::weak_ptr<const Catalog> plan_catalog_;  // Weak, or every old catalog would stay in memory.
+  // What `plan_` assumes. The tables belong to `plan_catalog_`.
+  std::vector<std::pair<const Table*, double>> row_counts_;
   std::shared_ptr<CachedStatement> cursor_query_;
   StatementTotalsCache totals_cache_;
 };

@@ -1,6 +1,5 @@
 #include "sql/session/system_catalog.h"
 
-#include <algorithm>
 #include <map>
 #include <mutex>
 #include <utility>
@@ -11,11 +10,9 @@
 #include "sql/session/privilege_functions.h"
 #include "sql/session/role_tables.h"
 #include "sql/session/sequence_functions.h"
-#include "sql/session/session.h"
 #include "sql/session/session_functions.h"
 #include "sql/session/site_views.h"
 #include "sql/session/size_functions.h"
-#include "sql/session/topology_functions.h"
 
 namespace interlock::sql {
 namespace {
@@ -34,8 +31,8 @@ const Definition* get_variant(const Definition& definition, const std::string& r
 class SessionObjects final : public SystemObjects {
  public:
   SessionObjects() : tables_(define_site_views()) {
-    for (const auto define_tables : {define_role_tables, define_activity_views, define_size_views,
-                                     define_topology_views, define_catalog_tables}) {
+    for (const auto define_tables :
+         {define_role_tables, define_activity_views, define_size_views, define_catalog_tables}) {
       for (VirtualTableDefinition& table : define_tables()) tables_.push_back(std::move(table));
     }
   }
@@ -45,7 +42,7 @@ class SessionObjects final : public SystemObjects {
     for (const auto functions :
          {get_session_functions(), get_sequence_functions(), get_catalog_functions(),
           get_advisory_lock_functions(), get_privilege_functions(), get_activity_functions(),
-          get_size_functions(), get_topology_functions()}) {
+          get_size_functions()}) {
       for (const SessionFunction& function : functions) {
         if (function.name == name && function.argument_types.size() == argument_count) {
           return &function;
@@ -82,17 +79,6 @@ class SessionObjects final : public SystemObjects {
 PrepareEnvironment make_prepare_environment(std::shared_ptr<const Catalog> catalog) {
   static const SessionObjects system_objects;
   return {std::move(catalog), &system_objects};
-}
-
-PrepareEnvironment make_prepare_environment(Session& session) {
-  PrepareEnvironment environment = make_prepare_environment(session.get_catalog());
-  environment.estimate_row_count = [&engine = session.get_engine()](const Table& table) {
-    return std::max(engine.row_count_cache.get_row_count(
-                        table, *engine.catalog_cache.get_catalog()->get_site_map(),
-                        engine.environment.get_time()),
-                    logical::default_row_count);
-  };
-  return environment;
 }
 
 std::shared_ptr<const Statement> prepare_query(const ParsedStatement& parsed,

@@ -23,8 +23,6 @@ struct VirtualTableDefinition : VirtualTable {
 
 // Returns `catalog` with the session layer's functions and tables.
 PrepareEnvironment make_prepare_environment(std::shared_ptr<const Catalog> catalog);
-// The same for the catalog of `session`, with the row counts that order joins.
-PrepareEnvironment make_prepare_environment(Session& session);
 
 // As prepare_statement(), in the environment of make_prepare_environment().
 std::shared_ptr<const Statement> prepare_query(const ParsedStatement& parsed,

@@ -2,9 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "sql/ddl/temporary_objects.h"
 #include "sql/parse/nodes.h"
-#include "sql/session/access_statement.h"
 #include "sql/session/cluster_sessions.h"
 #include "sql/session/session.h"
 #include "sql/session/session_commands.h"
@@ -100,18 +98,9 @@ Task<> Session::commit_transaction(bool is_implicit) {
       transaction_.close_block();
       co_await run_deferred_checks(true);
     }
-    if (has_commit_actions(*get_catalog())) {
-      co_await scheduler_.finish_statements();
-      transaction_.close_block();
-      std::shared_ptr<const Statement> actions =
-          prepare_commit_actions(make_schema_environment(*this), scheduler_.has_written());
-      co_await run_temporary_cleanup(std::move(actions));
-    }
-    if (transaction_.get_catalog()) temporary_schema_.prepare_commit(*transaction_.get_catalog());
     if (!transaction_.get_advisory_locks().is_empty()) {
       co_await scheduler_.run_dependencies();
       transaction_.get_advisory_locks().check_leases();
-      transaction_.get_advisory_locks().announce_releases();
     }
     co_await scheduler_.commit(is_implicit);
   } catch (const Error&) {
@@ -119,7 +108,6 @@ Task<> Session::commit_transaction(bool is_implicit) {
     if (!scheduler_.has_pending_statements()) transaction_.close_block();
     throw;
   }
-  if (transaction_.get_catalog()) temporary_schema_.finish_commit(transaction_.get_catalog());
   const bool has_changed_catalog = transaction_.get_catalog() != nullptr;
   const bool has_changed_access = access_transaction_number_ == transaction_.get_number();
   transaction_.finish_commit();

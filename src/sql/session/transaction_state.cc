@@ -47,7 +47,6 @@ void TransactionState::fail(const Error& error) {
 
 void TransactionState::restart_attempt() {
   scheduler_.restart();
-  has_locked_catalog_ = false;
   catalog_.reset();
   for (Savepoint& savepoint : savepoints_) savepoint.catalog.reset();
 }
@@ -58,7 +57,6 @@ void TransactionState::end_transaction(bool is_committed) {
   close_cursors(0, is_committed);
   status_ = TransactionStatus::idle;
   is_open_ = false;
-  has_locked_catalog_ = false;
   statement_count_ = 0;
   ++number_;
   savepoints_.clear();
@@ -154,11 +152,10 @@ void TransactionState::add_cursor(const std::shared_ptr<Cursor>& cursor,
   cursors_.push_back({cursor, statement_count_, std::move(table_ids)});
 }
 
-std::shared_ptr<Cursor> TransactionState::find_cursor_to_complete(bool is_commit) {
+std::shared_ptr<Cursor> TransactionState::find_suspended_cursor(bool must_be_holdable) {
   for (const OpenCursor& open : cursors_) {
     std::shared_ptr<Cursor> cursor = open.cursor.lock();
-    if (cursor && (is_commit ? cursor->needs_completion_before_commit()
-                             : cursor->needs_completion_before_write()))
+    if (cursor && cursor->is_suspended() && (cursor->is_holdable() || !must_be_holdable))
       return cursor;
   }
   return nullptr;

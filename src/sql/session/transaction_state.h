@@ -82,14 +82,12 @@ class TransactionState {
   void check_cursor_tables(const Catalog& earlier_catalog) const;
   bool has_cursors() const { return !cursors_.empty(); }
   // Returns null if there is none.
-  std::shared_ptr<Cursor> find_cursor_to_complete(bool is_commit);
+  std::shared_ptr<Cursor> find_suspended_cursor(bool must_be_holdable);
 
-  // Returns null unless the transaction has begun to change the schema. If it holds the lock on the
-  // shared catalog, its own copy is current.
+  // Returns null unless the transaction has begun to change the schema. It then holds the lock on
+  // the catalog, so its own copy is current.
   const std::shared_ptr<const Catalog>& get_catalog() const { return catalog_; }
   void set_catalog(std::shared_ptr<const Catalog> catalog) { catalog_ = std::move(catalog); }
-  bool holds_catalog_lock() const { return catalog_ && has_locked_catalog_; }
-  void record_catalog_lock() { has_locked_catalog_ = true; }
   // Returns the catalog to plan with. A long read keeps the one of its first result, because its
   // snapshot has no later definition of a table.
   const std::shared_ptr<const Catalog>& pin_catalog(const std::shared_ptr<const Catalog>& current);
@@ -122,7 +120,6 @@ class TransactionState {
   Scheduler& scheduler_;
   TransactionStatus status_ = TransactionStatus::idle;
   bool is_open_ = false;
-  bool has_locked_catalog_ = false;
   std::uint64_t number_ = 0;
   std::uint64_t statement_count_ = 0;
   std::vector<Savepoint> savepoints_;

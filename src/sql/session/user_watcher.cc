@@ -38,7 +38,7 @@ void UserWatcher::read_users() {
   transaction_->run_round(
       std::move(round), [this, last_watch_id = last_watch_id_](Result<proto::RoundResult> result) {
         if (result.has_value() && !result->parts(0).has_error()) {
-          if (Catalog(decode_scanned_rows(result->parts(0).results(1))).get_version() !=
+          if (decode_catalog(result->parts(0).results(1)).get_version() !=
               engine_.catalog_cache.get_catalog()->get_version()) {
             engine_.catalog_cache.request_load([](const CatalogLoad&) {});
           }
@@ -54,7 +54,7 @@ void UserWatcher::notify_watches(const proto::OperationResult& user_rows,
                                  std::uint64_t last_watch_id) {
   Catalog catalog;
   try {
-    catalog = Catalog(decode_scanned_rows(user_rows));
+    catalog = decode_catalog(user_rows);
   } catch (const Error&) {
     return;  // Logins report it.
   }

@@ -59,7 +59,7 @@ std::string format_reference(const CatalogSnapshot& snapshot, TypeId type, std::
   if (type == TypeId::regtype) {
     if (std::string name = snapshot.format_type_name(oid); name != "???") return name;
   } else if (type == TypeId::regnamespace) {
-    for (const char* name : {"public", "pg_catalog", "information_schema", "pg_temp"}) {
+    for (const char* name : {"public", "pg_catalog", "information_schema"}) {
       if (snapshot.get_schema_oid(name) == oid) return name;
     }
     if (object != nullptr && object->kind == ObjectClass::schema)

@@ -158,19 +158,9 @@ Value get_current_schema(const CatalogSnapshot& snapshot, const Row&) {
   return path.empty() ? Value() : Value(path.front());
 }
 
-Value get_temporary_schema(const CatalogSnapshot& snapshot, const Row&) {
-  return Value(std::int64_t{
-      snapshot.get_catalog().has_temporary_objects() ? system_oid::temporary_schema : 0});
-}
-
 Value list_current_schemas(const CatalogSnapshot& snapshot, const Row& arguments) {
   Row names;
-  if (arguments[0].is_true() && snapshot.get_catalog().has_temporary_objects() &&
-      std::ranges::count(snapshot.get_catalog().get_search_path(), temporary_schema) == 0)
-    names.emplace_back(std::string(temporary_schema));
-  if (arguments[0].is_true() &&
-      std::ranges::count(snapshot.get_catalog().get_search_path(), "pg_catalog") == 0)
-    names.emplace_back(std::string("pg_catalog"));
+  if (arguments[0].is_true()) names.emplace_back(std::string("pg_catalog"));
   for (const std::string& name : snapshot.get_catalog().get_search_path()) names.emplace_back(name);
   return make_array(std::move(names));
 }
@@ -221,9 +211,6 @@ std::vector<SystemFunction> define_functions() {
       {{"pg_get_triggerdef", {oid, boolean}, text}, get_trigger_definition},
       {{"pg_get_viewdef", {regclass}, text}, get_view_definition},
       {{"pg_get_viewdef", {regclass, any}, text}, get_view_definition},
-      {{"pg_is_other_temp_schema", {oid}, boolean},
-       [](const CatalogSnapshot&, const Row&) { return Value(false); }},
-      {{"pg_my_temp_schema", {}, oid}, get_temporary_schema},
       {{"pg_relation_is_publishable", {regclass}, boolean},
        [](const CatalogSnapshot&, const Row&) { return Value(false); }},
       {{"pg_table_is_visible", {oid}, boolean}, test_visibility<NameKind::relation>},

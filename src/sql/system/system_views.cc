@@ -52,8 +52,7 @@ constexpr auto views = std::to_array<SystemView>({
   {"information_schema", "tables", R"sql(
     SELECT current_database()::name AS table_catalog, n.nspname AS table_schema,
       c.relname AS table_name,
-      CASE WHEN relpersistence = 't' THEN 'LOCAL TEMPORARY' WHEN relkind = 'r' THEN 'BASE TABLE'
-        ELSE 'VIEW' END::varchar AS table_type,
+      CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END::varchar AS table_type,
       CASE WHEN relkind = 'r' THEN 'YES' ELSE 'NO' END::varchar AS is_insertable_into,
       'NO'::varchar AS is_typed
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE relkind IN ('r', 'v'))sql"},
@@ -179,12 +178,10 @@ constexpr auto views = std::to_array<SystemView>({
       k.conname AS constraint_name, current_database()::name AS unique_constraint_catalog,
       pn.nspname AS unique_constraint_schema, p.conname AS unique_constraint_name,
       CASE k.confmatchtype WHEN 'f' THEN 'FULL' ELSE 'NONE' END::varchar AS match_option,
-      CASE k.confupdtype WHEN 'c' THEN 'CASCADE' WHEN 'n' THEN 'SET NULL'
-        WHEN 'd' THEN 'SET DEFAULT' WHEN 'r' THEN 'RESTRICT'
-        ELSE 'NO ACTION' END::varchar AS update_rule,
-      CASE k.confdeltype WHEN 'c' THEN 'CASCADE' WHEN 'n' THEN 'SET NULL'
-        WHEN 'd' THEN 'SET DEFAULT' WHEN 'r' THEN 'RESTRICT'
-        ELSE 'NO ACTION' END::varchar AS delete_rule
+      CASE k.confupdtype WHEN 'c' THEN 'CASCADE' WHEN 'n' THEN 'SET NULL' WHEN 'd' THEN 'SET
+        DEFAULT' WHEN 'r' THEN 'RESTRICT' ELSE 'NO ACTION' END::varchar AS update_rule,
+      CASE k.confdeltype WHEN 'c' THEN 'CASCADE' WHEN 'n' THEN 'SET NULL' WHEN 'd' THEN 'SET
+        DEFAULT' WHEN 'r' THEN 'RESTRICT' ELSE 'NO ACTION' END::varchar AS delete_rule
     FROM pg_constraint k JOIN pg_namespace n ON n.oid = k.connamespace
     LEFT JOIN (pg_constraint p JOIN pg_namespace pn ON pn.oid = p.connamespace) ON p.conindid =
         k.conindid AND p.contype IN ('p', 'u')

@@ -1,16 +1,12 @@
 #include "sql/types/datetime_text.h"
 
-#include <absl/strings/str_join.h>
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
 #include <cmath>
 #include <iterator>
-#include <string>
 #include <utility>
-#include <vector>
 
 #include "base/ascii.h"
 #include "base/error.h"
@@ -118,25 +114,12 @@ std::optional<absl::CivilDay> consume_day(std::string_view& text, const Environm
   return make_civil_day(is_bc ? 1 - year : year, fields->month, fields->day);
 }
 
-// Also accepts HHMMSS[.fraction], the basic format of ISO 8601.
-std::optional<std::int64_t> consume_any_clock_time(std::string_view& text) {
-  constexpr std::size_t basic_digit_count = 6;
-  std::string_view rest = text;
-  if (consume_number(rest).digit_count != basic_digit_count) return consume_clock_time(text);
-  const std::string extended =
-      fmt::format("{}:{}:{}", text.substr(0, 2), text.substr(2, 2), text.substr(4));
-  rest = extended;
-  const std::optional<std::int64_t> time = consume_clock_time(rest);
-  if (time) text.remove_prefix(text.size() - rest.size());
-  return time;
-}
-
 // Returns 0 if `text` does not start with a time.
 std::int64_t consume_time_of_day(std::string_view& text) {
   const std::string_view whole_text = text;
   std::string_view rest = text;
   skip_prefix(rest, "T");
-  std::optional<std::int64_t> time = consume_any_clock_time(rest);
+  std::optional<std::int64_t> time = consume_clock_time(rest);
   if (!time) return 0;
   text = trim_whitespace(rest);
   constexpr std::int64_t noon = 12 * microseconds_per_hour;
@@ -179,24 +162,6 @@ std::optional<std::int64_t> find_special_value(std::string_view text, TypeId typ
   return type == TypeId::date ? convert_timestamp_to_date(timestamp) : timestamp;
 }
 
-// Rewrites the forms of RFC 5322, ctime() and Java's Date, such as "Mon Feb 10 17:32:01 PST 1997",
-// without the weekday and with the year before the time.
-std::string normalize_verbose_date(std::string_view text) {
-  for (const std::string_view name : weekday_names) {
-    if (consume_word(text, name) || consume_word(text, name.substr(0, 3))) break;
-  }
-  skip_prefix(text, ",");
-  std::vector<std::string> words = absl::StrSplit(to_absl(text), ' ', absl::SkipEmpty());
-  if (words.size() > 3 && absl::ascii_isalpha(words[0].front()) &&
-      absl::StrContains(words[2], ':')) {
-    const auto year = std::find_if(words.begin() + 3, words.end(), [](const std::string& word) {
-      return std::ranges::all_of(word, absl::ascii_isdigit);
-    });
-    if (year != words.end()) std::rotate(words.begin() + 2, year, year + 1);
-  }
-  return absl::StrJoin(words, " ");
-}
-
 // Several times faster than fmt's padding.
 void append_padded(std::string& output, std::uint64_t number, int width) {
   if (number >= 10 || width > 1) append_padded(output, number / 10, width - 1);
@@ -215,9 +180,6 @@ void append_utc_offset(std::string& output, int offset) {
 std::optional<std::int64_t> parse_datetime(std::string_view text, TypeId type,
                                            const Environment& environment) {
   if (const auto value = find_special_value(text, type, environment)) return value;
-  std::string normalized;
-  if (!text.empty() && absl::ascii_isalpha(text.front()))
-    text = normalized = normalize_verbose_date(text);
   const std::optional<absl::CivilDay> day = consume_day(text, environment);
   if (!day) return std::nullopt;
   text = trim_whitespace(text);

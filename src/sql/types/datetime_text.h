@@ -15,8 +15,6 @@ namespace interlock::sql {
 inline constexpr auto month_names =
     std::to_array<std::string_view>({"january", "february", "march", "april", "may", "june", "july",
                                      "august", "september", "october", "november", "december"});
-inline constexpr auto weekday_names = std::to_array<std::string_view>(
-    {"sunday", "monday", "tuesday", "wednesday", "thursday", "friday", "saturday"});
 
 // Returns nullopt for a syntax error. Throws Error for a field out of range or an unknown zone.
 std::optional<std::int64_t> parse_datetime(std::string_view text, TypeId type,

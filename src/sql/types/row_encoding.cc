@@ -151,6 +151,11 @@ void throw_malformed_encoding() {
   throw Error(error_code::data_corrupted, "malformed key, row or operation encoding");
 }
 
+void append_varint(std::string& output, std::uint64_t value) {
+  for (; value >= 0x80; value >>= 7) output.push_back(static_cast<char>(value | 0x80));
+  output.push_back(static_cast<char>(value));
+}
+
 std::uint64_t consume_varint(std::string_view& input) {
   std::uint64_t value = 0;
   for (int shift = 0; shift < 64; shift += 7) {

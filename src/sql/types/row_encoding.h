@@ -6,7 +6,6 @@
 #include <string_view>
 #include <vector>
 
-#include "base/varint.h"
 #include "sql/types/value.h"
 
 // A compact encoding that needs no schema: a row is the concatenation of its values. Functions that
@@ -24,6 +23,7 @@ inline std::string_view consume_prefix(std::string_view& input, std::size_t size
 
 inline unsigned char consume_byte(std::string_view& input) { return consume_prefix(input, 1)[0]; }
 
+void append_varint(std::string& output, std::uint64_t value);
 std::uint64_t consume_varint(std::string_view& input);
 
 // A byte string with its size.

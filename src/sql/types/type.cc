@@ -134,7 +134,7 @@ const TypeInfo& get_type_info(TypeId id) {
 TypeId get_element_type(TypeId array) { return get_type_info(array).element; }
 
 TypeId get_array_type(TypeId element) {
-  if (Type(element).is_array() && !Type(element).is_vector()) return element;
+  if (Type(element).is_array()) return element;
   if (Type(element).is_user_defined()) return TypeId{static_cast<std::uint32_t>(element) + 1};
   const auto* info = std::ranges::find(type_infos, element, &TypeInfo::element);
   if (info == type_infos.end() || info->category != TypeCategory::array) {

@@ -1,16 +1,19 @@
 #include "storage/io/worker_thread.h"
 
 #include <pthread.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <cstdint>
 #include <optional>
 #include <utility>
 
 #include "storage/io/failure.h"
-#include "storage/io/thread_priority.h"
 
 namespace interlock::storage {
 namespace {
+
+constexpr int background_niceness = 10;
 
 // The right to run one background task. Threads get it in the order in which they ask.
 class BackgroundPermit {
@@ -64,7 +67,7 @@ void WorkerThread::add_task(std::function<void()> task) {
 }
 
 void WorkerThread::run_tasks(const std::stop_token& stop_token) {
-  if (priority_ == Priority::background) lower_thread_priority(ThreadPriority::background);
+  if (priority_ == Priority::background) setpriority(PRIO_PROCESS, gettid(), background_niceness);
   while (true) {
     std::unique_lock lock(mutex_);
     has_task_.wait(lock, stop_token, [this] { return !tasks_.empty(); });

@@ -23,14 +23,9 @@ void replay_frame(const proto::LogFrame& frame, raft::RecoveredLog& log) {
   log.hard_state = {frame.term(), frame.forced_recovery_term(), frame.is_initialized()};
   if (frame.is_reset() || log.terms.empty() || frame.first_index() < log.first_index) {
     log.first_index = frame.first_index();
-    log.configurations.clear();
   }
   log.terms.resize(frame.first_index() - log.first_index);
-  log.configurations.erase(log.configurations.lower_bound(frame.first_index()),
-                           log.configurations.end());
-  for (int index = 0; index < frame.entry_terms_size(); ++index) {
-    log.append_entry(frame.entry_terms(index), frame.payloads(index));
-  }
+  log.terms.insert(log.terms.end(), frame.entry_terms().begin(), frame.entry_terms().end());
 }
 
 void set_hard_state(const raft::HardState& hard_state, proto::LogFrame& frame) {
@@ -75,9 +70,8 @@ std::uint64_t LogFiles::recover_segment(SegmentName name, raft::RecoveredLog& re
   std::uint64_t last_frame_offset = 0;
   write_offset_ = segment.visit_frames([&](std::uint64_t offset, const proto::LogFrame& frame) {
     const bool is_first_frame = frame_.frame_number() == 0;
-    if (frame.entry_terms_size() != frame.payloads_size() ||
-        (is_first_frame ? offset != 0 || follows_empty_segment
-                        : frame.frame_number() != frame_.frame_number() + 1)) {
+    if (is_first_frame ? offset != 0 || follows_empty_segment
+                       : frame.frame_number() != frame_.frame_number() + 1) {
       throw make_corruption_error(
           fmt::format("the log is damaged or incomplete before offset={} of \"{}\"", offset,
                       segment.get_file().get_path().native()));

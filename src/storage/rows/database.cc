@@ -144,13 +144,13 @@ rocksdb::Options make_options(std::size_t block_cache_bytes) {
 
 // A node has many derived stores, which fill at the same rate. So they compact less often, at
 // different times, and never on the threads that the node's own rows need.
-void adapt_to_derived_rows(rocksdb::Options& options, const CompactionTrigger& trigger) {
+void adapt_to_derived_rows(rocksdb::Options& options, const std::filesystem::path& path) {
   constexpr int thread_count = 2;
   static const std::shared_ptr<rocksdb::ConcurrentTaskLimiter> limiter(
       rocksdb::NewConcurrentTaskLimiter("derived", thread_count));
   options.compaction_thread_limiter = limiter;
   options.env->IncBackgroundThreadsIfNeeded(2 * thread_count, rocksdb::Env::LOW);
-  options.level0_file_num_compaction_trigger = trigger.get_min_file_count();
+  options.level0_file_num_compaction_trigger = static_cast<int>(16 + hash_value(path) % 12);
 }
 
 // Counts the tombstones that a scan on this thread steps over, until finish().
@@ -248,10 +248,6 @@ class Ingestion {
                  path_);
   }
 
-  // These two cover the finished files.
-  std::uint64_t get_row_count() const { return row_count_; }
-  std::uint64_t get_byte_count() const { return byte_count_; }
-
   // First passes the range of each file to `on_file`.
   void ingest_files(absl::FunctionRef<void(const kv::KeyRange&)> on_file) {
     if (file_paths_.empty()) return;
@@ -269,8 +265,6 @@ class Ingestion {
     rocksdb::ExternalSstFileInfo file;
     check_status(writer_.Finish(&file), path_);
     file_ranges_.push_back({file.smallest_key, file.largest_key + '\0'});
-    row_count_ += file.num_entries;
-    byte_count_ += file.file_size;
   }
 
   void start_file(std::string_view first_key) {
@@ -288,8 +282,6 @@ class Ingestion {
   std::vector<std::string> file_paths_;
   std::vector<kv::KeyRange> file_ranges_;
   std::string key_prefix_;  // Of every key in the open file.
-  std::uint64_t row_count_ = 0;
-  std::uint64_t byte_count_ = 0;
 };
 
 }  // namespace
@@ -330,13 +322,11 @@ std::vector<kv::KeyRange> DatabaseSnapshot::find_empty_ranges(std::string_view b
 
 Database::Database(std::filesystem::path path, OpenMode mode, std::size_t block_cache_bytes,
                    FailureHandler on_derived_failure)
-    : path_(std::move(path)),
-      on_derived_failure_(std::move(on_derived_failure)),
-      compaction_trigger_(static_cast<int>(16 + hash_value(path_) % 12)) {
+    : path_(std::move(path)), on_derived_failure_(std::move(on_derived_failure)) {
   rocksdb::Options options = make_options(block_cache_bytes);
   options.listeners.push_back(std::make_shared<FailureListener>(
       path_, on_derived_failure_ ? on_derived_failure_ : stop_process));
-  if (on_derived_failure_) adapt_to_derived_rows(options, compaction_trigger_);
+  if (on_derived_failure_) adapt_to_derived_rows(options, path_);
   options.create_if_missing = mode == OpenMode::create;
   rocksdb::DB* opened = nullptr;
   check_status(rocksdb::DB::Open(options, path_, &opened), path_);
@@ -388,11 +378,9 @@ void Database::fail_read(const Error& failure) const {
 
 bool Database::read_row(std::string_view key, std::string& row,
                         const DatabaseSnapshot* snapshot) const {
-  compaction_trigger_.record_point_read();
   rocksdb::SetPerfLevel(rocksdb::kDisable);
   rocksdb::ReadOptions options;
   if (snapshot != nullptr) options.snapshot = snapshot->snapshot_;
-  options.ignore_range_deletions = true;  // There are none; see scan_rows().
   options.fill_cache = false;  // The write buffer caches the row, in a fraction of the space.
   const rocksdb::Status status = rocksdb_->Get(options, key, &row);
   if (!status.ok() && !status.IsNotFound()) fail_read(convert_status(status, path_));
@@ -403,7 +391,6 @@ void Database::scan_rows(const RunList& runs, const kv::KeyRange& range, kv::Sca
                          kv::RowVisitor visitor, const DatabaseSnapshot* snapshot,
                          std::size_t* tombstone_count) const {
   if (range.begin >= range.end) return;
-  compaction_trigger_.record_scan();
   TombstoneCounter counter(tombstone_count);
   const rocksdb::Slice lower_bound(range.begin);
   const rocksdb::Slice upper_bound(range.end);
@@ -464,22 +451,6 @@ std::uint64_t Database::estimate_byte_count(std::string_view begin, std::string_
   return byte_count;
 }
 
-std::uint64_t Database::estimate_row_count(const kv::KeyRange& range) const {
-  const rocksdb::Range bounds(range.begin, range.end);
-  rocksdb::TablePropertiesCollection files;
-  check_status(
-      rocksdb_->GetPropertiesOfTablesInRange(rocksdb_->DefaultColumnFamily(), &bounds, 1, &files),
-      path_);
-  double row_count = 0;
-  double byte_count = 1;
-  for (const auto& [name, file] : files) {
-    row_count += static_cast<double>(file->num_entries - file->num_deletions);
-    byte_count += static_cast<double>(file->data_size + file->index_size + file->filter_size);
-  }
-  const auto range_bytes = static_cast<double>(estimate_byte_count(range.begin, range.end));
-  return static_cast<std::uint64_t>(row_count * range_bytes / byte_count);
-}
-
 // Bisects the keys until the part before the key is within 1/16 of `byte_count`.
 std::string Database::find_split_key(const kv::KeyRange& range, std::uint64_t byte_count) const {
   kv::KeyRange candidates = range;
@@ -524,17 +495,6 @@ void Database::write_runs(const RunList& runs, bool is_bulk) {
     check_status(rocksdb_->Flush(rocksdb::FlushOptions()), path_);
   }
   renew_snapshot();
-  if (on_derived_failure_ && ingestion.get_row_count() != 0) {
-    set_compaction_trigger(compaction_trigger_.choose_file_count(
-        {ingestion.get_row_count(), ingestion.get_byte_count(), estimate_byte_count("", "\xff")}));
-  }
-}
-
-void Database::set_compaction_trigger(int file_count) {
-  if (file_count == rocksdb_->GetOptions().level0_file_num_compaction_trigger) return;
-  check_status(
-      rocksdb_->SetOptions({{"level0_file_num_compaction_trigger", std::to_string(file_count)}}),
-      path_);
 }
 
 void Database::load_rows(std::string_view batch) {

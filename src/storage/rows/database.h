@@ -14,7 +14,6 @@
 
 #include "kv/row_store.h"
 #include "storage/io/failure.h"
-#include "storage/rows/compaction_trigger.h"
 #include "storage/rows/sorted_run.h"
 
 namespace rocksdb {
@@ -80,8 +79,6 @@ class Database {
   std::shared_ptr<const DatabaseSnapshot> get_snapshot() const;
   // Counts the flushed rows, as they are stored.
   std::uint64_t estimate_byte_count(std::string_view begin, std::string_view end) const;
-  // Uses only the indexes and properties of the files, which are in memory.
-  std::uint64_t estimate_row_count(const kv::KeyRange& range) const;
   // Returns at most `part_count` adjacent ranges that cover `range` and hold similar numbers of
   // flushed bytes.
   std::vector<kv::KeyRange> split_range(const kv::KeyRange& range, std::size_t part_count) const;
@@ -110,13 +107,11 @@ class Database {
   std::string find_split_key(const kv::KeyRange& range, std::uint64_t byte_count) const;
   void erase_range(const kv::KeyRange& range);
   void renew_snapshot();
-  void set_compaction_trigger(int file_count);
   // Call it before a file with the keys of `range` is ingested.
   void hide_from_snapshots(const kv::KeyRange& range);
 
   const std::filesystem::path path_;
   const FailureHandler on_derived_failure_;
-  mutable CompactionTrigger compaction_trigger_;  // Only a derived store follows it.
   std::unique_ptr<rocksdb::DB> rocksdb_;
   std::atomic<bool> is_obsolete_ = false;
   // The newest, and that of the oldest snapshot, when compact_tombstones() last had nothing to do.

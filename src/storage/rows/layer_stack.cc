@@ -7,7 +7,6 @@
 #include <shared_mutex>
 #include <utility>
 
-#include "base/prefetch.h"
 #include "kv/query_meter.h"
 #include "storage/rows/batch_layer.h"
 
@@ -56,23 +55,12 @@ LayerStack::LayerStack(std::shared_ptr<Database> database, std::size_t memory_by
       version_(std::make_shared<Version>(Version{std::move(database), {active_buffer_}})) {}
 
 bool LayerStack::read_row(std::string_view key, std::string& row) {
-  Lookup lookup(key);
-  std::shared_lock lock(mutex_);
-  active_buffer_->find_rows({&lookup, 1});
-  // Most reads end here, without the atomic operations of sharing the version.
-  if (lookup.is_resolved && lookup.row.value_or("").size() <= max_cached_row_bytes) {
-    if (lookup.row) row = *lookup.row;
-    return lookup.row.has_value();
-  }
-  const std::shared_ptr<const Version> version = version_;
-  lock.unlock();
   bool is_present = false;
-  finish_lookups(*version, {&lookup, 1},
-                 [&](std::string_view, std::optional<std::string_view> found_row) {
-                   is_present = found_row.has_value();
-                   if (is_present) row = *found_row;
-                   return true;
-                 });
+  read_rows({&key, 1}, [&](std::string_view, std::optional<std::string_view> found_row) {
+    is_present = found_row.has_value();
+    if (is_present) row = *found_row;
+    return true;
+  });
   return is_present;
 }
 
@@ -82,11 +70,7 @@ void LayerStack::read_rows(std::span<const std::string_view> keys, kv::LookupVis
   const std::shared_ptr<const Version> version = version_;
   active_buffer_->find_rows(lookups);
   lock.unlock();
-  finish_lookups(*version, lookups, visitor);
-}
 
-void LayerStack::finish_lookups(const Version& version, std::span<const Lookup> lookups,
-                                kv::LookupVisitor visitor) {
   absl::InlinedVector<Lookup, 1> misses;
   for (const Lookup& lookup : lookups) {
     if (!lookup.is_resolved) misses.push_back(lookup);
@@ -94,7 +78,7 @@ void LayerStack::finish_lookups(const Version& version, std::span<const Lookup> 
   const auto start_time =
       misses.empty() ? ReadLoadMeter::Clock::time_point() : ReadLoadMeter::Clock::now();
   if (!misses.empty()) {
-    for (const auto& layer : version.layers | std::views::drop(1)) layer->find_rows(misses);
+    for (const auto& layer : version->layers | std::views::drop(1)) layer->find_rows(misses);
   }
 
   absl::InlinedVector<std::string, 1> stored_rows(misses.size());
@@ -107,26 +91,15 @@ void LayerStack::finish_lookups(const Version& version, std::span<const Lookup> 
     }
     Lookup miss = misses[miss_count++];
     std::string& row = stored_rows[cached_count];
-    if (!miss.is_resolved) {
-      const auto read_start_time = ReadLoadMeter::Clock::now();
-      if (version.database->read_row(miss.key.key, row)) miss.row = row;
-      read_load_.record_database_read(read_start_time);
-    }
+    if (!miss.is_resolved && version->database->read_row(miss.key.key, row)) miss.row = row;
     const bool is_cached = get_byte_count(miss) <= max_cached_row_bytes;
     if (is_cached) misses[cached_count++] = miss;
     if (!visitor(miss.key.key, miss.row)) break;
     if (!is_cached) std::string().swap(row);
   }
   if (miss_count == 0) return;
-  read_load_.record_batch(start_time);
-  cache_rows(version, std::span(misses).first(cached_count), start_time);
-}
-
-void LayerStack::prefetch_rows(std::span<const std::string_view> keys) const {
-  absl::InlinedVector<Lookup, 64> lookups(keys.begin(), keys.end());
-  const std::shared_lock lock(mutex_);
-  active_buffer_->find_rows(lookups);
-  for (const Lookup& lookup : lookups) prefetch_bytes(lookup.row.value_or(""));
+  read_load_.record_read(start_time);
+  cache_rows(*version, std::span(misses).first(cached_count), start_time);
 }
 
 void LayerStack::scan_rows(const kv::KeyRange& range, kv::ScanOrder order, kv::RowVisitor visitor) {
@@ -256,8 +229,7 @@ bool LayerStack::is_buffer_half_full() const {
 
 WritePosition LayerStack::get_write_position() const {
   const std::shared_lock lock(mutex_);
-  return {active_buffer_, active_buffer_->get_written_bytes(), empty_ranges_.get_batch_count(),
-          write_tracker_.get_batch_count()};
+  return {active_buffer_, active_buffer_->get_written_bytes(), empty_ranges_.get_batch_count()};
 }
 
 std::string LayerStack::skip_empty_range(std::string_view begin, const WritePosition& position) {
@@ -266,7 +238,6 @@ std::string LayerStack::skip_empty_range(std::string_view begin, const WritePosi
 }
 
 bool LayerStack::has_write_after(std::string_view key, const WritePosition& position) const {
-  if (!has_key_space_write_after(key, position)) return false;
   const HashedKey hashed_key(key);
   const std::shared_lock lock(mutex_);
   return active_buffer_ != position.buffer ||

@@ -33,8 +33,7 @@ struct Version {
 struct WritePosition {
   std::shared_ptr<WriteBuffer> buffer;
   std::size_t offset = 0;
-  std::uint64_t batch_count = 0;          // Of the EmptyRangeCache.
-  std::uint64_t tracked_batch_count = 0;  // Of the WriteTracker.
+  std::uint64_t batch_count = 0;
 };
 
 // The write-back cache above RocksDB. Repeated writes of a row cost one flushed write, and flushed
@@ -47,7 +46,6 @@ class LayerStack {
 
   bool read_row(std::string_view key, std::string& row);
   void read_rows(std::span<const std::string_view> keys, kv::LookupVisitor visitor);
-  void prefetch_rows(std::span<const std::string_view> keys) const;
   void scan_rows(const kv::KeyRange& range, kv::ScanOrder order, kv::RowVisitor visitor);
   int get_read_load_percent() const { return read_load_.get_percent(); }
   bool has_slow_reads() const { return read_load_.is_slow(); }
@@ -70,10 +68,6 @@ class LayerStack {
   std::string skip_empty_range(std::string_view begin, const WritePosition& position);
   // False only if `key` has not been written after `position`.
   bool has_write_after(std::string_view key, const WritePosition& position) const;
-  // The same for the key space of `key`. It takes no lock.
-  bool has_key_space_write_after(std::string_view key, const WritePosition& position) const {
-    return write_tracker_.has_later_write(key, position.tracked_batch_count);
-  }
   // Resolves `lookup` if position.buffer knows its row as of `position`. Returns false if that
   // row may differ from the current one.
   bool find_earlier_row(Lookup& lookup, const WritePosition& position) const;
@@ -90,9 +84,6 @@ class LayerStack {
   std::shared_ptr<Database> replace_database(std::shared_ptr<Database> database);
 
  private:
-  // Visits `lookups`, which have searched the active buffer of `version`.
-  void finish_lookups(const Version& version, std::span<const Lookup> lookups,
-                      kv::LookupVisitor visitor);
   // Adds `lookups` to the active buffer. They missed that buffer of `version`.
   void cache_rows(const Version& version, std::span<const Lookup> lookups,
                   ReadLoadMeter::Clock::time_point now);

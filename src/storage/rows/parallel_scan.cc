@@ -8,8 +8,6 @@
 #include <optional>
 #include <vector>
 
-#include "storage/io/thread_priority.h"
-
 namespace interlock::storage {
 namespace {
 
@@ -59,10 +57,7 @@ void scan_in_parallel(const kv::RowReader& rows, const Database& database,
   };
   std::vector<std::future<void>> scans;  // Each waits for its thread when it is destroyed.
   while (scans.size() + 1 < std::min(partitions.size(), limits.thread_count)) {
-    scans.push_back(std::async(std::launch::async, [&] {
-      lower_thread_priority(ThreadPriority::background);
-      scan_remaining_partitions();
-    }));
+    scans.push_back(std::async(std::launch::async, scan_remaining_partitions));
   }
   scan_remaining_partitions();
   for (std::future<void>& scan : scans) scan.get();

@@ -35,11 +35,9 @@ class PinnedLayers final : public kv::PinnedRows {
 
   bool read_row(std::string_view key, std::string& row) const override {
     Lookup lookup(key);
-    if (!stack_.has_key_space_write_after(key, position_) ||
-        stack_.find_earlier_row(lookup, position_)) {
+    if (stack_.find_earlier_row(lookup, position_)) {
       const bool is_present = stack_.read_row(key, row);  // This caches the row.
       if (!stack_.has_write_after(key, position_)) return is_present;
-      stack_.find_earlier_row(lookup, position_);
     }
     const std::optional<std::string_view> found_row = finish_lookup(lookup, row);
     if (found_row && found_row->data() != row.data()) row = *found_row;
@@ -54,8 +52,7 @@ class PinnedLayers final : public kv::PinnedRows {
       stack_.find_earlier_row(lookup, position_);
       return visitor(key, finish_lookup(lookup, stored_row));
     };
-    if (!keys.empty() && stack_.has_key_space_write_after(keys.front(), position_) &&
-        stack_.get_write_position().buffer != position_.buffer) {
+    if (stack_.get_write_position().buffer != position_.buffer) {
       std::ranges::find_if_not(keys, visit_pinned_row);
       return;
     }

@@ -10,15 +10,10 @@ class ReadLoadMeter {
  public:
   using Clock = std::chrono::steady_clock;
 
-  // For each row, because a batch of rows in memory can take as long as one read from the disk.
-  void record_database_read(Clock::time_point start_time) {
-    if (Clock::now() - start_time > min_disk_read_duration) ++disk_read_count_;
-  }
-
-  // For a batch of reads of which some missed the cache.
-  void record_batch(Clock::time_point start_time) {
+  void record_read(Clock::time_point start_time) {
     const Clock::time_point now = Clock::now();
     const Clock::rep busy_ticks = busy_ticks_ += (now - start_time).count();
+    if (now - start_time > min_disk_read_duration) ++disk_read_count_;
     Clock::time_point window_start = window_start_;
     const Clock::duration elapsed = now - window_start;
     if (elapsed < window_duration || !window_start_.compare_exchange_strong(window_start, now)) {

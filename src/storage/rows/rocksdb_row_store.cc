@@ -86,10 +86,6 @@ class RocksdbRowStore final : public kv::RowStore {
     layers_.read_rows(keys, visitor);
   }
 
-  void prefetch_rows(std::span<const std::string_view> keys) const override {
-    layers_.prefetch_rows(keys);
-  }
-
   bool needs_prefetch() const override {
     return layers_.get_read_load_percent() > options_.prefetch_threshold_percent;
   }
@@ -114,15 +110,7 @@ class RocksdbRowStore final : public kv::RowStore {
     return std::max(sample.row_count,
                     version->database->estimate_byte_count(range.begin, range.end) *
                             sample.row_count / sample.byte_count +
-                        count_writes(version->collect_runs(), range));
-  }
-
-  std::size_t estimate_row_count_from_metadata(const kv::KeyRange& range) const override {
-    const std::shared_ptr<const Version> version = layers_.get_version();
-    std::size_t row_count = version->database->estimate_row_count(range);
-    for (const auto& layer : version->layers)
-      row_count += count_writes(layer->pin_writes().runs, range);
-    return row_count;
+                        count_buffered_rows(*version, range));
   }
 
   std::size_t estimate_byte_count(const kv::KeyRange& range) const override {
@@ -132,7 +120,7 @@ class RocksdbRowStore final : public kv::RowStore {
     return std::max(
         sample.byte_count,
         version->database->estimate_byte_count(range.begin, range.end) +
-            count_writes(version->collect_runs(), range) * sample.byte_count / sample.row_count);
+            count_buffered_rows(*version, range) * sample.byte_count / sample.row_count);
   }
 
   std::shared_ptr<const kv::PinnedRows> pin_rows() override {
@@ -225,9 +213,9 @@ class RocksdbRowStore final : public kv::RowStore {
     return sample;
   }
 
-  static std::size_t count_writes(const RunList& runs, const kv::KeyRange& range) {
+  static std::size_t count_buffered_rows(const Version& version, const kv::KeyRange& range) {
     std::size_t row_count = 0;
-    for (const std::shared_ptr<const SortedRun>& run : runs) {
+    for (const std::shared_ptr<const SortedRun>& run : version.collect_runs()) {
       row_count += std::ranges::lower_bound(run->writes, range.end, std::less(), &kv::Write::key) -
                    std::ranges::lower_bound(run->writes, range.begin, std::less(), &kv::Write::key);
     }

@@ -88,9 +88,6 @@ RunMerger::RunMerger(std::span<const std::shared_ptr<const SortedRun>> runs,
     if (!run.erased_ranges.empty()) erasing_runs_.emplace_back(run_index, &run);
     std::span<const kv::Write> writes = run.writes;
     if (range != nullptr) {
-      // The runs of a bulk load or an index build cover narrow ranges.
-      if (writes.empty() || writes.back().key < range->begin || writes.front().key >= range->end)
-        continue;
       writes = {std::ranges::lower_bound(writes, range->begin, std::less(), &kv::Write::key),
                 writes.end()};
       if (writes.empty() || writes.front().key >= range->end) continue;

@@ -8,13 +8,10 @@
 #include <utility>
 
 #include "base/check.h"
-#include "kv/query_meter.h"
 
 namespace interlock::storage {
 namespace {
 
-// The cache misses of this many hash insertions overlap.
-constexpr std::size_t max_overlapped_write_count = 32;
 // A scan merges runs only up to this size, which bounds the work that falls on it.
 constexpr std::size_t max_merged_write_count = 8192;
 
@@ -45,59 +42,32 @@ WriteBuffer::WriteBuffer(std::size_t capacity)
 
 void WriteBuffer::append_batch(std::string_view batch, std::span<const kv::Write> writes) {
   CHECK(batch.size() <= get_free_bytes());
+  absl::InlinedVector<HashedKey, 32> keys;
+  for (const kv::Write& write : writes) {
+    const HashedKey& key = keys.emplace_back(write.key);
+    get_shard(key).prefetch(key);
+  }
   const std::size_t batch_offset = written_bytes_;
   std::memcpy(arena_.get() + batch_offset, batch.data(), batch.size());
-  while (is_indexed_ && !writes.empty()) {
-    const std::size_t count = std::min(writes.size(), max_overlapped_write_count);
-    index_writes(writes.first(count), batch, batch_offset);
-    writes = writes.subspan(count);
+  const auto get_offset = [&](std::string_view field) {
+    return static_cast<std::uint32_t>(batch_offset + (field.data() - batch.data()));
+  };
+  for (std::size_t index = 0; index < writes.size(); ++index) {
+    const kv::Write& write = writes[index];
+    const HashedKey& key = keys[index];
+    bool is_new = false;
+    const Slot& slot = *get_shard(key).lazy_emplace(key, [&](const Shard::constructor& construct) {
+      is_new = true;
+      construct(Slot{key.hash, get_offset(write.key), static_cast<std::uint32_t>(key.key.size())});
+    });
+    if (!is_new) overwrites_.push_back({get_offset(write.value), slot.row_offset, slot.row_size});
+    slot.row_offset = get_offset(write.value);
+    slot.row_size = write.kind == kv::WriteKind::put ? write.value.size() : absent_row_size;
   }
   written_bytes_ = batch_offset + batch.size();
 }
 
-void WriteBuffer::complete_index() {
-  if (is_indexed_) return;
-  std::call_once(index_flag_, [this] {
-    const kv::QueryMeter::Scope unmetered(nullptr);  // The index outlives the statement.
-    absl::InlinedVector<kv::Write, max_overlapped_write_count> writes;
-    const std::string_view batch(arena_.get(), written_bytes_);
-    kv::visit_stored_writes(batch, [&](const kv::Write& write) {
-      writes.push_back(write);
-      if (writes.size() < max_overlapped_write_count) return;
-      index_writes(writes, batch, 0);
-      writes.clear();
-    });
-    index_writes(writes, batch, 0);
-    is_indexed_ = true;
-  });
-}
-
-void WriteBuffer::index_writes(std::span<const kv::Write> writes, std::string_view source,
-                               std::size_t offset) {
-  absl::InlinedVector<Lookup, max_overlapped_write_count> lookups;
-  for (const kv::Write& write : writes) lookups.emplace_back(write.key);
-  prefetch_rows(lookups, /*includes_rows=*/false);
-  const auto get_offset = [&](std::string_view field) {
-    return static_cast<std::uint32_t>(offset + (field.data() - source.data()));
-  };
-  for (std::size_t index = 0; index < writes.size(); ++index) {
-    const kv::Write& write = writes[index];
-    const HashedKey& key = lookups[index].key;
-    bool is_new = false;
-    const Slot& slot = *get_shard(key).lazy_emplace(key, [&](const Shard::constructor& construct) {
-      is_new = true;
-      construct(Slot{key.hash, 0, static_cast<std::uint32_t>(key.key.size())});
-    });
-    if (!is_new) overwrites_.push_back({get_offset(write.value), slot.row_offset, slot.row_size});
-    // The newest copy of the key shares its cache lines with the row.
-    slot.key_offset = get_offset(write.key);
-    slot.row_offset = get_offset(write.value);
-    slot.row_size = write.kind == kv::WriteKind::put ? write.value.size() : absent_row_size;
-  }
-}
-
 bool WriteBuffer::has_write_after(const HashedKey& key, std::size_t offset) {
-  complete_index();
   const Shard& shard = get_shard(key);
   const auto slot = shard.find(key);
   if (slot == shard.end() || slot->row_offset <= offset) return false;
@@ -106,7 +76,6 @@ bool WriteBuffer::has_write_after(const HashedKey& key, std::size_t offset) {
 }
 
 bool WriteBuffer::find_earlier_row(Lookup& lookup, std::size_t offset) {
-  complete_index();
   const Shard& shard = get_shard(lookup.key);
   const auto slot = shard.find(lookup.key);
   if (slot == shard.end()) return false;
@@ -126,7 +95,6 @@ bool WriteBuffer::find_earlier_row(Lookup& lookup, std::size_t offset) {
 }
 
 void WriteBuffer::cache_row(const HashedKey& key, std::optional<std::string_view> row) {
-  complete_index();
   get_shard(key).lazy_emplace(key, [&](const Shard::constructor& construct) {
     construct(Slot{.hash = key.hash,
                    .key_offset = copy_to_cache(key.key),
@@ -144,8 +112,7 @@ std::uint32_t WriteBuffer::copy_to_cache(std::string_view bytes) {
 }
 
 void WriteBuffer::find_rows(std::span<Lookup> lookups) {
-  complete_index();
-  if (lookups.size() > 1) prefetch_rows(lookups, /*includes_rows=*/true);
+  if (lookups.size() > 1) prefetch_rows(lookups);
   for (Lookup& lookup : lookups) {
     if (lookup.is_resolved) continue;
     const Shard& shard = get_shard(lookup.key);
@@ -159,7 +126,7 @@ void WriteBuffer::find_rows(std::span<Lookup> lookups) {
 }
 
 // A lookup misses the CPU caches in the index and then in the arena. Each pass overlaps one kind.
-void WriteBuffer::prefetch_rows(std::span<const Lookup> lookups, bool includes_rows) {
+void WriteBuffer::prefetch_rows(std::span<const Lookup> lookups) {
   for (const Lookup& lookup : lookups) {
     if (!lookup.is_resolved) get_shard(lookup.key).prefetch(lookup.key);
   }
@@ -169,7 +136,7 @@ void WriteBuffer::prefetch_rows(std::span<const Lookup> lookups, bool includes_r
     const auto slot = shard.find(AnyKeyWithHash{lookup.key.hash});
     if (slot == shard.end()) continue;
     __builtin_prefetch(arena_.get() + slot->key_offset);
-    if (includes_rows) __builtin_prefetch(arena_.get() + slot->row_offset);
+    __builtin_prefetch(arena_.get() + slot->row_offset);
   }
 }
 

@@ -20,8 +20,7 @@ namespace interlock::storage {
 //
 // Batches are appended at the start of the arena, so that part is itself a write batch. Cached rows
 // grow down from the end. Bytes never change once written, so runs can point to them without a
-// lock. A write costs a copy, and a hash insertion once the buffer has had a point read. So a
-// standby mirror builds no index. Sorting waits for a scan or the flush thread.
+// lock. A write costs a copy and a hash insertion; sorting waits for a scan or the flush thread.
 //
 // The caller excludes append_batch() and cache_row() from each other and from find_rows().
 class WriteBuffer final : public Layer {
@@ -58,7 +57,7 @@ class WriteBuffer final : public Layer {
   // Holds the hash, so that growing the index does not read the arena.
   struct Slot {
     std::uint32_t hash;
-    mutable std::uint32_t key_offset;
+    std::uint32_t key_offset;
     std::uint32_t key_size;
     mutable std::uint32_t row_offset;
     mutable std::uint32_t row_size;
@@ -94,11 +93,7 @@ class WriteBuffer final : public Layer {
   static constexpr int shard_bits = 6;
 
   Shard& get_shard(const HashedKey& key) { return shards_[key.hash >> (32 - shard_bits)]; }
-  // Every point read calls it first. Thread-safe among readers.
-  void complete_index();
-  // The fields of `writes` point into `source`, which has a copy at `offset` of the arena.
-  void index_writes(std::span<const kv::Write> writes, std::string_view source, std::size_t offset);
-  void prefetch_rows(std::span<const Lookup> lookups, bool includes_rows);
+  void prefetch_rows(std::span<const Lookup> lookups);
   std::uint32_t copy_to_cache(std::string_view bytes);
   void sort_new_writes();
   void publish_runs();
@@ -108,8 +103,6 @@ class WriteBuffer final : public Layer {
   std::atomic<std::size_t> written_bytes_ = 0;
   std::atomic<std::size_t> flushed_bytes_ = 0;
   std::size_t cache_offset_;
-  std::once_flag index_flag_;
-  std::atomic<bool> is_indexed_ = false;  // From then on, append_batch() extends the index.
   std::array<Shard, 1 << shard_bits> shards_;
   std::deque<Overwrite> overwrites_;  // By row_offset.
 

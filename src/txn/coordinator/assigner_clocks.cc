@@ -17,7 +17,9 @@ constexpr Duration max_echo_delay = 2ms;
 void AssignerClocks::begin_commit(Requirements& requirements) {
   requirements.start_time = context_.now;
   if (context_.now >= prefetch_deadline_) return;
-  for (const SiteId site : context_.get_other_sites()) request_echo(site);
+  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+    if (site != context_.site) request_echo(site);
+  }
 }
 
 void AssignerClocks::record_vote(const proto::ExecuteReply& vote, Requirements& requirements) {

@@ -1,16 +1,19 @@
 #include "txn/coordinator/commit_delivery.h"
 
+#include <bit>
+
 namespace interlock::txn {
 
-void CommitDelivery::deliver_commit(TransactionId id, SiteSet prepared_sites,
+void CommitDelivery::deliver_commit(TransactionId id, SiteMask prepared_sites,
                                     LogicalTime timestamp) {
-  if (!prepared_sites.empty()) send_commit(id, deliveries_[id] = {prepared_sites, timestamp});
+  if (prepared_sites != 0) send_commit(id, deliveries_[id] = {prepared_sites, timestamp});
 }
 
 void CommitDelivery::send_commit(TransactionId id, Delivery& delivery) {
   delivery.resend_time = context_.now + probe_delay;
-  for (const SiteId site : delivery.pending_sites) {
-    proto::Decision& decision = *context_.outbox.get_message(site).add_decisions();
+  for (SiteMask sites = delivery.pending_sites; sites != 0; sites &= sites - 1) {
+    proto::Decision& decision =
+        *context_.outbox.get_message(std::countr_zero(sites)).add_decisions();
     decision.set_transaction_id(to_integer(id));
     decision.set_outcome(proto::OUTCOME_COMMIT);
     decision.set_timestamp(delivery.timestamp);
@@ -20,8 +23,8 @@ void CommitDelivery::send_commit(TransactionId id, Delivery& delivery) {
 void CommitDelivery::receive_acknowledgement(SiteId source, TransactionId id) {
   const auto found = deliveries_.find(id);
   if (found == deliveries_.end()) return;
-  found->second.pending_sites.erase(source);
-  if (!found->second.pending_sites.empty()) return;
+  found->second.pending_sites &= ~get_site_bit(source);
+  if (found->second.pending_sites != 0) return;
   deliveries_.erase(found);
   context_.log.append_acknowledgement(id);
 }
@@ -34,15 +37,8 @@ void CommitDelivery::sweep_timeouts() {
 
 void CommitDelivery::schedule_resend(SiteId site) {
   for (auto& [id, delivery] : deliveries_) {
-    if (delivery.pending_sites.contains(site)) delivery.resend_time = context_.now;
+    if ((delivery.pending_sites & get_site_bit(site)) != 0) delivery.resend_time = context_.now;
   }
-}
-
-void CommitDelivery::forget_site(SiteId site) {
-  std::vector<TransactionId> ids;
-  ids.reserve(deliveries_.size());
-  for (const auto& [id, delivery] : deliveries_) ids.push_back(id);
-  for (const TransactionId id : ids) receive_acknowledgement(site, id);
 }
 
 }  // namespace interlock::txn

@@ -12,14 +12,12 @@ class CommitDelivery {
  public:
   explicit CommitDelivery(LeaderContext& context) : context_(context) {}
 
-  void deliver_commit(TransactionId id, SiteSet prepared_sites, LogicalTime timestamp);
+  void deliver_commit(TransactionId id, SiteMask prepared_sites, LogicalTime timestamp);
   void receive_acknowledgement(SiteId source, TransactionId id);
   // Resends the commits whose acknowledgement is overdue.
   void sweep_timeouts();
   // Makes the next sweep resend every commit that `site` has not acknowledged.
   void schedule_resend(SiteId site);
-  // Stops waiting for the acknowledgements of `site`, whose data no longer counts.
-  void forget_site(SiteId site);
 
   // Returns 0 once every participant has acknowledged the commit.
   LogicalTime get_timestamp(TransactionId id) const {
@@ -30,7 +28,7 @@ class CommitDelivery {
 
  private:
   struct Delivery {
-    SiteSet pending_sites;
+    SiteMask pending_sites = 0;
     LogicalTime timestamp = 0;
     TimePoint resend_time;
   };

@@ -25,6 +25,10 @@ constexpr Duration home_part_granularity = 2ms;
 constexpr Duration max_request_delay = 4ms;
 constexpr Duration max_serial_backoff = 2s;
 
+auto get_gateway_key(const proto::GatewayAddress& gateway) {
+  return std::tuple(gateway.node(), gateway.index(), gateway.incarnation());
+}
+
 proto::Error make_abandoned_error() {
   return kv::encode_error(Error(error_code::serialization_failure, "the transaction was aborted"));
 }
@@ -53,40 +57,21 @@ Coordinator::SiteState* Coordinator::Transaction::find_site(SiteId site) {
   return found == sites.end() ? nullptr : found;
 }
 
-Coordinator::Coordinator(LeaderContext& context, CommitAppender append_commit,
+Coordinator::Coordinator(LeaderContext& context, Participant& home_participant,
                          CommitDelivery& delivery, tuner::Tuner& tuner,
                          GatewaySender send_to_gateway)
     : context_(context),
-      append_commit_(std::move(append_commit)),
+      home_participant_(home_participant),
       delivery_(delivery),
       tuner_(tuner),
       send_to_gateway_(std::move(send_to_gateway)),
       ids_(context.site, context.term) {}
 
 Coordinator::Transaction* Coordinator::find_transaction(TransactionId id) const {
-  const auto* transaction = transactions_.find(id);
-  return transaction == nullptr ? nullptr : transaction->get();
-}
-
-void Coordinator::prefetch_transactions(std::span<const TransactionId> ids) const {
-  prefetch_by_depth(ids, 3, [this](TransactionId id, int depth) {
-    if (depth == 0) return transactions_.prefetch_slot(id);
-    const Transaction* transaction = find_transaction(id);
-    if (transaction == nullptr) return;
-    if (depth == 1) return prefetch_object(*transaction);
-    if (transaction->sites.size() > inline_site_count)
-      std::ranges::for_each(transaction->sites, prefetch_object<SiteState>);
-    __builtin_prefetch(static_cast<const void*>(transaction->results.data()));
-    __builtin_prefetch(static_cast<const void*>(transaction->request.parts().data()));
-  });
-}
-
-bool Coordinator::is_last_vote(SiteId source, TransactionId id) const {
-  const Transaction* transaction = find_transaction(id);
-  return transaction != nullptr && transaction->request.commit() &&
-         std::ranges::all_of(transaction->sites, [source](const SiteState& site) {
-           return site.site == source || !site.is_reply_pending;
-         });
+  const auto found = transactions_.find(id);
+  if (found == transactions_.end()) return nullptr;
+  prefetch_object(*found->second);
+  return found->second.get();
 }
 
 void Coordinator::receive_gateway_request(proto::GatewayRequest request) {
@@ -94,9 +79,7 @@ void Coordinator::receive_gateway_request(proto::GatewayRequest request) {
   gateway_heard_times_[get_gateway_key(gateway)] = context_.now;
   if (request.has_round()) return receive_round(gateway, std::move(*request.mutable_round()));
   if (request.has_status()) return receive_status_request(gateway, request.status());
-  if (request.has_abandoned_id()) {
-    return abandon_transaction(TransactionId{request.abandoned_id()}, request.expects_retry());
-  }
+  if (request.has_abandoned_id()) return abandon_transaction(TransactionId{request.abandoned_id()});
   if (!request.has_id_block() || stop_deadline_) return;
   if (const std::optional<TransactionId> first_id = ids_.issue_block(context_.now)) {
     proto::GatewayReply reply;
@@ -135,8 +118,10 @@ void Coordinator::receive_round(const proto::GatewayAddress& gateway, proto::Rou
   transaction.request = std::move(request);
   const Attempt& attempt = transaction.attempt =
       retries_.begin_attempt(gateway, transaction.request, context_.now, context_.read_clock());
+  // An attempt with other keys may be the next transaction of a client that never retries.
+  const bool is_retry = attempt.retry_count > 0 && !attempt.has_diverged;
   tuner_.record_attempt_start(context_.now,
-                              attempt.is_retry() ? context_.now - attempt.previous_end_time : 0us);
+                              is_retry ? context_.now - attempt.previous_end_time : 0us);
   if (const Backoff backoff = retries_.get_backoff(attempt); backoff.delay > 0us) {
     backoff_queue_.add_retry(id, attempt.first_start_time, backoff, context_.now);
   } else {
@@ -154,7 +139,7 @@ void Coordinator::receive_status_request(const proto::GatewayAddress& gateway,
     send_to_gateway_(gateway, std::move(reply));
   };
   if (request.abort()) {
-    abandon_transaction(id, /*expects_retry=*/false);
+    abandon_transaction(id);
     return resolve_status(id, send_status);
   }
   Transaction* transaction = find_transaction(id);
@@ -174,14 +159,14 @@ void Coordinator::interrupt_round(Transaction& transaction) {
   }
 }
 
-void Coordinator::abandon_transaction(TransactionId id, bool expects_retry) {
+void Coordinator::abandon_transaction(TransactionId id) {
   ids_.claim_id(id);
   Transaction* transaction = find_transaction(id);
   if (transaction != nullptr && transaction->phase != Phase::committing) {
     // The gateway enforces the deadline too, and may do so first.
     const bool is_late = context_.now + sweep_interval >= transaction->deadline;
-    const AbortCause cause = expects_retry ? AbortCause::failed_validation : AbortCause::rollback;
-    abort_transaction(*transaction, make_abandoned_error(), is_late ? AbortCause::failure : cause);
+    abort_transaction(*transaction, make_abandoned_error(),
+                      is_late ? AbortCause::failure : AbortCause::rollback);
   }
 }
 
@@ -265,9 +250,8 @@ void Coordinator::start_round(Transaction& transaction) {
   if (const std::optional<Error> error = enlist_sites(transaction)) {
     return abort_transaction(transaction, kv::encode_error(*error));
   }
-  // A last round requests all that it needs anyway. But if it is the only one, it validates
-  // speculated reads, and retries that all upgrade those locks would deadlock with each other.
-  if (!transaction.request.commit() || transaction.request.round_number() == 1) {
+  // A last round requests all that it needs anyway.
+  if (!transaction.request.commit()) {
     const RememberedLocks* locks = retries_.take_remembered_locks(transaction.attempt);
     // Locks at the home site alone would save no round trip.
     if (locks != nullptr && std::ranges::any_of(locks->get_parts(), [this](const auto& part) {
@@ -384,10 +368,9 @@ std::optional<Error> Coordinator::enlist_sites(Transaction& transaction) {
   for (int index = 0; index < parts.size(); ++index) {
     const SiteId site_id = parts[index].site();
     const SiteState* site = transaction.find_site(site_id);
-    if (!context_.is_valid_site(site_id)) return make_unknown_site_error(site_id);
-    if (site != nullptr && site->part_index >= 0) {
+    if (!context_.is_valid_site(site_id) || (site != nullptr && site->part_index >= 0)) {
       return Error(error_code::internal_error,
-                   fmt::format("the round has a repeated site={}", site_id));
+                   fmt::format("the round has an unknown or repeated site={}", site_id));
     }
     if (!context_.is_reachable(site_id)) return make_unreachable_error(site_id);
     enlist_site(transaction, site_id).part_index = index;
@@ -429,9 +412,9 @@ void Coordinator::send_execute(Transaction& transaction, SiteState& site, Durati
     execute.set_priority_timeout_us(std::max(age, max_priority_timeout_with_locks).count());
   }
   execute.set_other_lock_count(transaction.lock_count - site.lock_count);
-  SiteSet participant_sites;
-  for (const SiteState& other : transaction.sites) participant_sites.insert(other.site);
-  execute.set_participant_sites(participant_sites.get_mask());
+  SiteMask participant_sites = 0;
+  for (const SiteState& other : transaction.sites) participant_sites |= get_site_bit(other.site);
+  execute.set_participant_sites(participant_sites);
   const auto add_timeout = [&](Duration timeout) {
     execute.add_timeouts_us(std::min(timeout, 2 * kv::transaction_timeout).count());
   };
@@ -549,7 +532,6 @@ void Coordinator::try_finish_round(Transaction& transaction) {
     return abort_transaction(transaction, kv::encode_error(make_result_size_error()));
   }
   if (is_logged) return propose_commit(transaction);
-  if (round.skips_confirmation()) return send_result(transaction);
   const SiteState* home = transaction.find_site(context_.site);
   if (home == nullptr || home->part_index < 0) return send_result(transaction);
   transaction.phase = Phase::confirming;
@@ -580,23 +562,22 @@ void Coordinator::propose_commit(Transaction& transaction) {
   transaction.phase = Phase::committing;
   proto::Record record;
   proto::CommitRecord& commit = *record.mutable_commit();
-  SiteSet prepared_sites;
-  bool has_home_writes = false;
+  SiteMask prepared_sites = 0;
   for (const SiteState& site : transaction.sites) {
     if (!site.has_writes) continue;
     if (site.site == context_.site) {
-      has_home_writes = true;
+      commit.set_writes(home_participant_.begin_home_commit(transaction.id, transaction.timestamp));
     } else {
-      prepared_sites.insert(site.site);
+      prepared_sites |= get_site_bit(site.site);
     }
   }
   commit.set_transaction_id(to_integer(transaction.id));
-  commit.set_prepared_sites(prepared_sites.get_mask());
+  commit.set_prepared_sites(prepared_sites);
   commit.set_timestamp(transaction.timestamp);
   *commit.mutable_gateway() = transaction.gateway;
   commit.set_round_number(transaction.request.round_number());
   commit.mutable_results()->Swap(&transaction.results);
-  append_commit_(std::move(record), has_home_writes, [this, &transaction, prepared_sites] {
+  context_.log.append_record(std::move(record), [this, &transaction, prepared_sites] {
     for (const SiteState& site : transaction.sites) context_.record_vote(site.site, site.vote_time);
     delivery_.deliver_commit(transaction.id, prepared_sites, transaction.timestamp);
     end_transaction(transaction, AttemptOutcome::committed);
@@ -746,12 +727,7 @@ void Coordinator::sweep_timeouts() {
   });
   const LogicalTime renewal_time = context_.read_clock() + lease_renewal_margin.count();
   std::vector<std::pair<Transaction*, Error>> aborts;
-  std::int64_t backlog_count = 0;
-  for (const auto& [id, transaction] : transactions_.get_elements()) {
-    const Attempt& attempt = transaction->attempt;
-    if (attempt.is_retry() && context_.now - attempt.first_start_time > tuner::min_backlog_age) {
-      ++backlog_count;
-    }
+  for (const auto& [id, transaction] : transactions_) {
     if (transaction->phase == Phase::committing) continue;
     if (std::optional<Error> error = find_abort_cause(*transaction)) {
       aborts.emplace_back(transaction.get(), std::move(*error));
@@ -763,7 +739,6 @@ void Coordinator::sweep_timeouts() {
       }
     }
   }
-  tuner_.set_backlog_count(context_.now, backlog_count);
   for (const auto& [transaction, error] : aborts) {
     abort_transaction(*transaction, kv::encode_error(error));
   }

@@ -10,14 +10,12 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <span>
 #include <string>
 #include <tuple>
 #include <utility>
 #include <vector>
 
 #include "base/error.h"
-#include "base/id_map.h"
 #include "proto/gateway.pb.h"
 #include "proto/site.pb.h"
 #include "tuner/tuner.h"
@@ -27,14 +25,12 @@
 #include "txn/coordinator/latency_window.h"
 #include "txn/coordinator/retry_tracker.h"
 #include "txn/leader_context.h"
+#include "txn/participant/participant.h"
 #include "txn/rank.h"
 
 namespace interlock::txn {
 
-// As SiteLog::append_record(), for a commit record. If `has_home_writes`, it first passes the
-// record to Participant::begin_home_commit().
-using CommitAppender =
-    std::function<void(proto::Record, bool has_home_writes, std::function<void()> on_applied)>;
+using GatewaySender = std::function<void(const proto::GatewayAddress&, proto::GatewayReply)>;
 
 // Counts since the start of the term.
 struct CoordinatorStatistics {
@@ -50,12 +46,12 @@ struct CoordinatorStatistics {
 };
 
 // Runs the rounds of the transactions whose home is this site, and decides their outcome. See
-// docs/commit_protocol.md. Not thread-safe. Performs no I/O.
+// docs/architecture.md. Not thread-safe. Performs no I/O.
 //
 // The reply to a logged commit is sent by whoever applies its record, not by this class.
 class Coordinator {
  public:
-  Coordinator(LeaderContext& context, CommitAppender append_commit, CommitDelivery& delivery,
+  Coordinator(LeaderContext& context, Participant& home_participant, CommitDelivery& delivery,
               tuner::Tuner& tuner, GatewaySender send_to_gateway);
 
   // Handles every body but a call.
@@ -68,11 +64,6 @@ class Coordinator {
   // Reports the final or pending status of `id`, a transaction of this site, once this leadership
   // is confirmed and any commit record of `id` is applied. An id that has not started never will.
   void resolve_status(TransactionId id, std::function<void(proto::TransactionStatus)> on_status);
-
-  // Loads what the next calls will need for `ids`; see base/prefetch.h.
-  void prefetch_transactions(std::span<const TransactionId> ids) const;
-  // True if `id` has asked to commit, and waits for no other site than `source`.
-  bool is_last_vote(SiteId source, TransactionId id) const;
 
   // Aborts `id`, which blocks another transaction, if it waits for a reply from a suspected site.
   void abort_if_stalled(TransactionId id);
@@ -103,8 +94,6 @@ class Coordinator {
   RetrySummary get_retry_summary() const { return retries_.get_summary(context_.now); }
 
  private:
-  static constexpr std::size_t inline_site_count = 4;
-
   // A transaction's state at one participant.
   struct SiteState {
     SiteId site = 0;
@@ -149,17 +138,19 @@ class Coordinator {
     AssignerClocks::Requirements required_clocks;
     std::uint32_t lock_count = 0;  // Held at, or requested in the current round from, any site.
     std::uint32_t remote_round_count = 0;
-    absl::InlinedVector<SiteState, inline_site_count> sites;
+    absl::InlinedVector<SiteState, 4> sites;
     bool is_validated = false;  // As in CoordinatorStatistics.
 
     SiteState* find_site(SiteId site);
   };
 
+  using GatewayKey = std::tuple<NodeId, std::uint32_t, std::uint32_t>;
+
   Transaction* find_transaction(TransactionId id) const;
   void receive_round(const proto::GatewayAddress& gateway, proto::RoundRequest request);
   void receive_status_request(const proto::GatewayAddress& gateway,
                               const proto::StatusRequest& request);
-  void abandon_transaction(TransactionId id, bool expects_retry);
+  void abandon_transaction(TransactionId id);
 
   bool needs_suspected_site(const Transaction& transaction) const;
   void start_round(Transaction& transaction);
@@ -195,14 +186,14 @@ class Coordinator {
   void end_transaction(Transaction& transaction, tuner::AttemptOutcome outcome);
 
   LeaderContext& context_;
-  CommitAppender append_commit_;
+  Participant& home_participant_;
   CommitDelivery& delivery_;
   tuner::Tuner& tuner_;
   GatewaySender send_to_gateway_;
 
   IdAllocator ids_;
   AssignerClocks assigner_clocks_{context_};
-  IdMap<std::unique_ptr<Transaction>> transactions_;
+  absl::btree_map<TransactionId, std::unique_ptr<Transaction>> transactions_;
   RetryTracker retries_;
   BackoffQueue backoff_queue_;
   std::deque<TransactionId> admission_queue_;

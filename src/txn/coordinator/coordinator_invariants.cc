@@ -8,7 +8,7 @@ namespace interlock::txn {
 
 void Coordinator::check_invariants() const {
   std::size_t admitted_count = 0;
-  for (const auto& [id, transaction] : transactions_.get_elements()) {
+  for (const auto& [id, transaction] : transactions_) {
     CHECK(transaction->id == id);
     CHECK(get_home_site(id) == context_.site);
     CHECK(get_home_term(id) == context_.term);

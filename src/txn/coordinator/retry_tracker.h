@@ -4,15 +4,14 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
-#include <limits>
 #include <utility>
 
 #include "base/time.h"
 #include "proto/gateway.pb.h"
 #include "txn/coordinator/backoff_queue.h"
-#include "txn/coordinator/common_first_rounds.h"
 #include "txn/coordinator/remembered_locks.h"
 #include "txn/protocol.h"
 
@@ -29,9 +28,6 @@ struct AttemptSignature {
 
 // One attempt, and what is known of the earlier attempts of its transaction.
 struct Attempt {
-  // An attempt with other keys may be the next transaction of a client that never retries.
-  bool is_retry() const { return retry_count > 0 && !has_diverged; }
-
   TimePoint start_time;
   LogicalTime serial_time{};  // The logical time of its start. Unique at this site.
   TimePoint first_start_time;
@@ -90,23 +86,11 @@ class RetryTracker {
 
   // A transaction with at least one aborted attempt.
   struct Transaction {
-    bool has_session_of(const Attempt& attempt) const {
-      return signature.session_hash == attempt.signature.session_hash;
-    }
-    // True if `attempt` is its retry whatever its keys. In a pool, the aborted session's next
-    // attempt is another transaction.
-    bool follows_session(const Attempt& attempt) const {
-      return !has_changed_session && has_session_of(attempt);
-    }
-    void await_retry(TimePoint now, Backoff retry_backoff);
-
     TimePoint first_start_time;
     TimePoint abort_time;
-    TimePoint expiry_time;
     Backoff backoff;
     std::uint32_t abort_count = 0;
     std::uint32_t own_retry_count = 0;  // Its latest consecutive retries on the same session.
-    bool has_changed_session = false;   // With its latest retry.
     AttemptSignature signature;         // Of the last aborted attempt.
     RememberedLocks locks;
     bool is_unpredictable = false;  // Its remembered locks have been wrong.
@@ -116,26 +100,27 @@ class RetryTracker {
     std::size_t min_round_count = 1;
   };
 
+  struct HashCount {
+    std::uint64_t hash = 0;
+    std::uint32_t count = 0;
+  };
+
   Transaction* find_claimed_transaction(const Attempt& attempt);
+  bool has_common_first_round(const Attempt& attempt) const;
   void claim_by_first_round(Attempt& attempt, TimePoint now);
   void record_key_hash(Attempt& attempt, std::uint64_t key_hash);
-  // Compares the attempt's latest round with its claim, and looks for a better one.
-  void revise_claim(Attempt& attempt);
   bool claim_by_keys(Attempt& attempt);
   // Claims the oldest transaction that is indexed under `hash`, has no claim as good as `match`,
-  // was aborted after `min_abort_time`, and began before `end_serial_time`.
+  // and was aborted after `min_abort_time`.
   bool claim_transaction(Attempt& attempt, std::uint64_t hash, Match match,
-                         TimePoint min_abort_time,
-                         LogicalTime end_serial_time = std::numeric_limits<std::uint64_t>::max());
-  // Returns the first keys of `transactions_` that are indexed under `hash`.
-  absl::InlinedVector<LogicalTime, 8> list_candidates(std::uint64_t hash) const;
-  void postpone_expiries(const Attempt& attempt, TimePoint now);
+                         TimePoint min_abort_time);
   void add_to_index(LogicalTime first_serial_time, const AttemptSignature& signature);
   void remove_from_index(LogicalTime first_serial_time, const AttemptSignature& signature);
 
   absl::btree_map<LogicalTime, Transaction> transactions_;  // By Attempt::first_serial_time.
   absl::btree_set<std::pair<std::uint64_t, LogicalTime>> index_;
-  CommonFirstRounds first_rounds_;
+  // The most frequent first rounds of first attempts. The hash selects the element.
+  std::array<HashCount, 256> first_round_counts_;
   LogicalTime last_serial_time_{};
 };
 

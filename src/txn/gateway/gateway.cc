@@ -49,11 +49,7 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
   }
 
   SiteId get_home_site() const override { return options_.address.site; }
-  const kv::Topology& get_initial_topology() const override { return options_.topology; }
-  std::shared_ptr<const kv::Topology> get_known_topology() const override {
-    std::shared_ptr<const kv::Topology> topology = options_.mirrors->get_topology();
-    return topology ? topology : Gateway::get_known_topology();
-  }
+  SiteId get_site_count() const override { return options_.site_count; }
   ClusterVersion get_cluster_version() const override { return cluster_version_; }
 
   void receive_reply(proto::GatewayReply reply) override {
@@ -87,18 +83,20 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
     const TimePoint now = environment_.get_time();
     if (now >= next_sweep_time_) sweep_timeouts(now);
     // Callbacks run only here and in receive_reply(), and may destroy any attempt.
-    while (!failing_handles_.empty()) {
-      const auto found = attempts_.find(failing_handles_.extract(failing_handles_.begin()).value());
-      if (found != attempts_.end() && found->second->phase == Phase::failing)
-        report_error(*found->second);
+    while (!wakeups_.empty() && wakeups_.begin()->first <= now) {
+      const Handle handle = wakeups_.begin()->second;
+      wakeups_.erase(wakeups_.begin());
+      const auto found = attempts_.find(handle);
+      if (found != attempts_.end()) resume_attempt(*found->second);
     }
     router_.run_timers();
   }
 
   TimePoint get_next_deadline() const override {
-    if (!failing_handles_.empty()) return {};
     const bool is_idle = attempts_.empty() && calls_.empty() && abandon_times_.empty();
-    return std::min(is_idle ? TimePoint::max() : next_sweep_time_, router_.get_next_deadline());
+    const TimePoint sweep_time =
+        std::min(is_idle ? TimePoint::max() : next_sweep_time_, router_.get_next_deadline());
+    return wakeups_.empty() ? sweep_time : std::min(sweep_time, wakeups_.begin()->first);
   }
 
  private:
@@ -143,7 +141,6 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
       is_interrupted = true;
       if (phase == Phase::sent) gateway.send_probe(*this);
     }
-    void expect_retry() override { expects_retry = true; }
     TransactionId get_id() const override { return id.value_or(TransactionId{}); }
 
     GatewayImpl& gateway;
@@ -154,7 +151,6 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
     Phase phase = Phase::idle;
     std::uint32_t round_number = 0;
     bool is_commit_sent = false;
-    bool expects_retry = false;
     bool needs_results = false;   // Of the outstanding round.
     bool is_interrupted = false;  // The outstanding round was canceled.
     proto::RoundRequest round;    // Until it is sent.
@@ -229,11 +225,6 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
   }
 
   void send_round(Attempt& attempt) {
-    const Term required_term = attempt.round.required_term();
-    if (required_term != 0 && required_term != get_home_term(*attempt.id)) {
-      abort_attempt(attempt, make_leader_change_error(get_home_site()));
-      return schedule_failure(attempt);
-    }
     const TimePoint now = environment_.get_time();
     attempt.phase = Phase::sent;
     attempt.is_commit_sent = attempt.round.commit();
@@ -255,7 +246,6 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
     if (!attempt.id) return;
     proto::GatewayRequest request = make_request();
     request.set_abandoned_id(to_integer(*attempt.id));
-    request.set_expects_retry(attempt.expects_retry);
     environment_.send_request(std::move(request));
     abandon_times_.emplace(*attempt.id, environment_.get_time());
   }
@@ -318,7 +308,11 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
 
   void schedule_failure(Attempt& attempt) {
     attempt.phase = Phase::failing;
-    failing_handles_.insert(attempt.handle);
+    wakeups_.emplace(TimePoint{}, attempt.handle);
+  }
+
+  void resume_attempt(Attempt& attempt) {
+    if (attempt.phase == Phase::failing) report_error(attempt);
   }
 
   static void report_error(Attempt& attempt, proto::RoundReply reply = {}) {
@@ -463,8 +457,8 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
   const GatewayOptions options_;
   GatewayEnvironment& environment_;
   proto::GatewayAddress address_;
-  Router router_{options_.address.site, *options_.mirrors, *options_.executor, *options_.history,
-                 *this};
+  Router router_{options_.address.site, options_.site_count, *options_.mirrors,
+                 *options_.executor,    *options_.history,   *this};
   Term term_ = 0;
   ClusterVersion cluster_version_ = min_active_cluster_version;
   bool is_isolated_ = false;
@@ -478,7 +472,7 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
   Handle next_handle_ = 1;
   absl::btree_map<Handle, Attempt*> attempts_;
   absl::flat_hash_map<TransactionId, Attempt*> attempts_by_id_;
-  absl::btree_set<Handle> failing_handles_;
+  absl::btree_set<std::pair<TimePoint, Handle>> wakeups_;
   absl::btree_map<Handle, PendingCall> calls_;
   absl::btree_map<TransactionId, TimePoint> abandon_times_;  // Until the leader confirms the abort.
   TimePoint next_abandon_resend_time_;

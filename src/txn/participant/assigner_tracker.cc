@@ -12,19 +12,20 @@ constexpr std::size_t max_visited_assigner_count = 64;
 
 void AssignerTracker::describe_vote(Branch& branch, const lock::LockTable& lock_table,
                                     proto::ExecuteReply& vote) {
-  SiteSet home_sites;
+  SiteMask home_sites = 0;
   std::size_t assigner_count = 0;
   branch.has_blind_assignments =
       lock_table.visit_concurrent_assigners(branch.id, [&](TransactionId other) {
-        home_sites.insert(get_home_site(other));
+        home_sites |= get_site_bit(get_home_site(other));
         return ++assigner_count < max_visited_assigner_count;
       });
   record_lease(branch);
-  if (assigner_count >= max_visited_assigner_count) home_sites = every_site;
+  if (assigner_count >= max_visited_assigner_count) home_sites = ~SiteMask{0};
   // The coordinator has its own clock, and the vote carries this site's.
-  for (const SiteId site : home_sites - SiteSet{get_home_site(branch.id), context_.site}) {
+  home_sites &= ~(get_site_bit(get_home_site(branch.id)) | get_site_bit(context_.site));
+  for (SiteId site = 1; home_sites != 0 && context_.is_valid_site(site); ++site) {
     // That clock also exceeds every expired lease, and so those that earlier leaders granted.
-    if (sites_[site].lease < vote.clock()) continue;
+    if ((home_sites & get_site_bit(site)) == 0 || sites_[site].lease < vote.clock()) continue;
     proto::ConcurrentAssigner& assigner = *vote.add_concurrent_assigners();
     assigner.set_site(site);
     assigner.set_term(sites_[site].term);

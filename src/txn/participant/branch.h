@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <cstddef>
@@ -10,7 +11,6 @@
 #include <utility>
 #include <vector>
 
-#include "base/id_map.h"
 #include "base/ids.h"
 #include "base/prefetch.h"
 #include "base/time.h"
@@ -40,8 +40,6 @@ struct LockWait {
   TimePoint timer_time;
   bool is_notice_pending = false;  // The timer is for the TimeoutNotice, not for the timeout.
   bool has_priority_timeout = false;
-  Duration renewal_period{};  // Is added to `timeout` while the transaction blocks nobody.
-  SiteSet clear_sites;        // Those that have answered the latest notice: it blocks nobody there.
   bool has_awaited_abort = false;  // It was extended for the announced aborts of its holders.
 };
 
@@ -68,7 +66,7 @@ enum class Suspension {
   prefetch,      // Its rows are being loaded into the cache.
   lock_wait,     // A grant or its timeout; see RoundProgress::wait.
   lock_wakeup,   // Its wait has ended, and it is queued to continue.
-  next_turn,     // It has used this turn's share of the participant's thread.
+  next_turn,     // It has used this turn's share of the replica thread.
   backpressure,  // The workers, the log, the network or the WriteAccount have no capacity for it.
   barrier,       // A worker would miss writes that are proposed, but not applied to the store.
   worker,        // A background thread works on it.
@@ -77,12 +75,6 @@ enum class Suspension {
 
 // The state of a round that is being executed.
 struct RoundProgress {
-  const lock::LockRequest& get_next_request() const { return steps[next_step].request; }
-  // Returns the other sites at which the transaction may hold locks. Empty if it only prepares.
-  SiteSet get_other_participants(SiteId own_site) const {
-    return SiteSet::from_mask(request.participant_sites()) - SiteSet{own_site};
-  }
-
   Suspension suspension = Suspension::none;
   proto::Execute request;  // Without its parts.
   PartQueue parts;
@@ -125,11 +117,6 @@ struct Branch {
     decided,     // Its decision record is proposed.
   };
 
-  // True if `round`, which has finished, ends the transaction's work here with writes to commit.
-  bool has_final_writes() const {
-    return round->request.prepare() && !round->result.has_error() && !workspace->writes.empty();
-  }
-
   TransactionId id{};
   std::uint64_t serial = 0;  // 0 if it was restored from the log.
   Rank rank = lowest_rank;
@@ -149,32 +136,20 @@ struct Branch {
   LogicalTime lease = 0;  // The largest that was promised.
   bool has_lost_locks = false;
   bool has_downgraded_locks = false;
-  // It has voted, and may assign a column that it does not read.
-  bool has_blind_assignments = false;
+  bool has_blind_assignments =
+      false;                     // It has voted, and may assign a column that it does not read.
   TimePoint reply_arrival_time;  // When the last reply has surely been transferred.
   TimePoint prepare_time;
   TimePoint next_inquiry_time;
 };
 
-using BranchMap = IdMap<std::unique_ptr<Branch>>;
+using BranchMap = absl::btree_map<TransactionId, std::unique_ptr<Branch>>;
 
 inline Branch* find_branch(const BranchMap& branches, TransactionId id) {
-  const auto* branch = branches.find(id);
-  return branch == nullptr ? nullptr : branch->get();
-}
-
-// For prefetch_by_depth(), with a `depth` below 3. Returns the branch if it may be read already.
-inline const Branch* prefetch_branch(const BranchMap& branches, TransactionId id, int depth) {
-  if (depth == 0) branches.prefetch_slot(id);
-  const Branch* branch = depth == 0 ? nullptr : find_branch(branches, id);
-  if (branch == nullptr) return nullptr;
-  if (depth == 1) {
-    prefetch_object(*branch);
-    return nullptr;
-  }
-  if (branch->round) prefetch_object(*branch->round);
-  if (branch->workspace) prefetch_object(*branch->workspace);
-  return branch;
+  const auto found = branches.find(id);
+  if (found == branches.end()) return nullptr;
+  prefetch_object(*found->second);
+  return found->second.get();
 }
 
 }  // namespace interlock::txn

@@ -24,7 +24,6 @@ class HeldLocks {
  public:
   // An empty `end_key` means the single `key`.
   void add_lock(std::string_view key, std::string_view end_key, kv::Access access);
-  void reserve_keys(std::size_t added_count) { keys_.reserve(keys_.size() + added_count); }
   // Forgets the right to assign `key`, or any key of [key, end_key), and perhaps other keys.
   void remove_assignments(std::string_view key, std::string_view end_key);
 

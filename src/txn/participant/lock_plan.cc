@@ -111,23 +111,4 @@ void plan_missing_locks(Branch& branch, std::vector<proto::Lock> locks) {
                                 [](const LockStep& step) { return !step.request.end_key.empty(); });
 }
 
-void plan_barrier_wait(Branch& branch) {
-  RoundProgress& round = *branch.round;
-  if (branch.version_keys.empty() && round.next_step == 0 && !round.steps.empty() &&
-      round.steps.front().request.is_logged &&
-      std::ranges::none_of(round.part->operations(), &proto::Operation::skips_barrier)) {
-    round.steps.insert(round.steps.begin(), LockStep{{kv::barrier_key}});
-  }
-}
-
-void resolve_lock_mode(LockStep& step, const CommittedRows& rows) {
-  lock::LockRequest& request = step.request;
-  // The counters of a program's reservation are locked only once it is granted. Refused ones go on
-  // to read them, and would otherwise deadlock with each other.
-  request.mode = request.mode.omit_reservation();
-  if (std::string row; step.is_exclusive_if_absent && !rows.read_row(request.key, row)) {
-    request.mode = LockMode::exclusive;
-  }
-}
-
 }  // namespace interlock::txn

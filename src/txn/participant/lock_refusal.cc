@@ -23,19 +23,16 @@ bool may_be_acknowledged(const Branch* writer, const LeaderContext& context) {
          context.failure_detector.get_health(get_home_site(writer->id)) == SiteHealth::healthy;
 }
 
-void add_pending_row(const Branch& writer, const kv::Write& write,
-                     const CommittedRows& committed_rows, const kv::OperationExecutor& executor,
-                     PendingRows& rows) {
+void add_pending_row(TransactionId writer, const kv::Write& write, const kv::RowReader& store,
+                     const kv::OperationExecutor& executor, PendingRows& rows) {
   if (write.kind == kv::WriteKind::erase_range) return;
-  const auto [entry, is_new] = rows.try_emplace(std::string(write.key), PendingRow{writer.id});
+  const auto [entry, is_new] = rows.try_emplace(std::string(write.key), PendingRow{writer});
   std::optional<std::string>& row = entry->second.row;
   if (write.kind == kv::WriteKind::put) row = write.value;
   if (write.kind == kv::WriteKind::erase) row.reset();
   if (write.kind != kv::WriteKind::update) return;
-  // `committed_rows` has a decided update. The store may have it or not.
-  const bool is_decided = writer.state == Branch::State::decided;
-  if ((is_new || is_decided) && !committed_rows.read_row(write.key, row.emplace())) row.reset();
-  if (row && !is_decided) executor.apply_uncommitted_update(*row, write.value);
+  if (is_new && !store.read_row(write.key, row.emplace())) row.reset();
+  if (row) executor.apply_uncommitted_update(*row, write.value);
 }
 
 }  // namespace
@@ -52,7 +49,7 @@ void await_writers(Branch& branch, const OperationRun& run, const BranchMap& bra
   round.pending_writers->deadline = context.now + decision_timeout;
   const auto& checks = round.part->operations(round.result.results_size()).version_checks();
   std::vector<std::pair<TimePoint, TransactionId>> writers;
-  for (const auto& [id, other] : branches.get_elements()) {
+  for (const auto& [id, other] : branches) {
     if (may_be_acknowledged(other.get(), context) &&
         std::ranges::find_first_of(checks, other->version_keys, {}, &proto::VersionCheck::key) !=
             checks.end()) {
@@ -69,8 +66,7 @@ void await_writers(Branch& branch, const OperationRun& run, const BranchMap& bra
 }
 
 bool collect_pending_rows(Branch& branch, const BranchMap& branches, const LeaderContext& context,
-                          const CommittedRows& committed_rows,
-                          const kv::OperationExecutor& executor) {
+                          const kv::RowReader& store, const kv::OperationExecutor& executor) {
   PendingWriters& writers = *branch.round->pending_writers;
   const auto is_pending = [&](TransactionId id) {
     return may_be_acknowledged(find_branch(branches, id), context);
@@ -81,21 +77,18 @@ bool collect_pending_rows(Branch& branch, const BranchMap& branches, const Leade
   writers.awaited_ids.clear();
   // The consumers of one queue hold its first rows, and would otherwise cost a run each.
   KeySet& skipped = branch.workspace->skipped_keys = {};
-  for (const auto& [id, other] : branches.get_elements()) {
+  for (const auto& [id, other] : branches) {
     if (id == branch.id || other->state == Branch::State::decided ||
         skipped.size() > max_skipped_key_count)
       continue;
     skipped.insert(other->claimed_keys.begin(), other->claimed_keys.end());
   }
   PendingRows& rows = branch.workspace->pending_rows.emplace();
-  for (const Branch::State state : {Branch::State::decided, Branch::State::prepared}) {
-    for (const TransactionId id : writers.ids) {
-      const Branch* writer = find_branch(branches, id);
-      if (!may_be_acknowledged(writer, context) || writer->state != state) continue;
-      kv::visit_writes(context.log.find_prepared_writes(id)->writes, [&](const kv::Write& write) {
-        add_pending_row(*writer, write, committed_rows, executor, rows);
-      });
-    }
+  for (const TransactionId id : writers.ids) {
+    if (!is_pending(id)) continue;
+    kv::visit_writes(context.log.find_prepared_writes(id)->writes, [&](const kv::Write& write) {
+      add_pending_row(id, write, store, executor, rows);
+    });
   }
   return true;
 }
@@ -121,13 +114,13 @@ void end_claims(Branch& branch) {
 }
 
 bool is_claim_step(const RoundProgress& round) {
-  const lock::LockRequest& request = round.get_next_request();
+  const lock::LockRequest& request = round.steps[round.next_step].request;
   return !round.claimed_keys.empty() && request.end_key.empty() &&
          round.claimed_keys.contains(request.key);
 }
 
 void record_claim(Branch& branch) {
-  const lock::LockRequest& request = branch.round->get_next_request();
+  const lock::LockRequest& request = branch.round->steps[branch.round->next_step].request;
   if (branch.claimed_keys.size() < max_recorded_claim_count &&
       request.mode.covers(lock::LockMode::for_update)) {
     branch.claimed_keys.emplace_back(request.key);

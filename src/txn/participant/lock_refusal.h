@@ -24,8 +24,7 @@ void await_writers(Branch& branch, const OperationRun& run, const BranchMap& bra
                    const LeaderContext& context);
 // Sets Workspace::pending_rows, or returns false if the awaited decisions are not applied yet.
 bool collect_pending_rows(Branch& branch, const BranchMap& branches, const LeaderContext& context,
-                          const CommittedRows& committed_rows,
-                          const kv::OperationExecutor& executor);
+                          const kv::RowReader& store, const kv::OperationExecutor& executor);
 
 // True if the round's next step must not wait.
 bool is_claim_step(const RoundProgress& round);

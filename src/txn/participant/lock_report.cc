@@ -84,12 +84,10 @@ std::string report_needed_locks(const Branch& branch, const lock::LockTable& loc
   const bool is_small =
       lock_table.get_lock_count(branch.id) + needed_count <= max_reported_lock_count;
   proto::LockReport report;
-  if (round.has_stalled) add_lock(branch, round.get_next_request(), report).set_is_stalled(true);
-  // To request the locks of the last round earlier would save no round, and hold them longer. But
-  // speculated results that meet a conflict there would meet it again, with other locks held.
-  if (!is_small || (round.request.prepare() && !round.parts.has_expected_results())) {
-    return encode_report(report);
-  }
+  if (round.has_stalled)
+    add_lock(branch, round.steps[round.next_step].request, report).set_is_stalled(true);
+  // To request the locks of the last round earlier would save no round, and hold them longer.
+  if (!is_small || round.request.prepare()) return encode_report(report);
   for (const lock::LockRequest& request : lock_table.get_held_locks(branch.id)) {
     add_lock(branch, request, report);
   }

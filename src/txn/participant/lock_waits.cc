@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "kv/text_table.h"
 #include "txn/errors.h"
 
 namespace interlock::txn {
@@ -17,29 +18,14 @@ constexpr Duration rank_check_interval = 20ms;
 constexpr Duration notice_margin = 15ms;
 // The longest timeout of a wait that may hold up a table locker.
 constexpr Duration timeout_beside_table_locker = 400ms;
-// The same beside a barrier, which blocks every table.
-constexpr Duration timeout_beside_barrier = 50ms;
 
-std::string describe_wait(const Branch& branch, TransactionId blocker) {
-  return fmt::format("a lock in {} mode behind transaction {} of site {}",
-                     kv::get_access_name(branch.round->get_next_request().mode),
-                     to_integer(blocker), get_home_site(blocker));
+const lock::LockRequest& get_request(const Branch& branch) {
+  return branch.round->steps[branch.round->next_step].request;
 }
 
 // True if the client chose the timeout, which is then never extended.
 bool has_fixed_timeout(const Branch& branch) {
   return branch.round->request.timeouts_us_size() <= 1;
-}
-
-bool may_renew_timeout(const Branch& branch) {
-  const RoundProgress& round = *branch.round;
-  const LockWait& wait = *round.wait;
-  const Duration timeout = wait.timeout + wait.renewal_period;
-  // In an earlier round it lost throughput; see journal/progress.md.
-  return round.request.prepare() && get_rank_class(branch.rank) == RankClass::old_retry &&
-         !has_fixed_timeout(branch) && !wait.has_priority_timeout && !wait.has_awaited_abort &&
-         timeout <= Duration(round.request.priority_timeout_us()) &&
-         wait.start_time + timeout <= round.deadline;
 }
 
 bool outranks(const Branch& first, const Branch& second) {
@@ -63,21 +49,14 @@ void LockWaits::begin_wait(Branch& branch, std::size_t held_lock_count) {
   const auto& timeouts = round.request.timeouts_us();
   const double timeout_us =
       timeouts.empty() ? 0 : timeouts[std::min<std::size_t>(held_lock_count, timeouts.size() - 1)];
-  // A client's lock_timeout must not expire early.
-  const double min_factor = has_fixed_timeout(branch) ? 1 : 1 - timeout_jitter;
-  Duration timeout(static_cast<Duration::rep>(
-      timeout_us * context_.random.draw_uniform(min_factor, 1 + timeout_jitter)));
-  // Every table is blocked meanwhile, so the timeout is exact, and for all of its waits together.
-  if (barrier_owners_.contains(branch.id)) {
-    timeout = std::max(
-        Duration(static_cast<Duration::rep>(timeout_us)) - Duration(round.result.lock_wait_us()),
-        Duration{});
-  }
+  const Duration timeout(static_cast<Duration::rep>(
+      timeout_us * context_.random.draw_uniform(1 - timeout_jitter, 1 + timeout_jitter)));
   LockWait& wait = round.wait.emplace(
       LockWait{context_.now, std::min(timeout, round.deadline - context_.now), held_lock_count});
-  wait.renewal_period = std::max({timeout, get_notice_lead(branch), rank_check_interval});
-  schedule_timeout(branch);
-  statistics_.record_wait(branch.round->get_next_request().key, context_.now);
+  const Duration notice_lead = get_notice_lead(branch);
+  wait.is_notice_pending = notice_lead > 0us;
+  set_timer(branch, context_.now + std::max(wait.timeout - notice_lead, Duration{}));
+  statistics_.record_wait(get_request(branch).key, context_.now);
   if (break_local_deadlocks(branch.id) && has_unhealthy_site()) handle_stalled_holders(branch);
 }
 
@@ -95,14 +74,6 @@ void LockWaits::set_timer(Branch& branch, TimePoint time) {
   timers_.emplace(time, branch.id);
 }
 
-void LockWaits::schedule_timeout(Branch& branch) {
-  LockWait& wait = *branch.round->wait;
-  const Duration notice_lead = get_notice_lead(branch);
-  wait.is_notice_pending = notice_lead > 0us;
-  wait.clear_sites = {};
-  set_timer(branch, std::max(wait.start_time + wait.timeout - notice_lead, context_.now));
-}
-
 void LockWaits::run_next_timer() {
   Branch& branch = *find_branch(branches_, timers_.begin()->second);
   LockWait& wait = *branch.round->wait;
@@ -110,7 +81,6 @@ void LockWaits::run_next_timer() {
     send_timeout_notice(branch);
     return set_timer(branch, wait.start_time + wait.timeout);
   }
-  if (renew_timeout(branch)) return schedule_timeout(branch);
   const TimePoint time = std::min(extend_wait(branch), branch.round->deadline);
   if (time <= context_.now) return expire_wait(branch);
   set_timer(branch, time);
@@ -142,7 +112,8 @@ Duration LockWaits::get_notice_lead(const Branch& branch) const {
   const proto::Execute& request = branch.round->request;
   if (!context_.contention.sends_timeout_notices || request.other_lock_count() == 0) return {};
   Duration round_trip{};
-  for (const SiteId site : branch.round->get_other_participants(context_.site)) {
+  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+    if (site == context_.site || (request.participant_sites() & get_site_bit(site)) == 0) continue;
     round_trip = std::max(round_trip, context_.round_trip_times.get_estimate(site));
   }
   return round_trip + notice_margin;
@@ -151,47 +122,20 @@ Duration LockWaits::get_notice_lead(const Branch& branch) const {
 void LockWaits::send_timeout_notice(const Branch& branch) {
   if (outranks_blockers(branch)) return;
   const LockWait& wait = *branch.round->wait;
-  const SiteSet sites = branch.round->get_other_participants(context_.site) & context_.get_sites();
-  for (const SiteId site : sites) {
+  const SiteMask sites = branch.round->request.participant_sites();
+  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+    if (site == context_.site || (sites & get_site_bit(site)) == 0) continue;
     proto::TimeoutNotice& notice = *context_.outbox.get_message(site).add_timeout_notices();
     notice.set_transaction_id(to_integer(branch.id));
-    notice.set_may_extend(may_renew_timeout(branch));
     notice.set_remaining_us(
         std::max(wait.start_time + wait.timeout - context_.now, Duration{}).count());
   }
 }
 
-void LockWaits::receive_timeout_notice(SiteId source, const proto::TimeoutNotice& notice) {
-  Branch* branch = find_branch(branches_, TransactionId{notice.transaction_id()});
-  if (branch == nullptr) return;
-  if (notice.blocks_nobody()) {
-    if (branch->round && branch->round->wait) branch->round->wait->clear_sites.insert(source);
-  } else if (notice.may_extend() && !lock_table_.may_hold_awaited_lock(branch->id)) {
-    proto::TimeoutNotice& answer = *context_.outbox.get_message(source).add_timeout_notices();
-    answer.set_transaction_id(notice.transaction_id());
-    answer.set_blocks_nobody(true);
-  } else {
+void LockWaits::receive_timeout_notice(const proto::TimeoutNotice& notice) {
+  if (Branch* branch = find_branch(branches_, TransactionId{notice.transaction_id()})) {
     branch->expected_abort_time = context_.now + Duration(notice.remaining_us()) + notice_margin;
   }
-}
-
-// An old retry behind older ones is in a plain queue if nobody waits for its locks, at any site.
-// Its abort would help no one, and its client may allow only a few retries. Every cycle has a
-// member whose locks are awaited, and that one gets no further timeout.
-bool LockWaits::renew_timeout(Branch& branch) {
-  const proto::Execute& request = branch.round->request;
-  LockWait& wait = *branch.round->wait;
-  if (!may_renew_timeout(branch) ||
-      (request.other_lock_count() > 0 &&
-       !(branch.round->get_other_participants(context_.site) - wait.clear_sites).empty()) ||
-      lock_table_.may_hold_awaited_lock(branch.id) || outranks_blockers(branch)) {
-    return false;
-  }
-  // Behind a holder alone, the usual timeout commits more.
-  const bool is_renewed = wait.timeout > wait.renewal_period;
-  if (!is_renewed && lock_table_.get_blocking_waiters(branch.id).empty()) return false;
-  wait.timeout += wait.renewal_period;
-  return true;
 }
 
 // Every cycle has a member that does not outrank its blockers. That one is never extended, so
@@ -227,28 +171,29 @@ TimePoint LockWaits::extend_wait(Branch& branch) {
 
 void LockWaits::expire_wait(Branch& branch) {
   const LockWait& wait = *branch.round->wait;
+  const lock::LockRequest& request = get_request(branch);
   const TransactionId holder = get_first_blocker(branch.id);
-  const Duration waited = context_.now - wait.start_time;
-  abort_waiter(branch, holder, "lock wait timed out",
-               fmt::format("Waited {:.1f} ms for {}; timeout_ms={:.1f}, locks_held={}.",
-                           to_milliseconds(waited), describe_wait(branch, holder),
-                           to_milliseconds(std::min(wait.timeout, waited)), wait.held_lock_count));
-}
-
-void LockWaits::abort_waiter(Branch& branch, TransactionId blocker, std::string_view cause,
-                             std::string detail) {
-  const LockWait& wait = *branch.round->wait;
-  const kv::KeyDescription key = describe_key_(branch.round->get_next_request().key);
+  const kv::KeyDescription key = describe_key_(request.key);
   Error error(error_code::deadlock_detected,
-              fmt::format("{} on table \"{}\", key {}, at site {}", cause, key.table_name,
+              fmt::format("lock wait timed out on table \"{}\", key {}, at site {}", key.table_name,
                           key.key_text, context_.site));
-  error.detail = std::move(detail);
+  const Duration waited = context_.now - wait.start_time;
+  error.detail = fmt::format(
+      "Waited {:.1f} ms for a lock in {} mode behind transaction {} of site {}; timeout_ms={:.1f}, "
+      "locks_held={}.",
+      to_milliseconds(waited), lock::get_mode_name(request.mode), to_integer(holder),
+      get_home_site(holder), to_milliseconds(std::min(wait.timeout, waited)), wait.held_lock_count);
   error.hint = "Retry the transaction.";
   error.table_name = key.table_name;
-  statistics_.record_timeout(
-      {context_.now, branch.id, blocker, std::string(branch.round->get_next_request().key),
-       wait.held_lock_count, std::min(wait.timeout, context_.now - wait.start_time)});
+  record_timeout(branch, holder);
   abort_round_(branch, error);
+}
+
+void LockWaits::record_timeout(const Branch& branch, TransactionId blocker) {
+  const LockWait& wait = *branch.round->wait;
+  statistics_.record_timeout({context_.now, branch.id, blocker,
+                              std::string(get_request(branch).key), wait.held_lock_count,
+                              std::min(wait.timeout, context_.now - wait.start_time)});
 }
 
 // Only a new wait can close a cycle. The lowest rank in it aborts.
@@ -263,10 +208,20 @@ bool LockWaits::break_local_deadlocks(TransactionId waiter) {
     });
     const TransactionId blocker = victim_id + 1 == cycle.end() ? cycle.front() : victim_id[1];
     Branch& victim = *find_branch(branches_, *victim_id);
+    const kv::KeyDescription key = describe_key_(get_request(victim).key);
+    Error error(error_code::deadlock_detected,
+                fmt::format("deadlock detected on table \"{}\", key {}, at site {}", key.table_name,
+                            key.key_text, context_.site));
+    error.detail = fmt::format(
+        "Waited for a lock in {} mode behind transaction {} of site {}, in a cycle of {} "
+        "transactions.",
+        lock::get_mode_name(get_request(victim).mode), to_integer(blocker), get_home_site(blocker),
+        cycle.size());
+    error.hint = "Retry the transaction.";
+    error.table_name = key.table_name;
+    record_timeout(victim, blocker);
     victim.round->is_deadlock_victim = true;
-    abort_waiter(victim, blocker, "deadlock detected",
-                 fmt::format("Waited for {}, in a cycle of {} transactions.",
-                             describe_wait(victim, blocker), cycle.size()));
+    abort_round_(victim, error);
   }
 }
 
@@ -289,7 +244,7 @@ void LockWaits::handle_stalled_holders(Branch& branch) {
     }
     if (find_branch(branches_, holder)->state != Branch::State::prepared) continue;
     if (is_suspected && branch.round->wait->held_lock_count == 0) continue;
-    const kv::KeyDescription key = describe_key_(branch.round->get_next_request().key);
+    const kv::KeyDescription key = describe_key_(get_request(branch).key);
     return abort_round_(branch,
                         make_in_doubt_error(holder, key.table_name, key.key_text, context_.site));
   }
@@ -303,39 +258,27 @@ bool LockWaits::prioritize_table_lock(Branch& branch, const lock::LockRequest& r
   if (!writes_table && get_rank_class(branch.rank) != RankClass::schema_change) return false;
   if (!context_.contention.is_priority_enabled) return false;
   branch.rank = add_priority(branch.rank);
-  if (request.key == kv::barrier_key && !request.mode.is_read_only())
-    barrier_owners_.insert(branch.id);
   return table_lockers_.insert(branch.id).second;
-}
-
-bool LockWaits::has_barrier() const {
-  return std::ranges::any_of(barrier_owners_, [&](TransactionId id) {
-    const Branch* owner = find_branch(branches_, id);
-    return owner != nullptr && owner->state != Branch::State::decided;
-  });
 }
 
 // A table locker deadlocks with every transaction that has a lock on its table at one site and
 // requests one at another. It also waits for all other deadlocks among the holders, while the whole
 // table is blocked. Learned timeouts suit rare deadlocks, and would outlast its own.
 void LockWaits::expire_waits_for_table_lockers() {
-  const auto has_ended = [&](TransactionId id) { return find_branch(branches_, id) == nullptr; };
-  absl::erase_if(table_lockers_, has_ended);
-  absl::erase_if(barrier_owners_, has_ended);
+  absl::erase_if(table_lockers_,
+                 [&](TransactionId id) { return find_branch(branches_, id) == nullptr; });
   if (table_lockers_.empty()) return;
-  // A barrier's owner gives up within a second, so it would lose to every longer lock_timeout.
-  const bool is_beside_barrier = has_barrier();
-  const Duration timeout = is_beside_barrier ? timeout_beside_barrier : timeout_beside_table_locker;
   for (const auto& [time, id] : std::vector(timers_.begin(), timers_.end())) {
     Branch* branch = find_branch(branches_, id);
-    if (branch == nullptr || !branch->round->wait ||
-        (has_fixed_timeout(*branch) && !is_beside_barrier) || table_lockers_.contains(id)) {
+    if (branch == nullptr || !branch->round->wait || has_fixed_timeout(*branch) ||
+        table_lockers_.contains(id)) {
       continue;
     }
     const LockWait& wait = *branch->round->wait;
     const bool may_hold_locks =
-        wait.held_lock_count > 0 || !branch->round->get_other_participants(context_.site).empty();
-    if (!may_hold_locks || context_.now < wait.start_time + timeout) continue;
+        wait.held_lock_count > 0 ||
+        (branch->round->request.participant_sites() & ~get_site_bit(context_.site)) != 0;
+    if (!may_hold_locks || context_.now < wait.start_time + timeout_beside_table_locker) continue;
     const std::vector<TransactionId> blockers = list_blockers(id);
     const auto may_be_held_up = [&](TransactionId locker_id) {
       const Branch* locker = find_branch(branches_, locker_id);
@@ -360,6 +303,50 @@ void LockWaits::sweep_timeouts() {
     Branch* branch = find_branch(branches_, id);
     if (branch != nullptr && branch->round->wait) handle_stalled_holders(*branch);
   }
+}
+
+proto::TextTable LockWaits::get_lock_wait_rows() const {
+  proto::TextTable table;
+  for (const auto& [time, id] : timers_) {
+    const Branch& branch = *find_branch(branches_, id);
+    const LockWait& wait = *branch.round->wait;
+    const lock::LockRequest& request = get_request(branch);
+    const kv::KeyDescription key = describe_key_(request.key);
+    const TransactionId holder = get_first_blocker(id);
+    kv::add_text_row(table, context_.site, to_integer(id), get_home_site(id), key.table_name,
+                     key.key_text, lock::get_mode_name(request.mode), to_integer(holder),
+                     get_home_site(holder), wait.held_lock_count,
+                     to_milliseconds(context_.now - wait.start_time),
+                     to_milliseconds(wait.timeout));
+  }
+  return table;
+}
+
+proto::TextTable LockWaits::get_lock_rows(bool includes_granted) const {
+  // These bound the time for which the listing holds the replica thread.
+  constexpr std::size_t max_granted_count = 10'000;
+  const std::size_t max_branch_count =
+      max_granted_count / std::max<std::size_t>(branches_.size(), 10) + 1;
+  proto::TextTable table;
+  for (const auto& [id, branch] : branches_) {
+    const auto add_row = [&](const lock::LockRequest& request, const auto& waited_us,
+                             const auto& blockers) {
+      const kv::KeyDescription key = describe_key_(request.key);
+      kv::add_text_row(table, context_.site, to_integer(id), key.table_name, key.key_text,
+                       lock::get_mode_name(request.mode), waited_us, blockers);
+    };
+    if (branch->round && branch->round->wait) {
+      std::vector<std::uint64_t> blockers;
+      for (const TransactionId blocker : list_blockers(id)) blockers.push_back(to_integer(blocker));
+      add_row(get_request(*branch), (context_.now - branch->round->wait->start_time).count(),
+              fmt::join(blockers, ","));
+    }
+    if (!includes_granted) continue;
+    const std::vector<lock::LockRequest> held_locks = lock_table_.get_held_locks(id);
+    for (std::size_t index = 0; index < std::min(held_locks.size(), max_branch_count); ++index)
+      add_row(held_locks[index], "", "");
+  }
+  return table;
 }
 
 }  // namespace interlock::txn

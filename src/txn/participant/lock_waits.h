@@ -31,15 +31,13 @@ class LockWaits {
   // Call it before each request. Returns true if `branch` has just become a *table locker*, with
   // priority: a schema change, or a write of all of a table's rows at this site.
   bool prioritize_table_lock(Branch& branch, const lock::LockRequest& request);
-  // True while a table locker that has requested kv::barrier_key is undecided.
-  bool has_barrier() const;
 
   // The lock table has queued the next step of `branch.round`. May abort this branch, or others.
   void begin_wait(Branch& branch, std::size_t held_lock_count);
   // Does nothing if `branch.round` does not wait.
   void end_wait(Branch& branch);
 
-  void receive_timeout_notice(SiteId source, const proto::TimeoutNotice& notice);
+  void receive_timeout_notice(const proto::TimeoutNotice& notice);
 
   TimePoint get_next_deadline() const {
     return timers_.empty() ? TimePoint::max() : timers_.begin()->first;
@@ -63,18 +61,12 @@ class LockWaits {
 
   Duration get_notice_lead(const Branch& branch) const;
   void send_timeout_notice(const Branch& branch);
-  // Sets the timer for the notice or the end of `branch.round->wait->timeout`.
-  void schedule_timeout(Branch& branch);
-  // Returns true if `branch`, whose timeout has passed, has got another one.
-  bool renew_timeout(Branch& branch);
   // Returns the time until which `branch`, whose timeout has passed, still waits.
   TimePoint extend_wait(Branch& branch);
   void expire_wait(Branch& branch);
   // Returns false if `waiter` is not waiting any more.
   bool break_local_deadlocks(TransactionId waiter);
-  // Ends `branch` with 40P01. The message begins with `cause`.
-  void abort_waiter(Branch& branch, TransactionId blocker, std::string_view cause,
-                    std::string detail);
+  void record_timeout(const Branch& branch, TransactionId blocker);
 
   void expire_waits_for_table_lockers();
   bool has_unhealthy_site() const;
@@ -87,7 +79,6 @@ class LockWaits {
   AbortHandler abort_round_;
   absl::btree_set<std::pair<TimePoint, TransactionId>> timers_;  // One for each wait.
   absl::btree_set<TransactionId> table_lockers_;                 // Some may have ended.
-  absl::btree_set<TransactionId> barrier_owners_;                // Likewise.
   ContentionStatistics statistics_;
 };
 

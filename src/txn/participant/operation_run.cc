@@ -7,7 +7,6 @@
 #include <exception>
 #include <utility>
 
-#include "kv/row_reads.h"
 #include "kv/transaction_service.h"
 #include "txn/protocol.h"
 
@@ -15,7 +14,8 @@ namespace interlock::txn {
 namespace {
 
 constexpr kv::Work max_inline_work_per_run = std::chrono::milliseconds(2);
-// Bounds what are_reads_current() costs the participant's thread.
+constexpr kv::Work row_read_work = std::chrono::microseconds(10);  // If the row is not cached.
+// Bounds what are_reads_current() costs the replica thread.
 constexpr std::size_t max_unlocked_read_bytes = std::size_t{256} << 10;
 
 // True if `store` has had no write, since `run` began, to a key space that it read without a lock.
@@ -50,9 +50,9 @@ class View final : public kv::TransactionView {
       run_.error = Error(error_code::internal_error, exception.what());
     }
     if (workspace_.locks.size() + run_.missing_locks.size() > max_row_lock_count) {
-      escalate_locks(run_.missing_locks);  // Saves the participant's thread this work.
+      escalate_locks(run_.missing_locks);  // Saves the replica thread this work.
     }
-    // If the validation failed, the participant's thread would have to free large writes.
+    // If the validation failed, the replica thread would have to free large writes.
     if (!run_.unlocked_reads &&
         (run_.writes.is_large() || !are_key_spaces_unchanged(run_, store_))) {
       run_.can_be_validated = false;
@@ -104,7 +104,15 @@ class View final : public kv::TransactionView {
       run_.unlocked_key_spaces |= kv::WriteTracker::get_slot_mask(range.begin);
       run_.unlocked_reads.reset();
     };
-    merge_scan(range, order, kv::track_visited_range(visitor, order, visited));
+    merge_scan(range, order, [&](std::string_view key, std::string_view row) {
+      if (visitor(key, row)) return true;
+      if (order == kv::ScanOrder::ascending) {
+        visited.end.assign(key).push_back('\0');
+      } else {
+        visited.begin = key;
+      }
+      return false;
+    });
   }
 
   void scan_partitions(const kv::KeyRange& range, kv::Access access, std::size_t partition_count,
@@ -129,7 +137,13 @@ class View final : public kv::TransactionView {
   }
 
   std::string find_split_key(const kv::KeyRange& range, std::uint64_t row_count) override {
-    return kv::find_key_after_rows(store_, range, row_count);
+    std::string split_key = range.end;
+    store_.scan_rows(range, kv::ScanOrder::ascending, [&](std::string_view key, std::string_view) {
+      if (row_count-- > 0) return true;
+      split_key = key;
+      return false;
+    });
+    return split_key;
   }
 
   bool peek_row(std::string_view key, std::string& row) override {
@@ -182,7 +196,7 @@ class View final : public kv::TransactionView {
       return false;
     }
     run_.reservations.push_back({std::string(key), reservation});
-    if (!reservation.deltas.empty()) run_.writes.add_update(key, reservation.encode_update());
+    run_.writes.add_update(key, reservation.encode_update());
     return true;
   }
 
@@ -194,7 +208,7 @@ class View final : public kv::TransactionView {
     const kv::Access replacement =
         workspace_.get_needed_lock({}, assignment | kv::Access::for_update);
     const kv::Access held = workspace_.locks.get_access(key);
-    // Whole rows cost the participant's thread less.
+    // Whole rows cost the replica thread less.
     if (!(is_bulk_ && held.covers(replacement)) && can_update_columns(key) &&
         old_row.size() + update.size() <= max_updated_row_bytes) {
       if (!held.covers(assignment)) require_key_lock(key, assignment);
@@ -268,10 +282,7 @@ class View final : public kv::TransactionView {
     kv::KeyRange unvisited = range;  // As far as the transaction's own keys are concerned.
     std::optional<std::string_view> own_key = find_own_key(unvisited, order, pending_rows);
     std::string own_row;
-    bool is_range_empty = true;
-    const auto visit_own_key = [&](std::optional<std::string_view> stored_row) {
-      check_not_aborted();
-      if (stored_row) is_range_empty = false;
+    const auto visit_own_key = [&] {
       const std::string_view key = *own_key;
       if (is_ascending) {
         unvisited.begin.assign(key).push_back('\0');
@@ -285,20 +296,27 @@ class View final : public kv::TransactionView {
       return !is_present || visitor(key, own_row);
     };
 
-    const auto visit_stored_row = [&](std::string_view key, std::string_view row) {
+    bool is_range_empty = true;
+    bool should_continue = true;
+    store_.scan_rows(range, order, [&](std::string_view key, std::string_view row) {
       check_not_aborted();
       is_range_empty = false;
-      return visitor(key, row);
-    };
-    kv::scan_with_overlay(
-        store_, range, order, [&] { return own_key; }, visit_own_key, visit_stored_row);
+      while (own_key && (is_ascending ? *own_key <= key : *own_key >= key)) {
+        const bool replaces_row = *own_key == key;
+        should_continue = visit_own_key();
+        if (replaces_row || !should_continue) return should_continue;
+      }
+      should_continue = visitor(key, row);
+      return should_continue;
+    });
+    while (should_continue && own_key) should_continue = visit_own_key();
     return is_range_empty;
   }
 
   bool read_committed_row(std::string_view key, std::string& row) {
     if (inline_rows_ == nullptr)
       return !empty_store_range_.contains(key) && store_.read_row(key, row);
-    charge_work(kv::row_read_work);
+    charge_work(row_read_work);
     if (!inline_rows_->read_row(key, row)) return false;
     // It counts even if it exceeds the budget, because it has been done.
     charged_work_ += kv::Work(row.size());
@@ -368,7 +386,10 @@ class View final : public kv::TransactionView {
     if (held.covers(access)) return true;
     access = workspace_.get_needed_lock(key, access);
     if (held.covers(access)) return true;
-    add_missing_lock(key, {}, access);
+    proto::Lock& lock = run_.missing_locks.emplace_back();
+    lock.set_key(key.data(), key.size());
+    kv::set_access(lock, access);
+    if (run_.missing_locks.size() > 2 * max_row_lock_count) escalate_locks(run_.missing_locks);
     return false;
   }
 
@@ -386,17 +407,12 @@ class View final : public kv::TransactionView {
   bool require_range_lock(const kv::KeyRange& range, kv::Access access) {
     access = workspace_.get_needed_lock({}, access.omit_reservation());
     if (workspace_.locks.covers_range(range.begin, range.end, access)) return true;
-    add_missing_lock(range.begin, range.end, access);
-    return false;
-  }
-
-  // An empty `end_key` means the single `key`.
-  void add_missing_lock(std::string_view key, std::string_view end_key, kv::Access access) {
     proto::Lock& lock = run_.missing_locks.emplace_back();
-    lock.set_key(key.data(), key.size());
-    if (!end_key.empty()) lock.set_end_key(end_key.data(), end_key.size());
+    lock.set_key(range.begin);
+    lock.set_end_key(range.end);
     kv::set_access(lock, access);
     if (run_.missing_locks.size() > 2 * max_row_lock_count) escalate_locks(run_.missing_locks);
+    return false;
   }
 
   void check_not_aborted() const {
@@ -419,6 +435,16 @@ class View final : public kv::TransactionView {
 
 }  // namespace
 
+kv::Access Workspace::get_needed_lock(std::string_view key, kv::Access access) const {
+  if (!locks_columns) return access.widen_to_row();
+  // The transaction's own assignment hides the committed value, so reading it locks nothing more.
+  if (!key.empty() && !writes.get_updates().empty() && !access.covers(kv::Access::shared)) {
+    access.reads =
+        access.reads - (writes.get_assigned_columns(key) & kv::ColumnMask::unshared_columns);
+  }
+  return access;
+}
+
 bool are_reads_current(const OperationRun& run, const HeldLocks& locks, const CommittedRows& rows) {
   if (run.unlocked_key_spaces == 0) return true;
   if (are_key_spaces_unchanged(run, rows.get_store()) && !rows.has_unapplied_writes(locks))
@@ -428,17 +454,6 @@ bool are_reads_current(const OperationRun& run, const HeldLocks& locks, const Co
          std::ranges::all_of(*run.unlocked_reads, [&](const UnlockedRead& read) {
            return rows.read_row(read.key, row) ? read.row == row : !read.row.has_value();
          });
-}
-
-bool has_current_versions(const proto::Operation& operation, const Workspace& workspace,
-                          const CommittedRows& rows) {
-  const WriteBuffer::RowMap& written_rows = workspace.writes.get_rows();
-  std::string version;
-  return std::ranges::all_of(operation.version_checks(), [&](const proto::VersionCheck& check) {
-    const auto written = written_rows.find(check.key());
-    if (written != written_rows.end()) return written->second == check.expected_value();
-    return rows.read_row(check.key(), version) && version == check.expected_value();
-  });
 }
 
 OperationRun run_operation_inline(const proto::Operation& operation, const Workspace& workspace,

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
+#include <atomic>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -10,9 +12,43 @@
 #include "base/error.h"
 #include "kv/operation_executor.h"
 #include "txn/participant/committed_rows.h"
-#include "txn/participant/workspace.h"
+#include "txn/participant/held_locks.h"
+#include "txn/participant/pending_rows.h"
+#include "txn/participant/undo_log.h"
+#include "txn/participant/write_buffer.h"
 
 namespace interlock::txn {
+
+using KeySet = absl::btree_set<std::string, std::less<>>;
+
+// What one transaction holds at one site. While a worker thread runs one of its operations, the
+// replica thread touches only `is_aborted`.
+struct Workspace {
+  void merge_writes(WriteBuffer later) {
+    undo_log.record_merge(writes, later);
+    writes.merge_buffer(std::move(later));
+  }
+  // A granted reservation on `key` takes effect.
+  void record_reservation(const std::string& key) {
+    undo_log.record_reservation(key);
+    ++reservation_count;
+  }
+  // Returns the lock that `access` to `key` needs, or to a range if `key` is empty.
+  kv::Access get_needed_lock(std::string_view key, kv::Access access) const;
+
+  // False if the transaction began here before cluster version 3. It then locks and writes whole
+  // rows, except for declared reservations, which its prepare record lists.
+  bool locks_columns = true;
+  std::vector<proto::Reservation> logged_reservations;
+  std::size_t reservation_count = 0;
+  HeldLocks locks;
+  WriteBuffer writes;
+  UndoLog undo_log;
+  KeySet skipped_keys;  // The running operation cannot claim these rows (lock_refusal.h).
+  std::optional<PendingRows> pending_rows;  // What it sees when it looks for rows to claim.
+  KeySet refused_keys;                      // It cannot reserve these rows (reservations.h).
+  std::atomic<bool> is_aborted = false;     // The transaction, or only its running round.
+};
 
 // A committed row that an operation read without its lock.
 struct UnlockedRead {
@@ -31,12 +67,10 @@ struct PlannedReservation {
 // One try of an operation. It stands only if no lock is missing and it needs no worker.
 struct OperationRun {
   std::vector<proto::Lock> missing_locks;
-  bool needs_worker =
-      false;  // On the participant's thread, it began a scan or exceeded its budget.
+  bool needs_worker = false;  // On the replica thread, it began a scan or exceeded its budget.
   // If true, the run also stands once `missing_locks` are held, provided that are_reads_current().
   bool can_be_validated = true;
-  // nullopt after an unlocked scan, or if the rows are too large to compare on the participant's
-  // thread.
+  // nullopt after an unlocked scan, or if the rows are too large to compare on the replica thread.
   std::optional<std::vector<UnlockedRead>> unlocked_reads{std::in_place};
   kv::WriteTracker::SlotMask unlocked_key_spaces = 0;  // Those of all unlocked reads and scans.
   std::optional<std::uint64_t> initial_batch_count;    // Of the store's WriteTracker, on a worker.
@@ -55,16 +89,12 @@ struct OperationRun {
 // True if what `run` read without locks is unchanged. `locks` now include its missing locks.
 bool are_reads_current(const OperationRun& run, const HeldLocks& locks, const CommittedRows& rows);
 
-// True if the version checks of `operation` pass.
-bool has_current_versions(const proto::Operation& operation, const Workspace& workspace,
-                          const CommittedRows& rows);
-
-// The work that all inline runs may do in one turn of the participant's thread. It is far below the
+// The work that all inline runs may do in one turn of the replica thread. It is far below the
 // election timeout, so no statement can cost a leader its leadership.
 inline constexpr kv::Work max_inline_work_per_turn = std::chrono::milliseconds(40);
 
-// Runs `operation` on the participant's thread, where it may only read single rows and do little
-// work. Subtracts that work from `turn_budget`.
+// Runs `operation` on the replica thread, where it may only read single rows and do little work.
+// Subtracts that work from `turn_budget`.
 OperationRun run_operation_inline(const proto::Operation& operation, const Workspace& workspace,
                                   const CommittedRows& rows, kv::OperationExecutor& executor,
                                   kv::Work& turn_budget);

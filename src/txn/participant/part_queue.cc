@@ -7,7 +7,7 @@
 
 namespace interlock::txn {
 
-PartQueue::PartQueue(proto::Execute& request) : has_single_part_(request.earlier_parts().empty()) {
+PartQueue::PartQueue(proto::Execute& request) {
   const auto add_part = [this](auto& message) {
     WaitingPart& added = waiting_parts_.emplace_back();
     if (!message.part().empty()) added.part = std::move(*message.mutable_part());

@@ -17,7 +17,6 @@ class PartQueue {
   explicit PartQueue(proto::Execute& request);
 
   bool has_next_part() const { return !waiting_parts_.empty(); }
-  bool has_single_part() const { return has_single_part_; }
   // Returns an encoded proto::Part, which becomes the running one.
   std::string take_next_part();
   bool has_expected_results() const { return !expected_results_.empty(); }  // For the running part.
@@ -35,7 +34,6 @@ class PartQueue {
   std::vector<WaitingPart> waiting_parts_;  // The next one is last.
   std::string expected_results_;
   std::uint32_t validated_count_ = 0;
-  bool has_single_part_ = false;
 };
 
 }  // namespace interlock::txn

@@ -1,17 +1,14 @@
 #include "txn/participant/participant.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <memory>
 
 #include "base/check.h"
-#include "base/prefetch.h"
 #include "base/serialization.h"
 #include "kv/error_conversion.h"
+#include "kv/text_table.h"
 #include "kv/write_batch.h"
 #include "txn/errors.h"
-#include "txn/inquiry.h"
 #include "txn/participant/lock_report.h"
 
 namespace interlock::txn {
@@ -20,6 +17,7 @@ namespace {
 using State = Branch::State;
 
 constexpr std::size_t recent_decision_count = 4096;
+constexpr std::size_t max_listed_row_count = 10;
 constexpr std::size_t max_cheap_row_bytes = std::size_t{256} << 10;
 // A new leader restores locks before it serves, at about a microsecond each. Transactions with more
 // rows than their share of this count get range locks.
@@ -52,8 +50,8 @@ Participant::Participant(LeaderContext& context, const kv::RowReader& store,
       lock_table_(std::bind_front(&Participant::read_counter, this)),
       rounds_(context, branches_, lock_table_, rows_, executor, *this),
       assigners_(context),
-      duplicate_filters_(max_site_count + 1),
-      recent_decisions_(max_site_count + 1) {}
+      duplicate_filters_(context.get_site_count() + 1),
+      recent_decisions_(context.get_site_count() + 1) {}
 
 // Reading a large row takes milliseconds. So a turn reads one, and its waiters share that read.
 std::optional<std::int64_t> Participant::read_counter(std::string_view key, std::uint32_t column) {
@@ -101,69 +99,6 @@ void Participant::restore_branch(TransactionId id, std::size_t max_lock_count) {
   kv::visit_writes(kv::get_leading_updates(sealed.writes), restore_update);
 }
 
-void Participant::prefetch_branches(std::span<const TransactionId> ids) const {
-  prefetch_by_depth(ids, 3, [this](TransactionId id, int depth) {
-    prefetch_branch(branches_, id, depth);
-    if (depth < 2) lock_table_.prefetch_locks(id, depth);
-  });
-}
-
-void Participant::prefetch_commits(std::span<const TransactionId> ids) const {
-  absl::InlinedVector<std::string_view, 64> updated_keys;
-  const auto prefetch_writes = [&](const kv::SealedWrites& sealed, int depth) {
-    if (depth == 2) {
-      prefetch_bytes(sealed.writes);
-      prefetch_bytes(sealed.locks);
-    } else if (sealed.writes.size() <= max_early_release_bytes) {
-      kv::visit_writes(kv::get_leading_updates(sealed.writes),
-                       [&](const kv::Write& update) { updated_keys.push_back(update.key); });
-    }
-  };
-  prefetch_by_depth(ids, 4, [&](TransactionId id, int depth) {
-    lock_table_.prefetch_locks(id, depth);
-    const bool is_home = get_home_site(id) == context_.site;
-    if (depth < 2) {
-      prefetch_branch(branches_, id, depth);
-      if (!is_home) context_.log.prefetch_prepare(id, depth);
-    } else if (is_home) {
-      if (const Branch* branch = find_branch(branches_, id))
-        prefetch_writes(branch->home_writes, depth);
-    } else if (const kv::SealedWrites* sealed = context_.log.find_prepared_writes(id)) {
-      prefetch_writes(*sealed, depth);
-    }
-  });
-  if (!updated_keys.empty()) rows_.get_store().prefetch_rows(updated_keys);
-}
-
-void Participant::receive_message(SiteId source, proto::SiteMessage& message) {
-  const auto get_home = [](const auto& body) {
-    return get_home_site(TransactionId{body.transaction_id()});
-  };
-  // Another thread has parsed the message.
-  for (const proto::Decision& decision : message.decisions()) prefetch_object(decision);
-  prefetch_by_depth(message.executes(), 3, [this](const proto::Execute& execute, int depth) {
-    if (depth == 0) return prefetch_object(execute);
-    if (depth == 2) return prefetch_bytes(execute.part());
-    prefetch_object(execute.part());
-    branches_.prefetch_slot(TransactionId{execute.transaction_id()});
-  });
-  receive_watermark(source, message.term(), message.watermark());
-  for (const proto::Decision& decision : message.decisions()) {
-    if (decision.forward_to() == 0 && context_.is_valid_site(get_home(decision)))
-      receive_decision(decision);
-  }
-  if (message.lists_earlier_commits()) abort_earlier_terms(source, message.term());
-  for (proto::Execute& execute : *message.mutable_executes()) {
-    if (get_home(execute) == source) receive_execute(std::move(execute));
-  }
-  for (const proto::LeaseRequest& request : message.lease_requests()) {
-    if (get_home(request) == source) receive_lease_request(request);
-  }
-  for (const proto::TimeoutNotice& notice : message.timeout_notices()) {
-    rounds_.get_waits().receive_timeout_notice(source, notice);
-  }
-}
-
 void Participant::receive_watermark(SiteId source, Term term, std::uint64_t watermark) {
   duplicate_filters_[source].advance_watermark(term, watermark);
 }
@@ -197,19 +132,21 @@ void Participant::receive_execute(proto::Execute request) {
 }
 
 void Participant::on_round_finished(Branch& branch) {
+  const RoundProgress& round = *branch.round;
+  const bool has_final_writes =
+      round.request.prepare() && !round.result.has_error() && !branch.workspace->writes.empty();
   if (get_home_site(branch.id) == context_.site) {
-    if (branch.has_final_writes()) branch.home_writes = seal_writes(branch);
+    if (has_final_writes) branch.home_writes = seal_writes(branch);
     // The coordinator confirms this leadership itself, or logs a commit, which implies it.
     return send_round_reply(branch.id);
   }
-  if (branch.has_final_writes()) return prepare_branch(branch);
+  if (has_final_writes) return prepare_branch(branch);
   context_.log.confirm_leadership([this, id = branch.id] { send_round_reply(id); });
 }
 
 void Participant::on_round_aborted(Branch& branch, const Error& error) {
   proto::ExecuteReply& reply = send_abort_reply(branch.id, branch.round_number, error);
   if (branch.round && branch.round->differing_result_number != 0) {
-    reply.set_lock_report(report_needed_locks(branch, lock_table_));
     reply.set_differing_result_number(branch.round->differing_result_number);
     send_abort_to_participants(branch);
   } else if (error.code == error_code::deadlock_detected) {
@@ -225,8 +162,10 @@ void Participant::on_round_aborted(Branch& branch, const Error& error) {
 void Participant::send_abort_to_participants(const Branch& branch) {
   const SiteId home_site = get_home_site(branch.id);
   if (home_site == context_.site) return;
-  const SiteSet sites = branch.round->get_other_participants(context_.site) & context_.get_sites();
-  for (const SiteId site : sites - SiteSet{home_site}) {
+  const SiteMask sites = branch.round->request.participant_sites() &
+                         ~(get_site_bit(home_site) | get_site_bit(context_.site));
+  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+    if ((sites & get_site_bit(site)) == 0) continue;
     proto::Decision& decision = *context_.outbox.get_message(site).add_decisions();
     decision.set_transaction_id(to_integer(branch.id));
     decision.set_serial(branch.serial);
@@ -371,20 +310,11 @@ void Participant::receive_decision(const proto::Decision& decision) {
 // been deposed and can log nothing. After a forced recovery a restored branch may have lost its
 // decision, so those still inquire.
 void Participant::abort_earlier_terms(SiteId home_site, Term term) {
-  abort_undecided([&](const Branch& branch) {
-    return get_home_site(branch.id) == home_site && get_home_term(branch.id) < term &&
-           branch.serial != 0;
-  });
-}
-
-void Participant::abort_retired_site(SiteId home_site) {
-  abort_undecided([&](const Branch& branch) { return get_home_site(branch.id) == home_site; });
-}
-
-void Participant::abort_undecided(absl::FunctionRef<bool(const Branch&)> is_selected) {
   std::vector<proto::Decision> aborts;
-  for (const auto& [id, branch] : branches_.get_elements()) {
-    if (branch->state == State::decided || !is_selected(*branch)) continue;
+  for (const auto& [id, branch] : branches_) {
+    if (get_home_site(id) != home_site || get_home_term(id) >= term || branch->serial == 0 ||
+        branch->state == State::decided)
+      continue;
     aborts.emplace_back().set_transaction_id(to_integer(id));
   }
   for (const proto::Decision& abort : aborts) receive_decision(abort);
@@ -455,17 +385,16 @@ std::string Participant::commit_updates(const Branch& branch, const kv::SealedWr
   return batch;
 }
 
-void Participant::begin_home_commit(proto::CommitRecord& commit) {
-  const TransactionId id{commit.transaction_id()};
+std::string Participant::begin_home_commit(TransactionId id, LogicalTime timestamp) {
   Branch* branch = find_branch(branches_, id);
   CHECK(branch != nullptr && branch->state == State::idle && !branch->workspace);
   branch->state = State::committing;
   kv::SealedWrites sealed = std::move(branch->home_writes);
-  if (const std::string rows = commit_updates(*branch, sealed, commit.timestamp()); !rows.empty()) {
+  if (const std::string rows = commit_updates(*branch, sealed, timestamp); !rows.empty()) {
     sealed.writes.insert(kv::get_leading_updates(sealed.writes).size(), rows);
     lock_table_.begin_commit(id);
   }
-  commit.set_writes(std::move(sealed.writes));
+  return std::move(sealed.writes);
 }
 
 void Participant::end_branch(Branch& branch) {
@@ -477,25 +406,23 @@ void Participant::end_branch(Branch& branch) {
 }
 
 void Participant::cancel_operations() {
-  for (const auto& [id, branch] : branches_.get_elements()) rounds_.release_branch(*branch);
+  for (const auto& [id, branch] : branches_) rounds_.release_branch(*branch);
 }
 
-void Participant::receive_inquiry(SiteId source, const proto::Inquiry& inquiry) {
-  const TransactionId id{inquiry.transaction_id()};
-  const SiteId home_site = get_home_site(id);
-  const auto& decisions = recent_decisions_[home_site];
+std::optional<proto::Decision> Participant::find_decision(TransactionId id) const {
+  const auto& decisions = recent_decisions_[get_home_site(id)];
   const auto found = std::ranges::find(decisions, id, &RecentDecision::id);
-  if (found != decisions.end()) {
-    answer_inquiry(context_.outbox, source, inquiry, found->is_committed, found->timestamp);
-  } else if (context_.is_reachable(home_site)) {
-    *context_.outbox.get_message(home_site).add_inquiries() = inquiry;
-  }
+  if (found == decisions.end()) return std::nullopt;
+  proto::Decision decision;
+  decision.set_outcome(found->is_committed ? proto::OUTCOME_COMMIT : proto::OUTCOME_ABORT);
+  decision.set_timestamp(found->timestamp);
+  return decision;
 }
 
 void Participant::sweep_timeouts() {
   oversized_row_key_.reset();
   std::vector<Branch*> expired_branches;
-  for (const auto& [id, branch] : branches_.get_elements()) {
+  for (const auto& [id, branch] : branches_) {
     const SiteId home_site = get_home_site(id);
     if (home_site == context_.site || branch->state == State::decided) continue;
     if (context_.failure_detector.get_health(home_site) != SiteHealth::healthy) {
@@ -513,7 +440,7 @@ void Participant::sweep_timeouts() {
 }
 
 void Participant::schedule_inquiries(SiteId home_site) {
-  for (const auto& [id, branch] : branches_.get_elements()) {
+  for (const auto& [id, branch] : branches_) {
     if (get_home_site(id) == home_site) branch->next_inquiry_time = context_.now;
   }
 }
@@ -543,10 +470,11 @@ void Participant::expire_lease(Branch& branch) {
 void Participant::send_inquiry(Branch& branch) {
   branch.next_inquiry_time = context_.now + probe_interval;
   const SiteId home_site = get_home_site(branch.id);
-  const SiteSet sites =
-      context_.is_reachable(home_site) ? SiteSet{home_site} : context_.get_other_sites();
-  for (const SiteId site : sites) {
-    if (!context_.is_reachable(site)) continue;
+  const bool is_direct = context_.is_reachable(home_site);
+  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+    if (is_direct ? site != home_site : site == context_.site || !context_.is_reachable(site)) {
+      continue;
+    }
     proto::Inquiry& inquiry = *context_.outbox.get_message(site).add_inquiries();
     inquiry.set_transaction_id(to_integer(branch.id));
     inquiry.set_origin_site(context_.site);
@@ -554,9 +482,30 @@ void Participant::send_inquiry(Branch& branch) {
 }
 
 std::size_t Participant::get_prepared_count() const {
-  return std::ranges::count_if(branches_.get_elements(), [](const auto& entry) {
-    return entry.value->state == State::prepared;
-  });
+  return std::ranges::count_if(
+      branches_, [](const auto& entry) { return entry.second->state == State::prepared; });
+}
+
+proto::TextTable Participant::get_in_doubt_rows() const {
+  proto::TextTable table;
+  for (const auto& [id, branch] : branches_) {
+    const kv::SealedWrites* sealed = context_.log.find_prepared_writes(id);
+    const Duration age = context_.now - branch->prepare_time;
+    if (branch->state != State::prepared || sealed == nullptr || age < probe_delay) continue;
+    std::size_t row_count = 0;
+    std::string rows;
+    const auto add_row = [&](std::string_view key) {
+      if (++row_count > max_listed_row_count) return;
+      const kv::KeyDescription description = rounds_.describe_key(key);
+      rows += (rows.empty() ? "" : ", ") + description.table_name + description.key_text;
+    };
+    kv::visit_writes(sealed->writes, [&](const kv::Write& write) { add_row(write.key); });
+    kv::visit_writes(kv::convert_reservations(sealed->locks),
+                     [&](const kv::Write& write) { add_row(write.key); });
+    kv::add_text_row(table, context_.site, to_integer(id), get_home_site(id), to_milliseconds(age),
+                     row_count, rows);
+  }
+  return table;
 }
 
 }  // namespace interlock::txn

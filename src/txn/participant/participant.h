@@ -3,7 +3,6 @@
 #include <cstddef>
 #include <deque>
 #include <optional>
-#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -23,10 +22,7 @@
 namespace interlock::txn {
 
 // The side of the commit protocol that owns a site's rows and locks: votes, leases, decisions and
-// in-doubt transactions. See docs/commit_protocol.md. Not thread-safe. Performs no I/O.
-//
-// The *participant's thread* is the one that calls it: the replica thread or, under load, one of
-// its own (site/participant_stage.h).
+// in-doubt transactions. See docs/architecture.md. Not thread-safe. Performs no I/O.
 class Participant final : private RoundExecutor::Listener {
  public:
   Participant(LeaderContext& context, const kv::RowReader& store, kv::OperationExecutor& executor);
@@ -34,30 +30,22 @@ class Participant final : private RoundExecutor::Listener {
   // Reinstates the locks of the transactions that earlier leaders prepared.
   void restore_prepared(const std::vector<TransactionId>& ids);
 
-  // Load what the next calls will need; see base/prefetch.h. The first is for the votes or the ends
-  // of `ids`, and the second also for committing their writes and releasing their locks.
-  void prefetch_branches(std::span<const TransactionId> ids) const;
-  void prefetch_commits(std::span<const TransactionId> ids) const;
-
-  // Handles the watermark, decisions, executes, lease requests and timeout notices of `message`.
-  void receive_message(SiteId source, proto::SiteMessage& message);
   // Call for each message, before its bodies.
   void receive_watermark(SiteId source, Term term, std::uint64_t watermark);
   void receive_execute(proto::Execute request);
   void receive_lease_request(const proto::LeaseRequest& request);
+  void receive_timeout_notice(const proto::TimeoutNotice& notice) {
+    rounds_.get_waits().receive_timeout_notice(notice);
+  }
   void receive_decision(const proto::Decision& decision);
   // Aborts the undecided transactions of `home_site` from before `term`, right after a message with
   // all of their commits. That saves the round trip of an inquiry after a failover.
   void abort_earlier_terms(SiteId home_site, Term term);
-  // A site is retired only after every participant has acknowledged all its commits. So this
-  // aborts its remaining transactions, whose abort messages were lost.
-  void abort_retired_site(SiteId home_site);
-  // For a transaction of a third site. Answers if the transaction was prepared here and its
-  // decision is recent, and otherwise relays `inquiry` to the home site.
-  void receive_inquiry(SiteId source, const proto::Inquiry& inquiry);
+  // Returns the decision on a transaction that was prepared here, if it is recent.
+  std::optional<proto::Decision> find_decision(TransactionId id) const;
 
-  // Adds its writes to the `commit` of a transaction of this site, which must be the next record.
-  void begin_home_commit(proto::CommitRecord& commit);
+  // Returns the writes of a transaction of this site, which must go into the next record.
+  std::string begin_home_commit(TransactionId id, LogicalTime timestamp);
   // The row store now holds the writes of the records through `record_number`.
   void on_records_applied(std::uint64_t record_number) {
     rows_.remove_applied_writes(record_number);
@@ -82,7 +70,6 @@ class Participant final : private RoundExecutor::Listener {
   proto::TextTable get_in_doubt_rows() const;
 
  private:
-  void abort_undecided(absl::FunctionRef<bool(const Branch&)> is_selected);
   void on_round_finished(Branch& branch) override;
   void on_round_aborted(Branch& branch, const Error& error) override;
 

@@ -35,7 +35,7 @@ void check_writes_are_locked(std::string_view writes, const std::vector<lock::Lo
 
 void Participant::check_invariants() const {
   std::size_t lock_count = 0;
-  for (const auto& [id, branch] : branches_.get_elements()) {
+  for (const auto& [id, branch] : branches_) {
     CHECK(branch->id == id);
     lock_count += lock_table_.get_lock_count(id);
     const bool is_home = get_home_site(id) == context_.site;
@@ -85,7 +85,7 @@ void Participant::check_invariants() const {
 void RoundExecutor::check_invariants() const {
   WriteCharge total_charge;
   std::size_t yielded_count = 0;
-  for (const auto& [id, branch] : branches_.get_elements()) {
+  for (const auto& [id, branch] : branches_) {
     total_charge.open_bytes += branch->write_charge.open_bytes;
     total_charge.sealed_bytes += branch->write_charge.sealed_bytes;
     const Suspension suspension = branch->round ? branch->round->suspension : Suspension::none;

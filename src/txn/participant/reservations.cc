@@ -28,39 +28,30 @@ void revoke_declared_grants(Branch& branch, std::string_view key, lock::LockTabl
 
 }  // namespace
 
-PlannedReservation* find_declared_grant(RoundProgress& round) {
+bool apply_declared_reservation(Branch& branch, lock::LockTable& lock_table, Wakeups& wakeups) {
+  RoundProgress& round = *branch.round;
+  Workspace& workspace = *branch.workspace;
   const int index = round.result.results_size();
   auto* const declared = std::ranges::lower_bound(round.declared_reservations, index, {},
                                                   &PlannedReservation::operation_index);
-  const bool is_granted = declared != round.declared_reservations.end() &&
-                          declared->operation_index == index && declared->is_granted;
-  return is_granted ? declared : nullptr;
-}
-
-bool try_apply_reservation(Branch& branch, PlannedReservation& declared) {
-  Workspace& workspace = *branch.workspace;
-  // It was tested against the committed counters, so it is void if one has been assigned since.
-  if (workspace.writes.get_assigned_columns(declared.key)
-          .intersects(declared.reservation.get_access().get_reserved_columns())) {
+  if (declared == round.declared_reservations.end() || declared->operation_index != index ||
+      !declared->is_granted) {
     return false;
   }
-  declared.is_granted = false;
-  workspace.record_reservation(declared.key);
-  workspace.undo_log.record_write(workspace.writes, declared.key);
-  workspace.writes.add_update(declared.key, declared.reservation.encode_update());
+  // It was tested against the committed counters, so it is void if one has been assigned since.
+  if (workspace.writes.get_assigned_columns(declared->key)
+          .intersects(declared->reservation.get_access().get_reserved_columns())) {
+    revoke_declared_grants(branch, declared->key, lock_table, wakeups);
+    return false;
+  }
+  declared->is_granted = false;
+  workspace.record_reservation(declared->key);
+  workspace.undo_log.record_write(workspace.writes, declared->key);
+  workspace.writes.add_update(declared->key, declared->reservation.encode_update());
   if (!workspace.locks_columns) {
-    workspace.logged_reservations.push_back(
-        branch.round->part->operations(declared.operation_index).reservation());
+    workspace.logged_reservations.push_back(round.part->operations(index).reservation());
   }
   return true;
-}
-
-bool apply_declared_reservation(Branch& branch, lock::LockTable& lock_table, Wakeups& wakeups) {
-  PlannedReservation* const declared = find_declared_grant(*branch.round);
-  if (declared == nullptr) return false;
-  if (try_apply_reservation(branch, *declared)) return true;
-  revoke_declared_grants(branch, declared->key, lock_table, wakeups);
-  return false;
 }
 
 void plan_run_reservations(Branch& branch, lock::LockTable& lock_table, Wakeups& wakeups) {

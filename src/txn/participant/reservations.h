@@ -25,11 +25,6 @@ using Wakeups = std::vector<lock::Wakeup>;
 // its program must not run.
 bool apply_declared_reservation(Branch& branch, lock::LockTable& lock_table, Wakeups& wakeups);
 
-// Its two halves. The first returns the next operation's declared reservation, if it is granted.
-// The second returns false, and changes nothing, if that is void.
-PlannedReservation* find_declared_grant(RoundProgress& round);
-bool try_apply_reservation(Branch& branch, PlannedReservation& declared);
-
 // Sets the round's steps to the reservations of its `reserving_run`.
 void plan_run_reservations(Branch& branch, lock::LockTable& lock_table, Wakeups& wakeups);
 // Returns true if all those steps were granted. Otherwise the operation must run again.

@@ -23,7 +23,8 @@ using lock::LockStatus;
 // A part that may be declined locks no more rows than this.
 constexpr std::size_t max_locked_read_row_count = 4096;
 constexpr std::size_t max_reused_part_bytes = 4096;
-// Larger parts and results take over a millisecond to parse, encode or free, so a worker does that.
+// Above these sizes, parsing, encoding and freeing take about a millisecond, and use another
+// thread.
 constexpr std::size_t max_inline_part_bytes = std::size_t{256} << 10;
 constexpr std::size_t max_inline_result_bytes = std::size_t{1} << 20;
 // The log and the network do not report when they have capacity again.
@@ -43,6 +44,11 @@ bool parse_part(Branch& branch, std::string_view encoded_part) {
   if (!parse_message(encoded_part, *branch.round->part)) return false;
   plan_declared_locks(branch);
   return true;
+}
+
+bool has_final_writes(const Branch& branch) {
+  return branch.round->request.prepare() && !branch.round->result.has_error() &&
+         !branch.workspace->writes.empty();
 }
 
 Error make_capacity_error(SiteId site, std::string_view kind, std::size_t max_bytes) {
@@ -68,8 +74,12 @@ RoundExecutor::RoundExecutor(LeaderContext& context, const BranchMap& branches,
       rows_(rows),
       executor_(executor),
       listener_(listener),
-      prefetcher_(context, branches, lock_table, rows.get_store(), executor,
-                  std::bind_front(&RoundExecutor::start_prefetched_part, this)),
+      prefetcher_(context, rows.get_store(),
+                  [this](TransactionId id, std::string_view encoded_part) {
+                    if (Branch* branch = resume_round(id, Suspension::prefetch)) {
+                      start_part(*branch, encoded_part);
+                    }
+                  }),
       waits_(
           context, branches, lock_table, [this](std::string_view key) { return describe_key(key); },
           [this](Branch& branch, const Error& error) {
@@ -79,7 +89,7 @@ RoundExecutor::RoundExecutor(LeaderContext& context, const BranchMap& branches,
 void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
   branch.workspace->is_aborted = false;
   branch.workspace->refused_keys.clear();
-  branch.rank = std::min(branch.rank, Rank{request.rank()});
+  branch.rank = std::min(branch.rank, decode_rank(request.rank()));
   if (has_priority(branch.rank))
     lock_table_.set_priority(branch.id, get_lock_priority(branch.rank));
   branch.round = std::make_unique<RoundProgress>();
@@ -95,7 +105,7 @@ void RoundExecutor::start_next_part(Branch& branch) {
   branch.round->part_byte_count = encoded_part.size();
   if (encoded_part.size() > max_inline_part_bytes)
     return start_large_part(branch, std::move(encoded_part));
-  if (prefetcher_.add_round(branch, encoded_part))
+  if (prefetcher_.add_round(branch.id, encoded_part))
     return suspend_round(branch, Suspension::prefetch);
   start_part(branch, encoded_part);
 }
@@ -129,68 +139,9 @@ void RoundExecutor::free_in_background(std::shared_ptr<void> object) {
       WorkKind::serialization, [object = std::move(object)]() mutable { object.reset(); }, [] {});
 }
 
-void RoundExecutor::start_prefetched_part(TransactionId id, std::string_view encoded_part,
-                                          PrecomputedRound* precomputed) {
-  Branch* branch = resume_round(id, Suspension::prefetch);
-  if (branch == nullptr) return;
-  if (precomputed == nullptr) return start_part(*branch, encoded_part);
-
-  const std::span steps(precomputed->steps);
-  const std::span declared_steps = steps.first(precomputed->declared_step_count);
-  const std::size_t granted_count = try_acquire_locks(*branch, declared_steps);
-  // With all locks held, no row that the run has read can change any more.
-  if (granted_count == declared_steps.size() && precomputed->are_reads_current(rows_) &&
-      write_account_.can_seal(precomputed->writes.get_byte_count()) &&
-      try_acquire_reservations(*branch, steps.subspan(granted_count))) {
-    return adopt_round(*branch, *precomputed);
-  }
-  start_part(*branch, encoded_part, steps.first(granted_count));
-}
-
-std::size_t RoundExecutor::try_acquire_locks(Branch& branch, std::span<LockStep> steps) {
-  if (get_rank_class(branch.rank) == RankClass::schema_change) return 0;  // It needs a priority.
-  if (waits_.has_barrier()) return 0;
-  std::size_t count = 0;
-  for (; count < steps.size() && !has_lock_turn_ended_; ++count) {
-    const LockStatus status = request_lock(branch, steps[count]);
-    if (status == LockStatus::waiting) add_wakeups(lock_table_.cancel_wait(branch.id));
-    if (status != LockStatus::granted) break;
-  }
-  return count;
-}
-
-bool RoundExecutor::try_acquire_reservations(Branch& branch, std::span<LockStep> steps) {
-  const std::size_t granted_count = try_acquire_locks(branch, steps);
-  if (granted_count == steps.size()) return true;
-  for (const LockStep& step : steps.first(granted_count)) {
-    add_wakeups(lock_table_.revoke_reservation(branch.id, step.request.key));
-  }
-  return false;
-}
-
-// No operation follows, so the workspace needs only the writes.
-void RoundExecutor::adopt_round(Branch& branch, PrecomputedRound& precomputed) {
-  for (const LockStep& step : precomputed.steps) {
-    if (step.request.is_logged) branch.version_keys.emplace_back(step.request.key);
-  }
-  branch.workspace->writes = std::move(precomputed.writes);
-  branch.round->encoded_result = std::move(precomputed.encoded_result);
-  if (!branch.has_final_writes() || charge_sealed_writes(branch)) report_result(branch);
-}
-
-void RoundExecutor::start_part(Branch& branch, std::string_view encoded_part,
-                               std::span<const LockStep> granted_steps) {
+void RoundExecutor::start_part(Branch& branch, std::string_view encoded_part) {
   branch.round->part = spare_part_ ? std::move(spare_part_) : std::make_shared<proto::Part>();
   if (!parse_part(branch, encoded_part)) return abort_malformed_round(branch);
-  for (const LockStep& step : branch.round->steps)
-    lock_table_.prefetch_request(branch.id, step.request);
-  branch.workspace->locks.reserve_keys(branch.round->steps.size());
-  for (const LockStep& granted : granted_steps) {
-    LockStep& step = branch.round->steps[branch.round->next_step];
-    CHECK(step.request.key == granted.request.key);
-    step.request.mode = granted.request.mode;
-    finish_lock_step(branch, LockStatus::granted);
-  }
   apply_savepoints(branch);
 }
 
@@ -314,7 +265,7 @@ void RoundExecutor::finish_round(Branch& branch) {
     revoke_unused_reservations(branch, lock_table_, wakeups);
     add_wakeups(wakeups);
   }
-  const bool is_sealing = branch.has_final_writes();
+  const bool is_sealing = has_final_writes(branch);
   if (is_sealing && !charge_sealed_writes(branch)) return;
   if (round.part_byte_count <= max_inline_part_bytes &&
       round.result_byte_count <= max_inline_result_bytes &&
@@ -369,7 +320,8 @@ void RoundExecutor::report_result(Branch& branch) {
         context_.log.get_unapplied_bytes() > max_unapplied_log_bytes) {
       return apply_backpressure(branch, &RoundExecutor::report_result);
     }
-    // The coordinator proposes a home site's writes a little later. Allow 1 ns a byte for that.
+    // The coordinator proposes a home site's writes a little later. A nanosecond a byte covers
+    // that.
     next_large_record_time_ = context_.now + Duration(byte_count / 1000);
   }
   suspend_round(branch, Suspension::reply);
@@ -378,7 +330,6 @@ void RoundExecutor::report_result(Branch& branch) {
 
 bool RoundExecutor::acquire_locks(Branch& branch) {
   RoundProgress& round = *branch.round;
-  if (waits_.has_barrier()) plan_barrier_wait(branch);
   while (round.next_step < round.steps.size()) {
     if (round.steps.size() > max_bulk_lock_count_per_turn ||
         (has_lock_turn_ended_ && round.steps[round.next_step].reservation != nullptr)) {
@@ -434,7 +385,12 @@ LockStatus RoundExecutor::request_lock(const Branch& branch, LockStep& step) {
   if (step.reservation != nullptr) {
     return lock_table_.acquire_reservation(branch.id, request.key, step.reservation->reservation);
   }
-  resolve_lock_mode(step, rows_);
+  // The counters of a program's reservation are locked only once it is granted. Refused ones go on
+  // to read them, and would otherwise deadlock with each other.
+  request.mode = request.mode.omit_reservation();
+  if (std::string row; step.is_exclusive_if_absent && !rows_.read_row(request.key, row)) {
+    request.mode = LockMode::exclusive;
+  }
   return lock_table_.acquire_lock(branch.id, request);
 }
 
@@ -462,7 +418,7 @@ void RoundExecutor::release_unused_assignments(Branch& branch, OperationRun& run
 // Counts the rows of a range before it is locked, so that a large read never holds up a writer.
 bool RoundExecutor::check_small_read(Branch& branch) {
   RoundProgress& round = *branch.round;
-  const lock::LockRequest& request = round.get_next_request();
+  const lock::LockRequest& request = round.steps[round.next_step].request;
   if (round.counted_row_count + round.steps.size() > max_locked_read_row_count) {
     decline_round(branch);
     return false;
@@ -490,7 +446,7 @@ bool RoundExecutor::choose_range_mode(Branch& branch) {
 
 void RoundExecutor::count_step_rows(Branch& branch, std::size_t initial_count,
                                     std::size_t max_count) {
-  const lock::LockRequest& request = branch.round->get_next_request();
+  const lock::LockRequest& request = branch.round->steps[branch.round->next_step].request;
   const auto row_count = std::make_shared<std::size_t>(initial_count);
   run_in_background(
       branch, WorkKind::prefetch,
@@ -533,7 +489,7 @@ bool RoundExecutor::run_next_operation(Branch& branch) {
     round.result.add_results();
     return true;
   }
-  if (!has_current_versions(operation, *branch.workspace, rows_)) {
+  if (!has_current_versions(branch, operation)) {
     *round.result.mutable_error() = kv::encode_error(
         Error(error_code::stale_catalog, "a table changed after the statement was planned"));
     return true;
@@ -563,6 +519,17 @@ bool RoundExecutor::run_next_operation(Branch& branch) {
   }
   run_on_worker(branch);
   return false;
+}
+
+bool RoundExecutor::has_current_versions(const Branch& branch,
+                                         const proto::Operation& operation) const {
+  const WriteBuffer::RowMap& written_rows = branch.workspace->writes.get_rows();
+  std::string version;
+  return std::ranges::all_of(operation.version_checks(), [&](const proto::VersionCheck& check) {
+    const auto written = written_rows.find(check.key());
+    if (written != written_rows.end()) return written->second == check.expected_value();
+    return rows_.read_row(check.key(), version) && version == check.expected_value();
+  });
 }
 
 void RoundExecutor::run_on_worker(Branch& branch) {
@@ -596,7 +563,7 @@ void RoundExecutor::run_on_worker(Branch& branch) {
 }
 
 void RoundExecutor::wait_for_pending_rows(Branch& branch) {
-  if (collect_pending_rows(branch, branches_, context_, rows_, executor_)) {
+  if (collect_pending_rows(branch, branches_, context_, rows_.get_store(), executor_)) {
     return continue_round(branch);
   }
   apply_backpressure(branch, &RoundExecutor::wait_for_pending_rows);
@@ -619,7 +586,8 @@ bool RoundExecutor::accept_run(Branch& branch, OperationRun run) {
   RoundProgress& round = *branch.round;
   if (run.needs_pending_rows) {
     await_writers(branch, run, branches_, context_);
-    if (collect_pending_rows(branch, branches_, context_, rows_, executor_)) return true;
+    if (collect_pending_rows(branch, branches_, context_, rows_.get_store(), executor_))
+      return true;
     apply_backpressure(branch, &RoundExecutor::wait_for_pending_rows);
     return false;
   }
@@ -686,6 +654,7 @@ void RoundExecutor::add_wakeups(const std::vector<lock::Wakeup>& wakeups) {
 }
 
 void RoundExecutor::run_pending_work() {
+  prefetcher_.start_job();
   turn_budget_ = max_inline_work_per_turn;
   turn_lock_budget_ = max_bulk_lock_count_per_turn;
   has_lock_turn_ended_ = false;
@@ -712,7 +681,6 @@ void RoundExecutor::run_pending_work() {
       continue_round(*branch);
     }
   }
-  prefetcher_.start_job();
 }
 
 TimePoint RoundExecutor::get_next_deadline() const {

@@ -7,7 +7,6 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <span>
 #include <utility>
 #include <vector>
 
@@ -23,7 +22,8 @@
 
 namespace interlock::txn {
 
-// Larger rounds together take this many locks in a turn, so they delay others by about 1 ms.
+// Rounds with more locks than this share this many in each turn, so they delay others by about 1
+// ms.
 inline constexpr std::size_t max_bulk_lock_count_per_turn = 512;
 
 // Executes a participant's rounds: acquires their locks, and runs their operations in order.
@@ -90,16 +90,7 @@ class RoundExecutor {
                          std::function<void(Branch&)> on_done);
   void free_in_background(std::shared_ptr<void> object);
 
-  void start_prefetched_part(TransactionId id, std::string_view encoded_part,
-                             PrecomputedRound* precomputed);
-  // Returns how many of the first `steps` were granted without waiting.
-  std::size_t try_acquire_locks(Branch& branch, std::span<LockStep> steps);
-  // Takes all of `steps` without waiting, or returns false and keeps none of their deltas.
-  bool try_acquire_reservations(Branch& branch, std::span<LockStep> steps);
-  void adopt_round(Branch& branch, PrecomputedRound& precomputed);
-  // The branch holds `granted_steps`, which are the first of the part's plan.
-  void start_part(Branch& branch, std::string_view encoded_part,
-                  std::span<const LockStep> granted_steps = {});
+  void start_part(Branch& branch, std::string_view encoded_part);
   void start_large_part(Branch& branch, std::string encoded_part);
   void abort_malformed_round(Branch& branch);
   void apply_savepoints(Branch& branch);
@@ -125,6 +116,7 @@ class RoundExecutor {
   lock::LockStatus request_lock(const Branch& branch, LockStep& step);
   void release_unused_assignments(Branch& branch, OperationRun& run);
   void finish_lock_step(Branch& branch, lock::LockStatus status);
+  bool has_current_versions(const Branch& branch, const proto::Operation& operation) const;
   void wait_for_pending_rows(Branch& branch);
   void run_on_worker(Branch& branch);
   void apply_backpressure(Branch& branch, RoundStep retry);

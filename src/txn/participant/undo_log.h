@@ -20,7 +20,7 @@ class UndoLog {
   // Undoes the writes that `part` rolls back, and prepares to record those of its operations.
   // Returns the keys of the reservations that the lock table must revoke, newest first.
   [[nodiscard]] std::vector<std::string> begin_part(const proto::Part& part, WriteBuffer& writes);
-  // True if begin_part() may take too long for the participant's thread.
+  // True if begin_part() may take too long for the replica thread.
   bool is_expensive(const proto::Part& part, const WriteBuffer& writes) const;
 
   // Call these before the corresponding changes to `writes`.

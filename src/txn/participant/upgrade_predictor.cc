@@ -64,10 +64,6 @@ void UpgradePredictor::revise_steps(Branch& branch) const {
 }
 
 void UpgradePredictor::record_upgrades(const Branch& branch) {
-  // An attempt that a conflict aborted had no chance to upgrade. If it counted, the retries on one
-  // popular row would end the prediction just when it is needed, and then deadlock with each other.
-  const bool has_lost_conflict =
-      !branch.has_committed && (branch.round != nullptr || has_priority(branch.rank));
   for (const UpgradeCandidate& candidate : branch.upgrade_candidates) {
     if (!candidate.upgrade.empty()) {
       if (predictions_.size() > max_program_count) predictions_.clear();
@@ -75,7 +71,7 @@ void UpgradePredictor::record_upgrades(const Branch& branch) {
       ratio += sample_weight * (1 - ratio);
       upgrade |= candidate.upgrade;
     } else if (const auto found = predictions_.find(candidate.program_hash);
-               found != predictions_.end() && !has_lost_conflict) {
+               found != predictions_.end()) {
       found->second.ratio *= 1 - (branch.has_committed ? sample_weight : aborted_sample_weight);
     }
   }

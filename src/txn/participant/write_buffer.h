@@ -46,7 +46,7 @@ class WriteBuffer {
     return rows_.empty() && encoded_writes_.empty() && updates_.empty() && dropped_ranges_.empty();
   }
 
-  // True if encoding, merging or freeing the rows takes too long for the participant's thread.
+  // True if encoding, merging or freeing the rows takes too long for the replica thread.
   bool is_large() const {
     return rows_.size() > 4096 || (!rows_.empty() && byte_count_ > (1 << 20));
   }

@@ -68,7 +68,7 @@ bool CurrentRounds::start_only_round(const proto::Round& round,
   lock_timeout_us_ = round.lock_timeout_us();
   proto::RoundRequest request;
   try {
-    request = make_request(round, {}, Cause::commit);
+    request = make_request(round, 0, Cause::commit);
   } catch (const Error&) {
     return false;
   }
@@ -95,12 +95,10 @@ Task<proto::RoundResult> CurrentRounds::run_round(proto::Round& round,
 
   // Earlier results that must be validated anyway share the round. The others stay unlocked, so
   // their rows are not held for a round trip longer.
-  SiteSet other_sites;
-  if (answer.cause == Cause::error_or_no_write)
-    other_sites = SiteSet::from_mask(round.speculative_sites());
+  SiteMask other_sites = answer.cause == Cause::error_or_no_write ? round.speculative_sites() : 0;
   if (!round.parts().empty() && (std::exchange(has_snapshot_reads_, false) ||
                                  get_speculation().get_byte_count() > max_listed_bytes)) {
-    other_sites = every_site;
+    other_sites = ~SiteMask{0};
   }
   proto::RoundResult result = co_await run_under_locks(round, other_sites, answer.cause);
   record_locked_results(round, result, answer.cause);
@@ -119,7 +117,7 @@ Task<std::optional<proto::RoundResult>> CurrentRounds::run_small_read(
   declinable.set_has_savepoint(true);  // So that the earlier locks outlast a site's refusal.
   for (proto::Part& part : *declinable.mutable_parts()) part.set_may_decline(true);
   const Cause cause = round.may_speculate() ? answer.cause : Cause::read;
-  proto::RoundResult result = co_await run_under_locks(declinable, {}, cause);
+  proto::RoundResult result = co_await run_under_locks(declinable, 0, cause);
   if (has_error_code(result, declined_read_code)) co_return std::nullopt;
   record_locked_results(round, result, cause);
   co_await prove_earlier_results(round, result);
@@ -134,14 +132,6 @@ std::optional<Cause> CurrentRounds::find_obstacle(const proto::Round& round,
   }
   if (has_changed_schema_) return Cause::not_mirrored;
   if (!round.may_speculate()) return Cause::speculation_off;
-  if (failures_.forbids_all_speculation()) return Cause::failed_validation;
-  // Rows that the attempt has locked cannot change, however often they did before.
-  if (std::ranges::all_of(round.parts(), [this](const proto::Part& part) {
-        const OperationList* list = speculation_->find_list(part.site());
-        return part.site() != router_.home_site && list != nullptr && list->holds_locks(part);
-      })) {
-    fingerprints = {};
-  }
   if (std::ranges::any_of(fingerprints,
                           std::bind_front(&ValidationFailures::forbids_speculation, &failures_))) {
     return Cause::failed_validation;
@@ -193,8 +183,7 @@ Task<LocalAnswer> CurrentRounds::search_timestamp(proto::Round& round) {
   for (; now < deadline; now = router_.environment.get_time()) {
     LocalCopies copies(router_.mirrors, router_.home_site, now, first_position_,
                        router_.get_position());
-    LocalAnswer answer = speculation_->answer_round(round, copies, router_.executor,
-                                                    router_.history.get_aborts(), false);
+    LocalAnswer answer = speculation_->answer_round(round, copies, router_.executor, false);
     if (answer.kind == Kind::needs_worker) answer = co_await search_on_worker(round, copies);
     if (answer.kind == Kind::outdated) {
       record_failed_validation(answer.site, *answer.outdated_operation);
@@ -220,16 +209,15 @@ Task<LocalAnswer> CurrentRounds::search_on_worker(proto::Round& round, LocalCopi
   const auto job = std::make_shared<Job>(speculation_, round, std::move(copies));
   const Future<bool> finished;
   router_.environment.run_in_background(
-      [job, &executor = router_.executor, &aborts = router_.history.get_aborts()] {
-        job->answer =
-            job->speculation->answer_round(job->round, job->copies, executor, aborts, true);
+      [job, &executor = router_.executor] {
+        job->answer = job->speculation->answer_round(job->round, job->copies, executor, true);
       },
       [resolve = finished.get_resolver()] { resolve(true); });
   co_await finished;
   co_return std::move(job->answer);
 }
 
-proto::RoundRequest CurrentRounds::make_request(const proto::Round& round, SiteSet other_sites,
+proto::RoundRequest CurrentRounds::make_request(const proto::Round& round, SiteMask other_sites,
                                                 Cause cause) {
   proto::RoundRequest request;
   request.set_commit(round.commit());
@@ -237,8 +225,6 @@ proto::RoundRequest CurrentRounds::make_request(const proto::Round& round, SiteS
   request.set_min_timestamp(round.min_timestamp());
   request.set_is_schema_change(round.is_schema_change());
   request.set_record_outcome(round.record_outcome());
-  request.set_skips_confirmation(round.skips_confirmation());
-  request.set_required_term(round.required_term());
   // The locks must outlast an error until the earlier results are proven.
   request.set_has_savepoint(round.has_savepoint() || (!round.commit() && has_unlocked_results()));
   request.set_lock_timeout_us(lock_timeout_us_);
@@ -252,9 +238,9 @@ proto::RoundRequest CurrentRounds::make_request(const proto::Round& round, SiteS
 }
 
 Task<proto::RoundResult> CurrentRounds::run_under_locks(const proto::Round& round,
-                                                        SiteSet other_sites, Cause cause) {
-  other_sites = other_sites & find_sites(&OperationList::has_unsent_operations);
-  if (round.parts().empty() && other_sites.empty() && !round.record_outcome() &&
+                                                        SiteMask other_sites, Cause cause) {
+  other_sites &= find_sites(&OperationList::has_unsent_operations);
+  if (round.parts().empty() && other_sites == 0 && !round.record_outcome() &&
       !(round.commit() && attempt_)) {
     co_return proto::RoundResult();
   }
@@ -275,12 +261,7 @@ Task<proto::RoundResult> CurrentRounds::run_under_locks(const proto::Round& roun
     record_failed_validation(list->get_site(),
                              list->get_unsent_operation(reply.differing_result_number()));
   }
-  if (reply.has_error()) {
-    Error error = kv::decode_error(reply.error());
-    // After any other error, the outcome may be unknown.
-    if (error.is_retryable()) router_.history.get_aborts().add_transaction(attempt_->get_id());
-    throw std::move(error);
-  }
+  if (reply.has_error()) throw kv::decode_error(reply.error());
   if (!round.commit()) {
     has_remote_writes_ = reply.has_remote_writes();
     // A coordinator of cluster version 2 gives no timestamp, and then nothing is compared with it.
@@ -333,7 +314,7 @@ void CurrentRounds::record_locked_results(proto::Round& round, const proto::Roun
   }
 }
 
-Task<> CurrentRounds::validate_sites(SiteSet sites, Cause cause) {
+Task<> CurrentRounds::validate_sites(SiteMask sites, Cause cause) {
   const proto::Round empty_round;
   co_await run_under_locks(empty_round, sites & find_sites(&OperationList::has_unlocked_results),
                            cause);
@@ -344,13 +325,12 @@ Task<> CurrentRounds::validate_sites(SiteSet sites, Cause cause) {
 Task<> CurrentRounds::prove_earlier_results(const proto::Round& round,
                                             const proto::RoundResult& result) {
   if (has_part_error(result)) {
-    co_await validate_sites(SiteSet::from_mask(round.speculative_sites()),
-                            Cause::error_or_no_write);
+    co_await validate_sites(round.speculative_sites(), Cause::error_or_no_write);
   }
   if (!has_unlocked_results()) co_return;
   proto::Round empty_round;
   const LocalAnswer answer = co_await search_timestamp(empty_round);
-  if (answer.kind != Kind::answered) co_await validate_sites(every_site, Cause::earlier_result);
+  if (answer.kind != Kind::answered) co_await validate_sites(~SiteMask{0}, Cause::earlier_result);
 }
 
 void CurrentRounds::record_failed_validation(SiteId site, const proto::Operation& operation) {
@@ -359,7 +339,7 @@ void CurrentRounds::record_failed_validation(SiteId site, const proto::Operation
   router_.history.record_failed_validation({site, operation}, router_.environment.get_time());
 }
 
-Task<> CurrentRounds::lock_all_results() { return validate_sites(every_site, Cause::read); }
+Task<> CurrentRounds::lock_all_results() { return validate_sites(~SiteMask{0}, Cause::read); }
 
 Task<> CurrentRounds::release_locks(LogicalTime timestamp) {
   CHECK(!has_unlocked_results());
@@ -367,7 +347,7 @@ Task<> CurrentRounds::release_locks(LogicalTime timestamp) {
   release.set_commit(true);
   release.set_min_timestamp(timestamp);
   try {
-    co_await run_under_locks(release, {}, Cause::read);
+    co_await run_under_locks(release, 0, Cause::read);
   } catch (const Error& error) {
     // The release writes nothing, so an unknown outcome is as retryable as an abort.
     if (error.is_retryable()) throw;
@@ -401,7 +381,7 @@ void CurrentRounds::discard_reads() {
 }
 
 void CurrentRounds::check_reads_can_be_validated() const {
-  if (!has_discarded_reads_ && find_sites(&OperationList::has_unsent_error).empty() &&
+  if (!has_discarded_reads_ && find_sites(&OperationList::has_unsent_error) == 0 &&
       (!has_snapshot_reads_ || router_.environment.get_cluster_version() >= ClusterVersion::v3)) {
     return;
   }
@@ -420,8 +400,7 @@ void CurrentRounds::interrupt_round() {
   if (is_round_outstanding_ && is_interruptible_) attempt_->interrupt();
 }
 
-void CurrentRounds::abort_attempt(bool expects_retry) {
-  if (attempt_ && expects_retry) attempt_->expect_retry();
+void CurrentRounds::abort_attempt() {
   attempt_.reset();
   lockers_.clear();
   speculation_.reset();

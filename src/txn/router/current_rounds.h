@@ -62,7 +62,7 @@ class CurrentRounds {
 
   bool has_locks() const { return attempt_ != nullptr; }
   bool has_unlocked_results() const {
-    return !find_sites(&OperationList::has_unlocked_results).empty();
+    return find_sites(&OperationList::has_unlocked_results) != 0;
   }
   bool has_failed_validation() const { return has_failed_validation_; }
   TransactionId get_id() const { return attempt_ ? attempt_->get_id() : TransactionId{}; }
@@ -74,12 +74,12 @@ class CurrentRounds {
   // Makes the parts of the client's round fail with 57014, unless they succeed first.
   void interrupt_round();
   bool take_interruption() { return std::exchange(is_interrupted_, false); }
-  void abort_attempt(bool expects_retry);
+  void abort_attempt();
 
  private:
   Speculation& get_speculation();
-  SiteSet find_sites(bool (OperationList::*predicate)() const) const {
-    return speculation_ ? speculation_->find_sites(predicate) : SiteSet();
+  SiteMask find_sites(bool (OperationList::*predicate)() const) const {
+    return speculation_ ? speculation_->find_sites(predicate) : 0;
   }
 
   std::optional<kv::RoundTripCause> find_obstacle(const proto::Round& round,
@@ -88,14 +88,14 @@ class CurrentRounds {
   Task<LocalAnswer> search_timestamp(proto::Round& round);
   Task<LocalAnswer> search_on_worker(proto::Round& round, LocalCopies copies);
 
-  Task<proto::RoundResult> run_under_locks(const proto::Round& round, SiteSet other_sites,
+  Task<proto::RoundResult> run_under_locks(const proto::Round& round, SiteMask other_sites,
                                            kv::RoundTripCause cause);
-  proto::RoundRequest make_request(const proto::Round& round, SiteSet other_sites,
+  proto::RoundRequest make_request(const proto::Round& round, SiteMask other_sites,
                                    kv::RoundTripCause cause);
   void record_lockers(const proto::Round& round, std::span<const SiteId> sites);
   void record_locked_results(proto::Round& round, const proto::RoundResult& result,
                              kv::RoundTripCause cause);
-  Task<> validate_sites(SiteSet sites, kv::RoundTripCause cause);
+  Task<> validate_sites(SiteMask sites, kv::RoundTripCause cause);
   Task<> prove_earlier_results(const proto::Round& round, const proto::RoundResult& result);
   void record_failed_validation(SiteId site, const proto::Operation& operation);
 

@@ -3,10 +3,12 @@
 #include <cstddef>
 
 #include "base/hash.h"
-#include "txn/protocol.h"
 
 namespace interlock::txn {
 namespace {
+
+// The coordinator compares no more.
+constexpr std::size_t max_hashed_round_count = 32;
 
 // A retry often has other arguments, such as the time, so they count only if they must stand for
 // the keys.
@@ -37,7 +39,7 @@ Fingerprints list_fingerprints(const proto::Round& round) {
 }
 
 void RetrySignature::add_round(const Fingerprints& fingerprints, bool is_commit) {
-  if (key_hashes_.size() == max_compared_round_count) return;
+  if (key_hashes_.size() == max_hashed_round_count) return;
   std::uint64_t& key_hash = key_hashes_.emplace_back();
   if (fingerprints.empty()) return;
   key_hash = combine_hashes(fingerprints.front().program_hash, is_commit ? 1 : 0);

@@ -123,7 +123,7 @@ class PartEncoder {
 
 }  // namespace
 
-void encode_parts(const proto::Round& round, const Speculation* speculation, SiteSet sites,
+void encode_parts(const proto::Round& round, const Speculation* speculation, SiteMask sites,
                   proto::RoundRequest& request) {
   PartEncoder encoder(request);
   request.mutable_parts()->Reserve(round.parts_size());
@@ -134,11 +134,11 @@ void encode_parts(const proto::Round& round, const Speculation* speculation, Sit
         part.site(),
         list == nullptr ? std::span<const ListedOperation>() : list->get_unsent_operations(),
         &part);
-    sites.erase(part.site());
+    sites &= ~get_site_bit(part.site());
   }
-  if (sites.empty()) return;
+  if (sites == 0) return;
   for (const auto& list : speculation->get_lists()) {
-    if (sites.contains(list->get_site())) {
+    if ((sites & get_site_bit(list->get_site())) != 0) {
       encoder.add_part(list->get_site(), list->get_unsent_operations(), nullptr);
     }
   }

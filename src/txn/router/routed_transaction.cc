@@ -259,7 +259,7 @@ Task<> RoutedTransaction::switch_to_snapshot() {
   if (has_read_) {
     co_await current_.lock_all_results();
   } else {
-    current_.abort_attempt(/*expects_retry=*/false);
+    current_.abort_attempt();
   }
   reader_ = std::make_unique<SnapshotReader>(router_, round_trips_);
   if (is_idle && on_result_ && !round_.has_read_options()) {
@@ -331,7 +331,7 @@ void RoutedTransaction::end_transaction(Error error) {
   mode_ = Mode::ended;
   idle_deadline_ = TimePoint::max();
   reader_.reset();
-  current_.abort_attempt(error_->is_retryable());
+  current_.abort_attempt();
 }
 
 // For a cancel or the deadline, which arrive while the coroutines are suspended.

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration position_resend_interval = 100ms;
 constexpr Duration initial_timestamp_lifetime = 1ms;
+// Sites keep every recent timestamp readable, and must be told about older ones.
+constexpr Duration hold_interval = 500ms;
 // A function may answer any number of rounds here, each of which sets a timer that is due at once.
 constexpr std::size_t max_chained_timer_count = 256;
 
@@ -25,7 +27,7 @@ void Router::Timer::set_time(TimePoint time) {
 
 Task<LocalCopies::Position> Router::confirm_position() {
   const Future<bool> is_confirmed;
-  wait_for_position(std::bind_front(is_confirmed.get_resolver(), true));
+  next_position_waiters_.emplace_back(std::bind_front(is_confirmed.get_resolver(), true));
   Timer timer(*this, std::bind_front(is_confirmed.get_resolver(), false));
   timer.set_time(environment.get_time() + max_local_wait);
   const bool has_position = co_await is_confirmed;
@@ -36,39 +38,27 @@ Task<> Router::wait_for_view(SiteId site, const std::shared_ptr<const mirror::Si
                              bool needs_position, TimePoint deadline) {
   const Future<bool> woken;
   const std::function<void()> wake = std::bind_front(woken.get_resolver(), true);
-  if (needs_position) wait_for_position(wake);
+  if (needs_position) next_position_waiters_.push_back(wake);
   mirrors.watch_view(site, seen_view, [this, wake] { environment.post_task(wake); });
   Timer timer(*this, wake);
   timer.set_time(deadline);
   co_await woken;
 }
 
-void Router::wait_for_position(std::function<void()> on_received) {
-  position_waiters_.emplace_back(position_request_number_ + 1, std::move(on_received));
-}
-
 void Router::receive_position(proto::ReadPosition position) {
-  const std::uint64_t number = position.request_number();
-  if (position_ && number <= position_->request_number()) return;
+  if (position.request_number() != position_request_number_ || position_waiters_.empty()) return;
   position_ = std::make_shared<const proto::ReadPosition>(std::move(position));
-  while (!position_waiters_.empty() && position_waiters_.front().first <= number) {
-    const std::function<void()> on_received = std::move(position_waiters_.front().second);
-    position_waiters_.pop_front();
-    on_received();
-  }
+  for (const auto& callback : std::exchange(position_waiters_, {})) callback();
 }
 
 void Router::resend_requests() {
-  position_request_time_ = TimePoint() - position_resend_interval;
+  position_resend_time_ = {};
   snapshot_client.schedule_probes();
 }
 
-// Each turn with a new waiter sends a request, also while earlier ones are unanswered. Waiting for
-// those would cost short reads a third of their rate (journal/short_reads.md).
 TimePoint Router::get_position_request_time() const {
-  if (position_waiters_.empty()) return TimePoint::max();
-  if (position_waiters_.back().first > position_request_number_) return TimePoint{};
-  return position_request_time_ + position_resend_interval;
+  if (!position_waiters_.empty()) return position_resend_time_;
+  return next_position_waiters_.empty() ? TimePoint::max() : TimePoint{};
 }
 
 LogicalTime Router::get_initial_timestamp() {
@@ -76,7 +66,7 @@ LogicalTime Router::get_initial_timestamp() {
   if (now < initial_timestamp_expiry_) return initial_timestamp_;
   initial_timestamp_expiry_ = now + initial_timestamp_lifetime;
   initial_timestamp_ = 0;
-  for (const SiteId site : mirrors.get_sites()) {
+  for (SiteId site = 1; site <= site_count; ++site) {
     const auto view = site == home_site ? nullptr : mirrors.get_view(site);
     if (!view || view->status.is_lagging(now)) continue;
     const LogicalTime closed = view->status.closed_timestamp;
@@ -125,8 +115,12 @@ void Router::run_timers() {
     on_due();
   }
   if (now >= get_position_request_time()) {
-    position_request_time_ = now;
-    environment.request_position(++position_request_number_);
+    if (position_waiters_.empty()) {
+      position_waiters_.swap(next_position_waiters_);
+      ++position_request_number_;
+    }
+    position_resend_time_ = now + position_resend_interval;
+    environment.request_position(position_request_number_);
   }
 }
 

@@ -3,7 +3,6 @@
 #include <absl/container/btree_map.h>
 
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <memory>
 #include <utility>
@@ -56,10 +55,11 @@ class Router {
     std::pair<TimePoint, std::uint64_t> key_{TimePoint::max(), 0};
   };
 
-  Router(SiteId home, const mirror::MirrorSet& mirror_set,
+  Router(SiteId home, SiteId count, const mirror::MirrorSet& mirror_set,
          kv::OperationExecutor& operation_executor, StatementHistory& statement_history,
          RouterEnvironment& router_environment)
       : home_site(home),
+        site_count(count),
         mirrors(mirror_set),
         executor(operation_executor),
         history(statement_history),
@@ -92,6 +92,7 @@ class Router {
   TimePoint get_next_deadline() const;
 
   const SiteId home_site;
+  const SiteId site_count;
   const mirror::MirrorSet& mirrors;
   kv::OperationExecutor& executor;
   StatementHistory& history;
@@ -101,7 +102,6 @@ class Router {
  private:
   using Holds = std::vector<std::weak_ptr<const LogicalTime>>;
 
-  void wait_for_position(std::function<void()> on_received);
   TimePoint get_position_request_time() const;
   bool needs_sweep() const;
   void send_held_timestamps();
@@ -109,11 +109,12 @@ class Router {
   absl::btree_map<std::pair<TimePoint, std::uint64_t>, Timer*> timers_;
   std::uint64_t timer_count_ = 0;
 
+  // One request is in flight at a time, for `position_waiters_`.
   LocalCopies::Position position_;
-  std::uint64_t position_request_number_ = 0;  // Of the last request.
-  TimePoint position_request_time_;
-  // In ascending order of the first request whose answer will do.
-  std::deque<std::pair<std::uint64_t, std::function<void()>>> position_waiters_;
+  std::uint64_t position_request_number_ = 0;
+  TimePoint position_resend_time_;
+  std::vector<std::function<void()>> position_waiters_;
+  std::vector<std::function<void()>> next_position_waiters_;
 
   LogicalTime initial_timestamp_ = 0;
   TimePoint initial_timestamp_expiry_;

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <functional>
 #include <list>
 #include <utility>
 
@@ -45,21 +44,6 @@ struct LocalRead {
   SnapshotRun run;
 };
 
-// Calls `callback` after the gateway has sent the requests of this turn. Timers run at its end.
-Task<> run_in_next_turn(Router& router, std::function<void()> callback) {
-  const Future<bool> has_started;
-  Router::Timer timer(router, [&] {
-    router.environment.post_task(std::bind_front(has_started.get_resolver(), true));
-  });
-  timer.set_time(TimePoint{});
-  co_await has_started;
-  callback();
-}
-
-LogicalTime get_newest_timestamp(const mvcc::VersionView& versions) {
-  return std::max(versions.get_closed_timestamp(), versions.get_max_timestamp());
-}
-
 }  // namespace
 
 void SnapshotReader::fix_timestamp(bool may_continue) {
@@ -79,33 +63,24 @@ Task<SnapshotReader::Replies> SnapshotReader::send_reads(std::vector<Request> re
 }
 
 Task<> SnapshotReader::collect_clocks() {
-  // A site that this set lacks is treated like one that does not answer.
-  const SiteSet sites = router_.mirrors.get_sites();
   std::vector<Request> requests;
-  for (const SiteId site : sites) {
+  for (SiteId site = 1; site <= router_.site_count; ++site) {
     Request& request = requests.emplace_back();
     request.set_site(site);
     request.set_needs_clock(true);
     request.set_is_optional(site != router_.home_site);
   }
   const Replies replies = co_await send_reads(std::move(requests));
-  if (replies.size() < sites.size()) throw kv::decode_error(replies.front().error());
-  auto next_reply = replies.begin();
-  for (const SiteId site : sites) {
-    const Reply& reply = *next_reply++;
-    if (reply.has_error() && site == router_.home_site) throw kv::decode_error(reply.error());
-    if (reply.has_error()) continue;
-    collected_sites_.insert(site);
-    observed_clocks_[site] = reply.observed_clock();
-    timestamp_ = std::max(timestamp_, observed_clocks_[site]);
+  if (replies.size() < router_.site_count || replies[router_.home_site - 1].has_error()) {
+    throw kv::decode_error(replies.front().error());
+  }
+  for (SiteId site = 1; site <= router_.site_count; ++site) {
+    if (replies[site - 1].has_error()) continue;
+    collected_sites_ |= get_site_bit(site);
+    observed_clocks_[site] = replies[site - 1].observed_clock();
+    timestamp_ = std::max(timestamp_, *observed_clocks_[site]);
   }
   fix_timestamp(true);
-}
-
-std::optional<LogicalTime> SnapshotReader::find_observed_clock(SiteId site) const {
-  const auto found = observed_clocks_.find(site);
-  if (found != observed_clocks_.end()) return found->second;
-  return is_stale_ ? std::optional(LogicalTime{}) : std::nullopt;
 }
 
 // Returns 0 unless the round is all of its transaction, and mirrors can answer it. Only the
@@ -135,9 +110,9 @@ Task<> SnapshotReader::choose_stale_timestamp(const proto::Round& round, Duratio
     proto::StaleTimestampRequest request;
     request.set_max_staleness_us(max_staleness.count());
     request.set_may_read_other_sites(!round.commit());
-    SiteSet sites;
-    for (const proto::Part& part : round.parts()) sites.insert(part.site());
-    request.set_sites(sites.get_mask());
+    for (const proto::Part& part : round.parts()) {
+      request.set_sites(request.sites() | get_site_bit(part.site()));
+    }
     const Future<Replies> received;
     const auto call =
         router_.snapshot_client.request_stale_timestamp(request, received.get_resolver());
@@ -149,8 +124,8 @@ Task<> SnapshotReader::choose_stale_timestamp(const proto::Round& round, Duratio
   fix_timestamp(!round.commit());
   // A stale read may miss any later write, so none is uncertain.
   is_stale_ = true;
-  collected_sites_ = every_site;
-  observed_clocks_.clear();
+  collected_sites_ = ~SiteMask{0};
+  std::ranges::fill(observed_clocks_, LogicalTime{});
 }
 
 Task<std::optional<Error>> SnapshotReader::run_round(const proto::Round& round,
@@ -170,7 +145,7 @@ Task<std::optional<Error>> SnapshotReader::run_round(const proto::Round& round,
   for (auto& [part_index, request, reply] : reads) {
     request.set_site(round.parts(part_index).site());
     request.set_part(serialize_message(round.parts(part_index)));
-    request.set_collected_sites(collected_sites_.get_mask());
+    request.set_collected_sites(collected_sites_);
     request.set_may_continue(!round.commit());
   }
   if (!reads.empty()) {
@@ -192,46 +167,24 @@ Task<bool> SnapshotReader::read_newest_home_rows(const proto::Round& round,
                                                  proto::PartResult& result) {
   if (router_.environment.get_cluster_version() < ClusterVersion::v3) co_return false;
   const TimePoint deadline = router_.environment.get_time() + Router::max_local_wait;
-  LocalRead read;
-  const auto run_part = [&](const mvcc::VersionView& versions, const mvcc::ReadPoint& point) {
-    read.snapshot = versions.create_snapshot(point, router_.executor);
-    if (read.snapshot) read.run_part(round.parts(0), router_.executor, true, !round.commit());
-    return read.snapshot && read.has_result();
-  };
-
-  // While the log is idle, the position will probably be that of the current view, so the part runs
-  // during the confirmation. Every prepare is a conflict, so the result holds at any later point.
-  auto view = router_.mirrors.get_view(router_.home_site);
-  std::shared_ptr<const mirror::SiteView> early_view;
-  Task<> early_run;
-  if (view && router_.get_position() &&
-      router_.get_position()->log_index() == view->versions->get_log_index()) {
-    early_run = run_in_next_turn(router_, [&] {
-      if (run_part(*view->versions, {get_newest_timestamp(*view->versions), UINT64_MAX}))
-        early_view = view;
-    });
-    early_run.start();
-  }
   const LocalCopies::Position position = co_await router_.confirm_position();
-  early_run = {};
-  if (!position || read.run.needs_worker) co_return false;
-
-  if (!early_view) view = router_.mirrors.get_view(router_.home_site);
+  if (!position) co_return false;
+  auto view = router_.mirrors.get_view(router_.home_site);
   while (!view || view->versions->get_log_index() < position->log_index()) {
     if (!view || router_.environment.get_time() >= deadline) co_return false;
     co_await router_.wait_for_view(router_.home_site, view, false, deadline);
     view = router_.mirrors.get_view(router_.home_site);
   }
-  // A history that starts from a checkpoint starts at its clock bound, which may be in the future.
-  if (view->versions->get_oldest_timestamp() >
-      std::max<LogicalTime>(position->closed_timestamp(), view->versions->get_closed_timestamp())) {
-    co_return false;
-  }
+  const mvcc::VersionView& versions = *view->versions;
   const LogicalTime timestamp =
-      std::max<LogicalTime>(position->closed_timestamp(), get_newest_timestamp(*view->versions));
+      std::max<LogicalTime>({position->closed_timestamp(), versions.get_closed_timestamp(),
+                             versions.get_max_timestamp()});
   const mvcc::ReadPoint point{timestamp,
                               position->vote_times(static_cast<int>(router_.home_site) - 1)};
-  if (view != early_view && !run_part(*view->versions, point)) co_return false;
+  LocalRead read{versions.create_snapshot(point, router_.executor)};
+  if (!read.snapshot) co_return false;
+  read.run_part(round.parts(0), router_.executor, true, !round.commit());
+  if (!read.has_result()) co_return false;
   result = std::move(read.run.result);
   timestamp_ = timestamp;
   observed_clocks_[router_.home_site] =
@@ -251,7 +204,7 @@ Task<> SnapshotReader::read_local_copies(const proto::Round& round, proto::Round
   for (const PartRead& part_read : reads) {
     const proto::Part& part = round.parts(part_read.part_index);
     const bool is_home = part.site() == router_.home_site;
-    const std::optional<LogicalTime> observed_clock = find_observed_clock(part.site());
+    const std::optional<LogicalTime> observed_clock = observed_clocks_.at(part.site());
     if (!observed_clock || (!is_home && !is_stale_)) continue;
     const auto view = router_.mirrors.get_view(part.site());
     if (!view || view->versions->get_closed_timestamp() < std::max(timestamp_, *observed_clock)) {
@@ -283,7 +236,7 @@ Task<std::optional<Error>> SnapshotReader::read_at_sites(std::vector<PartRead>& 
     for (const PartRead& read : reads) {
       if (read.reply) continue;
       Request& request = requests.emplace_back(read.request);
-      const std::optional<LogicalTime> observed_clock = find_observed_clock(request.site());
+      const std::optional<LogicalTime> observed_clock = observed_clocks_.at(request.site());
       request.set_timestamp(timestamp_);
       request.set_needs_clock(!observed_clock);
       request.set_observed_clock(observed_clock.value_or(0));

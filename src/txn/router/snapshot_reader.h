@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <memory>
 #include <optional>
 #include <vector>
@@ -23,15 +21,13 @@ namespace interlock::txn {
 class SnapshotReader {
  public:
   SnapshotReader(Router& router, kv::RoundTripCounts& round_trips)
-      : router_(router), round_trips_(round_trips) {}
+      : router_(router), round_trips_(round_trips), observed_clocks_(router.site_count + 1) {}
 
   // Returns 0 until the timestamp is fixed.
   LogicalTime get_timestamp() const { return is_fixed_ ? timestamp_ : LogicalTime{}; }
 
   // True if a site that has not been read may have writes that the fixed timestamp must not miss.
-  bool is_tentative() const {
-    return is_fixed_ && collected_sites_.empty() && router_.mirrors.get_sites().size() > 1;
-  }
+  bool is_tentative() const { return is_fixed_ && collected_sites_ == 0 && router_.site_count > 1; }
 
   // Fixes the timestamp at the largest clock of the sites that answer.
   Task<> collect_clocks();
@@ -53,7 +49,6 @@ class SnapshotReader {
 
   void fix_timestamp(bool may_continue);
   LogicalTime find_local_stale_timestamp(const proto::Round& round, Duration max_staleness) const;
-  std::optional<LogicalTime> find_observed_clock(SiteId site) const;
   Task<bool> read_newest_home_rows(const proto::Round& round, proto::PartResult& result);
   Task<> read_local_copies(const proto::Round& round, proto::RoundResult& result,
                            std::vector<PartRead>& reads);
@@ -66,8 +61,8 @@ class SnapshotReader {
   bool is_fixed_ = false;
   bool is_stale_ = false;
   std::shared_ptr<const LogicalTime> hold_;
-  SiteSet collected_sites_;
-  absl::btree_map<SiteId, LogicalTime> observed_clocks_;
+  SiteMask collected_sites_ = 0;
+  std::vector<std::optional<LogicalTime>> observed_clocks_;  // By SiteId.
 };
 
 }  // namespace interlock::txn

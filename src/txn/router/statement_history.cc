@@ -4,7 +4,6 @@
 #include <cstddef>
 
 #include "base/hash.h"
-#include "txn/protocol.h"
 
 namespace interlock::txn {
 namespace {
@@ -16,6 +15,7 @@ constexpr Duration max_suspension = 16s;
 // A failure within this time after a suspension doubles the next one.
 constexpr Duration suspension_memory = 2s;
 constexpr Duration failure_memory = 60s;
+constexpr Duration retry_timeout = 10s;
 
 // Forgetting everything now and then costs a few wrong predictions, and needs no timer.
 void limit_size(auto& entries) {

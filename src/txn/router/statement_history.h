@@ -11,7 +11,6 @@
 #include "base/time.h"
 #include "kv/round_trips.h"
 #include "txn/router/fingerprint.h"
-#include "txn/speculation/recent_aborts.h"
 
 namespace interlock::txn {
 
@@ -27,9 +26,8 @@ class ValidationFailures {
     failed_programs_ |= get_program_bit(operation);
   }
   int get_count() const { return count_; }
-  bool forbids_all_speculation() const { return count_ >= max_count; }
   bool forbids_speculation(const Fingerprint& operation) const {
-    return (twice_failed_programs_ & get_program_bit(operation)) != 0;
+    return count_ >= max_count || (twice_failed_programs_ & get_program_bit(operation)) != 0;
   }
 
  private:
@@ -74,8 +72,6 @@ class StatementHistory {
   std::optional<ValidationFailures> take_expected_retry(std::uint32_t session_id,
                                                         const Fingerprint& first, TimePoint now);
 
-  RecentAborts& get_aborts() { return aborts_; }
-
  private:
   // A suspension that soon follows another lasts longer.
   struct Suspension {
@@ -87,8 +83,7 @@ class StatementHistory {
     ValidationFailures failures;
   };
 
-  RecentAborts aborts_;
-  mutable std::mutex mutex_;  // Guards the members below.
+  mutable std::mutex mutex_;  // Guards the other members.
   // By program: the read-only transactions that it takes to forget the last write.
   absl::flat_hash_map<std::uint64_t, int> write_scores_;
   absl::flat_hash_map<std::uint64_t, Suspension> suspensions_;   // By Fingerprint::row_hash.

@@ -38,7 +38,8 @@ SnapshotExecutor::~SnapshotExecutor() {
 }
 
 SnapshotExecutor::Key SnapshotExecutor::make_key(const ReadOrigin& origin, std::uint64_t read_id) {
-  return {origin.site, get_gateway_key(origin.gateway), read_id};
+  return {origin.site, origin.gateway.node(), origin.gateway.index(), origin.gateway.incarnation(),
+          read_id};
 }
 
 // A read that has ended may have started again, with another job.
@@ -68,8 +69,7 @@ void SnapshotExecutor::receive_read(const ReadOrigin& origin, Request request) {
 
   Read& read = *(reads_[key] = std::make_unique<Read>());
   read.origin = origin;
-  read.point = {request.timestamp(), request.observed_clock(),
-                SiteSet::from_mask(request.collected_sites())};
+  read.point = {request.timestamp(), request.observed_clock(), request.collected_sites()};
   read.job = std::make_shared<Job>();
   read.job->encoded_part = std::move(*request.mutable_part());
   read.expiry = expiry + get_transfer_allowance(read.job->encoded_part.size());
@@ -95,7 +95,7 @@ bool SnapshotExecutor::is_blocked(Read& read) const {
 void SnapshotExecutor::continue_read(Read& read) {
   if (is_blocked(read) || !environment_.make_readable(read.point)) return wait_for_entry(read);
   const SnapshotRunOptions options{
-      .silent_sites = every_site - failure_detector_.get_sites(SiteHealth::healthy),
+      .silent_sites = ~failure_detector_.get_sites(SiteHealth::healthy),
       .settles_large_result =
           read.request.may_continue() && read.request.advance() != Request::NEVER,
       .must_settle = read.must_settle,
@@ -146,7 +146,7 @@ void SnapshotExecutor::start_queued_runs() {
 bool SnapshotExecutor::try_live_run(Read& read, const SnapshotRunOptions& options) {
   Job& job = *read.job;
   const TimePoint now = environment_.get_time();
-  if (job.encoded_part.size() > max_live_part_bytes ||
+  if (!environment_.allows_live_reads() || job.encoded_part.size() > max_live_part_bytes ||
       live_work_end_time_ > now + max_live_work_burst) {
     return false;
   }
@@ -220,15 +220,18 @@ void SnapshotExecutor::on_entry_applied() {
 }
 
 bool SnapshotExecutor::fail_if_in_doubt(Read& read) {
+  const SiteMask silent_sites = ~failure_detector_.get_sites(SiteHealth::healthy);
   for (const auto& [id, key] : read.blockers) {
-    const SiteHealth health = failure_detector_.get_health(get_home_site(id));
-    if (health == SiteHealth::healthy || !versions_.get_prepares().contains(id)) continue;
+    const SiteId home_site = get_home_site(id);
+    if ((silent_sites & get_site_bit(home_site)) == 0 || !versions_.get_prepares().contains(id)) {
+      continue;
+    }
     // A blocker without a key only kept the snapshot from settling, and the next run skips it.
     if (key.empty()) {
       read.blockers.clear();
       return false;
     }
-    if (health != SiteHealth::unreachable) continue;
+    if (failure_detector_.get_health(home_site) != SiteHealth::unreachable) continue;
     const kv::KeyDescription row = executor_.describe_key(key, rows_);
     fail_read(read, Reply::FAILED, make_in_doubt_error(id, row.table_name, row.key_text, site_));
     return true;
@@ -248,7 +251,7 @@ void SnapshotExecutor::sweep_timeouts() {
   });
   for (Read* read : waiting_reads) fail_if_in_doubt(*read);
   // An additive schema change stops blocking once its home site is silent.
-  if (failure_detector_.get_sites(SiteHealth::suspected).empty()) return;
+  if (failure_detector_.get_sites(SiteHealth::suspected) == 0) return;
   for (const Key& key : waiting_keys_) {
     if (const auto found = reads_.find(key); found != reads_.end()) found->second->blockers.clear();
   }

@@ -31,7 +31,7 @@ struct ReadOrigin {
 // ever waits for it. Not thread-safe. Performs no I/O.
 class SnapshotExecutor {
  public:
-  // What it needs from the leader.
+  // What differs between a leader, a follower and a mirror.
   class Environment {
    public:
     virtual ~Environment() = default;
@@ -41,8 +41,10 @@ class SnapshotExecutor {
     // True if the store meets the precondition of VersionStore::create_snapshot(). Otherwise it
     // must do so after some later entry.
     virtual bool make_readable(const mvcc::ReadPoint& point) = 0;
+    // False if the store's rows can change between two calls of on_entry_applied().
+    virtual bool allows_live_reads() const = 0;
     // True while large messages for the clients of `home_site` wait for the network.
-    virtual bool is_congested(SiteId home_site) const = 0;
+    virtual bool is_congested(SiteId /*home_site*/) const { return false; }
     virtual void run_in_background(std::function<void()> work, std::function<void()> on_done) = 0;
     virtual void send_reply(const ReadOrigin& origin, proto::SnapshotReply reply) = 0;
   };
@@ -59,6 +61,9 @@ class SnapshotExecutor {
   ~SnapshotExecutor();
 
   void receive_read(const ReadOrigin& origin, proto::SnapshotRead request);
+  bool has_read(const ReadOrigin& origin, std::uint64_t read_id) const {
+    return reads_.contains(make_key(origin, read_id));
+  }
   // Resumes the reads that waited for the entry.
   void on_entry_applied();
   // Ends the reads that are abandoned, or wait for an unreachable site. Call it every
@@ -66,7 +71,7 @@ class SnapshotExecutor {
   void sweep_timeouts();
 
  private:
-  using Key = std::tuple<SiteId, GatewayKey, std::uint64_t>;
+  using Key = std::tuple<SiteId, NodeId, std::uint32_t, std::uint32_t, std::uint64_t>;
 
   // What a worker thread shares with the replica thread.
   struct Job {
@@ -121,8 +126,8 @@ class SnapshotExecutor {
   absl::btree_map<Key, std::unique_ptr<Read>> reads_;
   std::vector<Key> waiting_keys_;
   std::vector<QueuedRun> queued_runs_;  // Oldest first.
-  // The unfinished runs that started recently, with their start times.
-  std::vector<std::pair<const Job*, TimePoint>> recent_runs_;
+  std::vector<std::pair<const Job*, TimePoint>>
+      recent_runs_;  // Unfinished, with their start times.
   // Live runs take at most half of the replica thread's time.
   TimePoint live_work_end_time_;
 };

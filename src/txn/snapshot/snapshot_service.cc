@@ -9,6 +9,7 @@ namespace interlock::txn {
 namespace {
 
 constexpr Duration clock_sample_retention = 1h;
+constexpr Duration hold_interval = 500ms;
 // Stale reads may need the timestamp before a prepare that has been undecided for this long.
 constexpr Duration min_blocked_age = 1s;
 
@@ -21,7 +22,7 @@ SnapshotService::SnapshotService(LeaderContext& context, const mvcc::VersionStor
       versions_(versions),
       send_to_gateway_(std::move(send_to_gateway)),
       reads_(context.site, versions, rows, executor, context.failure_detector, *this),
-      resolved_timestamps_(max_site_count + 1) {}
+      resolved_timestamps_(context.get_site_count() + 1) {}
 
 void SnapshotService::receive_gateway_request(const proto::GatewayAddress& gateway,
                                               proto::SnapshotRequest request) {
@@ -47,9 +48,7 @@ void SnapshotService::relay_read(const proto::GatewayAddress& gateway, proto::Sn
     proto::SnapshotReply reply;
     reply.set_read_id(read.read_id());
     reply.set_state(proto::SnapshotReply::FAILED);
-    *reply.mutable_error() =
-        kv::encode_error(context_.is_valid_site(site) ? make_unreachable_error(site)
-                                                      : make_unknown_site_error(site));
+    *reply.mutable_error() = kv::encode_error(make_unreachable_error(site));
     return send_reply({context_.site, gateway}, std::move(reply));
   }
   proto::SnapshotCall& call =
@@ -108,15 +107,14 @@ LogicalTime SnapshotService::choose_stale_timestamp(
     const proto::StaleTimestampRequest& request) const {
   const LogicalTime oldest = get_oldest_allowed_timestamp(Duration(request.max_staleness_us()));
   LogicalTime timestamp = context_.read_clock();
-  for (const SiteId site : context_.get_sites()) {
+  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
     LogicalTime resolved = resolved_timestamps_[site];
     // The read may run at the site or on its mirror, so both count if they are new enough.
     const LogicalTime mirrored = get_mirrored_timestamp(site);
     const bool is_mirrored = mirrored >= oldest;
     if (is_mirrored) resolved = resolved >= oldest ? std::min(resolved, mirrored) : mirrored;
-    const bool is_needed = SiteSet::from_mask(request.sites()).contains(site);
+    const bool is_needed = (request.sites() & get_site_bit(site)) != 0;
     if (is_needed && resolved < oldest) return 0;
-    if (!is_needed && context_.joining_sites.contains(site)) continue;
     if (is_needed || (request.may_read_other_sites() &&
                       (is_mirrored || context_.is_reachable(site)) && resolved >= oldest)) {
       timestamp = std::min(timestamp, resolved);
@@ -145,7 +143,7 @@ LogicalTime SnapshotService::get_oldest_allowed_timestamp(Duration age) const {
 void SnapshotService::sweep_timeouts() {
   reads_.sweep_timeouts();
   // A sample must be above all that this node has received, also while it did not lead.
-  for (const SiteId site : context_.get_sites()) {
+  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
     context_.clock.move_past(get_mirrored_timestamp(site), context_.now);
   }
   clock_samples_.emplace_back(context_.now, context_.read_clock());
@@ -157,7 +155,7 @@ void SnapshotService::sweep_timeouts() {
 
 // The site's resolved timestamp is one of these for as long as a prepare stays in doubt.
 void SnapshotService::hold_blocked_timestamps() {
-  std::vector<LogicalTime> oldest_votes(max_site_count + 1, context_.read_clock());
+  std::vector<LogicalTime> oldest_votes(context_.get_site_count() + 1, context_.read_clock());
   for (const auto& [id, writes] : versions_.get_prepares()) {
     LogicalTime& oldest = oldest_votes[get_home_site(id)];
     oldest = std::min(oldest, writes->vote);
@@ -168,7 +166,7 @@ void SnapshotService::hold_blocked_timestamps() {
     }
   }
   // Stale reads use the mirror of a site that is cut off, at the last timestamp that it resolved.
-  for (const SiteId site : context_.get_sites()) {
+  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
     const LogicalTime mirrored = get_mirrored_timestamp(site);
     if (mirrored == 0 || context_.failure_detector.get_health(site) == SiteHealth::healthy)
       continue;
@@ -190,7 +188,8 @@ void SnapshotService::send_status() {
       context_.log.append_held_timestamp(timestamp);
     }
   }
-  for (const SiteId site : context_.get_other_sites()) {
+  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+    if (site == context_.site) continue;
     context_.outbox.get_message(site).mutable_snapshot_status()->MergeFrom(status);
   }
 }

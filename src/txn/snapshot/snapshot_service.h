@@ -18,6 +18,8 @@ namespace interlock::txn {
 // and spreads the timestamps that every site must keep readable. Not thread-safe. Performs no I/O.
 class SnapshotService final : private SnapshotExecutor::Environment {
  public:
+  using GatewaySender = std::function<void(const proto::GatewayAddress&, proto::GatewayReply)>;
+
   SnapshotService(LeaderContext& context, const mvcc::VersionStore& versions,
                   const kv::RowReader& rows, kv::OperationExecutor& executor,
                   GatewaySender send_to_gateway);
@@ -33,6 +35,7 @@ class SnapshotService final : private SnapshotExecutor::Environment {
   TimePoint get_time() const override { return context_.now; }
   void read_confirmed_clock(std::function<void(LogicalTime)> on_clock) override;
   bool make_readable(const mvcc::ReadPoint& point) override;
+  bool allows_live_reads() const override { return true; }
   bool is_congested(SiteId home_site) const override { return context_.is_congested(home_site); }
   void run_in_background(std::function<void()> work, std::function<void()> on_done) override;
   void send_reply(const ReadOrigin& origin, proto::SnapshotReply reply) override;

@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "kv/error_conversion.h"
-#include "kv/row_reads.h"
 #include "mvcc/change.h"
 #include "txn/errors.h"
 
@@ -17,11 +16,12 @@ namespace {
 
 constexpr kv::Work scanned_row_work = std::chrono::nanoseconds(100);
 constexpr kv::Work max_inline_work = std::chrono::milliseconds(1);
+constexpr kv::Work row_read_work = std::chrono::microseconds(10);  // If the row is not cached.
 constexpr std::size_t min_settled_result_bytes = std::size_t{32} << 10;
 
 // Notes the conflicts of everything that the operations read. After the first one the run is
 // useless, so it goes on only to find more, and skips whole scans.
-class SnapshotView final : public kv::LocklessView {
+class SnapshotView final : public kv::TransactionView {
  public:
   SnapshotView(const mvcc::Snapshot& snapshot, kv::OperationExecutor& executor,
                const SnapshotRunOptions& options)
@@ -49,7 +49,7 @@ class SnapshotView final : public kv::LocklessView {
 
   bool read_row(std::string_view key, kv::Access access, std::string& row) override {
     require_shared(access);
-    charge_work(kv::row_read_work);
+    charge_work(row_read_work);
     require_coverage({key});
     note_conflicts({key}, access);
     if (!snapshot_.read_row(key, row)) return false;
@@ -59,12 +59,12 @@ class SnapshotView final : public kv::LocklessView {
 
   void read_rows(std::span<const std::string_view> keys, kv::Access access,
                  kv::RowVisitor visitor) override {
+    if (is_inline()) return read_each_row(keys, access, visitor);
     require_shared(access);
-    charge_work(kv::row_read_work * keys.size());
+    check_not_canceled();
     snapshot_.read_rows(keys, [&](std::string_view key, std::optional<std::string_view> row) {
       require_coverage({key});
       note_conflicts({key}, access);
-      if (row) charge_work(kv::Work(row->size()));
       return !row || visitor(key, *row);
     });
   }
@@ -74,7 +74,10 @@ class SnapshotView final : public kv::LocklessView {
     if (!begin_scan(range, access)) return;
     note_conflicts({range.begin, range.end}, access);
     if (has_conflict()) return;
-    scan_snapshot(range, order, visitor);
+    snapshot_.scan_rows(range, order, [&](std::string_view key, std::string_view row) {
+      charge_work(scanned_row_work + kv::Work(row.size()));
+      return visitor(key, row);
+    });
   }
 
   // Scans first, because only that shows which keys matter.
@@ -86,7 +89,16 @@ class SnapshotView final : public kv::LocklessView {
     const absl::Cleanup note_visited = [&] {
       note_conflicts({visited.begin, visited.end}, access);
     };
-    scan_snapshot(range, order, kv::track_visited_range(visitor, order, visited));
+    snapshot_.scan_rows(range, order, [&](std::string_view key, std::string_view row) {
+      charge_work(scanned_row_work + kv::Work(row.size()));
+      if (visitor(key, row)) return true;
+      if (order == kv::ScanOrder::ascending) {
+        visited.end.assign(key).push_back('\0');
+      } else {
+        visited.begin = key;
+      }
+      return false;
+    });
   }
 
   void scan_partitions(const kv::KeyRange& range, kv::Access access, std::size_t partition_count,
@@ -111,15 +123,27 @@ class SnapshotView final : public kv::LocklessView {
   }
 
   std::string find_split_key(const kv::KeyRange& range, std::uint64_t row_count) override {
-    if (is_inline()) request_worker();
-    if (!begin_scan(range, kv::Access::shared)) return range.end;
-    return kv::find_key_after_rows(snapshot_, range, row_count);
+    std::string split_key = range.end;
+    scan_rows_unlocked(range, [&](std::string_view key, std::string_view) {
+      if (row_count-- > 0) return true;
+      split_key = key;
+      return false;
+    });
+    return split_key;
   }
 
-  bool reserve_row(std::string_view, const kv::Reservation& reservation) override {
-    if (!reservation.deltas.empty()) refuse_write();
-    return false;
+  bool peek_row(std::string_view key, std::string& row) override {
+    return read_row(key, kv::Access::shared, row);
   }
+  void peek_rows(const kv::KeyRange& range, kv::ScanOrder order, kv::RowVisitor visitor) override {
+    scan_rows(range, kv::Access::shared, order, visitor);
+  }
+  bool claim_row(std::string_view key, kv::Access access, std::string& row) override {
+    return read_row(key, access, row);
+  }
+  void refuse_waits() override {}
+
+  bool reserve_row(std::string_view, const kv::Reservation&) override { refuse_write(); }
   void update_row(std::string_view, std::string_view, std::string_view) override { refuse_write(); }
   void put_row(std::string_view, std::string_view) override { refuse_write(); }
   void erase_row(std::string_view) override { refuse_write(); }
@@ -146,13 +170,6 @@ class SnapshotView final : public kv::LocklessView {
     }
     if (options_.settles_large_result && result_bytes >= min_settled_result_bytes)
       settle_snapshot();
-  }
-
-  void scan_snapshot(const kv::KeyRange& range, kv::ScanOrder order, const auto& visitor) {
-    snapshot_.scan_rows(range, order, [&](std::string_view key, std::string_view row) {
-      charge_work(scanned_row_work + kv::Work(row.size()));
-      return visitor(key, row);
-    });
   }
 
   void check_versions(const proto::Operation& operation) {
@@ -204,7 +221,7 @@ class SnapshotView final : public kv::LocklessView {
   }
 
   bool is_in_doubt(const mvcc::Version& prepare) const {
-    return options_.silent_sites.contains(get_home_site(prepare.id));
+    return (options_.silent_sites & get_site_bit(get_home_site(prepare.id))) != 0;
   }
   void require_timestamp(LogicalTime timestamp) {
     run_.required_timestamp = std::max(run_.required_timestamp, timestamp);

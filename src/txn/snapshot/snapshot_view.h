@@ -36,7 +36,7 @@ struct SnapshotRun {
 
 struct SnapshotRunOptions {
   // The home sites whose undecided prepares may stay so for long.
-  SiteSet silent_sites;
+  SiteMask silent_sites = 0;
   // Settle the snapshot if the result is large enough for the gateway to start sending rows.
   bool settles_large_result = false;
   bool must_settle = false;

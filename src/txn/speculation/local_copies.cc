@@ -14,9 +14,8 @@ const LocalCopy& LocalCopies::get_copy(SiteId site) {
   copy.closed_timestamp = versions.get_closed_timestamp();
   if (site != home_site_) {
     copy.is_current = !copy.view->status.is_lagging(now_);
-    const int index = static_cast<int>(site) - 1;
-    copy.is_fresh = index < first_position_->vote_times_size() &&
-                    copy.closed_timestamp >= first_position_->vote_times(index);
+    copy.is_fresh =
+        copy.closed_timestamp >= first_position_->vote_times(static_cast<int>(site) - 1);
     return copy;
   }
   // An idle leader logs no closed timestamps, but names one in each position.

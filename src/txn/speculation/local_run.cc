@@ -7,12 +7,10 @@
 #include <vector>
 
 #include "base/error.h"
-#include "base/sort_unique.h"
 #include "kv/column_update.h"
-#include "kv/row_reads.h"
 #include "txn/reported_lock.h"
 #include "txn/result_digest.h"
-#include "txn/speculation/uncertain_row.h"
+#include "txn/speculation/pending_row.h"
 
 namespace interlock::txn {
 namespace {
@@ -47,7 +45,6 @@ class LocalView final : public kv::TransactionView {
         options_(options),
         writes_(writes),
         executor_(context.executor),
-        aborts_(context.aborts),
         budget_(context.budget) {}
 
   LocalRun run_all_combinations() {
@@ -126,7 +123,7 @@ class LocalView final : public kv::TransactionView {
 
   bool reserve_row(std::string_view key, const kv::Reservation& reservation) override {
     if (!is_granted(key, reservation)) return false;
-    if (!reservation.deltas.empty()) update_row(key, {}, reservation.encode_update());
+    update_row(key, {}, reservation.encode_update());
     return true;
   }
   void update_row(std::string_view key, std::string_view, std::string_view update) override {
@@ -216,7 +213,6 @@ class LocalView final : public kv::TransactionView {
     charge_work(row_access_work + pending_change_work * changes.size());
     const LogicalTime timestamp = source_.snapshot->get_read_point().timestamp;
     std::erase_if(changes, [&](const mvcc::Change* change) {
-      if (aborts_.contains(change->version->id)) return true;
       if (change->write.kind == kv::WriteKind::erase_range) throw_refusal(Refusal::pending_change);
       return !options_.includes_later_changes &&
              std::max(change->version->vote, change->version->timestamp) > timestamp;
@@ -318,23 +314,29 @@ class LocalView final : public kv::TransactionView {
       changed_keys.push_back(own->first);
     }
     charge_work(scanned_row_work * changed_keys.size());
-    sort_unique(changed_keys);
-    if (order == kv::ScanOrder::descending) std::ranges::reverse(changed_keys);
-    auto next_key = changed_keys.begin();
-    const auto peek_changed_key = [&] {
-      return next_key == changed_keys.end() ? std::nullopt
-                                            : std::optional<std::string_view>(*next_key);
+    std::ranges::sort(changed_keys);
+    changed_keys.erase(std::ranges::unique(changed_keys).begin(), changed_keys.end());
+    const bool is_ascending = order == kv::ScanOrder::ascending;
+    if (is_ascending) std::ranges::reverse(changed_keys);  // The next one is last.
+
+    bool should_continue = true;
+    const auto visit_changed_key = [&] {
+      const OptionalRow row = find_row(changed_keys.back(), access);
+      should_continue = !row || visitor(changed_keys.back(), *row);
+      changed_keys.pop_back();
     };
-    const auto visit_changed_key = [&](std::optional<std::string_view> /*stored_row*/) {
-      const std::string& key = *next_key++;
-      const OptionalRow row = find_row(key, access);
-      return !row || visitor(key, *row);
-    };
-    kv::scan_with_overlay(*source_.snapshot, range, order, peek_changed_key, visit_changed_key,
-                          [&](std::string_view key, std::string_view row) {
-                            charge_work(scanned_row_work + kv::Work(row.size()));
-                            return visitor(key, row);
-                          });
+    source_.snapshot->scan_rows(range, order, [&](std::string_view key, std::string_view row) {
+      while (!changed_keys.empty() &&
+             (is_ascending ? changed_keys.back() <= key : changed_keys.back() >= key)) {
+        const bool replaces_row = changed_keys.back() == key;
+        visit_changed_key();
+        if (replaces_row || !should_continue) return should_continue;
+      }
+      charge_work(scanned_row_work + kv::Work(row.size()));
+      should_continue = visitor(key, row);
+      return should_continue;
+    });
+    while (should_continue && !changed_keys.empty()) visit_changed_key();
   }
 
   OwnRow& change_row(std::string_view key, std::size_t byte_count) {
@@ -347,7 +349,6 @@ class LocalView final : public kv::TransactionView {
   const RunOptions& options_;
   OwnWrites& writes_;
   kv::OperationExecutor& executor_;
-  const RecentAborts& aborts_;
   kv::Work& budget_;
   std::map<std::string, UncertainRow, std::less<>> pending_rows_;  // `choices_` points into it.
   ChoiceStack choices_;

@@ -10,7 +10,6 @@
 #include "proto/lock_report.pb.h"
 #include "proto/operation.pb.h"
 #include "txn/speculation/own_writes.h"
-#include "txn/speculation/recent_aborts.h"
 
 namespace interlock::txn {
 
@@ -27,8 +26,7 @@ struct RowSource {
 // What the runs for one round share.
 struct RunContext {
   kv::OperationExecutor& executor;
-  const RecentAborts& aborts;  // Their prepares are no pending changes.
-  kv::Work budget;             // Runs are refused once it is negative.
+  kv::Work budget;  // Runs are refused once it is negative.
 };
 
 struct RunOptions {

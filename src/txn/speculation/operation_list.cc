@@ -5,8 +5,6 @@
 
 #include "base/check.h"
 #include "base/serialization.h"
-#include "kv/key_range.h"
-#include "txn/reported_lock.h"
 #include "txn/result_digest.h"
 
 namespace interlock::txn {
@@ -97,18 +95,6 @@ void OperationList::set_report(LogicalTime lock_timestamp, const std::string& en
   if (!parse_message(encoded_report, report_)) report_.Clear();
   report_timestamp_ = lock_timestamp;
   report_replay_.emplace(sent_count_, TableSet());
-}
-
-bool OperationList::holds_locks(const proto::Part& part) const {
-  const auto is_held = [this](const proto::Lock& lock) {
-    return std::ranges::any_of(report_.locks(), [&](const proto::ReportedLock& held) {
-      return kv::have_common_key(lock.key(), {}, held.key(), held.end_key()) &&
-             lock.end_key() <= held.end_key() && get_access(held).covers(kv::get_access(lock));
-    });
-  };
-  return std::ranges::all_of(part.operations(), [&](const proto::Operation& operation) {
-    return !operation.locks().empty() && std::ranges::all_of(operation.locks(), is_held);
-  });
 }
 
 void OperationList::append_sent_part(proto::Part& part, const proto::PartResult& result,

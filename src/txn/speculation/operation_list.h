@@ -41,8 +41,6 @@ class OperationList {
   // `number` is an ExecuteReply.differing_result_number.
   const proto::Operation& get_unsent_operation(std::uint32_t number) const;
   bool has_locks() const { return report_timestamp_ != 0; }
-  // True if each operation of `part` declares locks, and the reported locks cover them all.
-  bool holds_locks(const proto::Part& part) const;
   // True if no lock protects one of the results.
   bool has_unlocked_results() const;
   // True if the site must get the unsent operations before the transaction commits.

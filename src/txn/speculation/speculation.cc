@@ -39,12 +39,12 @@ bool has_empty_write(const proto::Round& round, const proto::RoundResult& result
 class Speculation::Search {
  public:
   Search(Speculation& owner, proto::Round& round, LocalCopies& copies,
-         kv::OperationExecutor& executor, const RecentAborts& aborts, bool is_on_worker)
+         kv::OperationExecutor& executor, bool is_on_worker)
       : owner_(owner),
         round_(round),
         copies_(copies),
         is_on_worker_(is_on_worker),
-        context_{executor, aborts, is_on_worker ? max_worker_work : max_inline_work} {}
+        context_{executor, is_on_worker ? max_worker_work : max_inline_work} {}
 
   // The last timestamp needs no replay. That of the locks makes their results true. The newest
   // closed one turns the commits that were pending into plain rows.
@@ -237,10 +237,10 @@ std::size_t Speculation::get_byte_count() const {
   return byte_count;
 }
 
-SiteSet Speculation::find_sites(bool (OperationList::*predicate)() const) const {
-  SiteSet sites;
+SiteMask Speculation::find_sites(bool (OperationList::*predicate)() const) const {
+  SiteMask sites = 0;
   for (const auto& list : lists_) {
-    if (((*list).*predicate)()) sites.insert(list->get_site());
+    if (((*list).*predicate)()) sites |= get_site_bit(list->get_site());
   }
   return sites;
 }
@@ -252,10 +252,9 @@ void Speculation::release_locks(LogicalTime timestamp) {
 }
 
 LocalAnswer Speculation::answer_round(proto::Round& round, LocalCopies& copies,
-                                      kv::OperationExecutor& executor, const RecentAborts& aborts,
-                                      bool is_on_worker) {
+                                      kv::OperationExecutor& executor, bool is_on_worker) {
   for (const proto::Part& part : round.parts()) get_list(part.site());
-  return Search(*this, round, copies, executor, aborts, is_on_worker).find_answer();
+  return Search(*this, round, copies, executor, is_on_worker).find_answer();
 }
 
 }  // namespace interlock::txn

@@ -47,7 +47,7 @@ class Speculation {
   OperationList& get_list(SiteId site);
   std::size_t get_byte_count() const;
   // Returns the sites whose lists satisfy `predicate`.
-  SiteSet find_sites(bool (OperationList::*predicate)() const) const;
+  SiteMask find_sites(bool (OperationList::*predicate)() const) const;
 
   // The timestamp to try first. It is 0 until it is set.
   LogicalTime get_timestamp() const { return timestamp_; }
@@ -62,8 +62,7 @@ class Speculation {
   // there is one, moves the operations of `round` to the lists. A round without parts only restores
   // the invariant after a locked one.
   LocalAnswer answer_round(proto::Round& round, LocalCopies& copies,
-                           kv::OperationExecutor& executor, const RecentAborts& aborts,
-                           bool is_on_worker);
+                           kv::OperationExecutor& executor, bool is_on_worker);
 
  private:
   class Search;

@@ -11,7 +11,3 @@ DELETE FROM periods WHERE created < now() - INTERVAL '30' DAY;
 SELECT id, length FROM periods ORDER BY 2 DESC LIMIT 1;
 SELECT id + 1 FROM periods GROUP BY id + 1;
 SELECT DISTINCT id % 2 FROM periods ORDER BY id % 2;
-SELECT 'Tue, 04 Mar 2025 08:15:30 GMT'::timestamptz, 'Tuesday, March 4, 2025'::date, 'Tue Mar  4 08:15:30 2025'::timestamp;
-SELECT 'Tue Mar 04 08:15:30 CET 2025'::timestamptz, 'Mar 4 8:15:30.25 PM 2025 +0100'::timestamptz;
-SELECT '20250304T081530Z'::timestamptz, '2025-03-04 081530.5+02'::timestamptz, '081530'::time;
-SELECT 'Tue'::date;

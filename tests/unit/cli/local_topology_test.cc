@@ -37,18 +37,15 @@ TEST(LocalTopologyTest, ParsesRoundTripRanges) {
 
 TEST(LocalTopologyTest, UsesConsecutivePorts) {
   std::set<int> ports;
-  kv::Topology topology = kv::Topology::make_founding(std::vector<NodeId>(9, 3));
-  topology.get_site(1).state = kv::SiteState::retired;
-  assign_local_endpoints(topology, 6400);
-  for (const NodeAddress address : node::list_nodes(topology)) {
-    const kv::NodeEndpoints& node = topology.find_node(address)->endpoints;
-    ports.insert({node.sql_port, node.http_port, node.peer_port, node.wan_port});
+  for (const node::SiteConfig& site : make_local_sites(8, 3, 6400)) {
+    for (const node::NodeConfig& node : site.nodes) {
+      ports.insert({node.sql_port, node.http_port, node.peer_port, node.wan_address->port});
+    }
   }
-  EXPECT_EQ(get_base_port(topology), 6400);
   EXPECT_EQ(ports.size(), 73);
   EXPECT_EQ(*ports.begin(), 6400);
   EXPECT_EQ(*ports.rbegin(), 6472);
-  EXPECT_THROW(assign_local_endpoints(topology, 65500), std::invalid_argument);
+  EXPECT_THROW(make_local_sites(8, 3, 65500), std::invalid_argument);
 }
 
 }  // namespace

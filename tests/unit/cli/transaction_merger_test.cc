@@ -7,7 +7,6 @@
 #include <random>
 
 #include "base/serialization.h"
-#include "kv/topology_change.h"
 #include "kv/write_batch.h"
 #include "sql/execute/column_update.h"
 
@@ -135,7 +134,6 @@ TEST(TransactionMerger, GivesTheRowsOfASerialRunThroughResumptionsAndSearches) {
     const RowsByStamp expected = log.run_serially();
     std::mt19937_64 generator(seed);
     proto::ChangeCursor cursor;
-    cursor.set_sites(SiteSet{1}.get_mask());
     cursor.add_positions();
     std::optional<TransactionMerger> merger;
     for (const auto& [stamp, expected_rows] : expected) {
@@ -157,67 +155,6 @@ TEST(TransactionMerger, GivesTheRowsOfASerialRunThroughResumptionsAndSearches) {
     }
   }
   EXPECT_GT(rewind_count, 100);
-}
-
-// Returns an entry with one commit, which also closes its timestamp.
-std::string make_commit_entry(std::uint64_t timestamp, std::string_view key, std::string_view row) {
-  proto::EntryPayload entry;
-  entry.set_format_version(3);
-  entry.set_closed_timestamp(timestamp);
-  proto::CommitRecord& commit = *entry.add_records()->mutable_commit();
-  commit.set_timestamp(timestamp);
-  kv::append_write(*commit.mutable_writes(), {kv::WriteKind::put, key, row});
-  return serialize_message(entry);
-}
-
-TEST(TransactionMerger, FollowsEachSiteFromItsActivationUntilItIsClosed) {
-  const kv::Topology founding = kv::Topology::make_founding(std::vector<NodeId>{1});
-  const kv::Topology active = kv::advance_change(
-      kv::advance_change(kv::add_site(founding, std::vector<kv::NodeEndpoints>(1))));
-  const kv::Topology closed = kv::advance_change(kv::remove_site(active, 1));
-  const auto make_row = [](std::uint64_t timestamp) {
-    return make_commit_entry(timestamp, "a", "");
-  };
-  const auto make_step = [](std::uint64_t timestamp, const kv::Topology& topology) {
-    return make_commit_entry(timestamp, kv::topology_key,
-                             serialize_message(kv::encode_topology(topology)));
-  };
-  // The row at 15 is a copy.
-  const std::map<SiteId, std::vector<std::string>> logs = {
-      {1, {make_row(10), make_step(20, active), make_row(40), make_step(50, closed)}},
-      {2,
-       {make_row(15), make_step(20, active), make_row(30), make_step(50, closed), make_row(60)}}};
-  const auto read_logs = [&](TransactionMerger& merger) {
-    for (const SiteId site : merger.get_sites()) {
-      proto::LogPage page;
-      *page.mutable_start() = merger.get_site(site).get_read_position();
-      for (std::size_t index = page.start().index(); index < logs.at(site).size(); ++index) {
-        proto::LogPage::Entry& entry = *page.add_entries();
-        entry.mutable_position()->set_index(index + 1);
-        entry.set_payload(logs.at(site)[index]);
-      }
-      merger.add_page(site, page);
-    }
-  };
-  for (const bool resumes_at_each_cursor : {false, true}) {
-    proto::ChangeCursor cursor;
-    cursor.set_sites(SiteSet{1}.get_mask());
-    cursor.add_positions();
-    std::optional<TransactionMerger> merger;
-    for (const LogicalTime expected : {10, 20, 30, 40, 50, 60}) {
-      if (!merger || resumes_at_each_cursor) merger.emplace(cursor);
-      std::optional<CommittedTransaction> transaction = merger->take_transaction();
-      if (!transaction) {
-        read_logs(*merger);
-        transaction = merger->take_transaction();
-      }
-      ASSERT_EQ(transaction.value().stamp.timestamp, expected);
-      EXPECT_EQ(transaction->changes_topology, expected == 20 || expected == 50);
-      EXPECT_EQ(transaction->first_site, expected == 60 ? 2U : 1U);
-      merger->update_cursor(cursor);
-    }
-    EXPECT_EQ(cursor.closed_site(), 1U);
-  }
 }
 
 }  // namespace

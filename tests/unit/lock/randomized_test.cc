@@ -38,7 +38,7 @@ struct Request {
   Counters earlier_deltas{};  // Those of its transaction when it was made.
   bool is_revoked = false;
 
-  bool is_reservation() const { return !reservation.bounds.empty(); }
+  bool is_reservation() const { return !reservation.deltas.empty(); }
   bool allows_values(const Counters& committed) const {
     const Counters values = add_counters(committed, earlier_deltas);
     return std::ranges::all_of(reservation.bounds, [&](const kv::CounterBound& bound) {
@@ -114,7 +114,6 @@ class Model {
       const kv::CounterBound bound{
           {{column}}, -delta + (random_.draw_chance(0.2) ? 3 : 0), max_counter_value - delta};
       request.reservation = {{{column, delta}}, {bound}};
-      if (delta == 0 && random_.draw_chance(0.7)) request.reservation.deltas.clear();
       if (random_.draw_chance(0.2)) request.reservation.bounds.push_back({{{0, 1}, {1, 2}}, 14});
       if (random_.draw_chance(0.2))
         request.reservation.bounds.push_back({{{0, 1}, {1, -1}}, -4, 4});

@@ -101,8 +101,8 @@ class VersionStoreTest : public testing::Test {
 
   static std::vector<LogicalTime> list_conflicts(const Snapshot& snapshot, KeySpan span) {
     std::vector<LogicalTime> votes;
-    for (const Change* change : snapshot.find_conflicts(span))
-      votes.push_back(change->version->vote);
+    snapshot.visit_conflicts(
+        span, [&](const Version& version, std::string_view) { votes.push_back(version.vote); });
     return votes;
   }
 
@@ -195,7 +195,7 @@ TEST_F(VersionStoreTest, LaterCommitIsUncertainUnlessItsVoteOrHomeSiteRulesThatO
   };
   EXPECT_THAT(list_for({5, 10}), ElementsAre(10));
   EXPECT_THAT(list_for({20, 9}), IsEmpty());
-  EXPECT_THAT(list_for({20, 10, SiteSet{3}}), IsEmpty());
+  EXPECT_THAT(list_for({20, 10, 1 << 3}), IsEmpty());
   EXPECT_THAT(list_for({30, 10}), IsEmpty());
 }
 

@@ -39,19 +39,20 @@ class PeerNetworkTest : public NetworkFixture {
                    PeerNetworkOptions{cluster_id,
                                       first_node,
                                       Endpoint{loopback, 0},
-                                      {{second_node, {{loopback, proxy.get_port()}}}}},
+                                      {{second_node, {loopback, proxy.get_port()}}}},
                    nullptr);
   }
 
   void start_receiver() {
-    receiver.emplace(loop, load_tls(second_node),
-                     PeerNetworkOptions{cluster_id, second_node, Endpoint{loopback, 0}},
-                     [this](NodeAddress source, std::string_view payload) {
-                       proto::SiteCall message;
-                       EXPECT_TRUE(message.ParseFromString(std::string(payload)));
-                       EXPECT_EQ(source, first_node);
-                       received.push_back(message.name());
-                     });
+    receiver.emplace(
+        loop, load_tls(second_node),
+        PeerNetworkOptions{cluster_id, second_node, Endpoint{loopback, 0}, {{first_node, {}}}},
+        [this](NodeAddress source, std::string_view payload) {
+          proto::SiteCall message;
+          EXPECT_TRUE(message.ParseFromString(std::string(payload)));
+          EXPECT_EQ(source, first_node);
+          received.push_back(message.name());
+        });
     destination = {loopback, receiver->get_port()};
   }
 
@@ -102,23 +103,9 @@ class PeerNetworkTest : public NetworkFixture {
 };
 
 TEST_F(PeerNetworkTest, DeliversInOrderFromTheFirstMessage) {
-  for (const char* text : {"a", "b", "c"}) send_text(text);
-  ASSERT_TRUE(run_until([&] { return received.size() == 3; }));
-  EXPECT_THAT(received, ElementsAre("a", "b", "c"));
-}
-
-TEST_F(PeerNetworkTest, SendsToAPeerThatIsAddedLater) {
-  sender->set_peers({});
-  send_text("dropped");
-  sender->set_peers({{second_node, {destination}}});
-  ASSERT_TRUE(send_until_received("delivered"));
-  EXPECT_EQ(received.front(), "delivered");
-}
-
-TEST_F(PeerNetworkTest, TakesAnEmptyFrameForAKeepalive) {
   for (const char* text : {"a", "", "b"}) send_text(text);
-  ASSERT_TRUE(run_until([&] { return received.size() >= 2; }));
-  EXPECT_THAT(received, ElementsAre("a", "b"));
+  ASSERT_TRUE(run_until([&] { return received.size() == 3; }));
+  EXPECT_THAT(received, ElementsAre("a", "", "b"));
 }
 
 TEST_F(PeerNetworkTest, KeepsAnAcknowledgedConnection) {
@@ -201,7 +188,7 @@ TEST_F(PeerNetworkTest, RejectsACertificateFromAnotherAuthority) {
 TEST_F(PeerNetworkTest, SendsNothingToTheWrongNode) {
   // It has the third node's certificate, and accepts connections meant for the second.
   PeerNetwork other_node(loop, load_tls(third_node),
-                         {cluster_id, second_node, Endpoint{loopback, 0}},
+                         {cluster_id, second_node, Endpoint{loopback, 0}, {{first_node, {}}}},
                          [](NodeAddress, std::string_view) { ADD_FAILURE(); });
   destination.port = other_node.get_port();
   send_text("secret");

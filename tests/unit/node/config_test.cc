@@ -3,7 +3,6 @@
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
-#include "kv/topology_change.h"
 #include "storage/io/file.h"
 #include "unit/storage/storage_fixture.h"
 
@@ -73,14 +72,13 @@ TEST_F(ConfigFile, SurvivesSavingAndMoving) {
   const ClusterConfig config = load_config(directory / "moved" / "cluster.toml");
   EXPECT_EQ(config.database, expected.database);
   EXPECT_EQ(config.settings, expected.settings);
-  EXPECT_EQ(config.topology, expected.topology);
-  EXPECT_EQ(config.get_listen_host({2, 1}), "0.0.0.0");
+  EXPECT_EQ(config.sites, expected.sites);
   EXPECT_EQ(config.certificate_directory, directory / "moved" / "certificates");
 }
 
 TEST_F(ConfigFile, AcceptsAByteOrderMarkAndCarriageReturns) {
-  EXPECT_EQ(load_text("\xef\xbb\xbf" + absl::StrReplaceAll(valid_file, {{"\n", "\r\n"}})).topology,
-            load_text(valid_file).topology);
+  EXPECT_EQ(load_text("\xef\xbb\xbf" + absl::StrReplaceAll(valid_file, {{"\n", "\r\n"}})).sites,
+            load_text(valid_file).sites);
 }
 
 TEST_F(ConfigFile, NamesTheCauseOfAnError) {
@@ -94,54 +92,6 @@ TEST_F(ConfigFile, NamesTheCauseOfAnError) {
   EXPECT_THAT(get_error("SCRAM", "secret"), HasSubstr("not a password"));
   EXPECT_THAT(get_error("site.2.", "site.3."), HasSubstr("names a site above the last, 2"));
   EXPECT_THAT(get_error("initial_timeout_ms", "mode"), HasSubstr("tuner.mode appears twice"));
-}
-
-TEST_F(ConfigFile, SavesEveryStateOfAChange) {
-  ClusterConfig config = load_text(valid_file);
-  const auto check_steps = [&](kv::Topology topology) {
-    for (config.topology = std::move(topology);;) {
-      save_config(config, directory / "cluster.toml");
-      EXPECT_EQ(load_config(directory / "cluster.toml").topology, config.topology);
-      if (config.topology.find_changing_site() == 0) return;
-      config.topology = kv::advance_change(config.topology);
-    }
-  };
-  check_steps(kv::add_site(config.topology, std::array{kv::NodeEndpoints{"c", 1, 2, 3}}));
-  check_steps(kv::remove_site(config.topology, 1));
-  // The new node takes the address of a removed one.
-  check_steps(
-      kv::change_nodes(config.topology, 2, std::array{kv::NodeEndpoints{"a", 1, 2, 3}}, {1}));
-
-  EXPECT_EQ(config.list_nodes(), (std::vector<NodeAddress>{{2, 2}, {3, 1}}));
-  EXPECT_THAT(get_error_message([&] { config.get_node({1, 1}); }), HasSubstr("site 1 is retired"));
-  EXPECT_THAT(get_error_message([&] { config.get_node({2, 1}); }), HasSubstr("was removed"));
-}
-
-TEST_F(ConfigFile, RefusesAnEditedTopologyButNotAnEditedAddress) {
-  EXPECT_THAT(get_error("site = 2", "site = 2\nstate = \"retired\""), HasSubstr("edited by hand"));
-
-  ClusterConfig config = load_text(valid_file);
-  config.topology =
-      kv::change_nodes(config.topology, 2, std::array{kv::NodeEndpoints{"c", 1, 2, 3}}, {});
-  save_config(config, directory / "cluster.toml");
-  const std::string text = storage::read_file(directory / "cluster.toml");
-  const auto get_edit_error = [&](const char* original, const char* replacement) {
-    return get_error_message(
-        [&] { load_text(absl::StrReplaceAll(text, {{original, replacement}})); });
-  };
-  EXPECT_THAT(get_edit_error("joining", "active"), HasSubstr("edited by hand"));
-  EXPECT_THAT(get_edit_error("epoch = 1", "epoch = 2"), HasSubstr("edited by hand"));
-  EXPECT_THAT(get_edit_error("{ node = 2", "# { node = 2"), HasSubstr("edited by hand"));
-  EXPECT_EQ(get_edit_error("\"c\"", "\"d\""), "no error");
-}
-
-TEST_F(ConfigFile, KeepsItsOwnAddressesInALaterTopology) {
-  const kv::Topology configured = load_text(valid_file).topology;
-  kv::Topology later = kv::add_site(configured, std::array{kv::NodeEndpoints{"c", 1, 2, 3}});
-  later.get_site(1).nodes[0].endpoints.host = "outdated";
-  const kv::Topology merged = merge_endpoints(later, configured);
-  EXPECT_EQ(merged.find_node({1, 1})->endpoints.host, "a");
-  EXPECT_EQ(merged.find_node({3, 1})->endpoints.host, "c");
 }
 
 TEST_F(ConfigFile, RejectsAnInvalidAssignment) {

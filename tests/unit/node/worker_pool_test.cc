@@ -1,8 +1,6 @@
 #include "node/worker_pool.h"
 
 #include <gtest/gtest.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include <atomic>
 #include <latch>
@@ -41,33 +39,6 @@ TEST_P(WorkerPoolTest, ShortTasksPassLongOnesWithinTheSlotLimit) {
   long_tasks.wait();
   pool.stop();
   pool.post_task([] { ADD_FAILURE() << "a task ran after stop()"; });
-}
-
-// In each round, the short task is queued while the long ones have all slots.
-TEST_P(WorkerPoolTest, OnlyLongTasksRunAtLowPriority) {
-  const auto get_niceness = [] { return getpriority(PRIO_PROCESS, gettid()); };
-  const int initial_niceness = get_niceness();
-  WorkerPool pool(GetParam(), storage::ThreadPriority::long_statement);
-  for (int round = 0; round < 3 && initial_niceness < 19; ++round) {
-    std::latch lowered_tasks(GetParam());
-    std::latch short_task(1);
-    std::latch long_tasks(GetParam());
-    for (int index = 0; index < GetParam(); ++index) {
-      pool.post_task([&] {
-        EXPECT_EQ(get_niceness(), initial_niceness);
-        while (get_niceness() == initial_niceness) WorkerPool::yield_slot();
-        lowered_tasks.count_down();
-        while (!short_task.try_wait()) WorkerPool::yield_slot();
-        long_tasks.count_down();
-      });
-    }
-    lowered_tasks.wait();
-    pool.post_task([&] {
-      EXPECT_EQ(get_niceness(), initial_niceness);
-      short_task.count_down();
-    });
-    long_tasks.wait();
-  }
 }
 
 INSTANTIATE_TEST_SUITE_P(SlotCounts, WorkerPoolTest, testing::Values(1, 2, 4));

@@ -36,8 +36,6 @@ class FakeTransactions::Attempt final : public kv::Transaction {
     proto::RoundResult result;
     bool should_commit = round.commit();
     for (const proto::Part& part : round.parts()) {
-      if (service_.retired_sites.contains(part.site()))
-        return Error(error_code::stale_catalog, "retired site");
       proto::PartResult& part_result = *result.add_parts();
       try {
         for (const proto::Operation& operation : part.operations()) {
@@ -79,9 +77,7 @@ std::unique_ptr<kv::Transaction> FakeTransactions::begin_transaction(std::uint32
 
 void FakeTransactions::call_site(proto::SiteCall,
                                  std::function<void(Result<proto::TextTable>)> on_result) {
-  events_.emplace_back([on_result] {
-    on_result(Error(error_code::feature_not_supported, "the fake sites answer no calls"));
-  });
+  events_.emplace_back([on_result] { on_result(proto::TextTable()); });
 }
 
 void FakeTransactions::run_until_idle() {

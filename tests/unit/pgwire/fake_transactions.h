@@ -23,18 +23,13 @@ class FakeTransactions final : public kv::TransactionService {
   std::unique_ptr<kv::Transaction> begin_transaction(std::uint32_t session_id) override;
   void call_site(proto::SiteCall call,
                  std::function<void(Result<proto::TextTable>)> on_result) override;
-  SiteId get_home_site() const override { return home_site; }
-  const kv::Topology& get_initial_topology() const override {
-    static const auto topology = kv::Topology::make_founding(std::vector<NodeId>(3, 1));
-    return topology;
-  }
+  SiteId get_home_site() const override { return 1; }
+  SiteId get_site_count() const override { return 3; }
   ClusterVersion get_cluster_version() const override { return cluster_version; }
 
   // Answers rounds until none is outstanding.
   void run_until_idle();
 
-  SiteId home_site = 1;
-  SiteSet retired_sites;
   std::vector<proto::Round> rounds;
   int open_transaction_count = 0;
   ClusterVersion cluster_version = latest_cluster_version;

@@ -12,7 +12,6 @@
 #include "base/check.h"
 #include "kv/transaction_service.h"
 #include "txn/coordinator/coordinator.h"
-#include "txn/participant/participant.h"
 #include "unit/protocol/fake_site_log.h"
 #include "unit/protocol/protocol_format.h"
 
@@ -83,19 +82,14 @@ struct Roles {
                 .log = log,
                 .failure_detector = detector,
                 .random = Random(1),
-                .round_trip_times = RoundTripTimes(SiteSet::from_count(site_count), term),
+                .outbox = Outbox(site_count),
+                .round_trip_times = RoundTripTimes(site_count, term),
                 .now = now,
                 .vote_times = std::vector<LogicalTime>(site_count)},
-        tuner({}, own_site, SiteSet::from_count(site_count), {}, 1, now),
+        tuner({}, own_site, site_count, {}, 1, now),
         participant(context, log.store, executor),
         delivery(context),
-        coordinator(
-            context,
-            [this](proto::Record record, bool has_home_writes, std::function<void()> on_applied) {
-              if (has_home_writes) participant.begin_home_commit(*record.mutable_commit());
-              context.log.append_record(std::move(record), std::move(on_applied));
-            },
-            delivery, tuner, std::move(send_to_gateway)) {
+        coordinator(context, participant, delivery, tuner, std::move(send_to_gateway)) {
     context.clock.start_at(log.clock_bound + 1, now);
     participant.restore_prepared(log.end_term());
   }
@@ -146,18 +140,18 @@ class ScriptedSite {
     proto::GatewayRequest request;
     request.mutable_id_block();
     roles_->coordinator.receive_gateway_request(request);
-    receive_heartbeats({});
+    receive_heartbeats(0);
   }
 
   // Also extends the clock bound, as the leader does continuously.
-  void receive_heartbeats(SiteSet silent_sites) {
+  void receive_heartbeats(SiteMask silent_sites) {
     log_.clock_bound = roles_->context.read_clock() + clock_bound_lead.count();
     roles_->coordinator.receive_gateway_request({});
     proto::SiteMessage message;
     message.set_term(1);
-    message.mutable_heartbeat()->set_heard_sites(SiteSet{own_site}.get_mask());
+    message.mutable_heartbeat()->set_heard_sites(get_site_bit(own_site));
     for (SiteId site = own_site + 1; site <= site_count; ++site) {
-      if (silent_sites.contains(site)) continue;
+      if ((silent_sites & get_site_bit(site)) != 0) continue;
       detector_.record_message({site, 1}, message, roles_->context.now);
       roles_->participant.receive_watermark(site, 1, 0);
     }
@@ -182,7 +176,7 @@ class ScriptedSite {
     do {
       roles_->coordinator.admit_transactions();
       roles_->participant.run_pending_work();
-    } while (roles_->context.outbox.take_messages(every_site, roles_->context.now, deliver));
+    } while (roles_->context.outbox.take_messages(~SiteMask{0}, roles_->context.now, deliver));
     roles_->coordinator.check_invariants();
     roles_->participant.check_invariants();
   }
@@ -212,7 +206,6 @@ class ScriptedSite {
     execute.set_serial(execute.transaction_id() % id_block_size);
     execute.set_round_number(command.get_number("round", 1));
     execute.set_participant_term(command.get_number("term", 1));
-    execute.set_rank(static_cast<std::uint64_t>(lowest_rank));
     execute.set_prepare(command.has_flag("prepare"));
     execute.set_part(encode_part(own_site, command.get_text("run")));
     execute.set_remaining_us(kv::transaction_timeout.count());
@@ -294,7 +287,7 @@ class ScriptedSite {
     const TimePoint end_time = roles_->context.now + Duration(command.get_microseconds("ms"));
     while (roles_->context.now < end_time) {
       roles_->context.now += sweep_interval;
-      receive_heartbeats({SiteId(command.get_number("silent", 0))});
+      receive_heartbeats(get_site_bit(command.get_number("silent", 0)));
       detector_.update_health(roles_->context.now);
       roles_->coordinator.sweep_timeouts();
       roles_->delivery.sweep_timeouts();
@@ -311,7 +304,7 @@ class ScriptedSite {
   }
 
   FakeSiteLog log_;
-  FailureDetector detector_{own_site, SiteSet::from_count(site_count)};
+  FailureDetector detector_{own_site, site_count};
   TextExecutor executor_;
   std::optional<Roles> roles_;
   std::string output_;

@@ -8,26 +8,19 @@
 #include <utility>
 #include <vector>
 
-#include "unit/raft/damage_budget.h"
 #include "unit/raft/test_site.h"
 
 namespace interlock::raft {
 namespace {
 
-struct FaultKinds {
-  bool has_graceful_stops = false;
-  bool has_membership_changes = false;
-};
-
 // Runs a workload under random faults. TestProcess checks safety throughout.
 class FaultRun {
  public:
-  FaultRun(std::uint64_t seed, FaultKinds kinds)
-      : kinds_(kinds),
+  FaultRun(std::uint64_t seed, bool has_graceful_stops)
+      : has_graceful_stops_(has_graceful_stops),
         random_(seed),
-        founding_count_(std::vector<NodeId>{3, 5, 3, 5, 3, 4, 3, 2, 3, 1}[seed % 10]),
-        node_count_(kinds.has_membership_changes ? NodeId{7} : founding_count_),
-        site_(founding_count_, create_small_options(), seed) {
+        node_count_(std::vector<NodeId>{3, 5, 3, 5, 3, 4, 3, 2, 3, 1}[seed % 10]),
+        site_(node_count_, create_small_options(), seed) {
     site_.loss_probability = random_.draw_chance(0.5) ? random_.draw_uniform(0, 0.15) : 0;
     site_.duplicate_probability = random_.draw_uniform(0, 0.1);
     site_.delay_probability = random_.draw_chance(0.5) ? random_.draw_uniform(0, 0.2) : 0;
@@ -35,8 +28,6 @@ class FaultRun {
     site_.filter = [this](const Envelope& envelope) {
       return !cut_links_.contains({envelope.source, envelope.destination});
     };
-    site_.observe_status = [this](const Status& status) { damage_.record_status(status); };
-    damage_.record_status(site_.get_status(1));
     for (NodeId node = 1; node <= node_count_; ++node) old_images_.push_back(site_.get_image(node));
   }
 
@@ -59,7 +50,6 @@ class FaultRun {
   }
 
   std::size_t get_committed_count() const { return site_.history.digests.size(); }
-  std::size_t get_change_count() const { return damage_.get_change_count(); }
 
  private:
   NodeId draw_node() { return static_cast<NodeId>(1 + random_.draw_below(node_count_)); }
@@ -71,16 +61,16 @@ class FaultRun {
       if (random_.draw_chance(0.3)) site_.get_process(node).request_confirmation();
     }
     site_.run_for(5ms);
-    for (const NodeId damaged_node : damage_.get_damaged_nodes()) {
-      if (site_.is_running(damaged_node) && !site_.get_status(damaged_node).is_recovering &&
-          site_.get_image(damaged_node).hard_state.is_initialized) {
-        damage_.record_recovery(damaged_node);
-      }
-    }
+    std::erase_if(damaged_nodes_, [&](NodeId damaged_node) {
+      return site_.is_running(damaged_node) && !site_.get_status(damaged_node).is_recovering &&
+             site_.get_image(damaged_node).hard_state.is_initialized;
+    });
   }
 
+  // No protocol can survive the loss of a majority of the disks, so at most a minority is damaged.
   void damage_disk(NodeId node, const DiskImage& image) {
-    if (!damage_.try_damage_disk(node, image)) return;
+    if (!damaged_nodes_.contains(node) && damaged_nodes_.size() >= (node_count_ - 1) / 2) return;
+    damaged_nodes_.insert(node);
     site_.get_image(node) = image;
     site_.start_node(node);
   }
@@ -106,26 +96,12 @@ class FaultRun {
     }
   }
 
-  void change_target_voters() {
-    NodeSet voters;
-    for (auto count = 1 + random_.draw_below(7); count > 0; --count) voters.insert(draw_node());
-    site_.set_target_voters(voters);
-    if (random_.draw_chance(0.3)) return;
-    // A step takes few milliseconds, so the next fault would rarely interrupt one by chance.
-    repair_faults();
-    const std::size_t change_count = get_change_count();
-    if (site_.run_until([&] { return get_change_count() > change_count; }, 1s)) {
-      for (auto count = random_.draw_below(8); count > 0; --count) run_workload_step();
-    }
-  }
-
   void inject_fault() {
     const NodeId leader = site_.find_leader();
     const NodeId node = leader != 0 && random_.draw_chance(0.3) ? leader : draw_node();
     if (!site_.is_running(node)) return site_.start_node(node);
     TestProcess& process = site_.get_process(node);
-    if (kinds_.has_membership_changes && random_.draw_chance(0.15)) change_target_voters();
-    if (kinds_.has_graceful_stops && random_.draw_chance(0.3)) {
+    if (has_graceful_stops_ && random_.draw_chance(0.3)) {
       process.log->record_stop();
       site_.run_for(random_.draw_below(100) * 1ms);
       site_.crash_node(node);
@@ -172,14 +148,13 @@ class FaultRun {
     }
   }
 
-  FaultKinds kinds_;
+  bool has_graceful_stops_;
   Random random_;
-  NodeId founding_count_;
   NodeId node_count_;
   TestSite site_;
   std::set<std::pair<NodeId, NodeId>> cut_links_;
   std::vector<DiskImage> old_images_;
-  DamageBudget damage_;
+  std::set<NodeId> damaged_nodes_;  // They have lost data, and have not caught up since.
 };
 
 std::uint64_t read_environment_number(const char* name, std::uint64_t default_value) {
@@ -187,31 +162,24 @@ std::uint64_t read_environment_number(const char* name, std::uint64_t default_va
   return text == nullptr ? default_value : std::stoull(text);
 }
 
-void check_seeds(FaultKinds kinds) {
+void check_seeds(bool has_graceful_stops) {
   const std::uint64_t first_seed = read_environment_number("RAFT_FIRST_SEED", 0);
   const std::uint64_t seed_count = read_environment_number("RAFT_SEED_COUNT", 500);
   std::size_t committed_count = 0;
-  std::size_t change_count = 0;
   for (std::uint64_t seed = first_seed;
        seed < first_seed + seed_count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("RAFT_FIRST_SEED={}", seed));
-    FaultRun run(seed, kinds);
+    FaultRun run(seed, has_graceful_stops);
     run.run_faults();
     run.check_liveness();
     committed_count += run.get_committed_count();
-    change_count += run.get_change_count();
   }
-  EXPECT_GE(change_count, kinds.has_membership_changes ? 5 * seed_count : 0);
   EXPECT_GT(committed_count, 100 * seed_count) << "the faults left too little progress to check";
 }
 
-TEST(RandomFaults, SiteStaysSafeAndRecovers) { check_seeds({}); }
+TEST(RandomFaults, SiteStaysSafeAndRecovers) { check_seeds(false); }
 
-TEST(RandomFaults, SiteStaysSafeWithGracefulStops) { check_seeds({.has_graceful_stops = true}); }
-
-TEST(RandomFaults, SiteStaysSafeWithMembershipChanges) {
-  check_seeds({.has_graceful_stops = true, .has_membership_changes = true});
-}
+TEST(RandomFaults, SiteStaysSafeWithGracefulStops) { check_seeds(true); }
 
 }  // namespace
 }  // namespace interlock::raft

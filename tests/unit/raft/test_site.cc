@@ -73,22 +73,17 @@ void TestProcess::on_leadership_confirmed(std::uint64_t sequence) {
 }
 
 TestSite::TestSite(NodeId node_count, const Options& site_options, std::uint64_t seed)
-    : options(site_options),
-      founding_voters_(NodeSet::from_count(node_count)),
-      target_voters_(founding_voters_),
-      random_(seed),
-      processes_(max_node_id) {
-  for (NodeId node = 1; node <= max_node_id; ++node)
+    : options(site_options), random_(seed), processes_(node_count) {
+  for (NodeId node = 1; node <= node_count; ++node) {
     images_.push_back(std::make_unique<DiskImage>());
-  for (const NodeId node : founding_voters_) {
-    get_image(node).hard_state.is_initialized = true;
+    images_.back()->hard_state.is_initialized = true;
     start_node(node);
   }
 }
 
 NodeId TestSite::find_leader() {
   NodeId leader = 0;
-  for (const NodeId node : started_nodes_) {
+  for (NodeId node = 1; node <= processes_.size(); ++node) {
     if (!is_running(node) || !get_process(node).is_leading()) continue;
     if (leader == 0 || get_status(node).term > get_status(leader).term) leader = node;
   }
@@ -98,16 +93,11 @@ NodeId TestSite::find_leader() {
 bool TestSite::has_converged() {
   const NodeId leader = find_leader();
   if (leader == 0) return false;
-  const Status leader_status = get_status(leader);
-  if (leader_status.voters != target_voters_ || !leader_status.learners.empty() ||
-      !leader_status.is_configuration_committed) {
-    return false;
-  }
-  for (const NodeId node : target_voters_) {
+  for (NodeId node = 1; node <= processes_.size(); ++node) {
     if (!is_running(node)) continue;
     const Status status = get_status(node);
     if (status.is_recovering || status.leader != leader ||
-        status.applied_index != leader_status.last_index) {
+        status.applied_index != get_status(leader).last_index) {
       return false;
     }
   }
@@ -127,17 +117,8 @@ void TestSite::start_node(NodeId node, bool force_recovery) {
     events.push_back(fmt::format("{} ms: node={} {}", (now_ - TimePoint(1h)) / 1ms, node, message));
   };
   processes_[node - 1] = std::make_unique<TestProcess>(
-      node_options, Membership{node, founding_voters_, known_voters}, random_.draw_bits(),
+      node_options, Membership{node, static_cast<NodeId>(processes_.size())}, random_.draw_bits(),
       get_image(node), history, std::move(callbacks));
-  get_process(node).log->set_target_voters(target_voters_);
-  started_nodes_.insert(node);
-}
-
-void TestSite::set_target_voters(NodeSet voters) {
-  target_voters_ = voters;
-  for (const NodeId node : started_nodes_) {
-    if (is_running(node)) get_process(node).log->set_target_voters(voters);
-  }
 }
 
 void TestSite::swap_with_spare(NodeId node) {
@@ -184,7 +165,6 @@ void TestSite::run_process(TestProcess& process) {
   for (int call_count = 0; has_input || process.log->get_next_deadline() <= now_; ++call_count) {
     ASSERT_LT(call_count, 1000) << "get_next_deadline() stays in the past";
     process.log->process_pending_work(now_);
-    if (observe_status) observe_status(process.log->get_status());
     has_input = false;
   }
 }
@@ -195,8 +175,8 @@ void TestSite::run_for(Duration duration) {
     while (!network_.empty() && network_.begin()->first <= now_) {
       deliver_message(network_.extract(network_.begin()).mapped());
     }
-    for (const NodeId node : started_nodes_) {
-      if (is_running(node) && !get_process(node).is_paused) run_process(get_process(node));
+    for (const auto& process : processes_) {
+      if (process && !process->is_paused) run_process(*process);
     }
   }
 }
@@ -210,15 +190,12 @@ bool TestSite::run_until(const std::function<bool()>& condition, Duration timeou
 
 std::string TestSite::format_state() {
   std::string text = fmt::format("{}\n", fmt::join(events, "\n"));
-  for (const NodeId node : started_nodes_) {
+  for (NodeId node = 1; node <= processes_.size(); ++node) {
     if (!is_running(node)) continue;
     const Status status = get_status(node);
-    text += fmt::format(
-        "node={} role={} term={} last={} commit={} applied={} is_recovering={} voters={} "
-        "learners={}\n",
-        node, static_cast<int>(status.role), status.term, status.last_index, status.commit_index,
-        status.applied_index, status.is_recovering, format_nodes(status.voters),
-        format_nodes(status.learners));
+    text += fmt::format("node={} role={} term={} last={} commit={} applied={} is_recovering={}\n",
+                        node, static_cast<int>(status.role), status.term, status.last_index,
+                        status.commit_index, status.applied_index, status.is_recovering);
   }
   return text;
 }

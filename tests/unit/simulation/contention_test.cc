@@ -160,28 +160,6 @@ TEST_F(ContentionTest, RetryBehindAnIdleHolderStopsBlockingItsOtherRows) {
   EXPECT_LT(measure_latency(retrying, statements[1]), max_local_latency);
 }
 
-TEST_F(ContentionTest, RetryBehindOlderRetriesWaitsUntilItBlocksAnotherTransaction) {
-  SqlClient& other = connect_client(2);
-  SqlClient& older = connect_client(3);
-  SqlClient& retrying = connect_client(2);
-  run_query(other, "BEGIN;" + make_update(1));
-  age_transaction(older, {make_update(1)});
-  run_query(other, "COMMIT");
-  run_query(older, "BEGIN;" + make_update(1));
-  const std::string batch = make_update(2) + ";" + make_update(1);
-  SqlClient& waiting = connect_client(1);
-  EXPECT_EQ(cluster.run_query(waiting, make_update(1)).error_code, "40P01");
-  EXPECT_EQ(cluster.run_query(retrying, batch).error_code, "40P01");
-  run_for(1s);
-  cluster.start_query(waiting, make_update(1));
-  const auto& response = cluster.start_query(retrying, batch);
-  run_for(1200ms);
-  EXPECT_FALSE(response.has_value());
-  EXPECT_LT(measure_latency(other, make_update(2)), 500ms);
-  run_for(100ms);
-  EXPECT_EQ(response.value().error_code, "40P01");
-}
-
 TEST_F(ContentionTest, RetryOnAnotherConnectionRequestsItsEarlierLocksWithItsSecondStatement) {
   SqlClient& holder = connect_client(1);
   SqlClient& aborted = connect_client(1);

@@ -9,7 +9,6 @@ namespace interlock::simulation {
 namespace {
 
 using testing::ElementsAre;
-using testing::HasSubstr;
 
 constexpr Duration round_trip = 80ms;
 constexpr std::string_view locking_read =
@@ -59,37 +58,6 @@ class SpeculationTest : public testing::Test {
   SqlClient& remote_client = cluster.add_client(2);
 };
 
-TEST_F(SpeculationTest, SerialValueOfADeposedLeaderIsNeverCommitted) {
-  cluster.run_setup(
-      "CREATE TABLE tickets (site integer, id bigserial, PRIMARY KEY (site, id)) "
-      "WITH (site_column = 'site', mirrored = true)");
-  const auto insert_ticket = [this](SqlClient& user) {
-    return std::stoll(
-        run_query(user, "INSERT INTO tickets (site) VALUES (1) RETURNING id").rows.at(0).at(0));
-  };
-  Node* const leader = cluster.get_cluster().find_leader(1);
-  const auto connect_client = [&](bool is_at_leader) -> SqlClient& {
-    while (true) {
-      SqlClient& user = cluster.add_client(1);
-      insert_ticket(user);
-      if ((user.get_node() == leader) == is_at_leader) return user;
-    }
-  };
-  SqlClient& stale_client = connect_client(true);
-  SqlClient& current_client = connect_client(false);
-  cluster.get_context().loop.run_for(3s);
-  // The block speculates, so it has no locks that would end with the term.
-  run_query(stale_client, "BEGIN");
-  insert_ticket(stale_client);
-
-  cluster.add_node_fault({leader}, cluster.list_nodes(3), {.loss_probability = 1}, 1s);
-  cluster.get_context().loop.run_for(800ms);
-  const std::int64_t current_id = insert_ticket(current_client);
-  ASSERT_LT(insert_ticket(stale_client), current_id);
-  cluster.get_context().loop.run_for(1s);
-  EXPECT_EQ(cluster.run_query(stale_client, "COMMIT").error_code, "40001");
-}
-
 TEST_F(SpeculationTest, OnlyCommitWaitsForOtherSites) {
   EXPECT_THAT(run_at_home(locking_read).rows, ElementsAre(Row{"10"}));
   run_at_home("UPDATE items SET amount = amount - 1 WHERE site = 3 AND id = 1");
@@ -115,19 +83,6 @@ TEST_F(SpeculationTest, ChangedResultFailsCommitAndIsCounted) {
   const TimePoint start_time = cluster.get_context().get_time();
   EXPECT_THAT(run_query(client, locking_read).rows, ElementsAre(Row{"7"}));
   EXPECT_GE(cluster.get_context().get_time() - start_time, round_trip);  // It has just failed.
-}
-
-TEST_F(SpeculationTest, RetryIgnoresThePrepareOfItsAbortedAttempt) {
-  constexpr std::string_view insert = "INSERT INTO items VALUES (3, 2, 5) ON CONFLICT DO NOTHING";
-  run_at_home(insert);
-  run_at_home(locking_read);
-  run_query(remote_client, "UPDATE items SET amount = 7 WHERE site = 2 AND id = 1");
-  ASSERT_EQ(cluster.run_query(client, "COMMIT").error_code, error_code::serialization_failure);
-  // The mirror of site 3 then has the prepare, but not its decision.
-  cluster.get_context().loop.run_for(round_trip * 3 / 4);
-  run_query(client, "BEGIN");
-  EXPECT_EQ(run_at_home(insert).command_tag, "INSERT 0 1");
-  run_query(client, "COMMIT");
 }
 
 TEST_F(SpeculationTest, ChangedRowWithSameResultCommits) {
@@ -273,55 +228,6 @@ TEST_F(SpeculationTest, ThousandsOfRollbacksShareOneRequest) {
   EXPECT_THAT(run_query(client, locking_read).rows, ElementsAre(Row{"2010"}));
 }
 
-TEST_F(SpeculationTest, ScanThatFailedItsValidationUsesTheMirrorOnceItsRowsAreLocked) {
-  const std::string scan = "SELECT sum(amount) FROM items WHERE site = 2 AND id BETWEEN 1 AND 2";
-  run_at_home("UPDATE items SET note = 'a' WHERE site = 3 AND id = 1");
-  run_at_home(scan);
-  run_query(remote_client, "UPDATE items SET amount = 7 WHERE site = 2 AND id = 1");
-  EXPECT_EQ(cluster.run_query(client, "COMMIT").error_code, error_code::serialization_failure);
-
-  for (const char* text : {"BEGIN", "SET LOCAL interlock.speculation = off",
-                           "SELECT * FROM items WHERE site = 2 AND id BETWEEN 1 AND 2 FOR UPDATE",
-                           "SET LOCAL interlock.speculation = on"}) {
-    run_query(client, text);
-  }
-  cluster.get_context().loop.run_for(round_trip);  // The mirror closes the locks' timestamp.
-  EXPECT_THAT(run_at_home(scan).rows, ElementsAre(Row{"7"}));
-  run_query(client, "COMMIT");
-}
-
-TEST_F(SpeculationTest, ValidationThatFailsAtTheGatewayLeavesItsAgeToTheRetry) {
-  run_query(client, "SELECT * FROM items WHERE site = 3 AND id = 1 FOR UPDATE NOWAIT");
-  cluster.get_context().loop.run_for(round_trip);
-  run_at_home(locking_read);
-  run_query(remote_client, "UPDATE items SET amount = 7 WHERE site = 2 AND id = 1");
-  cluster.get_context().loop.run_for(2 * round_trip);
-  const std::string locked_read = "SELECT * FROM items WHERE site = 3 AND id = 2 FOR UPDATE NOWAIT";
-  EXPECT_EQ(cluster.run_query(client, locked_read).error_code, error_code::serialization_failure);
-  cluster.get_context().loop.run_for(round_trip);  // The abort reaches the leader.
-  EXPECT_THAT(
-      run_query(home_client, "SELECT retrying_transactions FROM interlock_sites WHERE site = 1")
-          .rows,
-      ElementsAre(Row{"1"}));
-}
-
-TEST_F(SpeculationTest, RetryAfterATimeoutAtCommitRequestsItsScanInTheStrongestMode) {
-  run_query(remote_client, "BEGIN");
-  run_query(remote_client, "INSERT INTO items VALUES (2, 9, 0)");
-  run_query(remote_client, "SELECT * FROM items WHERE site = 2 AND id = 2 FOR SHARE NOWAIT");
-  cluster.get_context().loop.run_for(round_trip);
-  const auto run_attempt = [this] {
-    run_at_home("UPDATE items SET note = 'b' WHERE site = 3 AND id = 1");
-    run_at_home("SELECT sum(amount) FROM items WHERE site = 2 AND id BETWEEN 1 AND 2");
-    run_at_home("UPDATE items SET amount = 5 WHERE site = 2 AND id = 2");
-    return cluster.run_query(client, "COMMIT").error_message;
-  };
-  EXPECT_THAT(run_attempt(), HasSubstr("timed out on table \"items\", key (2, 2)"));
-  run_query(client, "BEGIN");
-  // The scan, which begins at this key, now waits instead of the update.
-  EXPECT_THAT(run_attempt(), HasSubstr("timed out on table \"items\", key (2, 1)"));
-}
-
 TEST_F(SpeculationTest, ServerRepeatsFunctionAfterFailedValidation) {
   run_query(client, "ROLLBACK");
   run_query(
@@ -336,7 +242,7 @@ TEST_F(SpeculationTest, ServerRepeatsFunctionAfterFailedValidation) {
               ElementsAre(Row{"1"}));
 }
 
-TEST_F(SpeculationTest, RepeatedFunctionChangesSettingOnce) {
+TEST_F(SpeculationTest, ServerDoesNotRepeatFunctionThatChangedSetting) {
   for (const char* text : {"ROLLBACK", "SET application_name = 'a'"}) run_query(client, text);
   run_query(
       client,
@@ -347,10 +253,9 @@ TEST_F(SpeculationTest, RepeatedFunctionChangesSettingOnce) {
       "UPDATE items SET amount = v WHERE site = 3 AND id = 1; RETURN v; END$$");
   cluster.get_context().loop.run_for(1s);
   run_query(remote_client, "UPDATE items SET amount = 7 WHERE site = 2 AND id = 1");
-  EXPECT_THAT(run_query(client, "SELECT copy_amount()").rows, ElementsAre(Row{"7"}));
-  EXPECT_THAT(run_query(client, "SELECT sum(validation_failures) FROM interlock_speculation").rows,
-              ElementsAre(Row{"1"}));
-  EXPECT_THAT(run_query(client, "SHOW application_name").rows, ElementsAre(Row{"ab"}));
+  EXPECT_EQ(cluster.run_query(client, "SELECT copy_amount()").error_code,
+            error_code::serialization_failure);
+  EXPECT_THAT(run_query(client, "SHOW application_name").rows, ElementsAre(Row{"a"}));
 }
 
 TEST_F(SpeculationTest, ForUpdateLocksRowThatWasUpdatedAtHome) {

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "simulation/scripted_cluster.h"
-#include "unit/simulation/batches.h"
 
 namespace interlock::simulation {
 namespace {
@@ -33,7 +32,15 @@ class TableLockTest : public testing::TestWithParam<std::tuple<const char*, doub
                                std::to_string(1 + random.draw_below(rows_per_site))}});
       }
       statements.push_back({"COMMIT"});
-      co_await run_in_batches(client, std::move(statements), is_one_batch);
+      const std::ptrdiff_t batch_size = is_one_batch ? std::ssize(statements) : 1;
+      for (auto next = statements.begin(); next != statements.end();) {
+        std::vector<Statement> batch(next, next + batch_size);
+        next += batch_size;
+        const Response response = co_await client.execute_batch(std::move(batch));
+        if (response.is_success()) continue;
+        co_await client.execute_query("ROLLBACK");
+        next = statements.begin();
+      }
     }
   }
 

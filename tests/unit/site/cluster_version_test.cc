@@ -28,8 +28,7 @@ TEST(ClusterVersionTest, UnknownRecordOrVersionStopsTheNode) {
 }
 
 TEST(ClusterVersionTest, UpgradeWaitsForEveryNodeOfEverySite) {
-  SupportedVersions versions({.site = 1, .node = 1}, ClusterVersion::v3);
-  versions.set_topology(kv::Topology::make_founding(std::vector<NodeId>{2, 1}));
+  SupportedVersions versions({.site = 1, .node = 1}, 2, 2, ClusterVersion::v3);
   versions.record_site_version(2, ClusterVersion::v3);
   EXPECT_EQ(versions.get_cluster_version(), ClusterVersion::v2);
   versions.record_node_version(2, ClusterVersion::v3);

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "site/log_page.h"
-
 namespace interlock::site {
 namespace {
 
@@ -41,29 +39,6 @@ TEST(ReaderRegistry, ManyFeedsDoNotEvictAnArchive) {
   }
   EXPECT_EQ(registry.get_readers().readers_size(), 64);
   EXPECT_EQ(get_needed_index(registry.get_readers()), 10U);
-}
-
-TEST(ReaderRegistry, AnAddedSiteKeepsItsLogForInheritedReadersAndWaitsForThem) {
-  ReaderRegistry old_site{proto::LogReaders()};
-  old_site.update_reader(make_reader(proto::LogReader::FEED, 1, 500), start_time);
-  old_site.update_reader(make_reader(proto::LogReader::ARCHIVE, 2, 700), start_time);
-  ReaderRegistry new_site{proto::LogReaders()};
-  const auto inherit_readers = [&] {
-    for (const auto& reader : old_site.get_readers().readers()) new_site.inherit_reader(reader);
-  };
-  inherit_readers();
-  new_site.set_inactive_index(40);
-  EXPECT_EQ(get_needed_index(new_site.get_readers()), 0U);
-
-  new_site.update_reader(make_reader(proto::LogReader::ARCHIVE, 2, released_index), start_time);
-  inherit_readers();
-  EXPECT_EQ(get_needed_index(new_site.get_readers()), 40U);
-  EXPECT_EQ(new_site.describe_awaited_reader(start_time), "change feed 1 to release the log");
-  EXPECT_TRUE(new_site.describe_awaited_reader(start_time + 1h).ends_with("drop_log_reader(1)"));
-
-  EXPECT_TRUE(new_site.drop_reader(1));
-  inherit_readers();
-  EXPECT_EQ(new_site.describe_awaited_reader(start_time), "");
 }
 
 }  // namespace

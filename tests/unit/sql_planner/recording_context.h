@@ -63,10 +63,7 @@ class RecordingContext final : public StatementContext, public SystemObjects {
   }
 
   SiteId get_home_site() const override { return 1; }
-  const kv::Topology& get_initial_topology() const override {
-    static const auto topology = kv::Topology::make_founding(std::vector<NodeId>(3, 1));
-    return topology;
-  }
+  SiteId get_site_count() const override { return 3; }
   ClusterVersion get_cluster_version() const override { return latest_cluster_version; }
   Task<> sleep_for(Duration) override { co_return; }
   DeferredChecks& get_deferred_checks() override { return deferred_checks_; }
@@ -102,8 +99,7 @@ class RecordingContext final : public StatementContext, public SystemObjects {
     CHECK(rounds_.empty() || rounds_.back().continuation == Continuation::more_rounds);
   }
 
-  std::shared_ptr<const Catalog> catalog_ =
-      std::make_shared<Catalog>(std::span<const KeyValue>(), get_initial_topology());
+  std::shared_ptr<const Catalog> catalog_ = std::make_shared<Catalog>();
   Environment environment_;
   std::vector<Round> rounds_;
   std::coroutine_handle<> suspended_;

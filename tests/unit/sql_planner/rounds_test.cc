@@ -40,8 +40,6 @@ TEST_F(RoundsTest, WorkOnTheGatewayKeepsCommitOut) {
   EXPECT_EQ(run("SELECT count(*) FROM t"), (Rounds{{{1, 2, 3}, may_fail}}));
   EXPECT_EQ(run("SELECT 1 / n FROM (SELECT n FROM t WHERE site = 2 LIMIT 5) s"),
             (Rounds{{{2}, may_fail}}));
-  EXPECT_EQ(run("SELECT 1 / n FROM (SELECT n FROM t WHERE site = 2) s"),
-            (Rounds{{{2}, cannot_fail}}));  // The site divides, before it votes.
   // A site must not divide for a row that the limit discards.
   EXPECT_EQ(run("SELECT 1 / n FROM t WHERE site IN (3, 1) ORDER BY id + 1 LIMIT 2"),
             (Rounds{{{1, 3}, may_fail}}));

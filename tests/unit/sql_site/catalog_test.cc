@@ -10,9 +10,7 @@ class CatalogTest : public testing::Test, protected TestSite {
   proto::OperationResult run_operation(const proto::Operation& operation) {
     return executor->execute_operation(operation, view);
   }
-  Catalog load_catalog() {
-    return decode_catalog(run_operation(make_catalog_read_operation()), {});
-  }
+  Catalog load_catalog() { return decode_catalog(run_operation(make_catalog_read_operation())); }
 };
 
 TEST_F(CatalogTest, AppliedChangeEqualsReloadedCatalog) {

@@ -157,17 +157,11 @@ class LinearReservationTest : public ReservationTest {
     const std::int64_t units = (static_cast<std::int64_t>(random.draw_below(13)) - 6) *
                                (random.draw_chance(0.15) ? 5000 : 1);
     if (type.is_integer()) return make_constant(Value(units), type);
-    const int scale =
-        type.has_modifier() ? type.get_scale() : static_cast<int>(random.draw_below(4));
-    return make_constant(Value(Numeric(units, scale)), TypeId::numeric);
+    return make_constant(Value(Numeric(units, type.get_scale())), TypeId::numeric);
   }
 
   Type draw_type() {
-    const std::array<Type, 7> types = {TypeId::numeric,
-                                       make_type(TypeId::numeric, std::array{20, 2}),
-                                       TypeId::smallint,
-                                       TypeId::smallint,
-                                       TypeId::integer,
+    const std::array<Type, 5> types = {TypeId::smallint, TypeId::smallint, TypeId::integer,
                                        make_type(TypeId::numeric, std::array{5, 1}),
                                        make_type(TypeId::numeric, std::array{5, 2})};
     return types[random.draw_below(types.size())];

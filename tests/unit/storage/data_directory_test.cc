@@ -55,6 +55,7 @@ TEST_F(DataDirectoryTest, RecordsTopologyOfDirectoryWithoutOne) {
   std::filesystem::remove(directory / "topology");
   EXPECT_NO_THROW(DataDirectory(directory, {"cluster-a", {2, 3}, 8, 3}));
   EXPECT_THAT(get_open_error({"cluster-a", {2, 3}, 8, 5}), HasSubstr("site_count=8 node_count=3"));
+  EXPECT_THROW(DataDirectory(directory, {"cluster-a", {2, 3}, 8, 5}, true), Error);
 }
 
 TEST_F(DataDirectoryTest, FailedRestoreIsRefusedAndRepeatable) {

@@ -38,31 +38,5 @@ TEST(WriteBufferTest, MergingKeepsTheNewestWritesInFewRuns) {
   EXPECT_TRUE(rows == expected_rows);
 }
 
-TEST(WriteBufferTest, FirstPointReadIndexesEarlierWritesAndTheirHistory) {
-  WriteBuffer buffer(std::size_t{1} << 20);
-  const auto put_row = [&](std::string_view row) {
-    std::string batch;
-    kv::append_write(batch, {kv::WriteKind::put, "key", row});
-    kv::visit_writes(batch,
-                     [&](const kv::Write& write) { buffer.append_batch(batch, {&write, 1}); });
-    return buffer.get_written_bytes();
-  };
-  const auto find_row = [&](std::size_t offset) {
-    Lookup lookup("key");
-    buffer.find_earlier_row(lookup, offset);
-    return lookup.row;
-  };
-  std::vector<std::size_t> offsets(100);
-  for (std::size_t index = 0; index < offsets.size(); ++index) {
-    offsets[index] = put_row(std::to_string(index));
-  }
-
-  EXPECT_EQ(find_row(0), std::nullopt);
-  EXPECT_EQ(find_row(put_row("indexed at once")), "indexed at once");
-  for (std::size_t index = 0; index < offsets.size(); ++index) {
-    EXPECT_EQ(find_row(offsets[index]), std::to_string(index));
-  }
-}
-
 }  // namespace
 }  // namespace interlock::storage

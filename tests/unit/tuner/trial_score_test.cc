@@ -92,30 +92,6 @@ TEST(BaselineTest, ChangeOfLoadIsNotSteady) {
   EXPECT_FALSE(measure_windows([](int index) { return index < 14 ? 1000 : 400; }).is_steady);
 }
 
-TEST(DeclineTest, OnlyAGrowingBacklogIsADecline) {
-  const auto measure_rate = [](double first_backlog_count, double second_backlog_count) {
-    LoadHistory history;
-    TimePoint now;
-    for (int index = 0; index < 40; ++index) {
-      proto::WindowCounts counts;
-      counts.set_seconds(0.5);
-      counts.set_in_flight_seconds(50);
-      counts.set_backlog_seconds(0.5 * (index < 20 ? first_backlog_count : second_backlog_count));
-      history.add_window(now += window_duration, 1, counts);
-    }
-    return measure_decline_rate(history, {}, now);
-  };
-  EXPECT_NEAR(measure_rate(20, 60), std::log(2) / 10, 0.01);
-  EXPECT_EQ(measure_rate(50, 54), 0);
-  EXPECT_EQ(measure_rate(60, 20), 0);
-}
-
-TEST(DeclineTest, BacklogThatVanishesIsNoGainOfTheCandidate) {
-  Evidence evidence;
-  correct_for_decline(evidence, {.decline_rate = 0.05}, {{1, make_load(1000)}}, 20s);
-  EXPECT_EQ(evidence.score_gain.value(), 0);
-}
-
 TEST(DisadvantageTest, NeedsBothSlowdownAndMoreTimeouts) {
   const LoadTotals peers = make_load(5000, 5000);
   EXPECT_TRUE(is_disadvantaged(make_load(3000, 9000), peers));

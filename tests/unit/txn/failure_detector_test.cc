@@ -20,25 +20,25 @@ class FailureDetectorTest : public testing::Test {
   void receive_message(Duration time, std::optional<Duration> echo_time = {}) {
     proto::SiteMessage message;
     message.set_term(1);
-    message.mutable_heartbeat()->set_heard_sites(SiteSet{1}.get_mask());
+    message.mutable_heartbeat()->set_heard_sites(get_site_bit(1));
     message.set_send_time_us(1);
     message.set_echo_term(1);
     message.set_echo_time_us((start_time + echo_time.value_or(time)).time_since_epoch().count());
     detector.record_message({2, 1}, message, start_time + time);
   }
 
-  FailureDetector detector{1, {1, 2, 3}};
+  FailureDetector detector{1, 3};
 };
 
 TEST_F(FailureDetectorTest, SiteThatWasNeverHeardIsUnreachable) {
-  EXPECT_EQ(detector.get_sites(SiteHealth::healthy), (SiteSet{1, 2}));
-  EXPECT_EQ(detector.get_sites(SiteHealth::unreachable), SiteSet{3});
+  EXPECT_EQ(detector.get_sites(SiteHealth::healthy), get_site_bit(1) | get_site_bit(2));
+  EXPECT_EQ(detector.get_sites(SiteHealth::unreachable), get_site_bit(3));
 }
 
 TEST_F(FailureDetectorTest, SilentSiteWorsensAtEachDeadline) {
   ASSERT_EQ(detector.get_next_deadline(), start_time + 500ms);
-  EXPECT_EQ(detector.update_health(start_time + 499ms), SiteSet());
-  EXPECT_EQ(detector.update_health(start_time + 500ms), SiteSet{2});
+  EXPECT_EQ(detector.update_health(start_time + 499ms), 0U);
+  EXPECT_EQ(detector.update_health(start_time + 500ms), get_site_bit(2));
   EXPECT_EQ(detector.get_health(2), SiteHealth::suspected);
   ASSERT_EQ(detector.get_next_deadline(), start_time + 2s);
   detector.update_health(start_time + 2s);

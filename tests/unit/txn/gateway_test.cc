@@ -69,14 +69,10 @@ class GatewayTest : public testing::Test, public GatewayEnvironment {
   const TransactionId id = make_transaction_id(1, 5, 0);
   TimePoint now{1s};
   std::vector<proto::GatewayRequest> requests;
-  mirror::MirrorSet mirrors{1};
+  mirror::MirrorSet mirrors{1, 1};
   std::unique_ptr<kv::OperationExecutor> executor = sql::create_operation_executor();
   std::unique_ptr<Gateway> gateway =
-      create_gateway({.address = {1, 2},
-                      .topology = kv::Topology::make_founding(std::vector<NodeId>{3}),
-                      .mirrors = &mirrors,
-                      .executor = executor.get()},
-                     *this);
+      create_gateway({.address = {1, 2}, .mirrors = &mirrors, .executor = executor.get()}, *this);
   std::unique_ptr<kv::Transaction> transaction = gateway->begin_transaction(0);
   std::optional<std::string> outcome;
 };

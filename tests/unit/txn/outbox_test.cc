@@ -18,21 +18,21 @@ constexpr TimePoint start_time{1h};
 // Returns the site and the count of requests of each message that is due.
 std::vector<std::pair<SiteId, int>> take_due_messages(Outbox& outbox, TimePoint now) {
   std::vector<std::pair<SiteId, int>> messages;
-  outbox.take_messages(every_site, now, [&](SiteId site, const auto& message, bool) {
+  outbox.take_messages(~SiteMask{0}, now, [&](SiteId site, const auto& message, bool) {
     messages.emplace_back(site, message.executes_size());
   });
   return messages;
 }
 
 TEST(Outbox, ManyBodiesAreSplitIntoBoundedMessages) {
-  Outbox outbox;
+  Outbox outbox(3);
   for (int count = 0; count < 140; ++count) outbox.get_message(2, max_control_bytes).add_executes();
   EXPECT_THAT(take_due_messages(outbox, start_time),
               ElementsAre(Pair(2, 65), Pair(2, 65), Pair(2, 10)));
 }
 
 TEST(Outbox, BodyWaitsUntilItsSendTime) {
-  Outbox outbox;
+  Outbox outbox(3);
   outbox.get_message(2, 0, start_time + 4ms).add_executes();
   EXPECT_EQ(outbox.get_next_deadline(), start_time + 4ms);
   EXPECT_THAT(take_due_messages(outbox, start_time + 3ms), IsEmpty());
@@ -41,7 +41,7 @@ TEST(Outbox, BodyWaitsUntilItsSendTime) {
 }
 
 TEST(Outbox, BodyLeavesWithAnEarlierOneForTheSameSite) {
-  Outbox outbox;
+  Outbox outbox(3);
   outbox.get_message(2, 0, start_time + 4ms).add_executes();
   outbox.get_message(3, 0, start_time + 4ms).add_executes();
   outbox.get_message(3).add_executes();
@@ -49,7 +49,7 @@ TEST(Outbox, BodyLeavesWithAnEarlierOneForTheSameSite) {
 }
 
 TEST(Outbox, BulkBodyDoesNotWait) {
-  Outbox outbox;
+  Outbox outbox(3);
   outbox.get_message(2, max_control_bytes + 1, start_time + 4ms).add_executes();
   EXPECT_THAT(take_due_messages(outbox, start_time), ElementsAre(Pair(2, 1)));
 }

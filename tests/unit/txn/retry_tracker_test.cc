@@ -37,17 +37,6 @@ class RetryTrackerTest : public testing::Test {
     tracker.record_completion(attempt);
   }
 
-  // Its first round always has the key 7, and each of `keys` has a further round.
-  Attempt run_rounds(std::uint64_t session_id, std::initializer_list<std::uint64_t> keys) {
-    Attempt attempt = begin_attempt(session_id, booking, 7);
-    for (const std::uint64_t key : keys) add_round(attempt, key);
-    return attempt;
-  }
-
-  void make_first_round_common() {
-    for (std::uint64_t key = 90; key < 93; ++key) tracker.record_completion(run_rounds(key, {key}));
-  }
-
   TimePoint now{1h};
   RetryTracker tracker;
 };
@@ -137,77 +126,6 @@ TEST_F(RetryTrackerTest, RankIsNotPassedOnAmongTransactionsThatOnlyResembleTheRe
   add_round(unrelated, 21);
   tracker.record_completion(unrelated);
   EXPECT_EQ(begin_attempt(3, booking, 7).retry_count, 0);
-}
-
-TEST_F(RetryTrackerTest, CommonFirstRoundClaimsNothingOnTheAbortedSessionOfAPool) {
-  make_first_round_common();
-  const Attempt first = run_rounds(1, {20});
-  abort_attempt(first);
-  for (std::uint64_t session_id = 2; session_id <= 9; ++session_id) {
-    abort_attempt(run_rounds(session_id, {20}));
-  }
-  const Attempt unrelated = run_rounds(9, {});
-  EXPECT_EQ(unrelated.retry_count, 0);
-  EXPECT_EQ(tracker.find_remembered_locks(unrelated), nullptr);
-  EXPECT_EQ(run_rounds(10, {20}).first_start_time, first.start_time);
-}
-
-TEST_F(RetryTrackerTest, ClientBesideAPoolFindsItsOwnAgeInItsSecondRound) {
-  make_first_round_common();
-  Attempt pooled = run_rounds(1, {20});
-  abort_attempt(pooled);
-  for (std::uint64_t session_id = 2; session_id <= 12; ++session_id) {
-    pooled = run_rounds(session_id, {20});
-    if (session_id < 12) abort_attempt(pooled);
-  }
-  const Attempt first = run_rounds(50, {20});
-  abort_attempt(first);
-  abort_attempt(pooled);
-  EXPECT_EQ(run_rounds(50, {20}).first_start_time, first.start_time);
-}
-
-TEST_F(RetryTrackerTest, CommonFirstRoundIdentifiesAClientThatRetriesOnItsOwnSession) {
-  make_first_round_common();
-  const Attempt first = run_rounds(1, {20});
-  abort_attempt(first);
-  for (int count = 0; count < 3; ++count) abort_attempt(run_rounds(1, {20}));
-  EXPECT_EQ(run_rounds(1, {}).first_start_time, first.start_time);
-}
-
-TEST_F(RetryTrackerTest, AbortOfASimilarTransactionLeavesTheAgeToTheRealRetry) {
-  const Attempt first = run_rounds(1, {20, 21, 22, 23});
-  abort_attempt(first);
-  abort_attempt(run_rounds(2, {20, 21, 22, 30}));
-  EXPECT_EQ(run_rounds(3, {20, 21, 22, 23}).first_start_time, first.start_time);
-}
-
-TEST_F(RetryTrackerTest, CommitOfASimilarTransactionLeavesTheAgeToASlowRetry) {
-  const Attempt first = run_rounds(1, {20, 21, 22, 23});
-  abort_attempt(first);
-  tracker.record_completion(run_rounds(2, {20, 21, 22, 30}));
-  now += 5s;
-  EXPECT_EQ(run_rounds(3, {20, 21, 22, 23}).first_start_time, first.start_time);
-}
-
-TEST_F(RetryTrackerTest, RetryOnNewSessionsWhoseLaterKeysVaryKeepsItsAge) {
-  const Attempt first = run_rounds(1, {20});
-  abort_attempt(first);
-  for (std::uint64_t session_id = 2; session_id < 6; ++session_id) {
-    const Attempt retry = run_rounds(session_id, {20 + session_id});
-    EXPECT_EQ(retry.first_start_time, first.start_time);
-    abort_attempt(retry);
-  }
-}
-
-TEST_F(RetryTrackerTest, AgeOutlastsManyAbortsInACommonFirstRound) {
-  make_first_round_common();
-  const Attempt first = run_rounds(1, {20});
-  abort_attempt(first);
-  for (std::uint64_t session_id = 2; session_id < 30; ++session_id) {
-    now += 1s;
-    abort_attempt(run_rounds(session_id, {}));
-  }
-  EXPECT_EQ(run_rounds(30, {20}).first_start_time, first.start_time);
 }
 
 TEST_F(RetryTrackerTest, OwnSessionWinsAmongIdenticalTransactions) {

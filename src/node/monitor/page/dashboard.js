@@ -18,7 +18,7 @@ const getLargestRows = (rows, column) => [...rows].sort((a, b) => (b[column] ?? 
 
 // Joins each site's state, its row of interlock_sites, its tuner mode and its latest rates.
 function getSiteRows(status) {
-  return status.sites.map(({site, state, is_changing, error}) => {
+  return status.sites.map(({site, error}) => {
     const sample = samplesBySite.get(site).at(-1);
     const isCurrent = error === null && sample?.time_ms > status.time_ms - maxSampleGapMs;
     return {
@@ -26,8 +26,6 @@ function getSiteRows(status) {
       ...status.views.interlock_sites.find(row => row.site === site),
       mode: status.views.interlock_timeouts.find(row => row.site === site)?.mode,
       site,
-      state,
-      is_changing,
       error,
     };
   });
@@ -186,9 +184,6 @@ function renderDetails(status) {
 function mergeHistory(status) {
   // A restarted node has no samples of the time in which it was down.
   const hasRestarted = latestStatus !== null && latestStatus.node.start_time_ms !== status.node.start_time_ms;
-  for (const number of samplesBySite.keys()) {
-    if (!status.sites.some(({site}) => site === number)) samplesBySite.delete(number);  // It was retired.
-  }
   for (const {site, history} of status.sites) {
     const samples = (samplesBySite.get(site) ?? []).filter(sample => sample.time_ms > status.time_ms - retentionMs);
     const lastTimeMs = samples.at(-1)?.time_ms ?? 0;

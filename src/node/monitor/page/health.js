@@ -14,7 +14,6 @@ const recoveryRemedy = "Start the missing nodes with their data to lose nothing.
   "the writes that only they held are lost, even if they were acknowledged.";
 
 const splitList = text => text?.split(",").map(Number) ?? [];
-const isAnswering = (sites, number) => sites.some(({site, error}) => site === number && error === null);
 const formatNodes = numbers => `${numbers.length > 1 ? "nodes" : "node"} ${numbers.join(" and ")}`;
 
 // Returns why the serving node cannot know anything about the sites, or null if it can.
@@ -47,18 +46,15 @@ function trackDisconnections(sites, timeMs) {
 
 function listSiteProblems({site, error, ...row}, sites, timeMs) {
   const name = `Site ${site}`;
-  // Its nodes may not have started yet, or may have exited.
-  if (row.state === "joining" || row.state === "closed") return [{text: `${name} is ${row.state}`}];
   if (error !== null) return [{text: `${name} does not answer`, isSevere: true, endText: `${name} is back`}];
   const makeNodeProblem = condition => node =>
     ({text: `${name} node ${node} ${condition}`, endText: `${name} node ${node} is back`});
   return [
-    ...(row.is_changing ? [{text: `${name} is ${row.state === "active" ? "changing its nodes" : row.state}`}] : []),
     ...splitList(row.unavailable_nodes).map(makeNodeProblem("is down")),
     ...splitList(row.disconnected_nodes)
       .filter(node => timeMs - disconnectionTimes.get(`${site}:${node}`) >= minDisconnectionMs)
       .map(makeNodeProblem("cannot reach other sites")),
-    ...splitList(row.unreachable_sites).filter(other => isAnswering(sites, other))
+    ...splitList(row.unreachable_sites).filter(other => sites[other - 1].error === null)
       .map(other => ({text: `${name} cannot reach site ${other}`, isSevere: true})),
   ];
 }
@@ -74,7 +70,7 @@ function listLoadProblems({views}, sites) {
       ({site}, percent) => `${Math.round(percent)}% of the attempts of site ${site} are aborted`),
     ...findWorst(sites, site => site.oldest_retry_ms, maxRetryAgeMs,
       ({site}, ageMs) => `A transaction of site ${site} has been retrying for ${formatDuration(ageMs)}`),
-    ...findWorst(views.interlock_mirrors.filter(row => row.is_ready && isAnswering(sites, row.source_site)),
+    ...findWorst(views.interlock_mirrors.filter(row => row.is_ready && sites[row.source_site - 1].error === null),
       row => row.lag_ms, maxMirrorLagMs,
       (row, lagMs) => `The mirror of site ${row.source_site} at site ${row.site} lags by ${formatDuration(lagMs)}`),
   ];
@@ -117,7 +113,6 @@ function renderSiteState(site, node) {
   if (site.error !== null && findOwnProblem(node)) {
     return site.site === node.site && !node.is_isolated && !node.leader_node ? createBadge("bad", "no leader") : createBadge("", "no data");
   }
-  if (site.state === "joining" || (site.state !== "active" && site.error === null)) return createBadge("warning", site.state);
   if (site.error !== null) return Object.assign(createBadge("bad", "no answer"), {title: site.error});
   if (site.unavailable_nodes) return createBadge("warning", `node ${site.unavailable_nodes} down`);
   if (site.unreachable_sites) return createBadge("warning", `cannot reach ${site.unreachable_sites}`);

@@ -1,4 +1,4 @@
-#include "txn/speculation/uncertain_row.h"
+#include "txn/speculation/pending_row.h"
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
