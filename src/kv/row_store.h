@@ -113,12 +113,6 @@ class RowStore : public RowReader {
   virtual void apply_shared_writes(const std::shared_ptr<const std::string>& batch) {
     apply_writes(*batch);
   }
-  // As apply_writes(), for a large batch of puts in key order, whose keys nobody reads before
-  // `on_loaded` has run. That may be at once.
-  virtual void load_rows(std::string batch, const std::function<void()>& on_loaded) {
-    apply_writes(std::move(batch));
-    on_loaded();
-  }
   // True while unflushed writes exceed the memory budget. The caller then delays bulk writes.
   virtual bool is_overloaded() const = 0;
 

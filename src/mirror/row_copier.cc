@@ -13,7 +13,6 @@ namespace {
 constexpr Duration request_timeout = 3s;
 constexpr std::size_t first_page_divisor = 32;
 constexpr std::size_t max_requested_key_space_count = 1024;
-constexpr std::uint64_t max_loading_page_count = 2;
 
 void append_writes(std::string_view writes, const kv::KeySpaceSet& key_spaces, std::string& batch) {
   kv::visit_writes(writes, [&](const kv::Write& write) {
@@ -72,7 +71,6 @@ void RowCopier::erase_uncopied_rows() {
 
 std::optional<proto::CopyRequest> RowCopier::start_request(LogIndex applied_index, TimePoint now,
                                                            Random& random) {
-  if (page_count_ - loaded_page_count_ >= max_loading_page_count) return std::nullopt;
   if (request_) {
     if (now - request_->start_time < request_timeout) return std::nullopt;
     page_bytes_ = page_bytes_ / 4 + 1;
@@ -99,20 +97,6 @@ void RowCopier::record_writes(std::string_view writes) {
   append_writes(writes, request_->key_spaces, request_->concurrent_writes);
 }
 
-void RowCopier::remove_uncopied_writes(std::string& writes) const {
-  if (std::ranges::all_of(copies_, [](const auto& entry) { return entry.second.next_key.empty(); }))
-    return;
-  std::string kept_writes;
-  kv::visit_writes(writes, [&](const kv::Write& write) {
-    const auto copy = copies_.find(kv::get_key_space(write.key));
-    if (copy == copies_.end() || copy->second.next_key.empty() ||
-        write.key < copy->second.next_key || write.kind == kv::WriteKind::erase_range) {
-      kv::append_write(kept_writes, write);
-    }
-  });
-  writes = std::move(kept_writes);
-}
-
 void RowCopier::receive_reply(proto::CopyReply& reply, TimePoint now) {
   if (!request_ || request_->id != reply.request_id()) return;
   Request request = *std::exchange(request_, std::nullopt);
@@ -126,25 +110,18 @@ void RowCopier::receive_reply(proto::CopyReply& reply, TimePoint now) {
   covered.erase(std::next(covered.begin(), reply.later_begin_count() + 1), covered.end());
   std::string corrections;
   append_writes(request.concurrent_writes, covered, corrections);
-  if (!reply.rows().empty()) {
-    ++page_count_;
-    rows_.load_rows(std::move(*reply.mutable_rows()),
-                    lifetime_.bind_callback([this] { ++loaded_page_count_; }));
-  }
+  if (!reply.rows().empty()) rows_.apply_writes(std::move(*reply.mutable_rows()));
   for (const std::uint64_t key_space : covered) {
     Copy& copy = copies_.at(key_space);
     copy.next_key = key_space == *covered.rbegin() ? reply.next_key() : "";
-    copy.last_page_number = page_count_;
     copy.max_index = std::max<LogIndex>(copy.max_index, reply.max_index());
   }
-  remove_uncopied_writes(corrections);
   if (!corrections.empty()) rows_.apply_writes(std::move(corrections));
 }
 
 kv::KeySpaceSet RowCopier::list_complete_key_spaces(LogIndex applied_index) const {
   kv::KeySpaceSet key_spaces;
   for (const auto& [key_space, copy] : copies_) {
-    if (copy.last_page_number > loaded_page_count_) continue;
     if (copy.next_key.empty() && copy.max_index <= applied_index) key_spaces.insert(key_space);
   }
   return key_spaces;

@@ -8,7 +8,6 @@
 #include <string_view>
 
 #include "base/ids.h"
-#include "base/lifetime.h"
 #include "base/random.h"
 #include "base/time.h"
 #include "kv/key_space_set.h"
@@ -22,7 +21,8 @@ namespace interlock::mirror {
 //
 // A page has each row as of some log index from the mirror's position at the request. Logged writes
 // are absolute, so repeating the writes since that position makes the page as right as the rest of
-// the store, once the mirror has reached the last index that the page may reflect.
+// the store, once the mirror has reached the last index that the page may reflect. This needs
+// the store to get every write and every page, in the order of their arrival.
 class RowCopier {
  public:
   RowCopier(kv::RowStore& rows, std::size_t max_page_bytes);
@@ -40,9 +40,6 @@ class RowCopier {
   void cancel_request() { request_.reset(); }
   // Call it with every write batch that the stream applies to the store, in order.
   void record_writes(std::string_view writes);
-  // Removes those of `writes` that a later page replaces anyway. Pages are much cheaper to load
-  // into an empty range.
-  void remove_uncopied_writes(std::string& writes) const;
   void receive_reply(proto::CopyReply& reply, TimePoint now);
 
   // Returns the key spaces whose rows are exactly those of the source at `applied_index`.
@@ -56,7 +53,6 @@ class RowCopier {
   struct Copy {
     std::string next_key;    // Empty after the last page.
     LogIndex max_index = 0;  // Of its pages.
-    std::uint64_t last_page_number = 0;
   };
 
   struct Request {
@@ -74,9 +70,6 @@ class RowCopier {
   absl::btree_map<std::uint64_t, Copy> copies_;  // By key space.
   std::optional<Request> request_;
   std::uint64_t copied_bytes_ = 0;
-  std::uint64_t page_count_ = 0;  // Of those passed to RowStore::load_rows().
-  std::uint64_t loaded_page_count_ = 0;
-  const Lifetime lifetime_;
 };
 
 }  // namespace interlock::mirror

@@ -12,7 +12,8 @@
 namespace interlock::mirror {
 namespace {
 
-constexpr std::uint32_t state_format_version = 1;
+// A mirror with format_version=1 may differ from its source.
+constexpr std::uint32_t state_format_version = 2;
 // Copied rows count less toward a checkpoint, because the source keeps them for ever.
 constexpr std::uint64_t copied_bytes_divisor = 8;
 
@@ -25,7 +26,12 @@ void SiteMirror::configure_mirror(const MirrorConfiguration& configuration) {
   if (rows_ == nullptr) {
     rows_ = environment_.open_store(source_, source_node != 0);
     if (rows_ == nullptr) return;
-    restore_checkpoint();
+    if (!restore_checkpoint()) {
+      environment_.log_event(
+          fmt::format("rebuilding the mirror of site {}, which another release wrote", source_));
+      rows_.reset();
+      return environment_.discard_store(source_);
+    }
   }
   const bool is_changed = key_spaces != key_spaces_ || source_node != source_node_;
   if (source_node != source_node_) copier_->cancel_request();
@@ -51,16 +57,17 @@ void SiteMirror::configure_mirror(const MirrorConfiguration& configuration) {
   publish_status();
 }
 
-// A state that this build cannot read leaves an empty mirror, which is then rebuilt.
-void SiteMirror::restore_checkpoint() {
-  versions_.emplace(*rows_, options_.versions, rows_);
-  copier_.emplace(*rows_, options_.max_copy_bytes);
-  versions_->set_write_filter([this](std::string& writes) {
-    if (!is_complete()) copier_->remove_uncopied_writes(writes);
-  });
+bool SiteMirror::restore_checkpoint() {
   const kv::Checkpoint checkpoint = rows_->get_checkpoint();
   proto::MirrorState state;
-  if (parse_message(checkpoint.state, state) && state.format_version() == state_format_version) {
+  const bool has_state = !checkpoint.state.empty();
+  if (has_state &&
+      (!parse_message(checkpoint.state, state) || state.format_version() != state_format_version)) {
+    return false;
+  }
+  versions_.emplace(*rows_, options_.versions, rows_);
+  copier_.emplace(*rows_, options_.max_copy_bytes);
+  if (has_state) {
     position_.set_term(checkpoint.term);
     position_.set_index(checkpoint.index);
     copier_->restore_state(state);
@@ -73,6 +80,7 @@ void SiteMirror::restore_checkpoint() {
   }
   // A page may have survived a crash without the writes that corrected it.
   copier_->erase_uncopied_rows();
+  return true;
 }
 
 void SiteMirror::start_subscription() {

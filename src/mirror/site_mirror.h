@@ -33,7 +33,8 @@ class SiteMirror {
   bool is_complete() const {
     return ready_key_spaces_ && ready_key_spaces_->size() == key_spaces_.size();
   }
-  void restore_checkpoint();
+  // Returns false, and changes nothing, if the store's state has another format version.
+  bool restore_checkpoint();
   void start_subscription();
   void send_subscription();
   void receive_batch(const proto::ChangeBatch& batch);

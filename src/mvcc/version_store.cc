@@ -67,7 +67,6 @@ void VersionStore::apply_unversioned_writes(std::string writes) {
 }
 
 void VersionStore::apply_entry_writes() {
-  if (write_filter_) write_filter_(entry_writes_);
   if (entry_writes_.empty()) return;
   const std::size_t expected_bytes = std::min(2 * entry_writes_.size(), max_merged_bytes);
   rows_.apply_writes(std::exchange(entry_writes_, {}));

@@ -7,7 +7,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
-#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -57,10 +56,6 @@ class VersionStore {
   void commit_writes(TransactionId id, LogicalTime timestamp, std::string writes);
   // For commits whose timestamps are unknown. Call discard_history() earlier in the entry.
   void apply_unversioned_writes(std::string writes);
-  // If set, it may remove writes from a batch before the store gets it. Their keys are never read.
-  void set_write_filter(std::function<void(std::string& writes)> filter) {
-    write_filter_ = std::move(filter);
-  }
   // These two describe the source as of the next finish_entry().
   void set_log_index(LogIndex index) { log_index_ = index; }
   void set_clock_sample(ClockSample sample) { clock_sample_ = sample; }
@@ -138,7 +133,6 @@ class VersionStore {
   kv::RowStore& rows_;
   const VersionStoreOptions options_;
   const std::shared_ptr<const void> store_owner_;
-  std::function<void(std::string&)> write_filter_;
   PrepareMap prepares_;
   absl::btree_map<std::uint64_t, PrepareBatch> prepare_batches_;  // By entry.
   absl::btree_multiset<LogicalTime> undecided_votes_;

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "sql/execute/operation_executor.h"
-#include "storage/log/segmented_log_store.h"
 #include "storage/rows/rocksdb_row_store.h"
 
 namespace interlock::node {
@@ -71,7 +70,7 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
       is_link_cut_(options.is_link_cut),
       pacer_(settings.turn_interval),
       directory_(options.data_directory, make_identity(options), options.is_recovery_forced),
-      log_store_(storage::open_log_store(directory_.get_log_path(), {}, make_post_function(loop_))),
+      log_store_(directory_.open_log(options.is_recovery_forced, make_post_function(loop_))),
       row_store_(storage::open_row_store(directory_.get_rows_path(), settings.row_store,
                                          make_post_function(loop_))),
       query_resources_(settings.query_memory_bytes, options.data_directory),

@@ -35,6 +35,11 @@ std::string format_identity(const NodeIdentity& identity) {
                      identity.address.node);
 }
 
+bool is_complete_line(std::string_view text) {
+  return text.ends_with('\n') &&
+         absl::c_all_of(text.substr(0, text.size() - 1), absl::ascii_isprint);
+}
+
 void check_identity(const fs::path& directory, const NodeIdentity& expected) {
   const fs::path path = directory / identity_name;
   const std::string content = read_file(path);
@@ -46,7 +51,7 @@ void check_identity(const fs::path& directory, const NodeIdentity& expected) {
   }
   check_format_version(version, fmt::format("data directory \"{}\"", directory.native()));
   const std::string actual = content.substr(line_end + 1);
-  if (!absl::c_all_of(absl::StripTrailingAsciiWhitespace(actual), absl::ascii_isprint)) {
+  if (!is_complete_line(actual)) {
     throw make_corruption_error(fmt::format("\"{}\" is malformed", path.native()));
   }
   if (actual != format_identity(expected)) {
@@ -67,9 +72,10 @@ void check_topology(const fs::path& directory, const NodeIdentity& identity, boo
   const fs::path path = directory / topology_name;
   const std::string expected = format_topology(identity.site_count, identity.node_count);
   if (fs::exists(path)) {
-    const std::string actual(absl::StripAsciiWhitespace(read_file(path)));
+    const std::string content = read_file(path);
+    const std::string actual(absl::StripAsciiWhitespace(content));
     if (actual == expected) return;
-    if (!actual.starts_with("site_count=") || !absl::c_all_of(actual, absl::ascii_isprint)) {
+    if (!actual.starts_with("site_count=") || !is_complete_line(content)) {
       throw make_corruption_error(fmt::format("\"{}\" is malformed", path.native()));
     }
     const bool is_growth = actual == format_topology(identity.site_count, 1);
@@ -87,7 +93,8 @@ void check_topology(const fs::path& directory, const NodeIdentity& identity, boo
   replace_file(path, expected + "\n");
 }
 
-void install_snapshot(const fs::path& rows_path, const InitialSnapshot& snapshot) {
+// Returns the index of the store's checkpoint.
+LogIndex install_snapshot(const fs::path& rows_path, const InitialSnapshot& snapshot) {
   CallbackQueue callbacks;
   const auto store = open_row_store(rows_path, {}, callbacks.get_post_function());
   const auto writer = store->receive_snapshot();
@@ -102,6 +109,7 @@ void install_snapshot(const fs::path& rows_path, const InitialSnapshot& snapshot
   };
   save_checkpoint(
       snapshot.complete_rows(*store, [&] { save_checkpoint(store->get_checkpoint()); }));
+  return store->get_checkpoint().index;
 }
 
 File lock_directory(const fs::path& path) {
@@ -142,15 +150,15 @@ void initialize_data_directory(const fs::path& path, const NodeIdentity& identit
   }
   check_no_stores(path);
   replace_file(marker_path, "");
-  if (snapshot) install_snapshot(path / rows_name, *snapshot);
-  create_initialized_log(path / log_name);
+  const LogIndex index = snapshot ? install_snapshot(path / rows_name, *snapshot) : LogIndex{0};
+  create_initialized_log(path / log_name, index + 1);
   write_identity(path, identity);
   fs::remove(marker_path);
   sync_directory(path);
 }
 
 DataDirectory::DataDirectory(fs::path path, const NodeIdentity& identity, bool allows_growth)
-    : path_(std::move(path)), lock_file_(lock_directory(path_)) {
+    : path_(std::move(path)), node_count_(identity.node_count), lock_file_(lock_directory(path_)) {
   if (fs::exists(path_ / incomplete_marker_name)) {
     throw_error(error_code::object_not_in_prerequisite_state,
                 "the restore or bootstrap of data directory \"{}\" did not finish. Run it again",
@@ -163,6 +171,46 @@ DataDirectory::DataDirectory(fs::path path, const NodeIdentity& identity, bool a
     check_no_stores(path_);
     write_identity(path_, identity);
   }
+}
+
+std::unique_ptr<raft::LogStore> DataDirectory::open_log(bool allows_lost_end,
+                                                        PostFunction post) const {
+  const fs::path log_path = get_log_path();
+  const fs::path rows_path = get_rows_path();
+  const std::optional<kv::Checkpoint> checkpoint = read_checkpoint(rows_path);
+  const LogIndex checkpoint_index = checkpoint ? checkpoint->index : LogIndex{0};
+  // A node creates its log's directory before its rows, and writes its log before a checkpoint.
+  const bool is_log_missing =
+      checkpoint_index > 0 ? !has_log_files(log_path) : checkpoint && !fs::exists(log_path);
+  if (is_log_missing && !allows_lost_end) {
+    throw make_lost_log_error(fmt::format("\"{}\" is missing or empty", log_path.native()));
+  }
+  // raft::Log discards a log that does not continue the checkpoint. That is right only after a
+  // crash between the installation of a snapshot and the log's reset.
+  const auto check_recovered_log = [&](const raft::RecoveredLog& log) {
+    // A snapshot can precede the log only after a forced recovery, and then has a later term.
+    const bool is_superseded =
+        checkpoint && !log.terms.empty() && checkpoint->term > log.terms.back();
+    if (log.first_index > checkpoint_index + 1 && !is_superseded) {
+      throw make_corruption_error(fmt::format(
+          "the log in \"{}\" starts at index={}, but \"{}\" {}. If files were moved or a volume is "
+          "not mounted, put them back and restart the node",
+          log_path.native(), log.first_index, rows_path.native(),
+          checkpoint ? fmt::format("has its checkpoint at index={}", checkpoint_index)
+                     : "is missing or empty"));
+    }
+    // A site's only node receives no snapshot once it has started, which raises its term.
+    const LogIndex next_index = log.first_index + log.terms.size();
+    if (next_index <= checkpoint_index && node_count_ == 1 && log.hard_state.term != 0 &&
+        !allows_lost_end) {
+      throw make_lost_log_error(
+          fmt::format("the log in \"{}\" ends before index={}, but the checkpoint has index={}",
+                      log_path.native(), next_index, checkpoint_index));
+    }
+  };
+  return open_log_store(
+      log_path, {.allows_lost_end = allows_lost_end, .check_recovered_log = check_recovered_log},
+      std::move(post));
 }
 
 fs::path DataDirectory::get_log_path() const { return path_ / log_name; }

@@ -2,13 +2,16 @@
 
 #include <filesystem>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "base/ids.h"
 #include "kv/row_store.h"
+#include "raft/log_store.h"
 #include "storage/io/file.h"
+#include "storage/io/post_function.h"
 
 namespace interlock::storage {
 
@@ -47,12 +50,17 @@ class DataDirectory {
   DataDirectory(std::filesystem::path path, const NodeIdentity& identity,
                 bool allows_growth = false);
 
+  // Call it before the row store opens. Throws Error, and changes no file, unless the log and the
+  // rows' checkpoint together hold every entry. See LogStoreOptions for `allows_lost_end`.
+  std::unique_ptr<raft::LogStore> open_log(bool allows_lost_end, PostFunction post) const;
+
   std::filesystem::path get_log_path() const;
   std::filesystem::path get_rows_path() const;
   std::filesystem::path get_mirrors_path() const;
 
  private:
   std::filesystem::path path_;
+  NodeId node_count_;
   File lock_file_;
 };
 

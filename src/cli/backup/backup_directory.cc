@@ -25,6 +25,7 @@ void write_manifest(const std::filesystem::path& directory,
   for (const SiteFileSummary& site : sites) {
     manifest["sites"].push_back({{"byte_count", site.byte_count}, {"crc32", site.checksum}});
   }
+  storage::sync_directory(directory);  // A durable manifest implies durable site files.
   storage::replace_file(directory / manifest_name, manifest.dump(2) + "\n");
 }
 

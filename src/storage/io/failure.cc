@@ -31,6 +31,14 @@ StorageError make_corruption_error(std::string_view cause) {
           "restore a backup"};
 }
 
+StorageError make_lost_log_error(std::string_view cause) {
+  return {error_code::data_corrupted, cause,
+          "Put the log's files back if they exist. Otherwise move the data directory away and "
+          "restart the node with an empty one; it then copies the data from the other nodes of its "
+          "site. If the site has no other node, restore a backup, or start the node once with "
+          "--force-recovery to accept the loss of the newest commits"};
+}
+
 void stop_process(const std::exception& failure) {
   std::fprintf(stderr, "fatal storage failure: %s\n", failure.what());
   std::_Exit(storage_failure_exit_status);

@@ -23,6 +23,8 @@ struct StorageError : Error {
 StorageError make_io_error(std::string_view cause);
 StorageError make_disk_full_error(std::string_view cause);
 StorageError make_corruption_error(std::string_view cause);
+// For a log whose end is lost, which a forced recovery can accept.
+StorageError make_lost_log_error(std::string_view cause);
 
 // Prints `failure` and ends the process at once. After a failed write or fsync the state of the
 // page cache is unknown, so nothing is retried and nothing more is acknowledged.

@@ -48,6 +48,9 @@ LogFiles::LogFiles(std::filesystem::path directory, const LogStoreOptions& optio
   std::uint64_t last_frame_offset = 0;
   for (const SegmentName& name : segment_names_)
     last_frame_offset = recover_segment(name, recovered);
+  if (!options_.allows_lost_end) check_log_end();
+  if (options_.check_recovered_log) options_.check_recovered_log(recovered);
+  frame_.set_has_end_file(true);
   set_hard_state(recovered.hard_state, frame_);
   frame_.set_first_index(recovered.first_index + recovered.terms.size());
 
@@ -60,11 +63,27 @@ LogFiles::LogFiles(std::filesystem::path directory, const LogStoreOptions& optio
     file.sync_data();
   }
   sync_directory(directory_);
+  end_file_ = LogEndFile(directory_, frame_.frame_number());
+}
+
+void LogFiles::check_log_end() const {
+  const std::optional<std::uint64_t> frame_number = LogEndFile::read_frame_number(directory_);
+  if (!frame_number && frame_.has_end_file()) {
+    throw make_lost_log_error(
+        fmt::format("\"{}\" is missing or damaged, so the log may be incomplete",
+                    LogEndFile::get_path(directory_).native()));
+  }
+  if (frame_number && *frame_number > frame_.frame_number()) {
+    throw make_lost_log_error(fmt::format(
+        "the newest segment in \"{}\" is missing, truncated or damaged: the log ends at "
+        "frame_number={}, but had frame_number={}",
+        directory_.native(), frame_.frame_number(), *frame_number));
+  }
 }
 
 std::uint64_t LogFiles::recover_segment(SegmentName name, raft::RecoveredLog& recovered) {
-  // A frame is written only after the previous one is durable. So damage is a torn tail if no
-  // intact frame follows it, and corruption otherwise.
+  // A frame is written only after the previous one is durable. So damage is corruption if an
+  // intact frame follows it. Otherwise check_log_end() decides whether it is a torn tail.
   const bool follows_empty_segment = last_segment_ && write_offset_ == 0;
   const Segment& segment = last_segment_.emplace(directory_, name, O_RDWR);
   std::uint64_t last_frame_offset = 0;
@@ -77,6 +96,7 @@ std::uint64_t LogFiles::recover_segment(SegmentName name, raft::RecoveredLog& re
                       segment.get_file().get_path().native()));
     }
     frame_.set_frame_number(frame.frame_number());
+    frame_.set_has_end_file(frame.has_end_file());
     replay_frame(frame, recovered);
     index_frame(frame, name, offset);
     last_frame_offset = offset;
@@ -119,6 +139,8 @@ void LogFiles::sync_changes() {
   frame_.set_frame_number(frame_.frame_number() + 1);
   const std::uint64_t offset = write_offset_;
   write_offset_ = last_segment_->write_frame(offset, frame_);
+  end_file_.record_frame(frame_.frame_number());
+  if (offset == 0) end_file_.sync_data();  // A missing segment then shows after a power loss too.
   index_frame(frame_, last_segment_->get_name(), offset);
   if (frame_.is_reset()) truncate_prefix(0);
 

@@ -10,6 +10,7 @@
 
 #include "raft/log_store.h"
 #include "storage/io/worker_thread.h"
+#include "storage/log/log_end_file.h"
 #include "storage/log/segment.h"
 #include "storage/log/segment_pool.h"
 #include "storage/log/segmented_log_store.h"
@@ -22,7 +23,8 @@ namespace interlock::storage {
 // second thread, so a read never sees a file that is being reused.
 class LogFiles {
  public:
-  // Reads the log in `directory` into `recovered`, and makes it durable.
+  // Reads the log in `directory` into `recovered`, and makes it durable. It changes no file of a
+  // log that it refuses.
   LogFiles(std::filesystem::path directory, const LogStoreOptions& options,
            raft::RecoveredLog& recovered);
 
@@ -49,6 +51,8 @@ class LogFiles {
 
   // Returns the offset of the segment's last frame, or 0 if it has none.
   std::uint64_t recover_segment(SegmentName name, raft::RecoveredLog& recovered);
+  // Throws unless the recovered frames include every one that was acknowledged.
+  void check_log_end() const;
   void index_frame(const proto::LogFrame& frame, SegmentName segment, std::uint64_t offset);
   std::optional<FrameLocation> find_frame(LogIndex index);
   void start_segment();
@@ -59,6 +63,7 @@ class LogFiles {
   const std::filesystem::path directory_;
   const LogStoreOptions options_;
   SegmentPool pool_;
+  LogEndFile end_file_;
 
   std::deque<SegmentName> segment_names_;
   std::optional<Segment> last_segment_;

@@ -1,5 +1,6 @@
 #include "storage/log/segmented_log_store.h"
 
+#include <algorithm>
 #include <chrono>
 #include <mutex>
 #include <optional>
@@ -109,10 +110,20 @@ std::unique_ptr<raft::LogStore> open_log_store(const std::filesystem::path& dire
   return std::make_unique<SegmentedLogStore>(directory, options, std::move(post));
 }
 
-void create_initialized_log(const std::filesystem::path& directory) {
+bool has_log_files(const std::filesystem::path& directory) {
+  return std::filesystem::exists(directory) &&
+         std::ranges::any_of(std::filesystem::directory_iterator(directory),
+                             [&](const std::filesystem::path& path) {
+                               return path == LogEndFile::get_path(directory) ||
+                                      SegmentName::parse_path(path).has_value();
+                             });
+}
+
+void create_initialized_log(const std::filesystem::path& directory, LogIndex next_index) {
   create_durable_directory(directory);
   raft::RecoveredLog recovered;
   LogFiles files(directory, {}, recovered);
+  files.add_reset(next_index);
   files.add_write({.hard_state = raft::HardState{.is_initialized = true}});
   files.sync_changes();
 }

@@ -5,6 +5,7 @@
 #include <rocksdb/concurrent_task_limiter.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
+#include <rocksdb/env.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
 #include <rocksdb/perf_context.h>
@@ -15,6 +16,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <cstdarg>
 #include <optional>
 
 #include "kv/query_meter.h"
@@ -53,8 +55,14 @@ std::string find_middle_key(const kv::KeyRange& range) {
   return middle;
 }
 
-bool overlaps(const kv::KeyRange& range, std::string_view begin, std::string_view end) {
-  return range.contains(begin) || (begin < range.begin && range.begin < end);
+std::vector<kv::KeyRange> select_overlapping_ranges(const std::vector<kv::KeyRange>& ranges,
+                                                    std::string_view begin, std::string_view end) {
+  std::vector<kv::KeyRange> selected;
+  for (const kv::KeyRange& range : ranges) {
+    if (range.contains(begin) || (begin < range.begin && range.begin < end))
+      selected.push_back(range);
+  }
+  return selected;
 }
 
 // Moves `iterator` on in `order`, until its key is in none of `ranges`. Returns false at the end.
@@ -78,8 +86,8 @@ bool skip_ranges(rocksdb::Iterator& iterator, const std::vector<kv::KeyRange>& r
 StorageError convert_status(const rocksdb::Status& status, const std::filesystem::path& path) {
   const std::string cause = fmt::format("RocksDB in \"{}\": {}", path.native(), status.ToString());
   if (status.IsNoSpace()) return make_disk_full_error(cause);
-  const bool is_corrupt =
-      status.IsCorruption() || status.IsPathNotFound() || status.IsInvalidArgument();
+  const bool is_corrupt = status.IsCorruption() || status.IsPathNotFound() || status.IsNotFound() ||
+                          status.IsInvalidArgument();
   return is_corrupt ? make_corruption_error(cause) : make_io_error(cause);
 }
 
@@ -100,6 +108,14 @@ class FailureListener final : public rocksdb::EventListener {
  private:
   std::filesystem::path path_;
   FailureHandler on_failure_;
+};
+
+// RocksDB's own logger writes again after a failed write, which fails an assertion in Debian's
+// build. Every failure that matters also arrives as a status, or at FailureListener.
+class NullLogger final : public rocksdb::Logger {
+ public:
+  void Logv(const char*, va_list) override {}
+  void Logv(rocksdb::InfoLogLevel, const char*, va_list) override {}
 };
 
 // journal/row_store.md has the measurements behind these values.
@@ -134,9 +150,7 @@ rocksdb::Options make_options(std::size_t block_cache_bytes) {
   options.bytes_per_sync = std::uint64_t{1} << 20;  // Keeps the log's fdatasync queue short.
   options.allow_fallocate = false;
   options.max_manifest_file_size = std::uint64_t{16} << 20;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.max_log_file_size = std::size_t{4} << 20;
-  options.keep_log_file_num = 2;
+  options.info_log = std::make_shared<NullLogger>();
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   return options;
@@ -269,7 +283,10 @@ class Ingestion {
 
   void start_file(std::string_view first_key) {
     if (!file_paths_.empty()) finish_file();
-    file_paths_.push_back(path_ / "ingest" / fmt::format("{}.sst", file_paths_.size()));
+    // RocksDB ignores a failure to unlink an ingested file, so a used name may still refer to a
+    // live file, which Open() would truncate. Database() removes such names.
+    static std::atomic<std::uint64_t> next_file_number = 0;
+    file_paths_.push_back(path_ / "ingest" / fmt::format("{}.sst", next_file_number++));
     check_status(writer_.Open(file_paths_.back()), path_);
     const bool has_one_key_space = is_bulk_ && file_paths_.size() <= max_key_space_file_count;
     key_prefix_ = first_key.substr(0, has_one_key_space ? kv::key_space_size : 0);
@@ -291,6 +308,27 @@ void verify_table_file(const std::filesystem::path& path) {
                path.parent_path());
 }
 
+// RocksDB takes a truncated MANIFEST for a torn write, and opens an older state with no error.
+// Unless it is read-only, it then deletes the files of the later states.
+std::set<std::string> verify_database(const std::filesystem::path& path,
+                                      std::uint64_t min_sequence_number) {
+  rocksdb::Options options = make_options(0);
+  options.max_open_files = 20;  // Otherwise it loads the index and the filter of every file.
+  rocksdb::DB* opened = nullptr;
+  check_status(rocksdb::DB::OpenForReadOnly(options, path, &opened), path);
+  const std::unique_ptr<rocksdb::DB> database(opened);
+  if (database->GetLatestSequenceNumber() < min_sequence_number) {
+    throw make_corruption_error(
+        fmt::format("RocksDB in \"{}\" has sequence_number={}, but its checkpoint requires {}",
+                    path.native(), database->GetLatestSequenceNumber(), min_sequence_number));
+  }
+  std::vector<rocksdb::LiveFileMetaData> files;
+  database->GetLiveFilesMetaData(&files);
+  std::set<std::string> file_names;
+  for (const rocksdb::LiveFileMetaData& file : files) file_names.insert(file.relative_filename);
+  return file_names;
+}
+
 // While a snapshot with sequence number 0 exists, a compaction of RocksDB 7.8 drops the rows that
 // have that number. Such a database has never finished a flush, so it counts as empty.
 DatabaseSnapshot::DatabaseSnapshot(rocksdb::DB& rocksdb)
@@ -303,21 +341,17 @@ DatabaseSnapshot::~DatabaseSnapshot() {
   if (snapshot_ != nullptr) rocksdb_.ReleaseSnapshot(snapshot_);
 }
 
-bool DatabaseSnapshot::has_lost_rows(std::string_view begin, std::string_view end) const {
-  if (!has_erased_ranges_) return false;
+std::vector<kv::KeyRange> DatabaseSnapshot::find_erased_ranges(std::string_view begin,
+                                                               std::string_view end) const {
+  if (!has_erased_ranges_) return {};
   const std::lock_guard lock(mutex_);
-  return std::ranges::any_of(
-      erased_ranges_, [&](const kv::KeyRange& range) { return overlaps(range, begin, end); });
+  return select_overlapping_ranges(erased_ranges_, begin, end);
 }
 
 std::vector<kv::KeyRange> DatabaseSnapshot::find_empty_ranges(std::string_view begin,
                                                               std::string_view end) const {
-  std::vector<kv::KeyRange> ranges;
   const std::lock_guard lock(mutex_);
-  for (const kv::KeyRange& range : empty_ranges_) {
-    if (overlaps(range, begin, end)) ranges.push_back(range);
-  }
-  return ranges;
+  return select_overlapping_ranges(empty_ranges_, begin, end);
 }
 
 Database::Database(std::filesystem::path path, OpenMode mode, std::size_t block_cache_bytes,
@@ -494,14 +528,6 @@ void Database::write_runs(const RunList& runs, bool is_bulk) {
     check_status(rocksdb_->Delete(options, ""), path_);
     check_status(rocksdb_->Flush(rocksdb::FlushOptions()), path_);
   }
-  renew_snapshot();
-}
-
-void Database::load_rows(std::string_view batch) {
-  if (get_sequence_number() == 0) write_runs({}, /*is_bulk=*/false);  // See DatabaseSnapshot().
-  Ingestion ingestion(*rocksdb_, path_, /*is_bulk=*/true);
-  kv::visit_writes(batch, [&](const kv::Write& write) { ingestion.add_write(write); });
-  ingestion.ingest_files([this](const kv::KeyRange& range) { hide_from_snapshots(range); });
   renew_snapshot();
 }
 

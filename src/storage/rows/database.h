@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <stop_token>
 #include <string>
 #include <string_view>
@@ -29,15 +30,20 @@ inline constexpr std::size_t min_compacted_tombstone_count = 256;
 // Reads every block of the SST file at `path`. Throws Error on a checksum mismatch.
 void verify_table_file(const std::filesystem::path& path);
 
+// Returns the names of the SST files that the MANIFEST of the database at `path` lists. Throws
+// Error unless the database opens with at least `min_sequence_number`. Changes no file.
+std::set<std::string> verify_database(const std::filesystem::path& path,
+                                      std::uint64_t min_sequence_number);
+
 // A database's rows between two flushes. It must be destroyed before its Database. Thread-safe.
 class DatabaseSnapshot {
  public:
   explicit DatabaseSnapshot(rocksdb::DB& rocksdb);
   ~DatabaseSnapshot();
 
-  // True if a later flush has erased a range that has `begin`, or overlaps [begin, end). That
-  // removes files, which a RocksDB snapshot does not prevent, so ask after reading.
-  bool has_lost_rows(std::string_view begin, std::string_view end) const;
+  // Returns the ranges that later flushes have erased, and that have `begin` or overlap [begin,
+  // end). Erasing removes files, which a RocksDB snapshot does not prevent, so ask after reading.
+  std::vector<kv::KeyRange> find_erased_ranges(std::string_view begin, std::string_view end) const;
 
  private:
   friend class Database;
@@ -86,8 +92,6 @@ class Database {
   // Applies `runs` durably. With `is_bulk`, each key space gets its own files, which can then enter
   // the last level without a compaction.
   void write_runs(const RunList& runs, bool is_bulk);
-  // Adds the write `batch`, which has only puts in key order.
-  void load_rows(std::string_view batch);
 
   // Compacts the range with the most tombstones for its rows, if that is worth it, and returns
   // whether it did. For one thread, which need not be that of the other methods.

@@ -198,21 +198,6 @@ void LayerStack::flush_idle_tombstones() {
   previous_erase_count_ = erase_count_;
 }
 
-std::string LayerStack::select_known_keys(std::string_view batch) const {
-  const std::shared_ptr<const Version> version = get_version();
-  std::string selected;
-  kv::visit_writes(batch, [&](const kv::Write& write) {
-    Lookup lookup(write.key);
-    for (const auto& layer : version->layers) {
-      std::shared_lock lock(mutex_, std::defer_lock);
-      if (layer == version->layers.front()) lock.lock();
-      layer->find_rows({&lookup, 1});
-    }
-    if (lookup.is_resolved) kv::append_write(selected, write);
-  });
-  return selected;
-}
-
 bool LayerStack::is_overloaded() const {
   std::size_t backlog_bytes = 0;
   const std::shared_lock lock(mutex_);

@@ -55,9 +55,6 @@ class LayerStack {
   void flush_idle_tombstones();
   // As apply_writes(), in constant time.
   void apply_as_layer(std::shared_ptr<const std::string> batch, bool is_flush_urgent = false);
-  // Returns the writes of `batch` whose keys some layer knows. Only on the thread of
-  // apply_writes().
-  std::string select_known_keys(std::string_view batch) const;
   bool is_overloaded() const;
   bool is_buffer_half_full() const;
   const kv::WriteTracker& get_write_tracker() const { return write_tracker_; }

@@ -118,10 +118,21 @@ class PinnedLayers final : public kv::PinnedRows {
     return lookup.row;
   }
 
+  // True if an erasure before the pin covers `range`. Reads then ignore the database's rows in it.
+  bool has_pinned_erasure(const kv::KeyRange& range) const {
+    return std::ranges::any_of(get_runs(), [&](const auto& run) {
+      return std::ranges::any_of(run->erased_ranges, [&](const kv::KeyRange& erased) {
+        return erased.begin <= range.begin && range.end <= erased.end;
+      });
+    });
+  }
+
   void check_not_erased(std::string_view begin, std::string_view end) const {
-    if (!snapshot_->has_lost_rows(begin, end)) return;
-    throw Error(error_code::serialization_failure,
-                "a table or an index was truncated or dropped after the transaction's snapshot");
+    for (const kv::KeyRange& range : snapshot_->find_erased_ranges(begin, end)) {
+      if (has_pinned_erasure(range)) continue;
+      throw Error(error_code::serialization_failure,
+                  "a table or an index was truncated or dropped after the transaction's snapshot");
+    }
   }
 
   LayerStack& stack_;

@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 
 #include <future>
+#include <optional>
+#include <set>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -31,6 +34,8 @@ fs::path get_database_path(const fs::path& directory, std::uint64_t database_num
 
 proto::RowStoreManifest read_manifest(const fs::path& directory) {
   const fs::path path = directory / manifest_name;
+  if (!fs::exists(path))
+    throw make_corruption_error(fmt::format("\"{}\" is missing", path.native()));
   proto::RowStoreManifest manifest;
   decode_checksummed(read_file(path), fmt::format("\"{}\"", path.native()), manifest);
   return manifest;
@@ -51,6 +56,10 @@ kv::Checkpoint take_checkpoint(proto::RowStoreManifest& manifest) {
   return {manifest.index(), manifest.term(), std::move(*manifest.mutable_state())};
 }
 
+bool has_store(const fs::path& directory) {
+  return fs::exists(directory) && !fs::is_empty(directory);
+}
+
 // Creates the store under another name, so that a directory without a manifest is always corrupt.
 void create_store(const fs::path& directory) {
   const fs::path temporary = directory.native() + ".tmp";
@@ -62,6 +71,19 @@ void create_store(const fs::path& directory) {
   write_manifest(temporary, 1, {}, 0);
   fs::rename(temporary, directory);
   sync_directory(directory / "..");
+}
+
+// A running database never reads its MANIFEST, and copies it unverified. So the sender opens the
+// copy as its receiver will. The directory's reader verifies the contents of the SST files.
+void verify_snapshot(const fs::path& directory) {
+  const std::set<std::string> file_names =
+      verify_database(directory, read_manifest(directory).sequence_number());
+  for (const fs::path& path : fs::directory_iterator(directory)) {
+    if (path.extension() == ".sst" && !file_names.contains(path.filename())) {
+      throw make_corruption_error(
+          fmt::format("RocksDB's MANIFEST lacks the live file \"{}\"", path.native()));
+    }
+  }
 }
 
 class RocksdbRowStore final : public kv::RowStore {
@@ -135,17 +157,6 @@ class RocksdbRowStore final : public kv::RowStore {
   void apply_shared_writes(const std::shared_ptr<const std::string>& batch) override {
     layers_.apply_as_layer(batch);
   }
-  // Merged with other writes, the rows would overlap older files, and be compacted many times.
-  // So they enter the database directly, and only those that a layer would hide go through it too.
-  void load_rows(std::string batch, const std::function<void()>& on_loaded) override {
-    if (std::string hidden = layers_.select_known_keys(batch); !hidden.empty()) {
-      layers_.apply_writes(std::move(hidden));
-    }
-    flush_thread_.add_task([this, batch = std::move(batch), on_loaded] {
-      layers_.get_version()->database->load_rows(batch);
-      scope_.create_post_function()(on_loaded);
-    });
-  }
   bool is_overloaded() const override { return layers_.is_overloaded(); }
   kv::Checkpoint get_checkpoint() const override { return checkpoint_; }
 
@@ -175,7 +186,10 @@ class RocksdbRowStore final : public kv::RowStore {
   std::unique_ptr<kv::SnapshotReader> create_snapshot(kv::Checkpoint checkpoint) override {
     const fs::path path = directory_ / fmt::format("snapshot-{}", next_directory_number_++);
     const auto on_copied = std::make_shared<std::promise<void>>();
-    transfer_thread_.add_task([copied = on_copied->get_future().share()] { copied.wait(); });
+    transfer_thread_.add_task([path, copied = on_copied->get_future().share()] {
+      copied.wait();
+      verify_snapshot(path);
+    });
     flush_thread_.add_task([this, path, on_copied, version = layers_.seal_version(),
                             checkpoint = std::move(checkpoint)]() mutable {
       checkpoint.encode_state();
@@ -222,19 +236,13 @@ class RocksdbRowStore final : public kv::RowStore {
     return row_count;
   }
 
-  // RocksDB takes a truncated MANIFEST for a torn write, and opens an older state with no error.
   std::shared_ptr<Database> open_database(std::uint64_t number,
                                           std::uint64_t min_sequence_number) const {
     const fs::path path = get_database_path(directory_, number);
-    auto database = std::make_shared<Database>(path, Database::OpenMode::open_existing,
-                                               options_.memory_bytes / block_cache_divisor,
-                                               options_.on_derived_failure);
-    if (database->get_sequence_number() < min_sequence_number) {
-      throw make_corruption_error(
-          fmt::format("RocksDB in \"{}\" has sequence_number={}, but its checkpoint requires {}",
-                      path.native(), database->get_sequence_number(), min_sequence_number));
-    }
-    return database;
+    verify_database(path, min_sequence_number);
+    return std::make_shared<Database>(path, Database::OpenMode::open_existing,
+                                      options_.memory_bytes / block_cache_divisor,
+                                      options_.on_derived_failure);
   }
 
   // Runs on the flush thread. Returns the part that belongs on the replica thread.
@@ -292,19 +300,27 @@ class RocksdbRowStore final : public kv::RowStore {
 
 std::unique_ptr<kv::RowStore> open_row_store(const fs::path& directory,
                                              const RowStoreOptions& options, PostFunction post) {
-  if (!fs::exists(directory) || fs::is_empty(directory)) create_store(directory);
-  if (!fs::exists(directory / manifest_name)) {
-    throw make_corruption_error(
-        fmt::format("\"{}\" is missing", (directory / manifest_name).native()));
-  }
+  if (!has_store(directory)) create_store(directory);
   proto::RowStoreManifest manifest = read_manifest(directory);
-  // Snapshots in transfer, and a replaced database, do not survive a restart.
+  // The previous process may have left the manifest's new name only in the page cache.
+  sync_directory(directory);
   const fs::path database_path = get_database_path(directory, manifest.database_number());
+  auto store =
+      std::make_unique<RocksdbRowStore>(directory, options, std::move(post), std::move(manifest));
+  // Snapshots in transfer, and a replaced database, are obsolete once the current one has opened.
   for (const fs::path& path : std::vector<fs::path>(fs::directory_iterator(directory), {})) {
-    if (path != database_path && path.filename() != manifest_name) fs::remove_all(path);
+    const std::string name = path.filename();
+    if (path != database_path && (name.starts_with("database-") || name.starts_with("snapshot-"))) {
+      fs::remove_all(path);
+    }
   }
-  return std::make_unique<RocksdbRowStore>(directory, options, std::move(post),
-                                           std::move(manifest));
+  return store;
+}
+
+std::optional<kv::Checkpoint> read_checkpoint(const fs::path& directory) {
+  if (!has_store(directory)) return std::nullopt;
+  proto::RowStoreManifest manifest = read_manifest(directory);
+  return take_checkpoint(manifest);
 }
 
 }  // namespace interlock::storage

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <filesystem>
 #include <memory>
+#include <optional>
 
 #include "kv/row_store.h"
 #include "storage/io/failure.h"
@@ -27,5 +28,9 @@ struct RowStoreOptions {
 // thread, or after that thread has ended; its snapshot readers and writers are destroyed first.
 std::unique_ptr<kv::RowStore> open_row_store(const std::filesystem::path& directory,
                                              const RowStoreOptions& options, PostFunction post);
+
+// Returns the checkpoint of the store in `directory`, or nullopt if there is no store. Changes no
+// file. Throws Error.
+std::optional<kv::Checkpoint> read_checkpoint(const std::filesystem::path& directory);
 
 }  // namespace interlock::storage

@@ -34,9 +34,9 @@ HashedKey::HashedKey(std::string_view bytes)
 
 WriteBuffer::WriteBuffer(std::size_t capacity)
     : capacity_(capacity),
-      arena_(std::make_unique_for_overwrite<char[]>(capacity)),
-      cache_offset_(capacity) {
-  CHECK(capacity < absent_row_size);
+      arena_(std::make_unique_for_overwrite<char[]>(capacity + gap_bytes)),
+      cache_offset_(capacity + gap_bytes) {
+  CHECK(cache_offset_ < absent_row_size);
   shards_.fill(Shard(0, SlotHash(), SlotEqual{arena_.get()}));
 }
 

@@ -27,7 +27,7 @@ class WriteBuffer final : public Layer {
  public:
   explicit WriteBuffer(std::size_t capacity);
 
-  std::size_t get_free_bytes() const { return cache_offset_ - written_bytes_; }
+  std::size_t get_free_bytes() const { return cache_offset_ - written_bytes_ - gap_bytes; }
 
   std::size_t get_written_bytes() const { return written_bytes_; }
   // True if `key` was written after get_written_bytes() returned `offset`. Excluded as find_rows().
@@ -53,6 +53,9 @@ class WriteBuffer final : public Layer {
 
  private:
   static constexpr std::uint32_t absent_row_size = UINT32_MAX;
+  // A row's offset tells whether it was written or cached. The empty value of a last write is at
+  // written_bytes_, so cached rows must stay strictly above that.
+  static constexpr std::size_t gap_bytes = 1;
 
   // Holds the hash, so that growing the index does not read the arena.
   struct Slot {

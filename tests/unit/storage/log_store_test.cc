@@ -143,8 +143,11 @@ TEST_F(LogStoreTest, DiscardsLastFrameWhicheverSectorIsTorn) {
   write_small_frames(2);
   for (std::size_t torn_sector = 2; torn_sector < 6; ++torn_sector) {
     reopen_store();
+    // A torn frame was never synced, so the end file has not recorded it.
+    const std::string end_file = read_file(directory / "end");
     append_entry(3, std::string(3 * sector_bytes + 100, 'x'));
     store.reset();
+    replace_file(directory / "end", end_file);
     File(list_segments()[0], O_WRONLY)
         .write_at(torn_sector * sector_bytes, std::string(sector_bytes, '\0'));
     EXPECT_EQ(reopen_store().terms.size(), 2);
@@ -173,6 +176,32 @@ TEST_F(LogStoreTest, ReportsMissingSegment) {
   write_small_frames(30);
   std::filesystem::remove(list_segments().at(1));
   EXPECT_THAT(get_error_message([&] { reopen_store(); }), HasSubstr("empty one"));
+}
+
+TEST_F(LogStoreTest, ReportsEveryLostSuffixOfDurableFrames) {
+  write_small_frames(12);  // The second segment has 4 frames.
+  const std::filesystem::path path = list_segments().at(1);
+  const std::string intact = read_file(path);
+  for (std::size_t size = 0; size < 4 * sector_bytes; size += sector_bytes) {
+    for (const std::size_t zero_count : {std::size_t{0}, intact.size() - size}) {
+      replace_file(path, intact.substr(0, size) + std::string(zero_count, '\0'));
+      EXPECT_THAT(get_error_message([&] { reopen_store(); }), HasSubstr("had frame_number=12"));
+    }
+  }
+  std::filesystem::remove(path);
+  EXPECT_THAT(get_error_message([&] { reopen_store(); }), HasSubstr("had frame_number=12"));
+  replace_file(path, intact);
+  EXPECT_EQ(reopen_store().terms.size(), 12);
+}
+
+TEST_F(LogStoreTest, EndFileMayBeTornButNotMissing) {
+  write_small_frames(3);
+  for (const std::size_t offset : {std::size_t{0}, sector_bytes}) {
+    File(directory / "end", O_WRONLY).write_at(offset, "torn");
+    EXPECT_EQ(reopen_store().terms.size(), 3);
+  }
+  std::filesystem::remove(directory / "end");
+  EXPECT_THAT(get_error_message([&] { reopen_store(); }), HasSubstr("may be incomplete"));
 }
 
 TEST_F(LogStoreTest, CorruptionAfterOpeningStopsProcess) {

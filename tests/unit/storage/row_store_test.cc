@@ -210,6 +210,66 @@ TEST_F(RowStoreTest, PinnedRowsRefuseARangeThatWasErased) {
   EXPECT_EQ(scan_rows(*pinned, {make_key(1000), make_key(2000)}).size(), 1000);
 }
 
+TEST_F(RowStoreTest, PinnedRowsMatchModelAcrossErasedRanges) {
+  constexpr std::uint64_t key_count = 3000;
+  using Model = std::map<std::string, std::string>;
+  struct Pin {
+    std::shared_ptr<const kv::PinnedRows> rows;
+    Model expected;
+    int step = 0;
+  };
+  Random random(1);
+  Model current;
+  const auto store = open_store();
+  std::vector<Pin> pins(4);
+  int erasure_step = 0;
+  for (int step = 1; step <= 1500; ++step) {
+    const std::uint64_t first = random.draw_below(key_count / 100) * 100;
+    const std::uint64_t count = 1 + random.draw_below(random.draw_chance(0.2) ? 600 : 10);
+    std::string batch;
+    if (random.draw_chance(0.5)) {
+      const std::string row(random.draw_below(100), static_cast<char>(step));
+      batch = make_puts(first, count, row);
+      for (std::uint64_t number = first; number < first + count; ++number)
+        current[make_key(number)] = row;
+    } else {
+      current.erase(current.lower_bound(make_key(first)),
+                    current.lower_bound(make_key(first + count)));
+      if (random.draw_chance(0.05)) {
+        kv::append_write(batch,
+                         {kv::WriteKind::erase_range, make_key(first), make_key(first + count)});
+        erasure_step = step;
+      } else {
+        for (std::uint64_t number = first; number < first + count; ++number) {
+          kv::append_write(batch, {kv::WriteKind::erase, make_key(number)});
+        }
+      }
+    }
+    random.draw_chance(0.05) ? store->apply_shared_writes(std::make_shared<std::string>(batch))
+                             : store->apply_writes(batch);
+    Pin& pin = pins[random.draw_below(pins.size())];
+    if (!pin.rows || erasure_step == step || random.draw_chance(0.1))
+      pin = {store->pin_rows(), current, step};
+    if (random.draw_chance(0.03)) save_checkpoint(*store, step);
+
+    const std::uint64_t begin = random.draw_below(key_count / 100) * 100;
+    const kv::KeyRange range{make_key(begin), make_key(begin + 500)};
+    const Rows expected(pin.expected.lower_bound(range.begin), pin.expected.lower_bound(range.end));
+    try {
+      ASSERT_TRUE(scan_rows(*pin.rows, range) == expected) << "step=" << step;
+      ASSERT_TRUE(scan_rows(*pin.rows, range, kv::ScanOrder::descending) ==
+                  Rows(expected.rbegin(), expected.rend()))
+          << "step=" << step;
+      std::string row;
+      const bool is_present = pin.rows->read_row(range.begin, row);
+      ASSERT_EQ(is_present, pin.expected.contains(range.begin)) << "step=" << step;
+      ASSERT_TRUE(!is_present || row == pin.expected.at(range.begin)) << "step=" << step;
+    } catch (const Error&) {
+      ASSERT_GT(erasure_step, pin.step) << "only a later erasure may fail a read, step=" << step;
+    }
+  }
+}
+
 TEST_F(RowStoreTest, LoadedRowsReplaceEarlierWritesButNotLaterOnes) {
   auto store = open_store();
   store->apply_writes(make_puts(0, 1, "flushed"));
@@ -219,10 +279,8 @@ TEST_F(RowStoreTest, LoadedRowsReplaceEarlierWritesButNotLaterOnes) {
   store->apply_writes(batch);
   std::string row;
   EXPECT_FALSE(store->read_row(make_key(3), row));  // Caches its absence.
-  wait_for_callback([&](const auto& on_done) {
-    store->load_rows(make_puts(0, 6, "loaded"), on_done);
-    store->apply_writes(make_puts(5, 1, "later"));
-  });
+  store->apply_shared_writes(std::make_shared<std::string>(make_puts(0, 6, "loaded")));
+  store->apply_writes(make_puts(5, 1, "later"));
   for (const LogIndex index : {2, 3}) {
     const Rows rows = scan_rows(*store->pin_rows(), all_keys);
     ASSERT_EQ(rows.size(), 6);
@@ -240,8 +298,8 @@ TEST_F(RowStoreTest, FailureOfDerivedRowsDoesNotStopTheProcess) {
   const auto store = open_row_store(
       directory / "rows", {.on_derived_failure = [&](const std::exception&) { ++failure_count; }},
       get_post_function());
-  wait_for_callback(
-      [&](const auto& on_done) { store->load_rows(make_puts(0, 900, "row"), on_done); });
+  store->apply_writes(make_puts(0, 900, std::string(1000, 'x')));  // Too large to stay cached.
+  save_checkpoint(*store, 1);
   for (const auto& entry : std::filesystem::directory_iterator(directory / "rows/database-1")) {
     if (entry.path().extension() == ".sst") std::filesystem::resize_file(entry, 0);
   }
@@ -543,9 +601,12 @@ TEST_F(RowStoreTest, RefusesDatabaseThatIsOlderThanItsCheckpoint) {
   store->apply_writes(make_puts(10, 20, "row"));
   save_checkpoint(*store, 2);
   store.reset();
+  const std::string intact_manifest = read_file(manifest);
   std::filesystem::resize_file(manifest, manifest_size);
   EXPECT_THAT(get_error_message([&] { open_store(); }),
               testing::HasSubstr("but its checkpoint requires"));
+  replace_file(manifest, intact_manifest);
+  EXPECT_EQ(scan_rows(*open_store(), all_keys).size(), 30);
 }
 
 TEST_F(RowStoreTest, RefusesCorruptOrMissingCheckpoint) {

@@ -38,5 +38,28 @@ TEST(WriteBufferTest, MergingKeepsTheNewestWritesInFewRuns) {
   EXPECT_TRUE(rows == expected_rows);
 }
 
+TEST(WriteBufferTest, CachedRowThatFillsTheBufferIsNotAWrite) {
+  for (const kv::WriteKind last_kind : {kv::WriteKind::erase, kv::WriteKind::put}) {
+    WriteBuffer buffer(200);
+    const auto apply_write = [&](const kv::Write& write) {
+      std::string batch;
+      kv::append_write(batch, write);
+      kv::visit_writes(batch,
+                       [&](const kv::Write& parsed) { buffer.append_batch(batch, {&parsed, 1}); });
+    };
+    apply_write({kv::WriteKind::put, "written", "other row"});
+    const std::size_t offset = buffer.get_written_bytes();
+    apply_write({last_kind, "written", ""});
+    Lookup lookup("cached");
+    const std::string row(buffer.get_free_bytes() - lookup.key.key.size(), 'x');
+    buffer.cache_row(lookup.key, row);
+
+    EXPECT_FALSE(buffer.has_write_after(lookup.key, offset));
+    EXPECT_TRUE(buffer.has_write_after(HashedKey("written"), offset));
+    EXPECT_TRUE(buffer.find_earlier_row(lookup, offset));
+    EXPECT_EQ(lookup.row, row);
+  }
+}
+
 }  // namespace
 }  // namespace interlock::storage

@@ -1,0 +1,1 @@
+interlock_add_test(mirror interlock_site interlock_storage interlock_support)
