@@ -13,6 +13,32 @@ constexpr auto unsupported_type_names = std::to_array<std::string_view>(
     {"bit", "cidr", "inet", "money", "point", "record", "daterange", "int4range", "int8range",
      "numrange", "tsrange", "tstzrange", "timetz", "tsvector", "varbit", "xml"});
 
+// Returns those of `columns` that the text can see, for the relation at `key` of its bindings.
+// `columns` are indexed by position, and the hidden ones have no name.
+std::vector<ScopeColumn> list_bound_columns(const BindContext& context, const std::string& key,
+                                            std::vector<ScopeColumn> columns) {
+  std::vector<ScopeColumn> visible;
+  if (const NameBindings* stored = context.stored_bindings;
+      stored != nullptr && stored->relations.contains(key)) {
+    for (const auto& [position, name] : stored->relations.at(key).columns) {
+      if (position >= columns.size() || columns[position].name.empty())
+        throw_error(error_code::undefined_column, "column \"{}\" does not exist", name);
+      visible.push_back({name, std::move(columns[position].value), nullptr, position});
+    }
+    return visible;
+  }
+  for (std::uint32_t position = 0; position < columns.size(); ++position) {
+    if (columns[position].name.empty()) continue;
+    ScopeColumn& column = visible.emplace_back(std::move(columns[position]));
+    column.position = position;
+    if (context.recorded_bindings == nullptr) continue;
+    column.record_use = [bindings = context.recorded_bindings, key, name = column.name, position] {
+      bindings->relations[key].columns[position] = name;
+    };
+  }
+  return visible;
+}
+
 }  // namespace
 
 void BindBudget::count_statement() {
@@ -61,6 +87,7 @@ BindContext BindContext::make_nested(std::string_view description,
   context.enclosing_objects.emplace_back(description);
   context.stored_bindings = bindings;
   context.definer_role = context.relation_role = definer_role;
+  context.search_path_setting = search_path_setting;
   context.routine_search_path = routine_search_path;
   if (bindings != nullptr && !bindings->time_zone.empty()) {
     context.literal_environment = {find_time_zone(bindings->time_zone).value_or(TimeZone()),
@@ -79,31 +106,33 @@ const VirtualTable* BindContext::find_virtual_table(const PgQuery__RangeVar& rel
   return system_objects.find_table(relation.schemaname, relation.relname);
 }
 
+void BindContext::set_search_path(std::string setting) {
+  const RoleSchemas& schemas = catalog.get_role_schemas();
+  routine_search_path = catalog.resolve_search_path(
+      setting, definer_role == bootstrap_role ? schemas.administrator : definer_role.value_or(schemas.current_role));
+  search_path_setting = std::move(setting);
+}
+
 const SearchPath& BindContext::get_search_path() const {
   if (stored_bindings != nullptr) return stored_bindings->search_path;
   return routine_search_path ? *routine_search_path : catalog.get_search_path();
 }
 
+std::string BindContext::resolve_name(NameKind kind, QualifiedName name) const {
+  std::string stored_name = stored_bindings != nullptr
+                                ? catalog.resolve_bound_name(kind, name, *stored_bindings)
+                                : catalog.resolve_name(kind, name, get_search_path());
+  if (kind == NameKind::relation && recorded_bindings != nullptr && catalog.has_object(kind, stored_name))
+    recorded_bindings->relations[get_binding_key(name, get_search_path())].current_name = stored_name;
+  return stored_name;
+}
+
 std::string BindContext::resolve_relation(const PgQuery__RangeVar& relation) const {
-  const std::string key = get_binding_key(relation, get_search_path());
-  if (stored_bindings != nullptr) return stored_bindings->relations.at(key).current_name;
-  std::string name = catalog.resolve_name(NameKind::relation, get_qualified_name(relation));
-  if (recorded_bindings != nullptr) recorded_bindings->relations[key].current_name = name;
-  return name;
+  return resolve_name(NameKind::relation, get_qualified_name(relation));
 }
 
 std::shared_ptr<const Routine> BindContext::find_routine(NodeList name) const {
-  const QualifiedName qualified = get_qualified_name(name);
-  // A routine that was created later must not hide the one that stored text uses.
-  for (std::size_t index = 0;
-       stored_bindings != nullptr && qualified.schema.empty() && index < get_search_path().size();
-       ++index) {
-    const std::string candidate =
-        catalog.resolve_name(NameKind::routine, {get_search_path()[index], qualified.name});
-    if (stored_bindings->routines.contains(candidate)) return catalog.find_routine(candidate);
-  }
-  return catalog.find_routine(
-      catalog.resolve_name(NameKind::routine, qualified, get_search_path()));
+  return catalog.find_routine(resolve_name(NameKind::routine, get_qualified_name(name)));
 }
 
 std::shared_ptr<const UserType> BindContext::find_user_type(
@@ -111,7 +140,7 @@ std::shared_ptr<const UserType> BindContext::find_user_type(
   if (type_name.pct_type != 0) return nullptr;
   const QualifiedName name = get_qualified_name({type_name.names, type_name.n_names});
   if (name.schema.empty() && find_type_by_name(name.name)) return nullptr;
-  auto type = catalog.find_type(catalog.resolve_name(NameKind::type, name, get_search_path()));
+  auto type = catalog.find_type(resolve_name(NameKind::type, name));
   if (type == nullptr) return nullptr;
   if (type_name.n_typmods != 0)
     throw_error(error_code::syntax_error, "type modifier is not allowed for type \"{}\"",
@@ -152,24 +181,21 @@ std::shared_ptr<const View> BindContext::find_view(const PgQuery__RangeVar& rela
 
 ScopeRange BindContext::make_range(const PgQuery__RangeVar& relation,
                                    std::vector<ScopeColumn> columns) const {
-  const std::string key = get_binding_key(relation, get_search_path());
-  ScopeRange range{relation.alias != nullptr ? relation.alias->aliasname : relation.relname};
-  if (stored_bindings != nullptr) {
-    for (const auto& [position, name] : stored_bindings->relations.at(key).columns) {
-      range.columns.push_back({name, std::move(columns[position].value), nullptr, position});
-    }
-    return range;
+  return {relation.alias != nullptr ? relation.alias->aliasname : relation.relname,
+          list_bound_columns(*this, get_binding_key(relation, get_search_path()), std::move(columns))};
+}
+
+std::vector<ScopeColumn> BindContext::list_result_columns(const BoundQuery& call) const {
+  const std::shared_ptr<const Table> table = catalog.find_table(call.row_relation);
+  std::vector<ScopeColumn> columns;
+  for (std::size_t index = 0; index < call.outputs.size(); ++index) {
+    while (table != nullptr && table->columns[columns.size()].is_hidden) columns.emplace_back();
+    columns.push_back({call.names[index], call.outputs[index]});
   }
-  for (std::uint32_t position = 0; position < columns.size(); ++position) {
-    if (columns[position].name.empty()) continue;
-    ScopeColumn& column = range.columns.emplace_back(std::move(columns[position]));
-    column.position = position;
-    if (recorded_bindings == nullptr) continue;
-    column.record_use = [bindings = recorded_bindings, key, name = column.name, position] {
-      bindings->relations[key].columns[position] = name;
-    };
-  }
-  return range;
+  if (call.row_relation.empty()) return columns;
+  const std::string key = get_result_binding_key(call.node.get_if<logical::Call>()->routine->name);
+  if (recorded_bindings != nullptr) recorded_bindings->relations[key].current_name = call.row_relation;
+  return list_bound_columns(*this, key, std::move(columns));
 }
 
 ScopeRange BindContext::make_range(const PgQuery__RangeVar& relation,
@@ -247,10 +273,7 @@ bool BindContext::are_equivalent(const Expression& left, const Expression& right
 }
 
 std::string get_binding_key(const PgQuery__RangeVar& relation, const SearchPath& path) {
-  const auto [schema, name] = get_qualified_name(relation);
-  if (schema.empty() || (schema == public_schema && is_default_search_path(path)))
-    return std::string(name);
-  return fmt::format("{}.{}", schema, name);
+  return get_binding_key(get_qualified_name(relation), path);
 }
 
 Type bind_type(const PgQuery__TypeName& type_name) {

@@ -49,6 +49,7 @@ struct BoundQuery {
   LogicalNode node;
   std::vector<Expression> outputs;  // Over the columns of `node`.
   std::vector<std::string> names;
+  std::string row_relation;  // For a logical::Call: see Signature::row_relation.
 };
 
 struct Aggregation;
@@ -103,9 +104,15 @@ struct BindContext {
 
   // Sets the position of `error` to the byte offset `location`, unless it has one.
   void set_position(Error& error, int location) const;
-  // That of the session, or the one with which stored text was defined.
+  // Replaces the session's search path with `setting`, here and in the routines that the text calls.
+  // "$user" depends on `definer_role`.
+  void set_search_path(std::string setting);
+  // The one with which stored text was defined, or else that of an enclosing routine or the session.
   const SearchPath& get_search_path() const;
-  // Returns the stored name.
+  RoutineScope get_routine_scope() const { return {definer_role, search_path_setting}; }
+  // These return the stored name. Binders look up every name through them, because `catalog` knows
+  // only the session's path.
+  std::string resolve_name(NameKind kind, QualifiedName name) const;
   std::string resolve_relation(const PgQuery__RangeVar& relation) const;
   // These two return nullptr if there is none.
   std::shared_ptr<const Routine> find_routine(NodeList name) const;
@@ -122,6 +129,8 @@ struct BindContext {
   // indexed by position, and the hidden ones have no name.
   ScopeRange make_range(const PgQuery__RangeVar& relation, std::vector<ScopeColumn> columns) const;
   ScopeRange make_range(const PgQuery__RangeVar& relation, const TableColumns& source) const;
+  // Returns those outputs of the function call `call` that the text can see.
+  std::vector<ScopeColumn> list_result_columns(const BoundQuery& call) const;
   // Makes the plan invalid once the catalog row at `key` is no longer `row`.
   void require_definition(std::string key, std::string row) const;
   // Makes the plan need `privileges`, which may be 0, on the relation of `range`, and SELECT on
@@ -158,7 +167,8 @@ struct BindContext {
   std::list<CommonTable> common_tables;  // The innermost first.
   std::size_t subquery_depth = 0;
 
-  // For a routine or view: the bindings to apply, or those to record while it is defined.
+  // For a routine or view: the bindings to apply, or those to record while it is defined. With
+  // both, it records what the stored ones lack.
   const NameBindings* stored_bindings = nullptr;
   NameBindings* recorded_bindings = nullptr;
   std::optional<Environment> literal_environment;
@@ -167,7 +177,9 @@ struct BindContext {
   std::optional<std::string> definer_role;
   // Who needs the privileges on the tables and views of the text, if not the session's role.
   std::optional<std::string> relation_role;
-  std::optional<SearchPath> routine_search_path;  // It replaces the session's.
+  // The argument of set_search_path(), and its schemas.
+  std::optional<std::string> search_path_setting;
+  std::optional<SearchPath> routine_search_path;
   bool is_trigger = false;  // Its creator needed EXECUTE on the function, so its callers do not.
 };
 

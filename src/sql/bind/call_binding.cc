@@ -57,6 +57,7 @@ Expression ExpressionBinder::bind_call(const PgQuery__FuncCall& call) {
 
   refuse_if(source->outputs.size() > 1,
             "calling a function that returns several columns outside FROM");
+  std::ranges::for_each(context_.list_result_columns(*source), name_column);
   return use_row_source(std::move(*source));
 }
 
@@ -65,11 +66,12 @@ Expression ExpressionBinder::bind_result_field(const PgQuery__FuncCall& call,
   std::optional<BoundQuery> source = call.over == nullptr ? bind_row_source(call) : std::nullopt;
   if (!source || source->outputs.size() == 1) throw_unsupported("a field of a composite value");
   check_plain_call(call);
-  const auto field = std::ranges::find(source->names, name);
-  if (field == source->names.end())
+  const std::vector<ScopeColumn> columns = context_.list_result_columns(*source);
+  const auto field = std::ranges::find(columns, name, &ScopeColumn::name);
+  if (field == columns.end())
     throw_error(error_code::undefined_column,
                 "could not identify column \"{}\" in record data type", name);
-  source->outputs = {source->outputs[field - source->names.begin()]};
+  source->outputs = {name_column(*field)};
   return use_row_source(std::move(*source));
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/query_binder.h"
@@ -181,9 +182,7 @@ class FromBinder {
       }
       ScopeRange range{relation.relname};
       range.system_table_oid = table->oid;
-      if (context_.definer_role)
-        table = context_.system_objects.bind_role(*table, *context_.definer_role);
-      logical::ExternalScan scan{table};
+      logical::ExternalScan scan{context_.system_objects.bind_scope(*table, context_.get_routine_scope())};
       for (const ResultColumn& column : table->columns) {
         range.columns.push_back({column.name, context_.allocate_column(column.type)});
         scan.columns.push_back(range.columns.back().value.index);
@@ -218,6 +217,8 @@ class FromBinder {
     const Scope scope = make_lateral_scope();
     ExpressionBinder binder(context_, scope, {"functions in FROM", true});
     BoundQuery result;
+    std::vector<std::function<void()>> use_recorders;
+    std::size_t column_count = range.ordinality != 0 ? 1 : 0;  // With those that the text cannot see.
     std::vector<LogicalNode> nodes;
     const NodeList items(range.functions, range.n_functions);
     for (const Node* item : items) {
@@ -226,9 +227,16 @@ class FromBinder {
                 "a column definition list");
       if (items.size() > 1) context_.budget.count_statement();
       BoundQuery function = binder.bind_table_function(*get_items(*item).front());
+      column_count += function.outputs.size();
+      std::vector<ScopeColumn> columns = context_.list_result_columns(function);
+      function.outputs.clear();
+      for (ScopeColumn& column : columns) {
+        function.outputs.push_back(std::move(column.value));
+        result.names.push_back(std::move(column.name));
+        use_recorders.push_back(std::move(column.record_use));
+      }
       compute_outputs(context_, function);
       std::ranges::move(function.outputs, std::back_inserter(result.outputs));
-      std::ranges::move(function.names, std::back_inserter(result.names));
       nodes.push_back(std::move(function.node));
     }
     std::string name = get_column_name(*get_items(*items.front()).front());
@@ -239,9 +247,10 @@ class FromBinder {
     if (range.ordinality != 0) result.names.emplace_back("ordinality");
     result.node = zip_rows(context_, std::move(nodes),
                            range.ordinality != 0 ? &result.outputs.emplace_back() : nullptr);
-    FromClause from = add_query(std::move(result), std::move(name), range.alias);
-    from.scope.ranges.front().is_scalar = from.scope.columns.size() == 1;
-    return from;
+    ScopeRange outputs{.name = std::move(name), .columns = compute_columns(result), .is_scalar = column_count == 1};
+    for (std::size_t index = 0; index < use_recorders.size(); ++index)
+      outputs.columns[index].record_use = std::move(use_recorders[index]);
+    return add_range(std::move(result.node), std::move(outputs), range.alias);
   }
 
   // `side` is an input that an outer join can replace with NULLs.

@@ -1,7 +1,7 @@
 #include "sql/bind/routine_binder.h"
 
 #include <absl/strings/ascii.h>
-#include <fmt/ranges.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
@@ -13,137 +13,11 @@
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/parser.h"
 #include "sql/parse/plpgsql_parser.h"
+#include "sql/bind/object_literals.h"
+#include "sql/parse/quoting.h"
 
 namespace interlock::sql {
 namespace {
-
-void bind_options(NodeList options, Signature& signature) {
-  for (const Node* node : options) {
-    const std::string name = node->def_elem->defname;
-    const Node& argument = *node->def_elem->arg;
-    if (name == "language") {
-      const std::string language = absl::AsciiStrToLower(argument.string->sval);
-      signature.is_plpgsql = language == "plpgsql";
-      refuse_if(language != "sql" && !signature.is_plpgsql, "LANGUAGE " + language);
-    } else if (name == "volatility") {
-      signature.is_volatile = get_string(argument) == "volatile";
-    } else if (name == "as") {
-      signature.source_text = get_items(argument).front()->string->sval;
-    } else if (name == "security") {
-      signature.is_security_definer = argument.boolean->boolval != 0;
-    } else if (name == "set" &&
-               std::string_view(argument.variable_set_stmt->name) == "search_path" &&
-               argument.variable_set_stmt->kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE) {
-      signature.search_path.emplace();
-      for (const Node* schema :
-           NodeList(argument.variable_set_stmt->args, argument.variable_set_stmt->n_args)) {
-        refuse_if(schema->a_const->val_case != PG_QUERY__A__CONST__VAL_SVAL,
-                  "a number in search_path");
-        if (is_set(schema->a_const->sval->sval))
-          signature.search_path->emplace_back(schema->a_const->sval->sval);
-      }
-    } else if (name == "strict") {
-      signature.is_strict = argument.boolean->boolval != 0;
-    } else if (name != "parallel" && name != "cost" && name != "rows") {
-      throw_unsupported("the routine option " + absl::AsciiStrToUpper(name));
-    }
-  }
-}
-
-// A parameter or result has no type modifier.
-Type bind_parameter_type(const BindContext& context, const PgQuery__TypeName& name) {
-  if (name.pct_type == 0) return context.resolve_type(name).id;
-  const std::vector<std::string_view> parts = get_strings({name.names, name.n_names});
-  for (const ResultColumn& column : find_row_type(context, {parts.begin(), parts.end() - 1})) {
-    if (column.name == parts.back()) return column.type.id;
-  }
-  throw_error(error_code::undefined_column, "column {} does not exist", fmt::join(parts, "."));
-}
-
-bool is_input(const PgQuery__FunctionParameter& parameter) {
-  return parameter.mode != PG_QUERY__FUNCTION_PARAMETER_MODE__FUNC_PARAM_OUT &&
-         parameter.mode != PG_QUERY__FUNCTION_PARAMETER_MODE__FUNC_PARAM_TABLE;
-}
-
-bool is_output(const PgQuery__FunctionParameter& parameter) {
-  return !is_input(parameter) ||
-         parameter.mode == PG_QUERY__FUNCTION_PARAMETER_MODE__FUNC_PARAM_INOUT;
-}
-
-Signature bind_signature(const BindContext& context, const PgQuery__CreateFunctionStmt& node) {
-  Signature signature{.name =
-                          std::string(get_qualified_name({node.funcname, node.n_funcname}).name)};
-  bind_options({node.options, node.n_options}, signature);
-  for (std::size_t number = 1; number <= node.n_parameters; ++number) {
-    const PgQuery__FunctionParameter& parameter = *node.parameters[number - 1]->function_parameter;
-    refuse_if(parameter.mode == PG_QUERY__FUNCTION_PARAMETER_MODE__FUNC_PARAM_VARIADIC, "VARIADIC");
-    const Type type = bind_parameter_type(context, *parameter.arg_type);
-    if (is_input(parameter)) {
-      if (parameter.defexpr == nullptr && !signature.defaults.empty() &&
-          signature.defaults.back() != nullptr) {
-        throw_error(error_code::invalid_function_definition,
-                    "input parameters after one with a default value must also have defaults");
-      }
-      signature.defaults.push_back(parameter.defexpr);
-      signature.input_numbers.push_back(number);
-      if (is_set(parameter.name) &&
-          std::ranges::count(signature.parameters, parameter.name, &RoutineParameter::name) != 0) {
-        throw_error(error_code::invalid_function_definition,
-                    "parameter name \"{}\" used more than once", parameter.name);
-      }
-      signature.parameters.push_back({parameter.name, type});
-    }
-    if (is_output(parameter)) {
-      signature.output_parameters.push_back(
-          is_input(parameter) ? std::optional(signature.parameters.size() - 1) : std::nullopt);
-      signature.output_numbers.push_back(number);
-      signature.results.push_back({parameter.name, type});
-    }
-  }
-  for (std::size_t index = 0; index < signature.results.size(); ++index) {
-    std::string& name = signature.results[index].name;
-    if (name.empty())
-      name = signature.results.size() == 1 ? signature.name : fmt::format("column{}", index + 1);
-  }
-  if ((node.sql_body == nullptr) == (signature.source_text == nullptr) ||
-      (signature.is_plpgsql && node.sql_body != nullptr)) {
-    throw_error(error_code::invalid_function_definition,
-                "routine \"{}\" must have exactly one body, in its language", signature.name);
-  }
-  const PgQuery__TypeName* return_type = node.return_type;
-  signature.returns_set = return_type != nullptr && return_type->setof != 0;
-  if (node.is_procedure != 0 || !signature.results.empty()) return signature;
-  if (return_type == nullptr) {
-    throw_error(error_code::invalid_function_definition, "function result type must be specified");
-  }
-  const std::string_view type_name = get_string(*return_type->names[return_type->n_names - 1]);
-  if (type_name == "trigger") {
-    if (!signature.is_plpgsql || node.n_parameters != 0) {
-      throw_error(error_code::invalid_function_definition,
-                  "a trigger function must be in PL/pgSQL, and have no declared arguments");
-    }
-    signature.returns_trigger = true;
-    return signature;
-  }
-  if (return_type->pct_type == 0 && return_type->n_array_bounds == 0 &&
-      !find_type_by_name(type_name)) {
-    signature.results =
-        find_row_type(context, get_strings({return_type->names, return_type->n_names}));
-    signature.returns_row = !signature.results.empty();
-  }
-  if (!signature.returns_row && type_name != "void") {
-    signature.results.push_back({signature.name, bind_parameter_type(context, *return_type)});
-  }
-  return signature;
-}
-
-Expression bind_default_argument(BindContext& context, const Signature& signature,
-                                 std::size_t index) {
-  const Scope scope;
-  ExpressionBinder binder(context, scope, {"DEFAULT", true});
-  return binder.cast_expression(binder.bind_expression(*signature.defaults[index]),
-                                signature.parameters[index].type, CastContext::assignment);
-}
 
 BoundQuery bind_body_statement(BindContext& context, const Node& node) {
   if (node.node_case != PG_QUERY__NODE__NODE_RETURN_STMT) return bind_statement(context, node);
@@ -251,23 +125,17 @@ BoundQuery bind_body(BindContext& context, const PgQuery__CreateFunctionStmt& no
   return query;
 }
 
-}  // namespace
-
-std::vector<ResultColumn> find_row_type(const BindContext& context,
-                                        const std::vector<std::string_view>& names) {
-  std::vector<ResultColumn> columns;
-  const std::string name = context.catalog.resolve_name(
-      NameKind::relation, {names.size() > 1 ? names.front() : "", names.back()},
-      context.get_search_path());
-  if (const auto table = context.catalog.find_table(name)) {
-    for (const Column& column : table->columns) {
-      if (!column.is_hidden) columns.push_back({column.name, column.type});
-    }
-  } else if (const auto view = context.catalog.find_view(name)) {
-    for (const ViewColumn& column : view->columns) columns.push_back({column.name, column.type});
-  }
-  return columns;
+// Gives `context` the search path with which the routine `stored_name` runs, if it has its own.
+void apply_search_path(BindContext& context, std::string_view stored_name, const Signature& signature) {
+  if (signature.search_path) return context.set_search_path(*signature.search_path);
+  if (!signature.is_security_definer) return;
+  // With the session's path, a caller could run its own functions with the owner's privileges.
+  const std::string_view schema = context.catalog.split_name(stored_name).schema;
+  context.set_search_path(schema == public_schema ? std::string(schema)
+                          : fmt::format("{}, {}", quote_identifier(schema), public_schema));
 }
+
+}  // namespace
 
 ColumnIds add_routine_statement(BindContext& context, BoundQuery statement, LogicalNode& call) {
   const ColumnIds outputs = compute_outputs(context, statement);
@@ -289,49 +157,16 @@ ColumnIds add_routine_statement(BindContext& context, BoundQuery statement, Logi
   return outputs;
 }
 
-std::optional<MatchedArguments> match_arguments(const Routine& routine,
-                                                const PgQuery__FuncCall& call) {
-  const ParsedStatement parsed = parse_query(routine.definition).front();
-  const PgQuery__CreateFunctionStmt& node = *parsed.node->create_function_stmt;
-  const auto is_named = [](const Node* argument) {
-    return argument->node_case == PG_QUERY__NODE__NODE_NAMED_ARG_EXPR;
-  };
-  std::vector<const Node*> unmatched(call.args, call.args + call.n_args);
-  if (!std::ranges::is_sorted(unmatched, {}, is_named)) {
-    throw_error(error_code::syntax_error, "positional argument cannot follow named argument");
-  }
-  MatchedArguments matched;
-  for (const Node* item : NodeList(node.parameters, node.n_parameters)) {
-    const PgQuery__FunctionParameter& parameter = *item->function_parameter;
-    if (!is_input(parameter) && !routine.is_procedure) continue;
-    const auto argument = std::ranges::find_if(unmatched, [&](const Node* candidate) {
-      return !is_named(candidate) ||
-             std::string_view(candidate->named_arg_expr->name) == parameter.name;
-    });
-    const Node* value = nullptr;
-    if (argument != unmatched.end()) {
-      value = is_named(*argument) ? (*argument)->named_arg_expr->arg : *argument;
-      unmatched.erase(argument);
-    } else if (parameter.defexpr == nullptr) {
-      return std::nullopt;
-    }
-    if (is_input(parameter)) matched.inputs.push_back(value);
-    if (is_output(parameter)) matched.outputs.push_back(value);
-  }
-  return unmatched.empty() ? std::optional(std::move(matched)) : std::nullopt;
-}
-
 BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const Routine>& routine,
                              std::vector<std::optional<Expression>> arguments,
                              const Signature* trigger) {
   context.require_definition(make_routine_key(routine->name), encode_routine(*routine));
   if (context.recorded_bindings != nullptr)
     context.recorded_bindings->routines.insert(routine->name);
-  const ParsedStatement parsed = parse_query(routine->definition).front();
-  const PgQuery__CreateFunctionStmt& node = *parsed.node->create_function_stmt;
-  BindContext nested = context.make_nested("routine " + routine->name,
-                                           routine->bindings ? &*routine->bindings : nullptr);
-  Signature signature = bind_signature(nested, node);
+  const NameBindings header_bindings = get_header_bindings(context.catalog, *routine, context.get_search_path());
+  const ParsedStatement parsed = parse_bound_text(routine->definition, context.catalog, header_bindings);
+  BindContext header = context.make_nested("routine " + routine->name, &header_bindings);
+  Signature signature = bind_signature(header, *parsed.node->create_function_stmt, routine.get());
   if (signature.returns_trigger != (trigger != nullptr)) {
     throw_error(error_code::feature_not_supported,
                 "trigger functions can only be called as triggers");
@@ -348,20 +183,20 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
   values.reserve(arguments.size());
   for (std::optional<Expression>& argument : arguments) {
     values.push_back(argument ? std::move(*argument)
-                              : bind_default_argument(nested, signature, values.size()));
+                              : bind_default_argument(header, signature, values.size()));
   }
   const OwnedObject object = identify_object(*routine);
   if (!context.is_trigger)
     context.shared->privileges.add_privilege(
         {object, privilege::execute, {}, context.definer_role});
-  if (signature.is_security_definer) {
+  BindContext nested = context.make_nested("routine " + routine->name,
+                                           routine->bindings ? &*routine->bindings : nullptr);
+  if (signature.is_security_definer)
     nested.definer_role = nested.relation_role = get_access(context.catalog, object).owner;
-    // With the session's path, a caller could run its own functions with the owner's privileges.
-    nested.routine_search_path = SearchPath{
-        std::string(context.catalog.split_name(routine->name).schema), std::string(public_schema)};
-  }
-  if (signature.search_path) nested.routine_search_path = signature.search_path;
-  BoundQuery query = bind_body(nested, node, signature);
+  apply_search_path(nested, routine->name, signature);
+  const ParsedStatement body = routine->bindings ? parse_bound_text(routine->definition, context.catalog, *routine->bindings) : parsed;
+  BoundQuery query = bind_body(nested, *body.node->create_function_stmt, signature);
+  query.row_relation = signature.row_relation;
   auto& call = *query.node.get_if<logical::Call>();
   call.routine = routine;
   for (std::size_t index = 0; index < arguments.size(); ++index) {
@@ -394,20 +229,29 @@ BoundQuery bind_anonymous_block(BindContext& context, const PgQuery__DoStmt& nod
 
 Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunctionStmt& node,
                                 std::string_view text) {
-  Signature signature = bind_signature(context, node);
+  Signature signature;
+  RoutineHeader header = bind_header(context, node, nullptr, signature);
   const std::string& name = signature.name;
   if (is_builtin_function(name) || is_aggregate_function(name) || name == "generate_series" ||
       context.system_objects.find_function(name, signature.parameters.size()) != nullptr) {
     throw_error(error_code::duplicate_function, "\"{}\" is the name of a built-in function", name);
   }
+  for (const Node* value : signature.defaults) {
+    if (value == nullptr) continue;
+    visit_messages(value->base, [](const ProtobufCMessage& message) {
+      refuse_if(message.descriptor == &pg_query__sub_link__descriptor, "a subquery in DEFAULT");
+    });
+  }
+  std::string stored_name = context.catalog.make_new_name(get_qualified_name({node.funcname, node.n_funcname}));
   std::optional<NameBindings> bindings;
-  if (node.sql_body != nullptr)
-    bindings.emplace().search_path = signature.search_path.value_or(context.get_search_path());
-  BindContext nested = context.make_nested("routine " + name, nullptr);
-  nested.routine_search_path = signature.search_path;
-  nested.recorded_bindings = bindings ? &*bindings : nullptr;
-  for (std::size_t index = 0; index < signature.defaults.size(); ++index) {
-    if (signature.defaults[index] != nullptr) bind_default_argument(nested, signature, index);
+  BindContext nested = context.make_nested("routine " + stored_name, nullptr);
+  if (node.sql_body != nullptr) {
+    // As in PostgreSQL, such a body has the session's path, whatever the routine sets.
+    bindings.emplace().search_path = context.get_search_path();
+    nested.recorded_bindings = &*bindings;
+    record_object_literals(*node.sql_body, context.catalog, *bindings, true);
+  } else {
+    apply_search_path(nested, stored_name, signature);
   }
   // As in PostgreSQL, the names in a PL/pgSQL body need not exist yet.
   if (signature.is_plpgsql) {
@@ -415,9 +259,19 @@ Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunct
   } else {
     bind_body(nested, node, signature);
   }
-  return {context.catalog.make_new_name(get_qualified_name({node.funcname, node.n_funcname})),
-          node.is_procedure != 0, std::move(signature.parameters), std::string(text),
-          std::move(bindings)};
+  return {std::move(stored_name), node.is_procedure != 0, std::move(signature.parameters), std::string(text),
+          std::move(bindings), std::move(header)};
+}
+
+NameBindings complete_body_bindings(BindContext& context, const Routine& routine,
+                                    const PgQuery__CreateFunctionStmt& node, const Signature& signature) {
+  NameBindings bindings = routine.bindings.value_or(NameBindings());
+  BindContext nested = context.make_nested("routine " + routine.name, routine.bindings ? &*routine.bindings : nullptr);
+  nested.recorded_bindings = &bindings;
+  apply_search_path(nested, routine.name, signature);
+  bind_body(nested, node, signature);
+  record_object_literals(*node.sql_body, context.catalog, bindings, false);
+  return bindings;
 }
 
 }  // namespace interlock::sql

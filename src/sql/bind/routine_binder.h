@@ -16,20 +16,6 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
                              std::vector<std::optional<Expression>> arguments,
                              const Signature* trigger = nullptr);
 
-// The arguments of a call, in the order of the parameters.
-struct MatchedArguments {
-  std::vector<const Node*> inputs;   // nullptr stands for the default.
-  std::vector<const Node*> outputs;  // Of a procedure.
-};
-
-// Returns nullopt if the number or the names of the arguments do not fit `routine`.
-std::optional<MatchedArguments> match_arguments(const Routine& routine,
-                                                const PgQuery__FuncCall& call);
-
-// Returns the columns of the table or view `name`, or none if there is no such relation.
-std::vector<ResultColumn> find_row_type(const BindContext& context,
-                                        const std::vector<std::string_view>& names);
-
 // Makes `statement`, which was bound last, the next input of the logical::Call `call`. Returns the
 // columns of its outputs.
 ColumnIds add_routine_statement(BindContext& context, BoundQuery statement, LogicalNode& call);
@@ -40,5 +26,10 @@ BoundQuery bind_anonymous_block(BindContext& context, const PgQuery__DoStmt& nod
 // Validates CREATE FUNCTION or CREATE PROCEDURE, body included. `text` is the statement's SQL.
 Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunctionStmt& node,
                                 std::string_view text);
+
+// Returns the bindings of the RETURN or BEGIN ATOMIC body of `routine`, with those that an earlier
+// release did not store. `node` is its definition.
+NameBindings complete_body_bindings(BindContext& context, const Routine& routine,
+                                    const PgQuery__CreateFunctionStmt& node, const Signature& signature);
 
 }  // namespace interlock::sql

@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 #include <vector>
+#include <optional>
 
 #include "sql/types/type.h"
 
@@ -33,6 +34,14 @@ struct VirtualTable {
   std::string_view query;  // If not empty, it is a view with this definition, and has no `columns`.
 };
 
+// What the enclosing routines replace of the session's state.
+struct RoutineScope {
+  auto operator<=>(const RoutineScope&) const = default;
+
+  std::optional<std::string> role;         // The owner of a SECURITY DEFINER routine.
+  std::optional<std::string> search_path;  // A value of that setting.
+};
+
 // The objects that the session layer defines. They outlive every statement.
 class SystemObjects {
  public:
@@ -44,13 +53,13 @@ class SystemObjects {
                                                std::size_t argument_count) const = 0;
   // Returns nullptr if there is none. `schema` is empty for an unqualified name.
   virtual const VirtualTable* find_table(std::string_view schema, std::string_view name) const = 0;
-  // These return a variant that runs with `role` as the current role.
-  virtual const SessionFunction* bind_role(const SessionFunction& function,
-                                           const std::string& /*role*/) const {
+  // These return a variant that runs in `scope`.
+  virtual const SessionFunction* bind_scope(const SessionFunction& function,
+                                           const RoutineScope& /*scope*/) const {
     return &function;
   }
-  virtual const VirtualTable* bind_role(const VirtualTable& table,
-                                        const std::string& /*role*/) const {
+  virtual const VirtualTable* bind_scope(const VirtualTable& table,
+                                        const RoutineScope& /*scope*/) const {
     return &table;
   }
 };

@@ -5,17 +5,46 @@
 #include "sql/bind/query_binder.h"
 #include "sql/catalog/keys.h"
 #include "sql/parse/parser.h"
+#include "sql/bind/object_literals.h"
 
 namespace interlock::sql {
+namespace {
 
-BoundQuery bind_view(BindContext& context, const View& view) {
+// Selects the outputs of `query` that are the columns of `view`. Release 0.3.0 did not record the
+// columns of a routine's rows, so they may have changed since the view was defined.
+void select_view_columns(const View& view, std::size_t alias_count, BoundQuery& query) {
+  std::vector<Expression> outputs;
+  for (const ViewColumn& column : view.columns) {
+    std::size_t index = outputs.size();
+    bool is_found = query.outputs.size() == view.columns.size();
+    if (index >= alias_count && !view.bindings.routines.empty() && !(is_found && query.names[index] == column.name)) {
+      index = std::ranges::find(query.names, column.name) - query.names.begin();
+      is_found = std::ranges::count(query.names, column.name) == 1;
+    }
+    if (!is_found) {
+      Error error(error_code::undefined_column,
+                  fmt::format(R"(the query of view "{}" does not return its column "{}")", view.name, column.name));
+      error.hint = "Drop the view and create it again.";
+      throw std::move(error);
+    }
+    outputs.push_back(query.outputs[index]);
+  }
+  query.outputs = std::move(outputs);
+  query.names.resize(view.columns.size());
+  std::ranges::transform(view.columns, query.names.begin(), &ViewColumn::name);
+}
+
+}  // namespace
+
+BoundQuery bind_view(BindContext& context, const View& view, NameBindings* completed_bindings) {
   context.require_definition(make_view_key(view.name), encode_view(view));
-  const ParsedStatement parsed = parse_query(view.definition).front();
+  const ParsedStatement parsed = parse_bound_text(view.definition, context.catalog, view.bindings);
   BindContext nested = context.make_nested("view " + view.name, &view.bindings);
+  nested.recorded_bindings = completed_bindings;
   nested.relation_role = get_access(context.catalog, identify_object(view)).owner;
   BoundQuery query = bind_query(nested, *parsed.node->view_stmt->query->select_stmt);
   compute_outputs(nested, query);
-  std::ranges::transform(view.columns, query.names.begin(), &ViewColumn::name);
+  select_view_columns(view, parsed.node->view_stmt->n_aliases, query);
   return query;
 }
 
@@ -32,6 +61,7 @@ View bind_view_definition(BindContext& context, const PgQuery__ViewStmt& node,
   nested.recorded_bindings = &view.bindings;
   BoundQuery query = bind_query(nested, *node.query->select_stmt);
   compute_outputs(nested, query);
+  record_object_literals(*node.query, context.catalog, view.bindings, true);
   if (node.n_aliases > query.names.size()) {
     throw_error(error_code::syntax_error, "CREATE VIEW specifies more column names than columns");
   }

@@ -12,29 +12,12 @@
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/parser.h"
 #include "sql/parse/quoting.h"
+#include "sql/bind/default_binder.h"
 
 namespace interlock::sql {
 namespace {
 
 bool is_default(const Node& node) { return node.node_case == PG_QUERY__NODE__NODE_SET_TO_DEFAULT; }
-
-Expression bind_default(const BindContext& context, const Column& column, const std::string& text) {
-  const ParsedStatement parsed = parse_query("SELECT " + text).front();
-  BindContext nested = context.make_nested("default of " + column.name, nullptr);
-  const Scope scope;
-  ExpressionBinder binder(nested, scope, {"DEFAULT", true});
-  return binder.cast_for_column(
-      binder.bind_expression(*parsed.node->select_stmt->target_list[0]->res_target->val), column);
-}
-
-// A default that calls a session function or a routine is stored only as text.
-Expression get_default(const BindContext& context, const Column& column) {
-  if (column.default_value) return *column.default_value;
-  if (column.default_text.empty() || column.generated_value || column.identity != Identity::none) {
-    return make_constant({}, column.type);
-  }
-  return bind_default(context, column, column.default_text);
-}
 
 // A default of nextval() needs a privilege, and an identity column does not.
 void require_sequence_usage(const BindContext& context, const Table& table,
@@ -217,7 +200,7 @@ class WriteBinder {
                 "updating an identity column to DEFAULT");
       if (column.identity == Identity::always) throw_generated_always(column);
       Expression value = source ? binder.cast_for_column(std::move(*source), column)
-                                : get_default(context_, column);
+                                : bind_default(context_, *table_, column);
       check_site_unchanged(position, value);
       assignments.push_back({position, std::move(value)});
     }
@@ -431,7 +414,7 @@ logical::RowTemplate make_row_template(const BindContext& context, const Table& 
   for (std::uint32_t position = 0; position < table.columns.size(); ++position) {
     const Column& column = table.columns[position];
     const bool is_given = sources[position] != nullptr;
-    row.columns.push_back(is_given ? std::move(**sources[position]) : get_default(context, column));
+    row.columns.push_back(is_given ? std::move(**sources[position]) : bind_default(context, table, column));
     if (is_given || column.identity == Identity::none) continue;
     // The executor assigns identity values too late for a trigger.
     if (std::ranges::any_of(table.triggers, [](const Trigger& trigger) {
@@ -439,8 +422,7 @@ logical::RowTemplate make_row_template(const BindContext& context, const Table& 
         })) {
       const std::string& name =
           context.catalog.get_sequences().find_by_id(get_sequence_id(table, position))->name;
-      row.columns.back() = get_default(
-          context,
+      row.columns.back() = bind_default(context, table,
           {.name = column.name,
            .type = column.type,
            .default_text = fmt::format(

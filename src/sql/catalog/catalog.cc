@@ -106,6 +106,16 @@ bool Catalog::is_later_version(std::uint64_t version, std::uint64_t other) {
   return distance > 0 && distance < max_distance;
 }
 
+SearchPath Catalog::resolve_search_path(std::string_view setting, std::string_view role_name) const {
+  SearchPath path;
+  for (std::string& schema : parse_identifier_list(setting).value_or(SearchPath())) {
+    if (schema == "$user") schema = role_name;
+    if (has_schema(schema) && std::ranges::count(path, schema) == 0)
+      path.push_back(std::move(schema));
+  }
+  return path;
+}
+
 bool Catalog::has_schema(std::string_view name) const {
   return name == public_schema || schemas_.contains(to_absl(name));
 }
@@ -130,6 +140,20 @@ std::string Catalog::resolve_name(NameKind kind, QualifiedName name, const Searc
       make_stored_name(own_schema.empty() ? public_schema : name.schema, name.name);
   while (has_object(kind, unused_name)) unused_name += ' ';
   return unused_name;
+}
+
+std::string Catalog::resolve_bound_name(NameKind kind, QualifiedName name, const NameBindings& bindings) const {
+  if (kind == NameKind::relation) {
+    const auto entry = bindings.relations.find(get_binding_key(name, bindings.search_path));
+    if (entry != bindings.relations.end()) return entry->second.current_name;
+  } else if (name.schema.empty()) {
+    for (const std::string& schema : bindings.search_path) {
+      std::string candidate = resolve_name(kind, {schema, name.name});
+      if ((kind == NameKind::routine ? bindings.routines : bindings.types).contains(candidate))
+        return candidate;
+    }
+  }
+  return resolve_name(kind, name, bindings.search_path);
 }
 
 std::string Catalog::resolve_text(NameKind kind, std::string_view text) const {

@@ -52,6 +52,14 @@ struct CatalogChange {
 // Tables, indexes, views and sequences are relations.
 enum class NameKind { relation, routine, type };
 
+// The schemas that "$user" in a search path can stand for. Each is empty if it does not exist.
+struct RoleSchemas {
+  auto operator<=>(const RoleSchemas&) const = default;
+
+  std::string current_role;
+  std::string administrator;  // The catalog does not store the name of the bootstrap role.
+};
+
 // An immutable snapshot of the schema. Thread-safe. Look-ups return null for an unknown name.
 //
 // An object's *stored name* is "schema.name", or only its name in the schema public. Descriptors
@@ -82,6 +90,11 @@ class Catalog {
   // A session's copy has that session's path, so that plans are cached by catalog alone.
   const SearchPath& get_search_path() const { return search_path_; }
   void set_search_path(SearchPath path) { search_path_ = std::move(path); }
+  const RoleSchemas& get_role_schemas() const { return role_schemas_; }
+  void set_role_schemas(RoleSchemas schemas) { role_schemas_ = std::move(schemas); }
+  // Returns the existing schemas of `setting`, a valid value of search_path, with `role_name` in
+  // place of "$user".
+  SearchPath resolve_search_path(std::string_view setting, std::string_view role_name) const;
   bool has_schema(std::string_view name) const;
   const absl::btree_set<std::string>& get_schemas() const { return schemas_; }  // Without public.
   // The result points into `stored_name`.
@@ -91,6 +104,8 @@ class Catalog {
   std::string resolve_name(NameKind kind, QualifiedName name) const {
     return resolve_name(kind, name, search_path_);
   }
+  // As resolve_name(), for stored text. No later object hides one that `bindings` record.
+  std::string resolve_bound_name(NameKind kind, QualifiedName name, const NameBindings& bindings) const;
   // As resolve_name(), for a function's argument such as 'public."Orders"'. Throws Error.
   std::string resolve_text(NameKind kind, std::string_view text) const;
   // Returns the stored name for an object that is being created. Throws Error.
@@ -139,6 +154,7 @@ class Catalog {
   ByName<ObjectRecord> object_records_;
   absl::btree_set<std::string> schemas_;
   SearchPath search_path_ = {std::string(public_schema)};
+  RoleSchemas role_schemas_;
   ByName<User> users_;
   ByName<Access> accesses_;  // By key.
 };

@@ -130,6 +130,8 @@ void encode_column(const Column& column, proto::Column& encoded) {
     encode_expression(*column.generated_value, *encoded.mutable_generated_value());
   }
   encoded.set_domain_name(column.domain_name);
+  if (column.default_bindings && column.has_text_default())
+    encode_name_bindings(*column.default_bindings, *encoded.mutable_default_bindings());
   append_value(*encoded.mutable_missing_value(), column.missing_value);
 }
 
@@ -148,6 +150,8 @@ Column decode_column(const proto::Column& encoded) {
     column.generated_value = decode_expression(encoded.generated_value());
   if (encoded.has_default_value())
     column.default_value = decode_expression(encoded.default_value());
+  if (encoded.has_default_bindings())
+    column.default_bindings = decode_name_bindings(encoded.default_bindings());
   return column;
 }
 
@@ -353,6 +357,11 @@ std::string encode_routine(const Routine& routine) {
   }
   encoded.set_definition(routine.definition);
   if (routine.bindings) encode_name_bindings(*routine.bindings, *encoded.mutable_bindings());
+  if (routine.header) {
+    proto::RoutineHeader& header = *encoded.mutable_header();
+    encode_name_bindings(routine.header->bindings, *header.mutable_bindings());
+    for (const Type type : routine.header->result_types) encode_type(type, *header.add_result_types());
+  }
   return serialize_descriptor(encoded);
 }
 
@@ -363,6 +372,11 @@ Routine decode_routine(std::string_view row) {
     routine.parameters.push_back({parameter.name(), decode_type(parameter.type())});
   }
   if (encoded.has_bindings()) routine.bindings = decode_name_bindings(encoded.bindings());
+  if (encoded.has_header()) {
+    routine.header = {decode_name_bindings(encoded.header().bindings())};
+    for (const proto::Type& type : encoded.header().result_types())
+      routine.header->result_types.push_back(decode_type(type));
+  }
   return routine;
 }
 

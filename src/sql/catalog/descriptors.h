@@ -34,6 +34,14 @@ struct Column {
   // Of a generated column, over the table's other columns. `default_text` is its SQL.
   std::optional<Expression> generated_value;
   std::string domain_name;  // If not empty, `type` is the base type of this domain.
+  // Of a default that is stored only as `default_text`. Absent before cluster version 4.
+  std::optional<NameBindings> default_bindings;
+
+  // True if each plan binds `default_text`, which calls a session function.
+  bool has_text_default() const {
+    return !default_text.empty() && !default_value && !generated_value &&
+           identity == Identity::none && !is_hidden;
+  }
 };
 
 struct CheckConstraint {
@@ -193,6 +201,14 @@ struct RoutineParameter {
   Type type;
 };
 
+// What a routine's parameters, default arguments and results meant when it was created.
+struct RoutineHeader {
+  bool operator==(const RoutineHeader&) const = default;
+
+  NameBindings bindings;
+  std::vector<Type> result_types;  // Empty if it returns the rows of a relation.
+};
+
 // A SQL function or procedure. The gateway parses `definition` again to plan a call.
 struct Routine {
   std::string name;
@@ -201,6 +217,7 @@ struct Routine {
   std::string definition;  // The CREATE statement.
   // Absent for a body in the form AS '...', whose names each plan resolves, as in PostgreSQL.
   std::optional<NameBindings> bindings;
+  std::optional<RoutineHeader> header;  // Absent before cluster version 4.
 };
 
 struct ViewColumn {

@@ -1,8 +1,20 @@
 #include "sql/catalog/name_bindings.h"
 
+#include <fmt/format.h>
+
 #include "proto/catalog.pb.h"
 
 namespace interlock::sql {
+
+std::string get_binding_key(QualifiedName name, const SearchPath& path) {
+  if (name.schema.empty() || (name.schema == public_schema && is_default_search_path(path)))
+    return std::string(name.name);
+  return fmt::format("{}.{}", name.schema, name.name);
+}
+
+std::string get_result_binding_key(std::string_view stored_name) {
+  return std::string(1, '\0').append(stored_name);  // No name contains this byte.
+}
 
 void encode_name_bindings(const NameBindings& bindings, proto::NameBindings& encoded) {
   for (const auto& [name, relation] : bindings.relations) {
@@ -23,12 +35,14 @@ void encode_name_bindings(const NameBindings& bindings, proto::NameBindings& enc
   }
   encoded.set_time_zone(bindings.time_zone);
   encoded.set_timestamp(bindings.timestamp);
+  encoded.set_is_complete(bindings.is_complete);
 }
 
 NameBindings decode_name_bindings(const proto::NameBindings& encoded) {
   NameBindings bindings{.routines = {encoded.routines().begin(), encoded.routines().end()},
                         .time_zone = encoded.time_zone(),
-                        .timestamp = encoded.timestamp()};
+                        .timestamp = encoded.timestamp(),
+ .is_complete = encoded.is_complete()};
   bindings.types.insert(encoded.types().begin(), encoded.types().end());
   if (!encoded.search_path().empty())
     bindings.search_path.assign(encoded.search_path().begin() + 1, encoded.search_path().end());

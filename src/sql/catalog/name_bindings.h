@@ -8,6 +8,8 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/parse/relation_name.h"
+
 namespace interlock::proto {
 class NameBindings;
 }  // namespace interlock::proto
@@ -37,14 +39,23 @@ struct RelationBinding {
 struct NameBindings {
   bool operator==(const NameBindings&) const = default;
 
-  absl::btree_map<std::string, RelationBinding> relations;  // By the name in the text.
+  // By get_binding_key() of the name in the text, or by get_result_binding_key().
+  absl::btree_map<std::string, RelationBinding> relations;
   absl::btree_set<std::string> routines;
   absl::btree_set<std::string> types;
   SearchPath search_path = {std::string(public_schema)};  // For routines and types.
   // The environment of date and time literals. Without `time_zone`, it is the calling session's.
   std::string time_zone;
   std::int64_t timestamp = 0;
+  // If false, `relations` may lack those that regclass literals name or that routines return. Never
+  // true before cluster version 4.
+  bool is_complete = false;
 };
+
+// These return keys of NameBindings::relations: for a name under `path`, and for the relation whose
+// rows the routine `stored_name` returns.
+std::string get_binding_key(QualifiedName name, const SearchPath& path);
+std::string get_result_binding_key(std::string_view stored_name);
 
 void encode_name_bindings(const NameBindings& bindings, proto::NameBindings& encoded);
 NameBindings decode_name_bindings(const proto::NameBindings& encoded);

@@ -145,12 +145,6 @@ std::string_view get_query_text(std::string_view statement) {
              : text;
 }
 
-void record_environment(SchemaContext& context, NameBindings& bindings) {
-  const Environment& environment = context.get_session().get_environment();
-  bindings.time_zone = environment.time_zone.name();
-  bindings.timestamp = environment.transaction_timestamp;
-}
-
 }  // namespace
 
 Task<> create_table(SchemaContext& context) {
@@ -249,6 +243,8 @@ Task<> create_routine(SchemaContext& context) {
   const PgQuery__CreateFunctionStmt& node = *context.get_node().create_function_stmt;
   Routine routine = bind_routine_definition(context.get_bind_context(), node, context.get_text());
   if (routine.bindings) record_environment(context, *routine.bindings);
+  record_environment(context, routine.header->bindings);
+  if (context.get_session().get_cluster_version() < ClusterVersion::v4) routine.header.reset();
   if (const auto existing = context.get_catalog().find_routine(routine.name)) {
     refuse_if(!std::ranges::equal(existing->parameters, routine.parameters, {},
                                   &RoutineParameter::type, &RoutineParameter::type),
@@ -257,6 +253,7 @@ Task<> create_routine(SchemaContext& context) {
       throw_error(error_code::duplicate_function,
                   "function \"{}\" already exists with same argument types", routine.name);
     }
+    check_replacement(context.get_bind_context(), *existing, node);
   }
   CatalogChange change;
   change.put_routine(routine);

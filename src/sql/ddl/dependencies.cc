@@ -3,6 +3,9 @@
 #include <algorithm>
 
 #include "sql/bind/routine_binder.h"
+#include "sql/bind/default_binder.h"
+#include "sql/bind/object_literals.h"
+#include "sql/bind/view_binder.h"
 
 namespace interlock::sql {
 namespace {
@@ -16,10 +19,10 @@ std::shared_ptr<const Table> find_successor(const Table& table, const Catalog& c
   return nullptr;
 }
 
-// Makes `bindings` follow the change from `before` to `after`. Returns the description of an
+// Makes `bindings` follow the change from the context's catalog to `after`. Returns the description of an
 // object that it uses and that the change drops, if there is one.
-std::optional<std::string> follow_change(NameBindings& bindings, const Catalog& before,
-                                         const Catalog& after) {
+std::optional<std::string> follow_change(SchemaContext& context, NameBindings& bindings, const Catalog& after) {
+  const Catalog& before = context.get_catalog();
   for (const std::string& name : bindings.types) {
     if (after.find_type(name) == nullptr) return "type " + name;
   }
@@ -27,12 +30,18 @@ std::optional<std::string> follow_change(NameBindings& bindings, const Catalog& 
     if (after.find_routine(name) == nullptr) return "function " + name;
   }
   for (auto& [name, relation] : bindings.relations) {
-    if (before.find_view(relation.current_name) != nullptr &&
-        after.find_view(relation.current_name) == nullptr) {
-      return "view " + relation.current_name;
-    }
     const std::shared_ptr<const Table> table = before.find_table(relation.current_name);
-    if (table == nullptr) continue;
+    if (table == nullptr) {
+      if (after.has_object(NameKind::relation, relation.current_name) ||
+          !before.has_object(NameKind::relation, relation.current_name)) continue;
+      if (context.get_node().node_case == PG_QUERY__NODE__NODE_RENAME_STMT) {
+        relation.current_name = after.make_sibling_name(relation.current_name, context.get_node().rename_stmt->newname);
+      } else if (before.find_indexed_table(relation.current_name) == nullptr) {
+        // An index has no dependents, so that a failed build can always remove it.
+        return (before.find_view(relation.current_name) ? "view " : "sequence ") + relation.current_name;
+      }
+      continue;
+    }
     const std::shared_ptr<const Table> successor = find_successor(*table, after);
     if (successor == nullptr) return "table " + table->name;
     relation.current_name = successor->name;
@@ -44,46 +53,64 @@ std::optional<std::string> follow_change(NameBindings& bindings, const Catalog& 
   return std::nullopt;
 }
 
-// Version 0.2.0 stored routines without bindings. They get them before a table first changes.
-std::optional<NameBindings> bind_stored_routine(SchemaContext& context, const Routine& routine) {
-  const auto statement_kind = context.get_node().node_case;
-  if (statement_kind != PG_QUERY__NODE__NODE_ALTER_TABLE_STMT &&
-      statement_kind != PG_QUERY__NODE__NODE_RENAME_STMT) {
-    return std::nullopt;
-  }
+// Earlier releases stored fewer bindings. A definition gets the others before the first change that
+// could alter its meaning.
+bool should_complete_bindings(SchemaContext& context) {
+  const auto kind = context.get_node().node_case;
+  return kind == PG_QUERY__NODE__NODE_ALTER_TABLE_STMT || kind == PG_QUERY__NODE__NODE_RENAME_STMT ||
+         kind == PG_QUERY__NODE__NODE_DROP_STMT || kind == PG_QUERY__NODE__NODE_DROP_OWNED_STMT;
+}
+
+bool has_version_4(SchemaContext& context) {
+  return context.get_session().get_cluster_version() >= ClusterVersion::v4;
+}
+
+// Runs `bind` for stored text, unless that refers to a dropped object: then every use fails already.
+void try_binding(SchemaContext& context, absl::FunctionRef<void(BindContext&)> bind) {
   BindBudget budget;
-  BindContext bind_context{context.get_catalog(), context.get_bind_context().system_objects,
-                           budget};
+  BindContext bind_context{context.get_catalog(), context.get_bind_context().system_objects, budget};
+  bind_context.set_search_path(std::string(public_schema));
   try {
-    const ParsedStatement parsed = parse_query(routine.definition).front();
-    return bind_routine_definition(bind_context, *parsed.node->create_function_stmt, parsed.text)
-        .bindings;
+    bind(bind_context);
   } catch (const Error&) {
-    return std::nullopt;  // It refers to a dropped object, so every call fails already.
+    return;
   }
+}
+
+void complete_view(SchemaContext& context, View& view) {
+  if (view.bindings.is_complete || !has_version_4(context) || !should_complete_bindings(context)) return;
+  try_binding(context, [&](BindContext& bind_context) {
+    NameBindings bindings = view.bindings;
+    bind_view(bind_context, view, &bindings);
+    record_object_literals(*parse_query(view.definition).front().node, context.get_catalog(), bindings, false);
+    bindings.is_complete = true;
+    view.bindings = std::move(bindings);
+  });
 }
 
 // Returns true if it dropped an object, which may have dependents too.
 bool update_direct_dependents(SchemaContext& context, CatalogChange& change) {
-  const Catalog& before = context.get_catalog();
-  const Catalog after = before.apply_change(change);
+  const Catalog after = context.get_catalog().apply_change(change);
   bool has_dropped = false;
   for (const auto& [name, routine] : after.get_routines()) {
-    Routine updated = *routine;
-    if (!updated.bindings) updated.bindings = bind_stored_routine(context, updated);
-    if (!updated.bindings) continue;
-    if (const auto dropped = follow_change(*updated.bindings, before, after)) {
+    Routine updated = should_complete_bindings(context) ? complete_routine(context, *routine) : *routine;
+    std::optional<std::string> dropped;
+    if (updated.header) dropped = follow_change(context, updated.header->bindings, after);
+    if (updated.bindings && !dropped) dropped = follow_change(context, *updated.bindings, after);
+    if (!has_version_4(context) && !routine->header) updated.header.reset();
+    if (dropped) {
       report_cascade(context, (routine->is_procedure ? "procedure " : "function ") + name,
                      *dropped);
       change.drop_routine(name);
       has_dropped = true;
-    } else if (updated.bindings != routine->bindings) {
+    } else if (updated.bindings != routine->bindings || updated.header != routine->header) {
       change.put_routine(updated);
     }
   }
   for (const auto& [name, view] : after.get_views()) {
     View updated = *view;
-    if (const auto dropped = follow_change(updated.bindings, before, after)) {
+    complete_view(context, updated);
+    if (const auto dropped = follow_change(context, updated.bindings, after)) {
       report_cascade(context, "view " + name, *dropped);
       change.drop_view(name);
       has_dropped = true;
@@ -94,7 +121,62 @@ bool update_direct_dependents(SchemaContext& context, CatalogChange& change) {
   return has_dropped;
 }
 
+// Returns true if it changed `column`, which has a text default.
+bool update_default(SchemaContext& context, const Catalog& after, const Table& table, Column& column) {
+  NameBindings bindings = get_default_bindings(after, table, column);
+  if (!bindings.is_complete) {
+    const bool is_new = column.default_bindings.has_value();
+    if (!is_new && !should_complete_bindings(context)) return false;
+    record_object_literals(*parse_stored_text(column.default_text).node,
+                           is_new ? after : context.get_catalog(), bindings, is_new);
+    bindings.is_complete = true;
+  }
+  if (const auto dropped = follow_change(context, bindings, after)) {
+    report_cascade(context, fmt::format("default value for column {} of table {}", column.name, table.name), *dropped);
+    column.default_text.clear();
+    return true;
+  }
+  if (column.default_bindings ? bindings == *column.default_bindings : !has_version_4(context)) return false;
+  column.default_bindings = std::move(bindings);
+  return true;
+}
+
+void update_defaults(SchemaContext& context, CatalogChange& change) {
+  const Catalog after = context.get_catalog().apply_change(change);
+  for (const auto& [name, table] : after.get_tables()) {
+    if (table->is_internal() || std::ranges::none_of(table->columns, &Column::has_text_default)) continue;
+    Table updated = *table;
+    bool has_changed = false;
+    for (Column& column : updated.columns)
+      has_changed |= column.has_text_default() && update_default(context, after, updated, column);
+    if (!has_changed) continue;
+    // The statement may go on with the version that it has given the table.
+    if (!change.writes.contains(make_table_key(table->id))) updated.version = context.draw_id();
+    change.put_table(updated);
+  }
+}
+
 }  // namespace
+
+void record_environment(SchemaContext& context, NameBindings& bindings) {
+  const Environment& environment = context.get_session().get_environment();
+  bindings.time_zone = environment.time_zone.name();
+  bindings.timestamp = environment.transaction_timestamp;
+  bindings.is_complete = has_version_4(context);
+}
+
+Routine complete_routine(SchemaContext& context, Routine routine) {
+  if (routine.header) return routine;
+  try_binding(context, [&](BindContext& bind_context) {
+    const ParsedStatement parsed = parse_query(routine.definition).front();
+    const PgQuery__CreateFunctionStmt& node = *parsed.node->create_function_stmt;
+    Signature signature;
+    RoutineHeader header = bind_header(bind_context, node, &routine, signature);
+    if (node.sql_body != nullptr) routine.bindings = complete_body_bindings(bind_context, routine, node, signature);
+    routine.header = std::move(header);
+  });
+  return routine;
+}
 
 bool has_cascade(const Node& node) {
   constexpr auto cascade = PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE;
@@ -108,10 +190,9 @@ bool has_cascade(const Node& node) {
 }
 
 void update_dependents(SchemaContext& context, CatalogChange& change) {
-  const Catalog& catalog = context.get_catalog();
-  if (catalog.get_routines().empty() && catalog.get_views().empty()) return;
   while (update_direct_dependents(context, change)) {
   }
+  update_defaults(context, change);
 }
 
 void report_cascade(SchemaContext& context, std::string_view dependent, std::string_view dropped) {

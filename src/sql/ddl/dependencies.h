@@ -5,8 +5,16 @@
 
 namespace interlock::sql {
 
-// Adds to `change` what it implies for the routines and views that depend on the changed objects:
-// they follow a renamed table, and CASCADE drops them with an object that they use. Without
+// Stores the session's time zone and time in the new `bindings`, and marks them as complete if the
+// cluster's version allows.
+void record_environment(SchemaContext& context, NameBindings& bindings);
+
+// Returns `routine` with the bindings that an earlier release did not store, as far as its names
+// still resolve.
+Routine complete_routine(SchemaContext& context, Routine routine);
+
+// Adds to `change` what it implies for the routines, views and defaults that depend on the changed objects:
+// they follow a renamed relation, and CASCADE drops them with an object that they use. Without
 // CASCADE, throws dependent_objects_still_exist.
 void update_dependents(SchemaContext& context, CatalogChange& change);
 

@@ -27,22 +27,6 @@ Task<> rename_index(SchemaContext& context, Table table, std::string_view name) 
 Task<> rename_view(SchemaContext& context, View view, std::string new_name) {
   CatalogChange change;
   change.drop_view(view.name);
-  const auto follow_view = [&](NameBindings& bindings) {
-    bool is_used = false;
-    for (auto& [name, relation] : bindings.relations) {
-      if (relation.current_name != view.name) continue;
-      relation.current_name = new_name;
-      is_used = true;
-    }
-    return is_used;
-  };
-  for (const auto& [name, other] : context.get_catalog().get_views()) {
-    if (View updated = *other; follow_view(updated.bindings)) change.put_view(updated);
-  }
-  for (const auto& [name, routine] : context.get_catalog().get_routines()) {
-    if (Routine updated = *routine; updated.bindings && follow_view(*updated.bindings))
-      change.put_routine(updated);
-  }
   view.name = std::move(new_name);
   change.put_view(view);
   return context.apply_change(context.get_session(), std::move(change));

@@ -466,6 +466,11 @@ void TableEditor::set_default(std::uint32_t position, const Node* expression) {
   // Each plan binds the text of a default that calls a session function.
   if (has_subquery(value)) {
     refuse_if(!bindings.routines.empty() || !bindings.types.empty(), "a SQL function in DEFAULT");
+    // update_dependents() completes them, because a literal may name a sequence or table that this
+    // statement creates.
+    bindings.search_path = nested.get_search_path();
+    record_environment(context_, bindings);
+    if (std::exchange(bindings.is_complete, false)) column.default_bindings = std::move(bindings);
   } else {
     column.default_value =
         convert_literals(std::move(value), context_.get_session().get_environment());

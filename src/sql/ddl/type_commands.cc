@@ -120,6 +120,7 @@ Task<> replace_type(SchemaContext& context, const UserType& original, const User
   for (const auto& [name, stored] : catalog.get_routines()) {
     Routine routine = *stored;
     std::ranges::for_each(routine.parameters, update_type, &RoutineParameter::type);
+    if (routine.header) std::ranges::for_each(routine.header->result_types, update_type);
     if (std::exchange(has_changed, false)) change.put_routine(routine);
   }
   change.drop_type(original.name);
@@ -136,7 +137,14 @@ void refuse_if_stored_text(
               fmt::format("{} that view \"{}\" names", action, name));
   }
   for (const auto& [name, routine] : catalog.get_routines()) {
-    refuse_if(routine->bindings && is_affected(routine->definition, *routine->bindings),
+    // A body in the form AS '...' is bound for each call, but its default arguments are not.
+    const ParsedStatement parsed = parse_query(routine->definition).front();
+    const PgQuery__CreateFunctionStmt& node = *parsed.node->create_function_stmt;
+    const bool has_affected_default = std::ranges::any_of(NodeList(node.parameters, node.n_parameters), [&](const Node* parameter) {
+      const Node* value = parameter->function_parameter->defexpr;
+      return value != nullptr && (!routine->header || !routine->header->bindings.types.empty()) && is_affected(deparse_expression(*value), {});
+    });
+    refuse_if(has_affected_default || (routine->bindings && is_affected(routine->definition, *routine->bindings)),
               fmt::format("{} that routine \"{}\" names", action, name));
   }
 }
@@ -148,13 +156,8 @@ std::vector<std::string> list_routines_of_type(SchemaContext& context, const Use
     bool is_used = std::ranges::any_of(routine->parameters, [&](const RoutineParameter& parameter) {
       return is_of_enum(parameter.type, type);
     });
-    const ParsedStatement parsed = parse_query(routine->definition).front();
-    visit_messages(parsed.node->base, [&](const ProtobufCMessage& message) {
-      if (message.descriptor != &pg_query__type_name__descriptor) return;
-      const auto used = context.get_bind_context().find_user_type(
-          reinterpret_cast<const PgQuery__TypeName&>(message));
-      is_used |= used != nullptr && used->name == type.name;
-    });
+    const std::optional<RoutineHeader> header = complete_routine(context, *routine).header;
+    is_used |= header && header->bindings.types.contains(type.name);
     if (is_used) names.push_back(name);
   }
   return names;

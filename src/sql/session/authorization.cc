@@ -64,11 +64,13 @@ Authorization::Identity Authorization::resolve_identity() const {
 }
 
 std::string Authorization::get_current_role_name() {
-  return definer_role_ != nullptr ? to_role_name(*definer_role_) : get_identity().current_role_name;
+  const std::optional<std::string>& definer_role = session_.get_routine_scope().role;
+  return definer_role ? to_role_name(*definer_role) : get_identity().current_role_name;
 }
 
 const std::string& Authorization::get_current_role() {
-  return definer_role_ != nullptr ? *definer_role_ : get_identity().current_role;
+  const std::optional<std::string>& definer_role = session_.get_routine_scope().role;
+  return definer_role ? *definer_role : get_identity().current_role;
 }
 
 RolePrivileges Authorization::get_privileges() {

@@ -51,16 +51,6 @@ class Authorization {
   // Call it after a setting has changed, to report a role that the user may not take.
   Task<> check_identity();
 
-  // Runs `task` with `role` as the current role. `role` outlives the task.
-  template <typename T>
-  Task<T> run_as_role(const std::string& role, Task<T> task) {
-    struct Restoration {
-      ~Restoration() { definer_role = nullptr; }
-      const std::string*& definer_role;
-    } const restoration{definer_role_ = &role};
-    co_return co_await task;
-  }
-
  private:
   struct Identity {
     std::uint64_t catalog_version = 0;
@@ -77,7 +67,6 @@ class Authorization {
   const std::string user_name_;
   const std::uint64_t user_id_;
   std::optional<Identity> identity_;
-  const std::string* definer_role_ = nullptr;
 };
 
 Error make_undefined_role_error(std::string_view role_name);

@@ -129,13 +129,27 @@ std::span<const SessionFunctionDefinition> get_catalog_functions() {
 }
 
 const CatalogSnapshot& get_catalog_snapshot(Session& session) {
+  constexpr std::size_t max_variant_count = 8;
+  const auto make_snapshot = [&](std::shared_ptr<const Catalog> catalog) {
+    return std::make_shared<CatalogSnapshot>(std::move(catalog),
+                                             *make_prepare_environment(nullptr).system_objects,
+                                             session.get_engine().database_name);
+  };
   std::shared_ptr<const CatalogSnapshot>& snapshot =
       session.get_transaction().get_catalog_snapshot();
-  if (!snapshot)
-    snapshot = std::make_shared<CatalogSnapshot>(session.get_catalog(),
-                                                 *make_prepare_environment(nullptr).system_objects,
-                                                 session.get_engine().database_name);
-  return *snapshot;
+  if (!snapshot) snapshot = make_snapshot(session.get_catalog());
+  const SearchPath& path = session.get_catalog()->get_search_path();
+  if (snapshot->get_catalog().get_search_path() == path) return *snapshot;
+
+  auto& variants = session.get_statement_memo().catalog_snapshots;
+  if (variants.size() == max_variant_count && !variants.contains(path)) variants.clear();
+  std::shared_ptr<const CatalogSnapshot>& variant = variants[path];
+  if (!variant || variant->get_catalog().get_version() != snapshot->get_catalog().get_version()) {
+    const auto catalog = std::make_shared<Catalog>(snapshot->get_catalog());
+    catalog->set_search_path(path);
+    variant = make_snapshot(catalog);
+  }
+  return *variant;
 }
 
 }  // namespace interlock::sql

@@ -1,6 +1,5 @@
 #include "sql/session/search_path.h"
 
-#include <algorithm>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -10,20 +9,20 @@ namespace interlock::sql {
 
 std::shared_ptr<const Catalog> SearchPathCache::apply_search_path(
     const std::shared_ptr<const Catalog>& catalog, std::string_view setting,
-    std::string_view user_name) {
-  SearchPath path;
-  for (std::string& schema : parse_identifier_list(setting).value_or(SearchPath())) {
-    if (schema == "$user") schema = user_name;
-    if (catalog->has_schema(schema) && std::ranges::count(path, schema) == 0)
-      path.push_back(std::move(schema));
+    RoleSchemas role_schemas) {
+  for (std::string* schema : {&role_schemas.current_role, &role_schemas.administrator}) {
+    if (!catalog->has_schema(*schema)) schema->clear();
   }
-  if (path == catalog->get_search_path()) return catalog;
+  SearchPath path = catalog->resolve_search_path(setting, role_schemas.current_role);
+  if (path == catalog->get_search_path() && role_schemas == catalog->get_role_schemas())
+    return catalog;
 
   std::erase_if(copies_, [](const auto& entry) { return entry.second.expired(); });
-  std::weak_ptr<const Catalog>& cached = copies_[{catalog->get_version(), path}];
+  std::weak_ptr<const Catalog>& cached = copies_[{catalog->get_version(), path, role_schemas}];
   if (auto copy = cached.lock()) return copy;
   const auto copy = std::make_shared<Catalog>(*catalog);
   copy->set_search_path(std::move(path));
+  copy->set_role_schemas(std::move(role_schemas));
   cached = copy;
   return copy;
 }

@@ -4,7 +4,7 @@
 #include <map>
 #include <memory>
 #include <string_view>
-#include <utility>
+#include <tuple>
 
 #include "sql/catalog/catalog.h"
 
@@ -15,13 +15,14 @@ namespace interlock::sql {
 class SearchPathCache {
  public:
   // `setting` is a valid value of search_path. Returns `catalog` itself if it has that path.
+  // `role_schemas` need not exist.
   std::shared_ptr<const Catalog> apply_search_path(const std::shared_ptr<const Catalog>& catalog,
                                                    std::string_view setting,
-                                                   std::string_view user_name);
+                                                   RoleSchemas role_schemas);
 
  private:
-  // By the catalog's version and the path.
-  std::map<std::pair<std::uint64_t, SearchPath>, std::weak_ptr<const Catalog>> copies_;
+  // By the catalog's version, the path and the roles' schemas.
+  std::map<std::tuple<std::uint64_t, SearchPath, RoleSchemas>, std::weak_ptr<const Catalog>> copies_;
 };
 
 }  // namespace interlock::sql

@@ -271,12 +271,21 @@ const std::shared_ptr<const Catalog>& Session::get_catalog() const {
   if (source->get_schemas().empty() && setting == default_search_path &&
       is_default_search_path(source->get_search_path()))
     return source;
-  const std::string& user_name = authorization_.get_user_name();
-  if (resolved_.source != source || resolved_.setting != setting) {
-    resolved_ = {source, setting,
-                 engine_.search_path_cache.apply_search_path(source, setting, user_name)};
+  const std::optional<std::string>& definer_role = routine_scope_->role;
+  const std::string& role_name = !definer_role ? settings_.get_role_name()
+                                 : *definer_role == bootstrap_role ? engine_.administrator_name
+                                                                   : *definer_role;
+  ResolvedCatalog& resolved = routine_scope_ == &empty_scope ? resolved_ : resolved_in_routine_;
+  if (resolved.source != source || resolved.setting != setting || resolved.role_name != role_name) {
+    resolved = {source, setting, role_name,
+                engine_.search_path_cache.apply_search_path(source, setting, {role_name, engine_.administrator_name})};
   }
-  return resolved_.catalog;
+  return resolved.catalog;
+}
+
+void Session::set_routine_scope(const RoutineScope& scope) {
+  routine_scope_ = &scope;
+  settings_.override_search_path(scope.search_path ? &*scope.search_path : nullptr);
 }
 
 Task<> Session::refresh_catalog(InDoubtChange in_doubt_change) {

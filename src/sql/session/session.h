@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -7,6 +9,7 @@
 #include <string>
 #include <string_view>
 #include <vector>
+#include <map>
 
 #include "base/error.h"
 #include "base/task.h"
@@ -52,6 +55,8 @@ struct StatementMemo {
   bool has_refreshed_catalog = false;
   std::shared_ptr<const ClusterActivity> activity;
   std::shared_ptr<const ClusterSizes> sizes;
+  // The statement's CatalogSnapshot under other search paths than its own.
+  std::map<SearchPath, std::shared_ptr<const CatalogSnapshot>> catalog_snapshots;
 };
 
 // Executes one client's statements. Performs no I/O.
@@ -109,6 +114,17 @@ class Session {
   std::size_t take_row_limit() { return std::exchange(row_limit_, 0); }
   bool is_whole_transaction() const { return is_whole_transaction_; }
 
+  // Runs `task`, a session function or the read of a system view, with the role and the search path
+  // of `scope`, which outlives it. The task has no way to see those of the routine's caller.
+  template <typename T>
+  Task<T> run_in_scope(const RoutineScope& scope, Task<T> task) {
+    set_routine_scope(scope);
+    const absl::Cleanup leave_scope = [this] { set_routine_scope(empty_scope); };
+    co_return co_await task;
+  }
+  const RoutineScope& get_routine_scope() const { return *routine_scope_; }
+
+  // Has the search path of get_routine_scope(), or else the session's.
   const std::shared_ptr<const Catalog>& get_catalog() const;
   // Makes get_catalog() include every schema change committed before this call. Throws Error.
   Task<> refresh_catalog(InDoubtChange in_doubt_change);
@@ -144,6 +160,9 @@ class Session {
   std::uint32_t get_process_id() const { return process_id_; }
 
  private:
+  static inline const RoutineScope empty_scope;
+
+  void set_routine_scope(const RoutineScope& scope);
   Task<> complete_cursors(bool only_holdable);
   Task<> execute_schema_change(const ParsedStatement& parsed, bool ends_batch);
   Task<bool> reload_after_failure(Error& error);
@@ -179,9 +198,12 @@ class Session {
   struct ResolvedCatalog {
     std::shared_ptr<const Catalog> source;
     std::string setting;
+    std::string role_name;
     std::shared_ptr<const Catalog> catalog;
   };
   mutable ResolvedCatalog resolved_;
+  mutable ResolvedCatalog resolved_in_routine_;
+  const RoutineScope* routine_scope_ = &empty_scope;
   // After an error its statement may be pending, although open_cursor() has ended.
   std::shared_ptr<Cursor> opening_cursor_;
   TransactionState transaction_;

@@ -63,6 +63,10 @@ Task<Value> set_setting(Session& session, Row arguments) {
   const std::string& name = arguments[0].get_string();
   std::optional<std::string_view> value;
   if (!arguments[1].is_null()) value = arguments[1].get_string();
+  if (Settings::is_identity(name) && session.get_routine_scope().role) {
+    throw_error(error_code::insufficient_privilege,
+                "cannot set parameter \"{}\" within security-definer function", name);
+  }
   session.get_scheduler().record_session_change();
   session.get_settings().set_value(name, value, arguments[2].is_true());
   if (Settings::is_identity(name)) co_await session.get_authorization().check_identity();

@@ -78,7 +78,8 @@ bool is_transaction_mode(std::string_view key) {
 Settings::Settings(std::string_view user_name, bool is_administrator)
     : startup_({{"session_authorization", std::string(user_name)},
                 {"is_superuser", is_administrator ? "on" : "off"}}),
-      current_(startup_) {}
+      current_(startup_),
+ identity_(user_name, "") {}
 
 std::string Settings::get_canonical_name(std::string_view name) {
   const SettingDefinition* definition = find_setting_definition(name);
@@ -149,6 +150,8 @@ void Settings::reset_values() {
 }
 
 std::optional<std::string> Settings::find_value(std::string_view name) const {
+  if (routine_search_path_ != nullptr && equals_ignoring_case(name, "search_path"))
+    return *routine_search_path_;
   const std::string key = get_canonical_name(name);
   if (const auto entry = current_.find(key); entry != current_.end()) return entry->second;
   const SettingDefinition* definition = find_setting_definition(name);
@@ -249,7 +252,7 @@ void Settings::update_derived_values() {
   max_staleness_ = *parse_duration(get_value("interlock.max_staleness"));
   is_speculation_enabled_ = get_value("interlock.speculation") == "on";
   time_zone_ = *find_time_zone(get_value("TimeZone"));
-  search_path_ = get_value("search_path");
+  search_path_ = current_.contains("search_path") ? get_stored_value("search_path") : default_search_path;
   has_iso_intervals_ = get_value("IntervalStyle") == "iso_8601";
   modes_ = {get_value("transaction_read_only") == "on",
             get_value("transaction_deferrable") == "on"};

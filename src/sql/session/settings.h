@@ -86,7 +86,15 @@ class Settings {
   Duration get_slow_statement_duration() const { return slow_statement_duration_; }
   Duration get_max_staleness() const { return max_staleness_; }
   bool is_speculation_enabled() const { return is_speculation_enabled_; }
-  const std::string& get_search_path() const { return search_path_; }
+  const std::string& get_search_path() const {
+    return routine_search_path_ != nullptr ? *routine_search_path_ : search_path_;
+  }
+  // Until the next call, search_path reads as `value` unless that is nullptr.
+  void override_search_path(const std::string* value) { routine_search_path_ = value; }
+  // That of SET ROLE or SET SESSION AUTHORIZATION, or the user's.
+  const std::string& get_role_name() const {
+    return identity_.second.empty() || identity_.second == "none" ? identity_.first : identity_.second;
+  }
   bool has_iso_intervals() const { return has_iso_intervals_; }
   const TimeZone& get_time_zone() const { return time_zone_; }
   bool is_read_only() const { return modes_.is_read_only; }
@@ -123,6 +131,7 @@ class Settings {
   TimeZone time_zone_;
   bool has_iso_intervals_ = false;
   std::string search_path_{default_search_path};
+  const std::string* routine_search_path_ = nullptr;
   TransactionModes modes_;
   bool is_read_write_forbidden_ = false;  // In this transaction.
 };

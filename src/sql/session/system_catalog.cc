@@ -19,12 +19,13 @@ namespace {
 
 // Plans point to definitions, so a variant lives as long as the process. Thread-safe.
 template <typename Definition>
-const Definition* get_variant(const Definition& definition, const std::string& role) {
+const Definition* get_variant(const Definition& definition, const RoutineScope& scope) {
+  if (scope == RoutineScope()) return &definition;
   static std::mutex mutex;
-  static std::map<std::pair<const Definition*, std::string>, Definition> variants;
+  static std::map<std::pair<const Definition*, RoutineScope>, Definition> variants;
   const std::lock_guard lock(mutex);
-  const auto [entry, is_new] = variants.try_emplace({&definition, role}, definition);
-  if (is_new) entry->second.role = role;
+  const auto [entry, is_new] = variants.try_emplace({&definition, scope}, definition);
+  if (is_new) entry->second.scope = scope;
   return &entry->second;
 }
 
@@ -61,13 +62,13 @@ class SessionObjects final : public SystemObjects {
     return nullptr;
   }
 
-  const SessionFunction* bind_role(const SessionFunction& function,
-                                   const std::string& role) const override {
-    return get_variant(static_cast<const SessionFunctionDefinition&>(function), role);
+  const SessionFunction* bind_scope(const SessionFunction& function,
+                                   const RoutineScope& scope) const override {
+    return get_variant(static_cast<const SessionFunctionDefinition&>(function), scope);
   }
 
-  const VirtualTable* bind_role(const VirtualTable& table, const std::string& role) const override {
-    return get_variant(static_cast<const VirtualTableDefinition&>(table), role);
+  const VirtualTable* bind_scope(const VirtualTable& table, const RoutineScope& scope) const override {
+    return get_variant(static_cast<const VirtualTableDefinition&>(table), scope);
   }
 
  private:

@@ -18,7 +18,7 @@ class Session;
 struct VirtualTableDefinition : VirtualTable {
   std::string_view schema;
   Task<std::vector<Row>> (*read)(Session& session, const VirtualTable& table) = nullptr;
-  std::optional<std::string> role;  // See SystemObjects::bind_role().
+  std::optional<RoutineScope> scope;  // See SystemObjects::bind_scope().
 };
 
 // Returns `catalog` with the session layer's functions and tables.

@@ -27,6 +27,7 @@ class DependencyLister {
                      'a');
     if (object_.routine != nullptr) {
       if (object_.routine->bindings) add_bindings(*object_.routine->bindings);
+      if (object_.routine->header) add_bindings(object_.routine->header->bindings);
       const RoutineDescription routine(snapshot_, *object_.routine);
       for (const RoutineDescription::Parameter& parameter : routine.parameters)
         add_type(parameter.type_oid);
@@ -83,6 +84,7 @@ class DependencyLister {
         }
         return;
       case ObjectClass::column_default:
+        if (const auto& bindings = table.columns[position].default_bindings) add_bindings(*bindings);
         if (const auto sequence =
                 catalog_.get_sequences().find_by_id(table.columns[position].sequence_id)) {
           add_dependency(system_oid::pg_class,

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string>
+#include <string_view>
+
+#include "sql/catalog/catalog.h"
+#include "sql/parse/nodes.h"
+#include "sql/parse/parser.h"
+
+// An *object literal* is a string that names a relation, routine or type, as in nextval('s') or
+// 't'::regclass. In stored text it means the object that it named at definition, as in PostgreSQL.
+// Every function throws Error.
+namespace interlock::sql {
+
+// Adds to `bindings` the objects that the literals in `node` name. With `must_exist`, an unknown
+// relation is an error.
+void record_object_literals(const Node& node, const Catalog& catalog, NameBindings& bindings,
+                            bool must_exist);
+
+// Returns `parsed`, a single statement, with `format_name(kind, stored_name)` in each object literal.
+ParsedStatement rewrite_object_literals(
+    ParsedStatement parsed, const Catalog& catalog, const NameBindings& bindings,
+    absl::FunctionRef<std::string(NameKind, std::string_view)> format_name);
+
+// Parses the stored statement `text`, with a current, qualified name in each object literal.
+ParsedStatement parse_bound_text(std::string_view text, const Catalog& catalog,
+                                 const NameBindings& bindings);
+
+}  // namespace interlock::sql
