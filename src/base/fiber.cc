@@ -10,39 +10,42 @@
 #include <utility>
 #include <vector>
 
+#include "base/stack_guard.h"
+
 namespace interlock {
 namespace {
 
 namespace context = boost::context;
 
-// Only the pages that a fiber touches take memory.
-constexpr std::size_t stack_bytes = std::size_t{1920} << 10;
-constexpr std::size_t low_stack_bytes = stack_bytes / 2;
-constexpr std::size_t max_pooled_stack_count = 512;
-
-// Saves the system calls that map and protect a stack.
+// Saves the system calls that map and protect a stack. Only the pages that a fiber touches take memory.
 struct StackPool {
   ~StackPool() {
     for (context::stack_context& stack : stacks) allocator.deallocate(stack);
   }
 
+  std::size_t stack_bytes;
+  std::size_t max_stack_count;
   context::protected_fixedsize_stack allocator{stack_bytes};
   std::vector<context::stack_context> stacks;
 };
 
-thread_local StackPool stack_pool;
+StackPool& get_stack_pool(Fiber::StackSize size) {
+  thread_local StackPool normal_pool{std::size_t{1920} << 10, 512};
+  thread_local StackPool large_pool{std::size_t{8} << 20, 4};
+  return size == Fiber::StackSize::normal ? normal_pool : large_pool;
+}
 
-context::stack_context take_stack() {
-  if (stack_pool.stacks.empty()) return stack_pool.allocator.allocate();
-  const context::stack_context stack = stack_pool.stacks.back();
-  stack_pool.stacks.pop_back();
+context::stack_context take_stack(StackPool& pool) {
+  if (pool.stacks.empty()) return pool.allocator.allocate();
+  const context::stack_context stack = pool.stacks.back();
+  pool.stacks.pop_back();
   return stack;
 }
 
-void return_stack(context::stack_context stack) {
-  ASAN_UNPOISON_MEMORY_REGION(static_cast<char*>(stack.sp) - stack_bytes, stack_bytes);
-  if (stack_pool.stacks.size() < max_pooled_stack_count) return stack_pool.stacks.push_back(stack);
-  stack_pool.allocator.deallocate(stack);
+void return_stack(StackPool& pool, context::stack_context stack) {
+  ASAN_UNPOISON_MEMORY_REGION(static_cast<char*>(stack.sp) - pool.stack_bytes, pool.stack_bytes);
+  if (pool.stacks.size() < pool.max_stack_count) return pool.stacks.push_back(stack);
+  pool.allocator.deallocate(stack);
 }
 
 // The stack belongs to Fiber::State.
@@ -111,6 +114,7 @@ struct Fiber::State {
   }
 
   void enter() {
+    const StackScope scope(stack.sp, stack.size);
     sanitizer.begin_entry(stack);
     if (!fiber) {
       fiber = context::fiber(std::allocator_arg, context::preallocated(stack.sp, stack.size, stack),
@@ -121,7 +125,8 @@ struct Fiber::State {
   }
 
   std::function<void()> body;
-  context::stack_context stack = take_stack();
+  StackSize stack_size;
+  context::stack_context stack = take_stack(get_stack_pool(stack_size));
   context::fiber fiber;  // Set while the body is suspended.
   context::fiber caller;
   std::exception_ptr exception;
@@ -130,12 +135,12 @@ struct Fiber::State {
   [[no_unique_address]] SanitizerNotifier sanitizer;
 };
 
-Fiber::Fiber(std::function<void()> body) : state_(new State{std::move(body)}) {}
+Fiber::Fiber(std::function<void()> body, StackSize stack_size) : state_(new State{std::move(body), stack_size}) {}
 
 Fiber::~Fiber() {
   state_->should_unwind = true;
   if (state_->fiber) state_->enter();
-  return_stack(state_->stack);
+  return_stack(get_stack_pool(state_->stack_size), state_->stack);
 }
 
 void Fiber::resume() {
@@ -150,12 +155,6 @@ void Fiber::suspend() {
   state_->caller = std::move(state_->caller).resume();
   state_->sanitizer.end_entry();
   if (state_->should_unwind) throw Unwinding();
-}
-
-bool Fiber::is_stack_low() const {
-  const auto used_bytes =
-      static_cast<char*>(state_->stack.sp) - static_cast<char*>(__builtin_frame_address(0));
-  return std::cmp_greater(used_bytes, stack_bytes - low_stack_bytes);
 }
 
 }  // namespace interlock

@@ -12,16 +12,18 @@ namespace interlock {
 // The body must not suspend inside a catch block, whose state belongs to the thread.
 class Fiber {
  public:
-  explicit Fiber(std::function<void()> body);
+  // A large stack is as large as a thread's.
+  enum class StackSize { normal, large };
+
+  explicit Fiber(std::function<void()> body, StackSize stack_size = StackSize::normal);
   ~Fiber();
 
   // Runs the body until it calls suspend() or ends. Rethrows an exception that ends it.
   void resume();
   bool is_done() const;
 
-  // These are for the body.
+  // For the body.
   void suspend();
-  bool is_stack_low() const;
 
  private:
   struct State;

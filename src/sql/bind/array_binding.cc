@@ -144,6 +144,7 @@ Expression ExpressionBinder::bind_element_assignment(Expression array, NodeList 
                                                      Expression value) {
   refuse_if(array.type.id == TypeId::jsonb, "assigning to a subscript of jsonb");
   check_subscriptable(array.type);
+  check_expression_depth(array);  // Each assignment to one array encloses the previous one.
   const Column element{.name = "array element", .type = array.type.get_element()};
   std::vector<Expression> arguments = make_list(std::move(array));
   for (const Node* node : subscripts) {

@@ -5,6 +5,7 @@
 
 #include "sql/expression/expression_builder.h"
 #include "sql/types/utf8.h"
+#include "base/stack_guard.h"
 
 namespace interlock::sql {
 namespace {
@@ -42,6 +43,7 @@ std::vector<ScopeColumn> list_bound_columns(const BindContext& context, const st
 }  // namespace
 
 void BindBudget::count_statement() {
+  check_stack_depth();
   if (++statement_count_ <= max_statement_count) return;
   throw_error(error_code::statement_too_complex,
               "statement has more than {} subqueries, tables, calls and routine statements",

@@ -8,6 +8,7 @@
 #include "sql/expression/evaluator.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/types/text_format.h"
+#include "base/stack_guard.h"
 
 namespace interlock::sql {
 namespace {
@@ -48,6 +49,12 @@ void check_target_count(std::size_t count) {
               max_target_count);
 }
 
+void check_expression_depth(const Expression& expression) {
+  if (compute_depth(expression) < max_expression_depth) return;
+  throw_error(error_code::statement_too_complex, "expression exceeds max_expression_depth={}",
+              max_expression_depth);
+}
+
 Expression convert_literals(Expression expression, Environment& environment) {
   rewrite_nodes(expression, [&](Expression& node) {
     if (node.kind == ExpressionKind::cast && node.arguments.front().type.id == TypeId::unknown) {
@@ -75,10 +82,7 @@ Expression ExpressionBinder::bind_expression(const Node& node) {
   try {
     ++depth_;
     Expression expression = infer_parameters(bind_node(node));
-    if (--depth_ == 0 && compute_depth(expression) >= max_expression_depth) {
-      throw_error(error_code::statement_too_complex, "expression exceeds max_expression_depth={}",
-                  max_expression_depth);
-    }
+    if (--depth_ == 0) check_expression_depth(expression);
     return expression;
   } catch (Error& error) {
     context_.set_position(error, get_location(node));
@@ -206,6 +210,7 @@ Expression ExpressionBinder::cast_for_column(Expression value, const Column& col
 }
 
 Expression ExpressionBinder::bind_node(const Node& node) {
+  check_stack_depth();
   kv::QueryMeter::count_value();
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_A_CONST:

@@ -16,6 +16,9 @@ namespace interlock::sql {
 // Bounds each list of result columns, sort keys, group keys and aggregates. Throws Error.
 void check_target_count(std::size_t count);
 
+// Bounds the recursions over an expression, which do not check the stack. Throws Error.
+void check_expression_depth(const Expression& expression);
+
 // Converts literals now, so that a stored expression does not depend on a later session's time
 // zone.
 Expression convert_literals(Expression expression, Environment& environment);

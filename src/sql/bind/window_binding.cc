@@ -8,6 +8,7 @@
 #include "sql/expression/builtin_function.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/window_frame.h"
+#include "base/stack_guard.h"
 
 namespace interlock::sql {
 namespace {
@@ -153,6 +154,7 @@ Expression ExpressionBinder::bind_window_call(std::string_view name,
 
 void ExpressionBinder::bind_window_definition(const PgQuery__WindowDef& definition,
                                               WindowCall& call) {
+  check_stack_depth();
   if (is_set(definition.refname)) {
     // A window can refer only to one that is defined before it.
     NodeList& windows = clause_.named_windows;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "base/stack_guard.h"
 
 namespace interlock::sql {
 namespace {
@@ -18,6 +19,7 @@ void visit_table_columns(const Table& table, ColumnId first_column, ColumnVisito
 }  // namespace
 
 void visit_expressions(LogicalNode& node, absl::FunctionRef<void(Expression&)> visitor) {
+  check_stack_depth();
   const auto visit_list = [&](std::vector<Expression>& list) {
     std::ranges::for_each(list, visitor);
   };
@@ -143,6 +145,7 @@ void visit_defined_columns(const LogicalNode& node, ColumnVisitor visitor) {
 }
 
 ColumnIds get_output_columns(const LogicalNode& node) {
+  check_stack_depth();
   if (node.get_if<logical::With>() != nullptr) return get_output_columns(node.inputs[1]);
   if (const auto* call = node.get_if<logical::Call>()) {
     if (call->procedure) return call->result_columns;

@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "sql/expression/expression_builder.h"
+#include "base/stack_guard.h"
 
 namespace interlock::sql {
 namespace {
@@ -65,11 +66,13 @@ void append_conjuncts(Expression condition, Conditions& conjuncts) {
 }
 
 void visit_tree(LogicalNode& node, absl::FunctionRef<void(LogicalNode&)> visitor) {
+  check_stack_depth();
   visitor(node);
   for (LogicalNode& input : node.inputs) visit_tree(input, visitor);
 }
 
 void visit_tree(const LogicalNode& node, absl::FunctionRef<void(const LogicalNode&)> visitor) {
+  check_stack_depth();
   visitor(node);
   for (const LogicalNode& input : node.inputs) visit_tree(input, visitor);
 }

@@ -4,6 +4,7 @@
 
 #include "sql/operators/subquery.h"
 #include "sql/types/key_encoding.h"
+#include "base/stack_guard.h"
 
 namespace interlock::sql {
 namespace {

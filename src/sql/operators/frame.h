@@ -83,8 +83,6 @@ class Frame : public SubqueryEvaluator {
   void release_temporary(std::uint64_t offset, std::size_t byte_count);
   bool can_spill();
 
-  // Throws Error if deeper calls could overflow the stack.
-  virtual void check_stack_depth() const {}
   // Precedes the use of more than a little memory. At a gateway, the first call waits until the
   // node has some. A site has few threads, which bound its executions.
   virtual void wait_for_admission() {}

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "sql/operators/frame.h"
+#include "base/stack_guard.h"
 
 namespace interlock::sql {
 
@@ -26,12 +27,13 @@ class Operator {
   // other operators. Precedes every run(), which may never follow if the operator has no side
   // effect. Returns what run() does after that round.
   Continuation start(Frame& frame) const {
+  check_stack_depth();
     const auto scope = add_later_work(frame, Continuation::more_rounds);
     return std::min(own_work_, start_inputs(frame));
   }
   // Returns false if `consumer` did.
   bool run(Frame& frame, RowConsumer consumer) const {
-    frame.check_stack_depth();
+    check_stack_depth();
     const auto scope = add_later_work(frame, own_work_);
     return produce_rows(frame, consumer);
   }

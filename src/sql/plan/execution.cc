@@ -193,12 +193,6 @@ void Execution::wait_for_admission() {
   }
 }
 
-void Execution::check_stack_depth() const {
-  if (fiber_.is_stack_low()) {
-    throw Error(error_code::statement_too_complex, "stack depth limit exceeded");
-  }
-}
-
 RequestPointer Execution::submit(SiteOperations operations, std::optional<PlanTrace::Step> step) {
   RequestPointer request = submit_secondary(std::move(operations), std::move(step));
   submitted_count_ += request->operation_count;

@@ -100,7 +100,6 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   // Precedes a routine's statement that writes. Throws Error in a read-only transaction.
   void check_writable() const;
 
-  void check_stack_depth() const override;
   void wait_for_admission() override;
 
   StatementResult result;  // Without the rows that were sent already.

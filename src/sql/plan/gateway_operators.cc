@@ -87,7 +87,6 @@ class RoutineCall final : public Operator {
 
  private:
   Continuation start_inputs(Frame& frame) const override {
-    frame.check_stack_depth();
     for (const auto& [id, value] : plan_.call.arguments) frame.values[id] = frame.evaluate(value);
     frame.clear_subquery_results(plan_.subqueries);
     for (std::size_t index = 0; index < plan_.call.statements.size(); ++index) {

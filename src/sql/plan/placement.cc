@@ -11,6 +11,7 @@
 #include "sql/plan/read_ahead.h"
 #include "sql/plan/remote_claim.h"
 #include "sql/rewrite/estimation.h"
+#include "base/stack_guard.h"
 
 namespace interlock::sql {
 namespace {
@@ -103,6 +104,7 @@ GatewayCompiler::GatewayCompiler(const LogicalPlan& plan, ClusterVersion version
 }
 
 OperatorPointer GatewayCompiler::compile(const LogicalNode& node, const Demand& demand) {
+  check_stack_depth();
   OperatorPointer fragment = place_fragment(node, demand);
   OperatorPointer placed = fragment ? std::move(fragment) : compile_in_parts(node, demand);
   const auto point = completion_points_.find(&node);

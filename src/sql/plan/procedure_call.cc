@@ -574,7 +574,6 @@ class ProcedureCall final : public Operator {
   }
 
   Continuation start_inputs(Frame& frame) const override {
-    frame.check_stack_depth();
     return get_run(frame).start_call();
   }
 

@@ -7,6 +7,7 @@
 #include "sql/rewrite/decorrelation.h"
 #include "sql/rewrite/effects.h"
 #include "sql/rewrite/join_order.h"
+#include "base/stack_guard.h"
 
 namespace interlock::sql {
 namespace {
@@ -179,6 +180,7 @@ class Pushdown {
 
   // Returns `node` under `conditions`.
   LogicalNode rewrite_node(LogicalNode node, Conditions conditions) {
+  check_stack_depth();
     if (auto* filter = node.get_if<logical::Filter>()) {
       std::ranges::move(conditions, std::back_inserter(filter->conditions));
       return rewrite_graph(std::move(node.inputs.front()), std::move(filter->conditions));
