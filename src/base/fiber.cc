@@ -17,7 +17,8 @@ namespace {
 
 namespace context = boost::context;
 
-// Saves the system calls that map and protect a stack. Only the pages that a fiber touches take memory.
+// Saves the system calls that map and protect a stack. Only the pages that a fiber touches take
+// memory.
 struct StackPool {
   ~StackPool() {
     for (context::stack_context& stack : stacks) allocator.deallocate(stack);
@@ -135,7 +136,8 @@ struct Fiber::State {
   [[no_unique_address]] SanitizerNotifier sanitizer;
 };
 
-Fiber::Fiber(std::function<void()> body, StackSize stack_size) : state_(new State{std::move(body), stack_size}) {}
+Fiber::Fiber(std::function<void()> body, StackSize stack_size)
+    : state_(new State{std::move(body), stack_size}) {}
 
 Fiber::~Fiber() {
   state_->should_unwind = true;

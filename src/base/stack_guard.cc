@@ -27,13 +27,15 @@ constinit thread_local std::uintptr_t stack_limit = 0;
 }  // namespace
 
 [[gnu::noinline]] void check_stack_depth() {
-  if (stack_limit == 0) [[unlikely]] stack_limit = find_thread_limit();
+  if (stack_limit == 0) [[unlikely]]
+    stack_limit = find_thread_limit();
   if (reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0)) < stack_limit) [[unlikely]]
     throw Error(error_code::statement_too_complex, "stack depth limit exceeded");
 }
 
 [[gnu::noinline]] StackScope::StackScope(const void* stack_top, std::size_t stack_bytes)
-    : previous_limit_(std::exchange(stack_limit, reinterpret_cast<std::uintptr_t>(stack_top) - stack_bytes / 2)) {}
+    : previous_limit_(std::exchange(
+          stack_limit, reinterpret_cast<std::uintptr_t>(stack_top) - stack_bytes / 2)) {}
 
 [[gnu::noinline]] StackScope::~StackScope() { stack_limit = previous_limit_; }
 

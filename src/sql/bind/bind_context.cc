@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <array>
 
+#include "base/stack_guard.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/types/utf8.h"
-#include "base/stack_guard.h"
 
 namespace interlock::sql {
 namespace {
@@ -111,7 +111,8 @@ const VirtualTable* BindContext::find_virtual_table(const PgQuery__RangeVar& rel
 void BindContext::set_search_path(std::string setting) {
   const RoleSchemas& schemas = catalog.get_role_schemas();
   routine_search_path = catalog.resolve_search_path(
-      setting, definer_role == bootstrap_role ? schemas.administrator : definer_role.value_or(schemas.current_role));
+      setting, definer_role == bootstrap_role ? schemas.administrator
+                                              : definer_role.value_or(schemas.current_role));
   search_path_setting = std::move(setting);
 }
 
@@ -124,8 +125,10 @@ std::string BindContext::resolve_name(NameKind kind, QualifiedName name) const {
   std::string stored_name = stored_bindings != nullptr
                                 ? catalog.resolve_bound_name(kind, name, *stored_bindings)
                                 : catalog.resolve_name(kind, name, get_search_path());
-  if (kind == NameKind::relation && recorded_bindings != nullptr && catalog.has_object(kind, stored_name))
-    recorded_bindings->relations[get_binding_key(name, get_search_path())].current_name = stored_name;
+  if (kind == NameKind::relation && recorded_bindings != nullptr &&
+      catalog.has_object(kind, stored_name))
+    recorded_bindings->relations[get_binding_key(name, get_search_path())].current_name =
+        stored_name;
   return stored_name;
 }
 
@@ -183,8 +186,9 @@ std::shared_ptr<const View> BindContext::find_view(const PgQuery__RangeVar& rela
 
 ScopeRange BindContext::make_range(const PgQuery__RangeVar& relation,
                                    std::vector<ScopeColumn> columns) const {
-  return {relation.alias != nullptr ? relation.alias->aliasname : relation.relname,
-          list_bound_columns(*this, get_binding_key(relation, get_search_path()), std::move(columns))};
+  return {
+      relation.alias != nullptr ? relation.alias->aliasname : relation.relname,
+      list_bound_columns(*this, get_binding_key(relation, get_search_path()), std::move(columns))};
 }
 
 std::vector<ScopeColumn> BindContext::list_result_columns(const BoundQuery& call) const {
@@ -196,7 +200,8 @@ std::vector<ScopeColumn> BindContext::list_result_columns(const BoundQuery& call
   }
   if (call.row_relation.empty()) return columns;
   const std::string key = get_result_binding_key(call.node.get_if<logical::Call>()->routine->name);
-  if (recorded_bindings != nullptr) recorded_bindings->relations[key].current_name = call.row_relation;
+  if (recorded_bindings != nullptr)
+    recorded_bindings->relations[key].current_name = call.row_relation;
   return list_bound_columns(*this, key, std::move(columns));
 }
 

@@ -104,10 +104,12 @@ struct BindContext {
 
   // Sets the position of `error` to the byte offset `location`, unless it has one.
   void set_position(Error& error, int location) const;
-  // Replaces the session's search path with `setting`, here and in the routines that the text calls.
+  // Replaces the session's search path with `setting`, here and in the routines that the text
+  // calls.
   // "$user" depends on `definer_role`.
   void set_search_path(std::string setting);
-  // The one with which stored text was defined, or else that of an enclosing routine or the session.
+  // The one with which stored text was defined, or else that of an enclosing routine or the
+  // session.
   const SearchPath& get_search_path() const;
   RoutineScope get_routine_scope() const { return {definer_role, search_path_setting}; }
   // These return the stored name. Binders look up every name through them, because `catalog` knows

@@ -12,7 +12,8 @@ Expression bind_default(const BindContext& context, const Table& table, const Co
   if (column.default_value) return *column.default_value;
   if (!column.has_text_default()) return make_constant({}, column.type);
   const NameBindings bindings = get_default_bindings(context.catalog, table, column);
-  const ParsedStatement parsed = parse_bound_text("SELECT " + column.default_text, context.catalog, bindings);
+  const ParsedStatement parsed =
+      parse_bound_text("SELECT " + column.default_text, context.catalog, bindings);
   BindContext nested = context.make_nested("default of " + column.name, &bindings);
   const Scope scope;
   ExpressionBinder binder(nested, scope, {"DEFAULT", true});
@@ -20,9 +21,11 @@ Expression bind_default(const BindContext& context, const Table& table, const Co
       binder.bind_expression(*parsed.node->select_stmt->target_list[0]->res_target->val), column);
 }
 
-NameBindings get_default_bindings(const Catalog& catalog, const Table& table, const Column& column) {
+NameBindings get_default_bindings(const Catalog& catalog, const Table& table,
+                                  const Column& column) {
   if (column.default_bindings) return *column.default_bindings;
-  return {.search_path = {std::string(catalog.split_name(table.name).schema), std::string(public_schema)}};
+  return {.search_path = {std::string(catalog.split_name(table.name).schema),
+                          std::string(public_schema)}};
 }
 
 }  // namespace interlock::sql

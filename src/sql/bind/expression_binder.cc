@@ -4,11 +4,11 @@
 #include <charconv>
 #include <limits>
 
+#include "base/stack_guard.h"
 #include "sql/bind/plpgsql_variables.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/types/text_format.h"
-#include "base/stack_guard.h"
 
 namespace interlock::sql {
 namespace {

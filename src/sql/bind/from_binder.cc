@@ -182,7 +182,8 @@ class FromBinder {
       }
       ScopeRange range{relation.relname};
       range.system_table_oid = table->oid;
-      logical::ExternalScan scan{context_.system_objects.bind_scope(*table, context_.get_routine_scope())};
+      logical::ExternalScan scan{
+          context_.system_objects.bind_scope(*table, context_.get_routine_scope())};
       for (const ResultColumn& column : table->columns) {
         range.columns.push_back({column.name, context_.allocate_column(column.type)});
         scan.columns.push_back(range.columns.back().value.index);
@@ -218,7 +219,8 @@ class FromBinder {
     ExpressionBinder binder(context_, scope, {"functions in FROM", true});
     BoundQuery result;
     std::vector<std::function<void()>> use_recorders;
-    std::size_t column_count = range.ordinality != 0 ? 1 : 0;  // With those that the text cannot see.
+    std::size_t column_count =
+        range.ordinality != 0 ? 1 : 0;  // With those that the text cannot see.
     std::vector<LogicalNode> nodes;
     const NodeList items(range.functions, range.n_functions);
     for (const Node* item : items) {
@@ -247,7 +249,9 @@ class FromBinder {
     if (range.ordinality != 0) result.names.emplace_back("ordinality");
     result.node = zip_rows(context_, std::move(nodes),
                            range.ordinality != 0 ? &result.outputs.emplace_back() : nullptr);
-    ScopeRange outputs{.name = std::move(name), .columns = compute_columns(result), .is_scalar = column_count == 1};
+    ScopeRange outputs{.name = std::move(name),
+                       .columns = compute_columns(result),
+                       .is_scalar = column_count == 1};
     for (std::size_t index = 0; index < use_recorders.size(); ++index)
       outputs.columns[index].record_use = std::move(use_recorders[index]);
     return add_range(std::move(result.node), std::move(outputs), range.alias);

@@ -18,9 +18,9 @@ namespace {
 
 // Their first parameter has the type regclass in PostgreSQL.
 constexpr auto relation_functions = std::to_array<std::string_view>(
-    {"currval", "interlock_advance_sequence", "interlock_sequence_state", "nextval", "pg_indexes_size",
-     "pg_relation_is_publishable", "pg_relation_size", "pg_sequence_last_value", "pg_table_size",
-     "pg_total_relation_size", "setval"});
+    {"currval", "interlock_advance_sequence", "interlock_sequence_state", "nextval",
+     "pg_indexes_size", "pg_relation_is_publishable", "pg_relation_size", "pg_sequence_last_value",
+     "pg_table_size", "pg_total_relation_size", "setval"});
 
 struct ObjectLiteral {
   NameKind kind = NameKind::relation;
@@ -32,8 +32,10 @@ struct ObjectLiteral {
 // Returns the operand of `node` that names an object, or nullptr, and the kind of that object.
 std::pair<const Node*, NameKind> find_name_operand(const Node& node) {
   if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL && node.func_call->n_args != 0) {
-    const auto [schema, name] = get_qualified_name({node.func_call->funcname, node.func_call->n_funcname});
-    if ((schema.empty() || is_system_schema(schema)) && std::ranges::count(relation_functions, name) != 0)
+    const auto [schema, name] =
+        get_qualified_name({node.func_call->funcname, node.func_call->n_funcname});
+    if ((schema.empty() || is_system_schema(schema)) &&
+        std::ranges::count(relation_functions, name) != 0)
       return {node.func_call->args[0], NameKind::relation};
   } else if (node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST &&
              node.type_cast->type_name->n_array_bounds == 0) {
@@ -41,7 +43,8 @@ std::pair<const Node*, NameKind> find_name_operand(const Node& node) {
     const std::string_view name = get_string(*type.names[type.n_names - 1]);
     if (name == "regclass") return {node.type_cast->arg, NameKind::relation};
     if (name == "regtype") return {node.type_cast->arg, NameKind::type};
-    if (name == "regproc" || name == "regprocedure") return {node.type_cast->arg, NameKind::routine};
+    if (name == "regproc" || name == "regprocedure")
+      return {node.type_cast->arg, NameKind::routine};
   }
   return {nullptr, NameKind::relation};
 }
@@ -103,16 +106,20 @@ void record_object_literals(const Node& node, const Catalog& catalog, NameBindin
     std::string stored_name = catalog.resolve_bound_name(literal.kind, name, bindings);
     if (catalog.has_object(literal.kind, stored_name)) {
       if (literal.kind == NameKind::relation) {
-        bindings.relations[get_binding_key(name, bindings.search_path)].current_name = std::move(stored_name);
+        bindings.relations[get_binding_key(name, bindings.search_path)].current_name =
+            std::move(stored_name);
       } else {
-        (literal.kind == NameKind::routine ? bindings.routines : bindings.types).insert(std::move(stored_name));
+        (literal.kind == NameKind::routine ? bindings.routines : bindings.types)
+            .insert(std::move(stored_name));
       }
       continue;
     }
     const bool is_system_name = is_system_schema(name.schema) || name.name.starts_with("pg_") ||
                                 name.name.starts_with("interlock_");
-    // A dump of release 0.3.0 has unqualified literals under an empty path, and must stay restorable.
-    if (must_exist && literal.kind == NameKind::relation && !is_system_name && !bindings.search_path.empty())
+    // A dump of release 0.3.0 has unqualified literals under an empty path, and must stay
+    // restorable.
+    if (must_exist && literal.kind == NameKind::relation && !is_system_name &&
+        !bindings.search_path.empty())
       throw_error(error_code::undefined_table, "relation \"{}\" does not exist", stored_name);
   }
 }
@@ -123,18 +130,21 @@ ParsedStatement rewrite_object_literals(
   std::string text;
   std::size_t offset = 0;
   for (const auto& [location, literal] : list_object_literals(*parsed.node)) {
-    const std::string name = catalog.resolve_bound_name(literal.kind, {literal.schema, literal.name}, bindings);
+    const std::string name =
+        catalog.resolve_bound_name(literal.kind, {literal.schema, literal.name}, bindings);
     if (!catalog.has_object(literal.kind, name)) continue;
     text.append(parsed.query.substr(offset, location - offset))
         .append(quote_literal(format_name(literal.kind, name).append(literal.suffix)));
     offset = location + measure_constant(parsed.query.substr(location));
   }
-  return offset == 0 ? std::move(parsed) : parse_query(text.append(parsed.query.substr(offset))).front();
+  return offset == 0 ? std::move(parsed)
+                     : parse_query(text.append(parsed.query.substr(offset))).front();
 }
 
 ParsedStatement parse_bound_text(std::string_view text, const Catalog& catalog,
                                  const NameBindings& bindings) {
-  return rewrite_object_literals(parse_query(text).front(), catalog, bindings,
+  return rewrite_object_literals(
+      parse_query(text).front(), catalog, bindings,
       [&](NameKind, std::string_view name) { return catalog.format_qualified_name(name); });
 }
 

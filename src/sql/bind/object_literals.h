@@ -19,7 +19,8 @@ namespace interlock::sql {
 void record_object_literals(const Node& node, const Catalog& catalog, NameBindings& bindings,
                             bool must_exist);
 
-// Returns `parsed`, a single statement, with `format_name(kind, stored_name)` in each object literal.
+// Returns `parsed`, a single statement, with `format_name(kind, stored_name)` in each object
+// literal.
 ParsedStatement rewrite_object_literals(
     ParsedStatement parsed, const Catalog& catalog, const NameBindings& bindings,
     absl::FunctionRef<std::string(NameKind, std::string_view)> format_name);

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "sql/bind/expression_binder.h"
+#include "sql/bind/object_literals.h"
 #include "sql/bind/plpgsql_binder.h"
 #include "sql/bind/query_binder.h"
 #include "sql/bind/statement_binder.h"
@@ -13,7 +14,6 @@
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/parser.h"
 #include "sql/parse/plpgsql_parser.h"
-#include "sql/bind/object_literals.h"
 #include "sql/parse/quoting.h"
 
 namespace interlock::sql {
@@ -126,13 +126,15 @@ BoundQuery bind_body(BindContext& context, const PgQuery__CreateFunctionStmt& no
 }
 
 // Gives `context` the search path with which the routine `stored_name` runs, if it has its own.
-void apply_search_path(BindContext& context, std::string_view stored_name, const Signature& signature) {
+void apply_search_path(BindContext& context, std::string_view stored_name,
+                       const Signature& signature) {
   if (signature.search_path) return context.set_search_path(*signature.search_path);
   if (!signature.is_security_definer) return;
   // With the session's path, a caller could run its own functions with the owner's privileges.
   const std::string_view schema = context.catalog.split_name(stored_name).schema;
-  context.set_search_path(schema == public_schema ? std::string(schema)
-                          : fmt::format("{}, {}", quote_identifier(schema), public_schema));
+  context.set_search_path(schema == public_schema
+                              ? std::string(schema)
+                              : fmt::format("{}, {}", quote_identifier(schema), public_schema));
 }
 
 }  // namespace
@@ -163,8 +165,10 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
   context.require_definition(make_routine_key(routine->name), encode_routine(*routine));
   if (context.recorded_bindings != nullptr)
     context.recorded_bindings->routines.insert(routine->name);
-  const NameBindings header_bindings = get_header_bindings(context.catalog, *routine, context.get_search_path());
-  const ParsedStatement parsed = parse_bound_text(routine->definition, context.catalog, header_bindings);
+  const NameBindings header_bindings =
+      get_header_bindings(context.catalog, *routine, context.get_search_path());
+  const ParsedStatement parsed =
+      parse_bound_text(routine->definition, context.catalog, header_bindings);
   BindContext header = context.make_nested("routine " + routine->name, &header_bindings);
   Signature signature = bind_signature(header, *parsed.node->create_function_stmt, routine.get());
   if (signature.returns_trigger != (trigger != nullptr)) {
@@ -194,7 +198,9 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
   if (signature.is_security_definer)
     nested.definer_role = nested.relation_role = get_access(context.catalog, object).owner;
   apply_search_path(nested, routine->name, signature);
-  const ParsedStatement body = routine->bindings ? parse_bound_text(routine->definition, context.catalog, *routine->bindings) : parsed;
+  const ParsedStatement body =
+      routine->bindings ? parse_bound_text(routine->definition, context.catalog, *routine->bindings)
+                        : parsed;
   BoundQuery query = bind_body(nested, *body.node->create_function_stmt, signature);
   query.row_relation = signature.row_relation;
   auto& call = *query.node.get_if<logical::Call>();
@@ -242,7 +248,8 @@ Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunct
       refuse_if(message.descriptor == &pg_query__sub_link__descriptor, "a subquery in DEFAULT");
     });
   }
-  std::string stored_name = context.catalog.make_new_name(get_qualified_name({node.funcname, node.n_funcname}));
+  std::string stored_name =
+      context.catalog.make_new_name(get_qualified_name({node.funcname, node.n_funcname}));
   std::optional<NameBindings> bindings;
   BindContext nested = context.make_nested("routine " + stored_name, nullptr);
   if (node.sql_body != nullptr) {
@@ -259,14 +266,16 @@ Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunct
   } else {
     bind_body(nested, node, signature);
   }
-  return {std::move(stored_name), node.is_procedure != 0, std::move(signature.parameters), std::string(text),
-          std::move(bindings), std::move(header)};
+  return {std::move(stored_name), node.is_procedure != 0, std::move(signature.parameters),
+          std::string(text),      std::move(bindings),    std::move(header)};
 }
 
 NameBindings complete_body_bindings(BindContext& context, const Routine& routine,
-                                    const PgQuery__CreateFunctionStmt& node, const Signature& signature) {
+                                    const PgQuery__CreateFunctionStmt& node,
+                                    const Signature& signature) {
   NameBindings bindings = routine.bindings.value_or(NameBindings());
-  BindContext nested = context.make_nested("routine " + routine.name, routine.bindings ? &*routine.bindings : nullptr);
+  BindContext nested = context.make_nested("routine " + routine.name,
+                                           routine.bindings ? &*routine.bindings : nullptr);
   nested.recorded_bindings = &bindings;
   apply_search_path(nested, routine.name, signature);
   bind_body(nested, node, signature);

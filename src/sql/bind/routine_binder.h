@@ -30,6 +30,7 @@ Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunct
 // Returns the bindings of the RETURN or BEGIN ATOMIC body of `routine`, with those that an earlier
 // release did not store. `node` is its definition.
 NameBindings complete_body_bindings(BindContext& context, const Routine& routine,
-                                    const PgQuery__CreateFunctionStmt& node, const Signature& signature);
+                                    const PgQuery__CreateFunctionStmt& node,
+                                    const Signature& signature);
 
 }  // namespace interlock::sql

@@ -16,7 +16,8 @@
 namespace interlock::sql {
 namespace {
 
-std::vector<ResultColumn> list_relation_columns(const Catalog& catalog, std::string_view stored_name) {
+std::vector<ResultColumn> list_relation_columns(const Catalog& catalog,
+                                                std::string_view stored_name) {
   std::vector<ResultColumn> columns;
   if (const auto table = catalog.find_table(stored_name)) {
     for (const Column& column : table->columns) {
@@ -105,11 +106,13 @@ bool is_output(const PgQuery__FunctionParameter& parameter) {
 
 }  // namespace
 
-Signature bind_signature(const BindContext& context, const PgQuery__CreateFunctionStmt& node, const Routine* stored) {
+Signature bind_signature(const BindContext& context, const PgQuery__CreateFunctionStmt& node,
+                         const Routine* stored) {
   Signature signature{.name =
                           std::string(get_qualified_name({node.funcname, node.n_funcname}).name)};
   bind_options({node.options, node.n_options}, signature);
-  const bool has_result_types = stored != nullptr && stored->header && !stored->header->result_types.empty();
+  const bool has_result_types =
+      stored != nullptr && stored->header && !stored->header->result_types.empty();
   const auto bind_result_type = [&](const PgQuery__TypeName& name) {
     return has_result_types ? stored->header->result_types.at(signature.results.size())
                             : bind_parameter_type(context, name);
@@ -120,8 +123,8 @@ Signature bind_signature(const BindContext& context, const PgQuery__CreateFuncti
     // A stored type does not tell the domain that it was declared as.
     if (context.recorded_bindings != nullptr) context.find_user_type(*parameter.arg_type);
     const Type type = !is_input(parameter) ? bind_result_type(*parameter.arg_type)
-                      : stored != nullptr ? stored->parameters.at(signature.parameters.size()).type
-                                          : bind_parameter_type(context, *parameter.arg_type);
+                      : stored != nullptr  ? stored->parameters.at(signature.parameters.size()).type
+                                           : bind_parameter_type(context, *parameter.arg_type);
     if (is_input(parameter)) {
       if (parameter.defexpr == nullptr && !signature.defaults.empty() &&
           signature.defaults.back() != nullptr) {
@@ -187,7 +190,8 @@ Expression bind_default_argument(BindContext& context, const Signature& signatur
                                 signature.parameters[index].type, CastContext::assignment);
 }
 
-NameBindings get_header_bindings(const Catalog& catalog, const Routine& routine, const SearchPath& caller_path) {
+NameBindings get_header_bindings(const Catalog& catalog, const Routine& routine,
+                                 const SearchPath& caller_path) {
   if (routine.header) return routine.header->bindings;
   NameBindings bindings = routine.bindings.value_or(NameBindings{.search_path = {}});
   SearchPath candidates = {std::string(catalog.split_name(routine.name).schema)};
@@ -195,45 +199,55 @@ NameBindings get_header_bindings(const Catalog& catalog, const Routine& routine,
   const ParsedStatement parsed = parse_query(routine.definition).front();
   const PgQuery__CreateFunctionStmt& node = *parsed.node->create_function_stmt;
   bind_options({node.options, node.n_options}, options);
-  std::ranges::move(catalog.resolve_search_path(options.search_path.value_or(""), ""), std::back_inserter(candidates));
+  std::ranges::move(catalog.resolve_search_path(options.search_path.value_or(""), ""),
+                    std::back_inserter(candidates));
   candidates.emplace_back(public_schema);
   std::ranges::copy(caller_path, std::back_inserter(candidates));
   for (std::string& schema : candidates) {
-    if (std::ranges::count(bindings.search_path, schema) == 0) bindings.search_path.push_back(std::move(schema));
+    if (std::ranges::count(bindings.search_path, schema) == 0)
+      bindings.search_path.push_back(std::move(schema));
   }
   return bindings;
 }
 
 RoutineHeader bind_header(const BindContext& context, const PgQuery__CreateFunctionStmt& node,
                           const Routine* stored, Signature& signature) {
-  const NameBindings known = stored != nullptr ? get_header_bindings(context.catalog, *stored, {})
-                                               : NameBindings{.search_path = context.get_search_path()};
-  RoutineHeader header{{.search_path = known.search_path, .time_zone = known.time_zone, .timestamp = known.timestamp}};
+  const NameBindings known = stored != nullptr
+                                 ? get_header_bindings(context.catalog, *stored, {})
+                                 : NameBindings{.search_path = context.get_search_path()};
+  RoutineHeader header{{.search_path = known.search_path,
+                        .time_zone = known.time_zone,
+                        .timestamp = known.timestamp}};
   BindContext nested = context.make_nested("routine header", stored != nullptr ? &known : nullptr);
   nested.recorded_bindings = &header.bindings;
   signature = bind_signature(nested, node, stored);
   for (std::size_t index = 0; index < signature.defaults.size(); ++index) {
     if (signature.defaults[index] == nullptr) continue;
     bind_default_argument(nested, signature, index);
-    record_object_literals(*signature.defaults[index], context.catalog, header.bindings, stored == nullptr);
+    record_object_literals(*signature.defaults[index], context.catalog, header.bindings,
+                           stored == nullptr);
   }
   const auto record_enum = [&](Type type) {
     if (type.is_user_defined()) header.bindings.types.insert(get_enum_type(type.id).name);
   };
   std::ranges::for_each(signature.parameters, record_enum, &RoutineParameter::type);
   if (signature.returns_row) return header;
-  std::ranges::transform(signature.results, std::back_inserter(header.result_types), &ResultColumn::type);
+  std::ranges::transform(signature.results, std::back_inserter(header.result_types),
+                         &ResultColumn::type);
   std::ranges::for_each(header.result_types, record_enum);
   return header;
 }
 
 Signature bind_routine_signature(const BindContext& context, const Routine& routine,
                                  const PgQuery__CreateFunctionStmt& node) {
-  const NameBindings bindings = get_header_bindings(context.catalog, routine, context.get_search_path());
-  return bind_signature(context.make_nested("header of " + routine.name, &bindings), node, &routine);
+  const NameBindings bindings =
+      get_header_bindings(context.catalog, routine, context.get_search_path());
+  return bind_signature(context.make_nested("header of " + routine.name, &bindings), node,
+                        &routine);
 }
 
-void check_replacement(const BindContext& context, const Routine& existing, const PgQuery__CreateFunctionStmt& node) {
+void check_replacement(const BindContext& context, const Routine& existing,
+                       const PgQuery__CreateFunctionStmt& node) {
   const ParsedStatement parsed = parse_query(existing.definition).front();
   Signature previous;
   try {
@@ -247,7 +261,8 @@ void check_replacement(const BindContext& context, const Routine& existing, cons
       previous.returns_row || previous.results.size() != 1 || existing.is_procedure
           ? previous.results == next.results
           : next.results.size() == 1 && next.results[0].type == previous.results[0].type;
-  if (!has_same_results || previous.row_relation != next.row_relation || previous.returns_set != next.returns_set ||
+  if (!has_same_results || previous.row_relation != next.row_relation ||
+      previous.returns_set != next.returns_set ||
       previous.returns_trigger != next.returns_trigger) {
     throw_error(error_code::invalid_function_definition,
                 "cannot change return type of existing function \"{}\"", existing.name);
@@ -255,7 +270,8 @@ void check_replacement(const BindContext& context, const Routine& existing, cons
   for (std::size_t index = 0; index < previous.parameters.size(); ++index) {
     const std::string& name = previous.parameters[index].name;
     if (!name.empty() && name != next.parameters[index].name) {
-      throw_error(error_code::invalid_function_definition, "cannot change name of input parameter \"{}\"", name);
+      throw_error(error_code::invalid_function_definition,
+                  "cannot change name of input parameter \"{}\"", name);
     }
     if (previous.defaults[index] != nullptr && next.defaults[index] == nullptr) {
       throw_error(error_code::invalid_function_definition,
@@ -266,8 +282,10 @@ void check_replacement(const BindContext& context, const Routine& existing, cons
 
 std::vector<ResultColumn> find_row_type(const BindContext& context,
                                         const std::vector<std::string_view>& names) {
-  return list_relation_columns(context.catalog, context.resolve_name(
-      NameKind::relation, {names.size() > 1 ? names[names.size() - 2] : "", names.back()}));
+  return list_relation_columns(
+      context.catalog,
+      context.resolve_name(NameKind::relation,
+                           {names.size() > 1 ? names[names.size() - 2] : "", names.back()}));
 }
 
 std::optional<MatchedArguments> match_arguments(const Routine& routine,

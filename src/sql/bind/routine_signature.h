@@ -4,10 +4,10 @@
 #include <string>
 #include <vector>
 
+#include "sql/bind/bind_context.h"
 #include "sql/bind/system_objects.h"
 #include "sql/catalog/descriptors.h"
 #include "sql/parse/nodes.h"
-#include "sql/bind/bind_context.h"
 
 namespace interlock::sql {
 
@@ -40,22 +40,26 @@ struct Signature {
 // These throw Error. `stored` is the routine that `node` has created, or nullptr for a new one. The
 // types of a stored routine are not resolved again: callers convert their arguments to them.
 
-Signature bind_signature(const BindContext& context, const PgQuery__CreateFunctionStmt& node, const Routine* stored);
+Signature bind_signature(const BindContext& context, const PgQuery__CreateFunctionStmt& node,
+                         const Routine* stored);
 // As bind_signature(), under get_header_bindings(). `node` is the routine's definition.
 Signature bind_routine_signature(const BindContext& context, const Routine& routine,
                                  const PgQuery__CreateFunctionStmt& node);
 // Sets `signature`, validates its default arguments, and returns what its names mean.
 RoutineHeader bind_header(const BindContext& context, const PgQuery__CreateFunctionStmt& node,
                           const Routine* stored, Signature& signature);
-Expression bind_default_argument(BindContext& context, const Signature& signature, std::size_t index);
+Expression bind_default_argument(BindContext& context, const Signature& signature,
+                                 std::size_t index);
 
 // Returns the bindings of the header of `routine`. One that was stored without them gets the
 // schemas that its creator most likely searched, and then `caller_path`.
-NameBindings get_header_bindings(const Catalog& catalog, const Routine& routine, const SearchPath& caller_path);
+NameBindings get_header_bindings(const Catalog& catalog, const Routine& routine,
+                                 const SearchPath& caller_path);
 
 // Refuses a CREATE OR REPLACE that would change the meaning of a stored call of `existing`, which
 // has the parameter types of `node`.
-void check_replacement(const BindContext& context, const Routine& existing, const PgQuery__CreateFunctionStmt& node);
+void check_replacement(const BindContext& context, const Routine& existing,
+                       const PgQuery__CreateFunctionStmt& node);
 
 // The arguments of a call, in the order of the parameters.
 struct MatchedArguments {

@@ -142,8 +142,10 @@ Expression ExpressionBinder::add_call(BoundQuery call) {
 
 Expression ExpressionBinder::add_session_call(const SessionFunction& function,
                                               std::vector<Expression> arguments) {
-  Subquery subquery{.use = SubqueryUse::session_function,
-                    .function = context_.system_objects.bind_scope(function, context_.get_routine_scope()), .is_call = true};
+  Subquery subquery{
+      .use = SubqueryUse::session_function,
+      .function = context_.system_objects.bind_scope(function, context_.get_routine_scope()),
+      .is_call = true};
   for (std::size_t index = 0; index < arguments.size(); ++index) {
     subquery.inputs.push_back(context_.get_plan().allocate_columns());
   }

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
-#include <optional>
 
 #include "sql/types/type.h"
 
@@ -55,11 +55,11 @@ class SystemObjects {
   virtual const VirtualTable* find_table(std::string_view schema, std::string_view name) const = 0;
   // These return a variant that runs in `scope`.
   virtual const SessionFunction* bind_scope(const SessionFunction& function,
-                                           const RoutineScope& /*scope*/) const {
+                                            const RoutineScope& /*scope*/) const {
     return &function;
   }
   virtual const VirtualTable* bind_scope(const VirtualTable& table,
-                                        const RoutineScope& /*scope*/) const {
+                                         const RoutineScope& /*scope*/) const {
     return &table;
   }
 };

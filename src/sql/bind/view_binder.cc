@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "sql/bind/object_literals.h"
 #include "sql/bind/query_binder.h"
 #include "sql/catalog/keys.h"
 #include "sql/parse/parser.h"
-#include "sql/bind/object_literals.h"
 
 namespace interlock::sql {
 namespace {
@@ -17,13 +17,15 @@ void select_view_columns(const View& view, std::size_t alias_count, BoundQuery& 
   for (const ViewColumn& column : view.columns) {
     std::size_t index = outputs.size();
     bool is_found = query.outputs.size() == view.columns.size();
-    if (index >= alias_count && !view.bindings.routines.empty() && !(is_found && query.names[index] == column.name)) {
+    if (index >= alias_count && !view.bindings.routines.empty() &&
+        !(is_found && query.names[index] == column.name)) {
       index = std::ranges::find(query.names, column.name) - query.names.begin();
       is_found = std::ranges::count(query.names, column.name) == 1;
     }
     if (!is_found) {
       Error error(error_code::undefined_column,
-                  fmt::format(R"(the query of view "{}" does not return its column "{}")", view.name, column.name));
+                  fmt::format(R"(the query of view "{}" does not return its column "{}")",
+                              view.name, column.name));
       error.hint = "Drop the view and create it again.";
       throw std::move(error);
     }

@@ -9,7 +9,8 @@ namespace interlock::sql {
 
 // Returns the query of `view`, under the view's column names. Adds what the view's bindings lack
 // to `completed_bindings`, unless that is nullptr.
-BoundQuery bind_view(BindContext& context, const View& view, NameBindings* completed_bindings = nullptr);
+BoundQuery bind_view(BindContext& context, const View& view,
+                     NameBindings* completed_bindings = nullptr);
 
 // Validates CREATE VIEW. `text` is the statement's SQL.
 View bind_view_definition(BindContext& context, const PgQuery__ViewStmt& node,

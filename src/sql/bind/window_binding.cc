@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <array>
 
+#include "base/stack_guard.h"
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/window.h"
 #include "sql/expression/builtin_function.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/window_frame.h"
-#include "base/stack_guard.h"
 
 namespace interlock::sql {
 namespace {

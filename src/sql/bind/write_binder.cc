@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/bind/default_binder.h"
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/from_binder.h"
 #include "sql/bind/query_binder.h"
@@ -12,7 +13,6 @@
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/parser.h"
 #include "sql/parse/quoting.h"
-#include "sql/bind/default_binder.h"
 
 namespace interlock::sql {
 namespace {
@@ -414,7 +414,8 @@ logical::RowTemplate make_row_template(const BindContext& context, const Table& 
   for (std::uint32_t position = 0; position < table.columns.size(); ++position) {
     const Column& column = table.columns[position];
     const bool is_given = sources[position] != nullptr;
-    row.columns.push_back(is_given ? std::move(**sources[position]) : bind_default(context, table, column));
+    row.columns.push_back(is_given ? std::move(**sources[position])
+                                   : bind_default(context, table, column));
     if (is_given || column.identity == Identity::none) continue;
     // The executor assigns identity values too late for a trigger.
     if (std::ranges::any_of(table.triggers, [](const Trigger& trigger) {
@@ -422,7 +423,8 @@ logical::RowTemplate make_row_template(const BindContext& context, const Table& 
         })) {
       const std::string& name =
           context.catalog.get_sequences().find_by_id(get_sequence_id(table, position))->name;
-      row.columns.back() = bind_default(context, table,
+      row.columns.back() = bind_default(
+          context, table,
           {.name = column.name,
            .type = column.type,
            .default_text = fmt::format(

@@ -106,7 +106,8 @@ bool Catalog::is_later_version(std::uint64_t version, std::uint64_t other) {
   return distance > 0 && distance < max_distance;
 }
 
-SearchPath Catalog::resolve_search_path(std::string_view setting, std::string_view role_name) const {
+SearchPath Catalog::resolve_search_path(std::string_view setting,
+                                        std::string_view role_name) const {
   SearchPath path;
   for (std::string& schema : parse_identifier_list(setting).value_or(SearchPath())) {
     if (schema == "$user") schema = role_name;
@@ -142,7 +143,8 @@ std::string Catalog::resolve_name(NameKind kind, QualifiedName name, const Searc
   return unused_name;
 }
 
-std::string Catalog::resolve_bound_name(NameKind kind, QualifiedName name, const NameBindings& bindings) const {
+std::string Catalog::resolve_bound_name(NameKind kind, QualifiedName name,
+                                        const NameBindings& bindings) const {
   if (kind == NameKind::relation) {
     const auto entry = bindings.relations.find(get_binding_key(name, bindings.search_path));
     if (entry != bindings.relations.end()) return entry->second.current_name;

@@ -105,7 +105,8 @@ class Catalog {
     return resolve_name(kind, name, search_path_);
   }
   // As resolve_name(), for stored text. No later object hides one that `bindings` record.
-  std::string resolve_bound_name(NameKind kind, QualifiedName name, const NameBindings& bindings) const;
+  std::string resolve_bound_name(NameKind kind, QualifiedName name,
+                                 const NameBindings& bindings) const;
   // As resolve_name(), for a function's argument such as 'public."Orders"'. Throws Error.
   std::string resolve_text(NameKind kind, std::string_view text) const;
   // Returns the stored name for an object that is being created. Throws Error.

@@ -360,7 +360,8 @@ std::string encode_routine(const Routine& routine) {
   if (routine.header) {
     proto::RoutineHeader& header = *encoded.mutable_header();
     encode_name_bindings(routine.header->bindings, *header.mutable_bindings());
-    for (const Type type : routine.header->result_types) encode_type(type, *header.add_result_types());
+    for (const Type type : routine.header->result_types)
+      encode_type(type, *header.add_result_types());
   }
   return serialize_descriptor(encoded);
 }

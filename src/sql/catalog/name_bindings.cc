@@ -42,7 +42,7 @@ NameBindings decode_name_bindings(const proto::NameBindings& encoded) {
   NameBindings bindings{.routines = {encoded.routines().begin(), encoded.routines().end()},
                         .time_zone = encoded.time_zone(),
                         .timestamp = encoded.timestamp(),
- .is_complete = encoded.is_complete()};
+                        .is_complete = encoded.is_complete()};
   bindings.types.insert(encoded.types().begin(), encoded.types().end());
   if (!encoded.search_path().empty())
     bindings.search_path.assign(encoded.search_path().begin() + 1, encoded.search_path().end());

@@ -2,10 +2,11 @@
 
 #include <algorithm>
 
-#include "sql/bind/routine_binder.h"
 #include "sql/bind/default_binder.h"
 #include "sql/bind/object_literals.h"
+#include "sql/bind/routine_binder.h"
 #include "sql/bind/view_binder.h"
+#include "sql/catalog/keys.h"
 
 namespace interlock::sql {
 namespace {
@@ -19,9 +20,10 @@ std::shared_ptr<const Table> find_successor(const Table& table, const Catalog& c
   return nullptr;
 }
 
-// Makes `bindings` follow the change from the context's catalog to `after`. Returns the description of an
-// object that it uses and that the change drops, if there is one.
-std::optional<std::string> follow_change(SchemaContext& context, NameBindings& bindings, const Catalog& after) {
+// Makes `bindings` follow the change from the context's catalog to `after`. Returns the description
+// of an object that it uses and that the change drops, if there is one.
+std::optional<std::string> follow_change(SchemaContext& context, NameBindings& bindings,
+                                         const Catalog& after) {
   const Catalog& before = context.get_catalog();
   for (const std::string& name : bindings.types) {
     if (after.find_type(name) == nullptr) return "type " + name;
@@ -33,12 +35,15 @@ std::optional<std::string> follow_change(SchemaContext& context, NameBindings& b
     const std::shared_ptr<const Table> table = before.find_table(relation.current_name);
     if (table == nullptr) {
       if (after.has_object(NameKind::relation, relation.current_name) ||
-          !before.has_object(NameKind::relation, relation.current_name)) continue;
+          !before.has_object(NameKind::relation, relation.current_name))
+        continue;
       if (context.get_node().node_case == PG_QUERY__NODE__NODE_RENAME_STMT) {
-        relation.current_name = after.make_sibling_name(relation.current_name, context.get_node().rename_stmt->newname);
+        relation.current_name =
+            after.make_sibling_name(relation.current_name, context.get_node().rename_stmt->newname);
       } else if (before.find_indexed_table(relation.current_name) == nullptr) {
         // An index has no dependents, so that a failed build can always remove it.
-        return (before.find_view(relation.current_name) ? "view " : "sequence ") + relation.current_name;
+        return (before.find_view(relation.current_name) ? "view " : "sequence ") +
+               relation.current_name;
       }
       continue;
     }
@@ -57,18 +62,21 @@ std::optional<std::string> follow_change(SchemaContext& context, NameBindings& b
 // could alter its meaning.
 bool should_complete_bindings(SchemaContext& context) {
   const auto kind = context.get_node().node_case;
-  return kind == PG_QUERY__NODE__NODE_ALTER_TABLE_STMT || kind == PG_QUERY__NODE__NODE_RENAME_STMT ||
-         kind == PG_QUERY__NODE__NODE_DROP_STMT || kind == PG_QUERY__NODE__NODE_DROP_OWNED_STMT;
+  return kind == PG_QUERY__NODE__NODE_ALTER_TABLE_STMT ||
+         kind == PG_QUERY__NODE__NODE_RENAME_STMT || kind == PG_QUERY__NODE__NODE_DROP_STMT ||
+         kind == PG_QUERY__NODE__NODE_DROP_OWNED_STMT;
 }
 
 bool has_version_4(SchemaContext& context) {
   return context.get_session().get_cluster_version() >= ClusterVersion::v4;
 }
 
-// Runs `bind` for stored text, unless that refers to a dropped object: then every use fails already.
+// Runs `bind` for stored text, unless that refers to a dropped object: then every use fails
+// already.
 void try_binding(SchemaContext& context, absl::FunctionRef<void(BindContext&)> bind) {
   BindBudget budget;
-  BindContext bind_context{context.get_catalog(), context.get_bind_context().system_objects, budget};
+  BindContext bind_context{context.get_catalog(), context.get_bind_context().system_objects,
+                           budget};
   bind_context.set_search_path(std::string(public_schema));
   try {
     bind(bind_context);
@@ -78,11 +86,13 @@ void try_binding(SchemaContext& context, absl::FunctionRef<void(BindContext&)> b
 }
 
 void complete_view(SchemaContext& context, View& view) {
-  if (view.bindings.is_complete || !has_version_4(context) || !should_complete_bindings(context)) return;
+  if (view.bindings.is_complete || !has_version_4(context) || !should_complete_bindings(context))
+    return;
   try_binding(context, [&](BindContext& bind_context) {
     NameBindings bindings = view.bindings;
     bind_view(bind_context, view, &bindings);
-    record_object_literals(*parse_query(view.definition).front().node, context.get_catalog(), bindings, false);
+    record_object_literals(*parse_query(view.definition).front().node, context.get_catalog(),
+                           bindings, false);
     bindings.is_complete = true;
     view.bindings = std::move(bindings);
   });
@@ -93,7 +103,8 @@ bool update_direct_dependents(SchemaContext& context, CatalogChange& change) {
   const Catalog after = context.get_catalog().apply_change(change);
   bool has_dropped = false;
   for (const auto& [name, routine] : after.get_routines()) {
-    Routine updated = should_complete_bindings(context) ? complete_routine(context, *routine) : *routine;
+    Routine updated =
+        should_complete_bindings(context) ? complete_routine(context, *routine) : *routine;
     std::optional<std::string> dropped;
     if (updated.header) dropped = follow_change(context, updated.header->bindings, after);
     if (updated.bindings && !dropped) dropped = follow_change(context, *updated.bindings, after);
@@ -122,7 +133,8 @@ bool update_direct_dependents(SchemaContext& context, CatalogChange& change) {
 }
 
 // Returns true if it changed `column`, which has a text default.
-bool update_default(SchemaContext& context, const Catalog& after, const Table& table, Column& column) {
+bool update_default(SchemaContext& context, const Catalog& after, const Table& table,
+                    Column& column) {
   NameBindings bindings = get_default_bindings(after, table, column);
   if (!bindings.is_complete) {
     const bool is_new = column.default_bindings.has_value();
@@ -132,11 +144,14 @@ bool update_default(SchemaContext& context, const Catalog& after, const Table& t
     bindings.is_complete = true;
   }
   if (const auto dropped = follow_change(context, bindings, after)) {
-    report_cascade(context, fmt::format("default value for column {} of table {}", column.name, table.name), *dropped);
+    report_cascade(context,
+                   fmt::format("default value for column {} of table {}", column.name, table.name),
+                   *dropped);
     column.default_text.clear();
     return true;
   }
-  if (column.default_bindings ? bindings == *column.default_bindings : !has_version_4(context)) return false;
+  if (column.default_bindings ? bindings == *column.default_bindings : !has_version_4(context))
+    return false;
   column.default_bindings = std::move(bindings);
   return true;
 }
@@ -144,7 +159,8 @@ bool update_default(SchemaContext& context, const Catalog& after, const Table& t
 void update_defaults(SchemaContext& context, CatalogChange& change) {
   const Catalog after = context.get_catalog().apply_change(change);
   for (const auto& [name, table] : after.get_tables()) {
-    if (table->is_internal() || std::ranges::none_of(table->columns, &Column::has_text_default)) continue;
+    if (table->is_internal() || std::ranges::none_of(table->columns, &Column::has_text_default))
+      continue;
     Table updated = *table;
     bool has_changed = false;
     for (Column& column : updated.columns)
@@ -172,7 +188,8 @@ Routine complete_routine(SchemaContext& context, Routine routine) {
     const PgQuery__CreateFunctionStmt& node = *parsed.node->create_function_stmt;
     Signature signature;
     RoutineHeader header = bind_header(bind_context, node, &routine, signature);
-    if (node.sql_body != nullptr) routine.bindings = complete_body_bindings(bind_context, routine, node, signature);
+    if (node.sql_body != nullptr)
+      routine.bindings = complete_body_bindings(bind_context, routine, node, signature);
     routine.header = std::move(header);
   });
   return routine;

@@ -13,9 +13,9 @@ void record_environment(SchemaContext& context, NameBindings& bindings);
 // still resolve.
 Routine complete_routine(SchemaContext& context, Routine routine);
 
-// Adds to `change` what it implies for the routines, views and defaults that depend on the changed objects:
-// they follow a renamed relation, and CASCADE drops them with an object that they use. Without
-// CASCADE, throws dependent_objects_still_exist.
+// Adds to `change` what it implies for the routines, views and defaults that depend on the changed
+// objects: they follow a renamed relation, and CASCADE drops them with an object that they use.
+// Without CASCADE, throws dependent_objects_still_exist.
 void update_dependents(SchemaContext& context, CatalogChange& change);
 
 // True if the statement `node` drops dependent objects too.

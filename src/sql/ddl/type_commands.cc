@@ -140,11 +140,15 @@ void refuse_if_stored_text(
     // A body in the form AS '...' is bound for each call, but its default arguments are not.
     const ParsedStatement parsed = parse_query(routine->definition).front();
     const PgQuery__CreateFunctionStmt& node = *parsed.node->create_function_stmt;
-    const bool has_affected_default = std::ranges::any_of(NodeList(node.parameters, node.n_parameters), [&](const Node* parameter) {
-      const Node* value = parameter->function_parameter->defexpr;
-      return value != nullptr && (!routine->header || !routine->header->bindings.types.empty()) && is_affected(deparse_expression(*value), {});
-    });
-    refuse_if(has_affected_default || (routine->bindings && is_affected(routine->definition, *routine->bindings)),
+    const bool has_affected_default = std::ranges::any_of(
+        NodeList(node.parameters, node.n_parameters), [&](const Node* parameter) {
+          const Node* value = parameter->function_parameter->defexpr;
+          return value != nullptr &&
+                 (!routine->header || !routine->header->bindings.types.empty()) &&
+                 is_affected(deparse_expression(*value), {});
+        });
+    refuse_if(has_affected_default ||
+                  (routine->bindings && is_affected(routine->definition, *routine->bindings)),
               fmt::format("{} that routine \"{}\" names", action, name));
   }
 }

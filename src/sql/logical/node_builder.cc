@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <iterator>
 
-#include "sql/expression/expression_builder.h"
 #include "base/stack_guard.h"
+#include "sql/expression/expression_builder.h"
 
 namespace interlock::sql {
 namespace {

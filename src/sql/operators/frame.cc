@@ -2,9 +2,9 @@
 
 #include <bit>
 
+#include "base/stack_guard.h"
 #include "sql/operators/subquery.h"
 #include "sql/types/key_encoding.h"
-#include "base/stack_guard.h"
 
 namespace interlock::sql {
 namespace {

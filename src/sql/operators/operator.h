@@ -5,8 +5,8 @@
 #include <memory>
 #include <span>
 
-#include "sql/operators/frame.h"
 #include "base/stack_guard.h"
+#include "sql/operators/frame.h"
 
 namespace interlock::sql {
 
@@ -27,7 +27,7 @@ class Operator {
   // other operators. Precedes every run(), which may never follow if the operator has no side
   // effect. Returns what run() does after that round.
   Continuation start(Frame& frame) const {
-  check_stack_depth();
+    check_stack_depth();
     const auto scope = add_later_work(frame, Continuation::more_rounds);
     return std::min(own_work_, start_inputs(frame));
   }

@@ -1,5 +1,6 @@
 #include "sql/plan/placement.h"
 
+#include "base/stack_guard.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/node_builder.h"
 #include "sql/operators/grouping.h"
@@ -11,7 +12,6 @@
 #include "sql/plan/read_ahead.h"
 #include "sql/plan/remote_claim.h"
 #include "sql/rewrite/estimation.h"
-#include "base/stack_guard.h"
 
 namespace interlock::sql {
 namespace {

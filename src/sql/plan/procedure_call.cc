@@ -573,9 +573,7 @@ class ProcedureCall final : public Operator {
     return frame.get_state<ProcedureRun>(this, frame, call_, statements_);
   }
 
-  Continuation start_inputs(Frame& frame) const override {
-    return get_run(frame).start_call();
-  }
+  Continuation start_inputs(Frame& frame) const override { return get_run(frame).start_call(); }
 
   bool produce_rows(Frame& frame, RowConsumer consumer) const override {
     return get_run(frame).finish_call(consumer);

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/stack_guard.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/rewrite/decorrelation.h"
 #include "sql/rewrite/effects.h"
 #include "sql/rewrite/join_order.h"
-#include "base/stack_guard.h"
 
 namespace interlock::sql {
 namespace {
@@ -180,7 +180,7 @@ class Pushdown {
 
   // Returns `node` under `conditions`.
   LogicalNode rewrite_node(LogicalNode node, Conditions conditions) {
-  check_stack_depth();
+    check_stack_depth();
     if (auto* filter = node.get_if<logical::Filter>()) {
       std::ranges::move(conditions, std::back_inserter(filter->conditions));
       return rewrite_graph(std::move(node.inputs.front()), std::move(filter->conditions));

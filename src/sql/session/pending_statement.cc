@@ -243,8 +243,7 @@ Task<Value> PendingStatement::call_session_function(const SessionFunction& funct
                                                     Row arguments) {
   const auto& definition = static_cast<const SessionFunctionDefinition&>(function);
   Task<Value> call = definition.call(session_, std::move(arguments));
-  if (definition.scope)
-    call = session_.run_in_scope(*definition.scope, std::move(call));
+  if (definition.scope) call = session_.run_in_scope(*definition.scope, std::move(call));
   if (definition.is_immediate) return call;
   return request_task(std::move(call), definition.order);
 }
@@ -252,8 +251,7 @@ Task<Value> PendingStatement::call_session_function(const SessionFunction& funct
 Task<std::vector<Row>> PendingStatement::read_virtual_table(const VirtualTable& table) {
   const auto& definition = static_cast<const VirtualTableDefinition&>(table);
   Task<std::vector<Row>> read = definition.read(session_, table);
-  if (definition.scope)
-    read = session_.run_in_scope(*definition.scope, std::move(read));
+  if (definition.scope) read = session_.run_in_scope(*definition.scope, std::move(read));
   return request_task(std::move(read));
 }
 

@@ -22,7 +22,8 @@ class SearchPathCache {
 
  private:
   // By the catalog's version, the path and the roles' schemas.
-  std::map<std::tuple<std::uint64_t, SearchPath, RoleSchemas>, std::weak_ptr<const Catalog>> copies_;
+  std::map<std::tuple<std::uint64_t, SearchPath, RoleSchemas>, std::weak_ptr<const Catalog>>
+      copies_;
 };
 
 }  // namespace interlock::sql

@@ -272,13 +272,14 @@ const std::shared_ptr<const Catalog>& Session::get_catalog() const {
       is_default_search_path(source->get_search_path()))
     return source;
   const std::optional<std::string>& definer_role = routine_scope_->role;
-  const std::string& role_name = !definer_role ? settings_.get_role_name()
+  const std::string& role_name = !definer_role                     ? settings_.get_role_name()
                                  : *definer_role == bootstrap_role ? engine_.administrator_name
                                                                    : *definer_role;
   ResolvedCatalog& resolved = routine_scope_ == &empty_scope ? resolved_ : resolved_in_routine_;
   if (resolved.source != source || resolved.setting != setting || resolved.role_name != role_name) {
     resolved = {source, setting, role_name,
-                engine_.search_path_cache.apply_search_path(source, setting, {role_name, engine_.administrator_name})};
+                engine_.search_path_cache.apply_search_path(
+                    source, setting, {role_name, engine_.administrator_name})};
   }
   return resolved.catalog;
 }

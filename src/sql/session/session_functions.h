@@ -20,7 +20,7 @@ struct SessionFunctionDefinition : SessionFunction {
   bool is_immediate = false;
   PendingStatement::TaskOrder order =
       PendingStatement::TaskOrder::after_earlier_statements;  // Unless it is immediate.
-  std::optional<RoutineScope> scope;  // See SystemObjects::bind_scope().
+  std::optional<RoutineScope> scope;                          // See SystemObjects::bind_scope().
 };
 
 std::span<const SessionFunctionDefinition> get_session_functions();

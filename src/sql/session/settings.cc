@@ -79,7 +79,7 @@ Settings::Settings(std::string_view user_name, bool is_administrator)
     : startup_({{"session_authorization", std::string(user_name)},
                 {"is_superuser", is_administrator ? "on" : "off"}}),
       current_(startup_),
- identity_(user_name, "") {}
+      identity_(user_name, "") {}
 
 std::string Settings::get_canonical_name(std::string_view name) {
   const SettingDefinition* definition = find_setting_definition(name);
@@ -252,7 +252,8 @@ void Settings::update_derived_values() {
   max_staleness_ = *parse_duration(get_value("interlock.max_staleness"));
   is_speculation_enabled_ = get_value("interlock.speculation") == "on";
   time_zone_ = *find_time_zone(get_value("TimeZone"));
-  search_path_ = current_.contains("search_path") ? get_stored_value("search_path") : default_search_path;
+  search_path_ =
+      current_.contains("search_path") ? get_stored_value("search_path") : default_search_path;
   has_iso_intervals_ = get_value("IntervalStyle") == "iso_8601";
   modes_ = {get_value("transaction_read_only") == "on",
             get_value("transaction_deferrable") == "on"};

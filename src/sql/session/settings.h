@@ -93,7 +93,8 @@ class Settings {
   void override_search_path(const std::string* value) { routine_search_path_ = value; }
   // That of SET ROLE or SET SESSION AUTHORIZATION, or the user's.
   const std::string& get_role_name() const {
-    return identity_.second.empty() || identity_.second == "none" ? identity_.first : identity_.second;
+    return identity_.second.empty() || identity_.second == "none" ? identity_.first
+                                                                  : identity_.second;
   }
   bool has_iso_intervals() const { return has_iso_intervals_; }
   const TimeZone& get_time_zone() const { return time_zone_; }

@@ -15,7 +15,8 @@ constexpr Duration pause_duration = 1ms;
 class SlicedStep final : private kv::WorkMeter {
  public:
   SlicedStep(kv::QueryResources& resources, std::function<void()> step)
-      : meter_(resources.get_measured_memory(), *this), fiber_(std::move(step), Fiber::StackSize::large) {}
+      : meter_(resources.get_measured_memory(), *this),
+        fiber_(std::move(step), Fiber::StackSize::large) {}
 
   // Returns true once the step has ended.
   bool run_slice() {

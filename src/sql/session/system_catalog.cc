@@ -63,11 +63,12 @@ class SessionObjects final : public SystemObjects {
   }
 
   const SessionFunction* bind_scope(const SessionFunction& function,
-                                   const RoutineScope& scope) const override {
+                                    const RoutineScope& scope) const override {
     return get_variant(static_cast<const SessionFunctionDefinition&>(function), scope);
   }
 
-  const VirtualTable* bind_scope(const VirtualTable& table, const RoutineScope& scope) const override {
+  const VirtualTable* bind_scope(const VirtualTable& table,
+                                 const RoutineScope& scope) const override {
     return get_variant(static_cast<const VirtualTableDefinition&>(table), scope);
   }
 

@@ -84,7 +84,8 @@ class DependencyLister {
         }
         return;
       case ObjectClass::column_default:
-        if (const auto& bindings = table.columns[position].default_bindings) add_bindings(*bindings);
+        if (const auto& bindings = table.columns[position].default_bindings)
+          add_bindings(*bindings);
         if (const auto sequence =
                 catalog_.get_sequences().find_by_id(table.columns[position].sequence_id)) {
           add_dependency(system_oid::pg_class,
