@@ -52,3 +52,12 @@ def test_messages_are_encoded_only_with_a_size_check():
                          r"Append(Partial)?ToString|Parse(Partial)?From\w+|MergeFromString)\(")
     assert [path for path, text in SOURCES.items()
             if pattern.search(text)] == [Path("base/serialization.h")]
+
+
+def test_local_runs_account_for_each_field_of_an_operation():
+    """A field that run_locally() overlooks would take effect at a site, but not in speculation."""
+    schema = (SOURCE_DIRECTORY.parent / "proto" / "operation.proto").read_text()
+    fields = re.findall(r"(\w+) = \d+;", re.search(r"message Operation \{.*?\n\}", schema, re.S)[0])
+    contract = SOURCES[Path("txn/speculation/local_run.h")]
+    assert "locks" in fields
+    assert [field for field in fields if f"`{field}`" not in contract] == []

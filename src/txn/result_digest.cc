@@ -4,6 +4,9 @@
 
 #include <cstddef>
 #include <string>
+#include <utility>
+
+#include "base/serialization.h"
 
 namespace interlock::txn {
 namespace {
@@ -17,25 +20,26 @@ std::string compute_digest(const std::string& data) {
   return digest;
 }
 
+std::string encode_expected_result(const proto::OperationResult& result) {
+  return result.data().size() <= max_undigested_bytes
+             ? serialize_message(result)
+             : serialize_message(make_expected_result(result));
+}
+
 }  // namespace
 
 proto::OperationResult make_expected_result(const proto::OperationResult& result) {
-  if (result.data().size() <= max_undigested_bytes) return result;
-  proto::OperationResult expected;
-  expected.set_row_count(result.row_count());
-  expected.set_resume_key(result.resume_key());
-  expected.set_replicated_writes(result.replicated_writes());
-  expected.set_digest(compute_digest(result.data()));
+  proto::OperationResult expected = result;
+  if (result.data().size() > max_undigested_bytes) {
+    expected.set_digest(compute_digest(std::exchange(*expected.mutable_data(), {})));
+  }
   return expected;
 }
 
+// The gateway may have used any field, so this compares whole encodings and names none.
 bool is_expected_result(const proto::OperationResult& expected,
                         const proto::OperationResult& result) {
-  return expected.row_count() == result.row_count() &&
-         expected.resume_key() == result.resume_key() &&
-         expected.replicated_writes() == result.replicated_writes() &&
-         (expected.digest().empty() ? expected.data() == result.data()
-                                    : expected.digest() == compute_digest(result.data()));
+  return encode_expected_result(expected) == encode_expected_result(result);
 }
 
 }  // namespace interlock::txn

@@ -600,7 +600,8 @@ bool RoundExecutor::accept_run(Branch& branch, OperationRun run) {
       round.unvalidated_run = std::make_unique<OperationRun>(std::move(run));
     return true;
   }
-  if (round.result_byte_count + run.result.data().size() > kv::max_transaction_bytes) {
+  const std::size_t result_byte_count = run.result.ByteSizeLong();
+  if (round.result_byte_count + result_byte_count > kv::max_transaction_bytes) {
     run.error = make_result_size_error();
   }
   if (!run.reservations.empty()) {
@@ -613,7 +614,7 @@ bool RoundExecutor::accept_run(Branch& branch, OperationRun run) {
   }
   end_claims(branch);
   branch.workspace->refused_keys.clear();
-  round.result_byte_count += run.result.data().size();
+  round.result_byte_count += result_byte_count;
   if (run.error) {
     *round.result.mutable_error() = kv::encode_error(*run.error);
     return true;

@@ -131,7 +131,10 @@ std::optional<Cause> CurrentRounds::find_obstacle(const proto::Round& round,
     return Cause::not_mirrored;
   }
   if (has_changed_schema_) return Cause::not_mirrored;
-  if (!round.may_speculate()) return Cause::speculation_off;
+  // A site of an earlier version does not validate OperationResult.changed_rows.
+  if (!round.may_speculate() || router_.environment.get_cluster_version() < ClusterVersion::v4) {
+    return Cause::speculation_off;
+  }
   if (std::ranges::any_of(fingerprints,
                           std::bind_front(&ValidationFailures::forbids_speculation, &failures_))) {
     return Cause::failed_validation;

@@ -51,6 +51,10 @@ class LocalView final : public kv::TransactionView {
     const std::size_t mark = writes_.get_mark();
     Outcome outcome = run_combination();
     if (!refusal_ && !choices_.empty()) compare_other_combinations(outcome, mark);
+    // Equal results do not show that the claims took the same rows as at the site.
+    if (!refusal_ && has_claimed_rows_ && !options_.has_exact_locks && writes_.get_mark() != mark) {
+      refusal_ = Refusal::lock_dependent;
+    }
     if (refusal_ || !outcome.error_code.empty()) writes_.undo_changes(mark);
     return {refusal_, std::move(outcome)};
   }
@@ -109,6 +113,7 @@ class LocalView final : public kv::TransactionView {
   }
   bool claim_row(std::string_view key, kv::Access access, std::string& row) override {
     refuse_waits();
+    has_claimed_rows_ = true;
     const auto is_claim = [&](const proto::ReportedLock& lock) {
       return kv::have_common_key(key, {}, lock.key(), lock.end_key()) &&
              get_access(lock).covers(access);
@@ -353,6 +358,7 @@ class LocalView final : public kv::TransactionView {
   std::map<std::string, UncertainRow, std::less<>> pending_rows_;  // `choices_` points into it.
   ChoiceStack choices_;
   std::optional<Refusal> refusal_;
+  bool has_claimed_rows_ = false;
 };
 
 }  // namespace
@@ -365,6 +371,11 @@ LocalRun run_locally(const proto::Operation& operation, const RowSource& source,
                      const RunOptions& options, OwnWrites& writes, RunContext& context) {
   // Without a version check, it is no statement on a table.
   if (operation.version_checks().empty()) return {Refusal::not_mirrored};
+  // A lock may be deferred only if validation stands in for it, by repeating the access to its
+  // rows. Without arguments there is no such access, and the lock is the operation's whole purpose.
+  if (!operation.locks().empty() && operation.arguments().empty() && !options.has_run_at_site) {
+    return {Refusal::lock_dependent};
+  }
   return LocalView(operation, source, options, writes, context).run_all_combinations();
 }
 

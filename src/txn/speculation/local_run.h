@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <optional>
 #include <string>
 
@@ -21,6 +22,7 @@ struct RowSource {
   const kv::KeySpaceSet* mirrored_key_spaces = nullptr;
   bool is_home_site = false;  // The snapshot has the other key spaces too.
   const proto::LockReport* locks = nullptr;
+  std::size_t sent_count = 0;  // The number of listed operations that `locks` reflects.
 };
 
 // What the runs for one round share.
@@ -34,6 +36,8 @@ struct RunOptions {
   bool includes_later_changes = true;
   // The operation has run at its site, so SKIP LOCKED finds just the rows that are locked there.
   bool has_run_at_site = false;
+  // No later operation has run there, so the site's report has no lock that this one did not hold.
+  bool has_exact_locks = false;
 };
 
 // What a client sees of an operation.
@@ -52,6 +56,13 @@ struct LocalRun {
 // Runs `operation` on `source` under `writes`. It has an outcome only if that is the same with and
 // without each pending change to the columns that it reads. If it succeeds, its own writes are
 // added to `writes`.
+//
+// Each field of the operation is accounted for, which tests/test_layering.py checks:
+// - `version_checks`, `reservation` and `has_locking_clause` are applied here.
+// - `program`, `arguments`, `page_bytes`, `no_row_error`, `second_row_error` and
+//   `has_replicated_writes` are applied by the executor, as at a site.
+// - `locks` are deferred to the validation, or else the operation is refused.
+// - `is_bulk` and `is_deferrable` only schedule the operation.
 LocalRun run_locally(const proto::Operation& operation, const RowSource& source,
                      const RunOptions& options, OwnWrites& writes, RunContext& context);
 

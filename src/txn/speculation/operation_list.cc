@@ -17,7 +17,7 @@ std::size_t estimate_bytes(const ListedOperation& listed) {
   constexpr std::size_t bytes_per_lock = 128;
   const proto::Operation& operation = *listed.operation;
   return fixed_bytes + operation.program().size() + operation.arguments().size() +
-         bytes_per_lock * operation.locks_size() + listed.outcome.result.data().size();
+         bytes_per_lock * operation.locks_size() + listed.outcome.result.ByteSizeLong();
 }
 
 // These errors say nothing about the rows.
@@ -169,6 +169,7 @@ OperationList::Replayed OperationList::replay_on_snapshot(const Candidate& candi
                                                           RowSource snapshot, RunContext& context) {
   CHECK(snapshot.snapshot->get_read_point().timestamp == candidate.timestamp);
   snapshot.locks = &report_;
+  snapshot.sent_count = sent_count_;
   if (!snapshot_replay_ || replay_timestamp_ != candidate.timestamp) {
     snapshot_replay_.emplace(0, dropped_written_tables_);
   }
