@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/ascii.h"
 #include "base/big_endian.h"
@@ -94,6 +95,21 @@ Catalog Catalog::apply_change(const CatalogChange& change) const {
     if (row) result.add_row(key, *row);
   }
   return result;
+}
+
+void Catalog::check_size(const CatalogChange& change) const {
+  const kv::KeyRange range = get_catalog_range();
+  std::size_t byte_count = byte_count_;
+  for (const auto& [key, row] : change.writes) {
+    if (const auto old = row_sizes_.find(key); old != row_sizes_.end()) byte_count -= old->second;
+    if (row && range.contains(key)) byte_count += key.size() + row->size();
+  }
+  if (byte_count <= std::max(byte_count_, max_catalog_bytes)) return;
+  Error error(error_code::program_limit_exceeded,
+              fmt::format("the definitions of all objects would have {} bytes, and the limit is {}",
+                          byte_count, max_catalog_bytes));
+  error.hint = "Drop large views, routines or comments.";
+  throw std::move(error);
 }
 
 std::uint64_t Catalog::make_next_version(std::uint64_t random_bits) const {
@@ -240,6 +256,9 @@ const Access* Catalog::find_access(std::string_view key) const {
 }
 
 void Catalog::add_row(std::string_view key, std::string_view row) {
+  if (get_catalog_range().contains(key)) {
+    byte_count_ += row_sizes_[std::string(key)] = key.size() + row.size();
+  }
   const std::optional<CatalogRowKind> kind = get_catalog_row_kind(key);
   if (kind == CatalogRowKind::catalog_version) version_ = load_big_endian(row);
   if (kind == CatalogRowKind::sequence) sequences_.add_row(row);
@@ -262,6 +281,7 @@ void Catalog::add_row(std::string_view key, std::string_view row) {
 }
 
 void Catalog::remove_row(std::string_view key) {
+  if (const auto size = row_sizes_.extract(std::string(key))) byte_count_ -= size.mapped();
   const std::optional<CatalogRowKind> kind = get_catalog_row_kind(key);
   if (kind == CatalogRowKind::sequence || kind == CatalogRowKind::table_version) {
     sequences_.remove_row(key);

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <cstddef>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -19,6 +20,9 @@
 namespace interlock::sql {
 
 struct Access;
+
+// Of all keys and rows. One round can read a catalog of this size, with the encoding's overhead.
+inline constexpr std::size_t max_catalog_bytes = std::size_t{48} << 20;
 
 struct KeyValue {
   std::string key;
@@ -78,6 +82,9 @@ class Catalog {
 
   // Returns the catalog as it is after `change`.
   Catalog apply_change(const CatalogChange& change) const;
+
+  // Throws Error if `change` enlarges the catalog, and leaves it above max_catalog_bytes.
+  void check_size(const CatalogChange& change) const;
 
   // 0 until the first change.
   std::uint64_t get_version() const { return version_; }
@@ -157,7 +164,9 @@ class Catalog {
   SearchPath search_path_ = {std::string(public_schema)};
   RoleSchemas role_schemas_;
   ByName<User> users_;
-  ByName<Access> accesses_;  // By key.
+  ByName<Access> accesses_;                              // By key.
+  absl::btree_map<std::string, std::size_t> row_sizes_;  // By key, and including it.
+  std::size_t byte_count_ = 0;                           // Their sum.
 };
 
 }  // namespace interlock::sql

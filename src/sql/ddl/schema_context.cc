@@ -162,6 +162,7 @@ SiteOperations SchemaContext::build_change_operations(CatalogChange& change) {
                           get_node().node_case == PG_QUERY__NODE__NODE_RENAME_STMT);
   }
   update_access(*this, change);
+  catalog_->check_size(change);
   change.version = catalog_->make_next_version(draw_id());
   if (session_.get_cluster_version() < ClusterVersion::v3) {
     check_version_2_functions(catalog_->apply_change(change));

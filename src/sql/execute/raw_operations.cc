@@ -72,10 +72,18 @@ proto::Operation make_range_operation(Opcode opcode, const kv::KeyRange& range) 
   return operation;
 }
 
-proto::OperationResult run_scan(const kv::KeyRange& range, kv::TransactionView& view) {
+proto::OperationResult run_scan(const kv::KeyRange& range, std::size_t page_bytes,
+                                kv::TransactionView& view) {
   proto::OperationResult result;
   view.scan_rows(range, kv::Access::shared, kv::ScanOrder::ascending,
-                 std::bind_front(append_scanned_row, std::ref(result)));
+                 [&](std::string_view key, std::string_view row) {
+                   if (page_bytes == 0 || result.data().empty() ||
+                       result.data().size() + key.size() + row.size() <= page_bytes) {
+                     return append_scanned_row(result, key, row);
+                   }
+                   result.set_resume_key(std::string(key));
+                   return false;
+                 });
   return result;
 }
 
@@ -183,7 +191,7 @@ proto::OperationResult run_raw_operation(const proto::Operation& operation,
   std::string_view arguments = operation.arguments();
   switch (static_cast<Opcode>(consume_byte(program))) {
     case Opcode::scan:
-      return run_scan(decode_range(arguments), view);
+      return run_scan(decode_range(arguments), operation.page_bytes(), view);
     case Opcode::get:
       return run_get(arguments, view);
     case Opcode::scan_unlocked:

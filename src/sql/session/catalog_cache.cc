@@ -30,9 +30,36 @@ void CatalogCache::start_load() {
 
 void CatalogCache::read_whole_catalog() {
   run_read(make_catalog_read_operation(), [this](std::optional<Error> error) {
-    if (error && error->is_retryable()) return read_past_schema_change(std::move(*error));
-    finish_load({.error = error, .is_usable = !error});
+    if (!error || error->code != error_code::program_limit_exceeded)
+      return finish_read(std::move(error));
+    transaction_ = transactions_.begin_transaction(0);
+    read_catalog_pages(get_catalog_range().begin, {});
   });
+}
+
+// Releases before 0.3.1 had no max_catalog_bytes. The lock of the first page covers the later ones.
+void CatalogCache::read_catalog_pages(const std::string& start_key, proto::OperationResult rows) {
+  const std::string end_key = get_catalog_range().end;
+  const bool is_commit = start_key.empty();
+  proto::Operation operation = make_scan_operation({is_commit ? end_key : start_key, end_key});
+  operation.set_page_bytes(max_catalog_bytes);
+  proto::Round round = make_round(std::move(operation));
+  round.set_commit(is_commit);
+  transaction_->run_round(std::move(round), [this, is_commit, rows = std::move(rows)](
+                                                Result<proto::RoundResult> result) mutable {
+    if (result.has_value() && !result->parts(0).has_error()) {
+      proto::OperationResult& page = *result->mutable_parts(0)->mutable_results(0);
+      rows.mutable_data()->append(page.data());
+      if (!is_commit) return read_catalog_pages(page.resume_key(), std::move(rows));
+      page = std::move(rows);
+    }
+    finish_read(install_catalog(std::move(result)));
+  });
+}
+
+void CatalogCache::finish_read(std::optional<Error> error) {
+  if (error && error->is_retryable()) return read_past_schema_change(std::move(*error));
+  finish_load({.error = error, .is_usable = !error});
 }
 
 // A schema change that is in doubt keeps its locks until its site is reachable again. Without this
@@ -44,14 +71,19 @@ void CatalogCache::read_past_schema_change(Error conflict) {
            });
 }
 
-void CatalogCache::run_read(proto::Operation operation,
-                            std::function<void(std::optional<Error>)> on_installed) {
+proto::Round CatalogCache::make_round(proto::Operation operation) const {
   proto::Round round;
-  round.set_commit(true);
   round.set_lock_timeout_us(catalog_lock_timeout.count());
   proto::Part& part = *round.add_parts();
   part.set_site(transactions_.get_home_site());
   *part.add_operations() = std::move(operation);
+  return round;
+}
+
+void CatalogCache::run_read(proto::Operation operation,
+                            std::function<void(std::optional<Error>)> on_installed) {
+  proto::Round round = make_round(std::move(operation));
+  round.set_commit(true);
   transaction_ = transactions_.begin_transaction(0);
   transaction_->run_round(std::move(round), [this, on_installed = std::move(on_installed)](
                                                 Result<proto::RoundResult> result) {

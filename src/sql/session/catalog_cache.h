@@ -44,8 +44,11 @@ class CatalogCache {
  private:
   void start_load();
   void read_whole_catalog();
+  void read_catalog_pages(const std::string& start_key, proto::OperationResult rows);
+  void finish_read(std::optional<Error> error);
   void read_past_schema_change(Error conflict);
   void run_read(proto::Operation operation, std::function<void(std::optional<Error>)> on_installed);
+  proto::Round make_round(proto::Operation operation) const;
   void finish_load(const CatalogLoad& load);
   std::optional<Error> install_catalog(Result<proto::RoundResult> result);
 
