@@ -33,16 +33,17 @@ def create_backup(cluster, directory):
                    check=True)
 
 
-def wait_for_archive(cluster):
-    """Waits until an archive has all that every site committed before this call."""
+def wait_for_archive(cluster, sites=None):
+    """Waits until an archive has all that `sites`, by default all, committed before this call."""
+    sites = list(sites or cluster.sites)
     start_time = time.time()
 
     def has_caught_up():
         elapsed_ms = (time.time() - start_time) * 1000
         return execute_with_retries(
             cluster, "SELECT count(DISTINCT site) FROM interlock_log_readers "
-                     f"WHERE kind = 'archive' AND lag_ms < {elapsed_ms} AND lag_ms > idle_ms") == [
-                         [str(cluster.site_count)]]
+                     f"WHERE kind = 'archive' AND lag_ms < {elapsed_ms} AND lag_ms > idle_ms "
+                     f"AND site = ANY(ARRAY{sites})", site=sites[0]) == [[str(len(sites))]]
     wait_until(has_caught_up, 120)
 
 

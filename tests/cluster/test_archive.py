@@ -119,16 +119,33 @@ def test_printed_time_precedes_a_commit_that_a_restarted_site_has_not_closed(cre
     with run_archive(cluster, tmp_path):
         create_backup(cluster, tmp_path)
         insert_pairs(cluster, [1])
+        wait_for_archive(cluster)
         cluster.run_command("partition", site=2)
         cluster.run_command("kill", site=2)
         time.sleep(10)
         insert_rows(cluster, 1, [2])
         commit_time = read_clock()
         cluster.run_command("restart", site=2)
-        time.sleep(1)
+        for site in cluster.sites:
+            wait_for_archive(cluster, [site])
     restored, printed_time = restore_cluster(create_cluster, tmp_path, "latest")
     has_commit = restored.execute("SELECT count(*) FROM pairs WHERE id = 2") == [(1,)]
     assert has_commit == (printed_time > commit_time)
+
+
+def test_restore_of_latest_names_the_site_whose_archive_ends_early(create_cluster, tmp_path):
+    cluster = create_pair_cluster(create_cluster)
+    with run_archive(cluster, tmp_path):
+        wait_for_archive(cluster)
+    shutil.copytree(tmp_path / "archive" / "site2", tmp_path / "early")
+    insert_pairs(cluster, [1])
+    with run_archive(cluster, tmp_path):
+        create_backup(cluster, tmp_path)
+        wait_for_archive(cluster)
+    shutil.rmtree(tmp_path / "archive" / "site2")
+    shutil.move(tmp_path / "early", tmp_path / "archive" / "site2")
+    with pytest.raises(RuntimeError, match="of site 2 ends before the backup of site 1"):
+        restore_cluster(create_cluster, tmp_path, "latest")
 
 
 def test_damage_is_refused_and_an_interrupted_write_is_not(create_cluster, tmp_path):

@@ -153,6 +153,12 @@ kv::Checkpoint replay_archive(const RecoveryTarget& target, SiteId site, kv::Row
                 "later, ends earlier or is of another cluster",
                 target.archive_directory.native(), site, checkpoint.index);
   }
+  if (!is_target_after_backup && target.shortest_site != 0) {
+    throw_error(error_code::invalid_parameter_value,
+                "the archive \"{}\" of site {} ends before the backup of site {}: let the archive "
+                "catch up, or restore the backup without --archive",
+                target.archive_directory.native(), target.shortest_site, site);
+  }
   if (!is_target_after_backup) {
     throw_error(error_code::invalid_parameter_value,
                 "the backup of site {} is later than --to-time: use an earlier backup", site);

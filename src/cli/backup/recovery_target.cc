@@ -181,8 +181,11 @@ RecoveryTarget find_recovery_target(const std::filesystem::path& archive_directo
     throw error;
   }
   RecoveryTarget target{archive_directory};
-  target.timestamp = std::ranges::min(search_sites(
-      &SiteSearch::limit_timestamp, std::ranges::max(closings, {}, &Event::timestamp).timestamp));
+  const std::vector<LogicalTime> limits = search_sites(
+      &SiteSearch::limit_timestamp, std::ranges::max(closings, {}, &Event::timestamp).timestamp);
+  const auto lowest_limit = std::ranges::min_element(limits);
+  target.timestamp = *lowest_limit;
+  if (time == WallTime::max()) target.shortest_site = SiteId(lowest_limit - limits.begin() + 1);
   target.time = std::ranges::min(search_sites(&SiteSearch::find_complete_time, target.timestamp));
   for (const SiteSearch& site : sites) target.history_ids.push_back(site.get_history_id());
   return target;

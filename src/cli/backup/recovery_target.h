@@ -18,6 +18,7 @@ struct RecoveryTarget {
   LogicalTime timestamp;
   WallTime time;  // Those include every transaction that had committed by then.
   std::vector<std::uint32_t> history_ids;  // Of each site's archive, or 0 if it names none.
+  SiteId shortest_site = 0;  // For "latest": the site whose archive ends at `timestamp`.
 };
 
 // `text` has a UTC offset, or is "latest", which gives WallTime::max().
