@@ -43,7 +43,8 @@ std::optional<Type> find_result_type(std::string_view name, AggregateKind kind, 
       return std::nullopt;
     if (argument.id == TypeId::varchar) return TypeId::text;
     // The modifier of a char(n) restores its trailing spaces.
-    return argument.id == TypeId::character ? argument : argument.id;
+    const Type scalar = argument.is_array() ? argument.get_element() : argument;
+    return scalar.id == TypeId::character ? argument : argument.id;
   }
   if (argument.is_integer()) {
     const bool is_small_sum = kind == AggregateKind::sum && argument.id != TypeId::bigint;

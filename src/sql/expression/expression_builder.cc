@@ -209,9 +209,19 @@ Type find_polymorphic_type(const BuiltinFunction& function, std::span<const Expr
     const Type type = arguments[index].type;
     const TypeId parameter_type = function.get_parameter_type(index);
     if (parameter_type == TypeId::any_element) types.push_back(type);
-    if (parameter_type == TypeId::any_array && type.is_array()) types.push_back(type.get_element());
+    // An untyped array counts too: its elements need not satisfy the modifier of the others.
+    if (parameter_type == TypeId::any_array)
+      types.push_back(type.is_array() ? type.get_element() : type);
   }
-  return find_common_type(types, function.name);
+  const Type element_type = find_common_type(types, function.name);
+  // No array has arrays as its elements. Only array_agg() makes a further dimension of them.
+  if (element_type.is_array() && function.name != "finish_array_agg" &&
+      (function.result_type == TypeId::any_array ||
+       std::ranges::count(function.parameter_types, TypeId::any_array) != 0)) {
+    throw_error(error_code::undefined_object, "could not find array type for data type {}",
+                format_type(element_type.id));
+  }
+  return element_type;
 }
 
 Type substitute_type(TypeId type, Type element_type) {
@@ -323,7 +333,13 @@ Expression make_call(std::string_view name, std::vector<Expression> arguments) {
   const Type element_type = find_polymorphic_type(function, arguments);
   for (std::size_t index = 0; index < arguments.size(); ++index) {
     const TypeId parameter_type = function.get_parameter_type(index);
-    if (parameter_type != TypeId::any) {
+    if (element_type == Type(TypeId::character) &&
+        (parameter_type == TypeId::any_array || parameter_type == TypeId::any_element)) {
+      // The result has no length, so the cast moves the padding into the values.
+      arguments[index] =
+          make_cast(std::move(arguments[index]), substitute_type(parameter_type, element_type),
+                    CastContext::implicit);
+    } else if (parameter_type != TypeId::any) {
       convert_operand(arguments[index], substitute_type(parameter_type, element_type).id);
     } else if (arguments[index].type.id == TypeId::unknown) {
       convert_operand(arguments[index], TypeId::text);
