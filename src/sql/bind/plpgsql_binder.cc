@@ -72,7 +72,7 @@ class ProcedureBinder {
     return !signature_.results.empty() && signature_.output_parameters.empty();
   }
 
-  void declare_trigger_variables() {
+  void declare_trigger_variables(Steps& steps) {
     const std::size_t column_count = signature_.trigger_column_count;
     std::array<std::vector<Variable>, 2> records;
     for (std::size_t index = 0; index < signature_.parameters.size(); ++index) {
@@ -85,7 +85,10 @@ class ProcedureBinder {
       }
     }
     for (std::size_t index = 0; index < records.size(); ++index) {
-      Variable& record = builder_.declare_variable(index == 0 ? "old" : "new", {});
+      Variable& record = builder_.declare_variable(index == 0 ? "old" : "new",
+                                                   builder_.allocate_variable(TypeId::boolean));
+      steps.push_back(
+          make_assignment(record.value, make_boolean(record.name != signature_.null_record)));
       record.kind = Variable::Kind::row;
       record.fields = std::move(records.at(index));
     }
@@ -93,31 +96,33 @@ class ProcedureBinder {
       results_.push_back({name, builder_.allocate_variable(type)});
   }
 
+  void return_unless_null(const plpgsql::Sql& sql, Steps& steps) {
+    BoundQuery row = builder_.bind_row(sql);
+    if (row.outputs.empty()) return;
+    check_result_types(row);
+    builder_.assign_row(results_, std::move(row), steps);
+    Step step{StepKind::return_row};
+    for (const Variable& result : results_) step.values.push_back(result.value);
+    steps.push_back(
+        make_branch(builder_.make_row_test(sql, results_), {std::move(step), {StepKind::finish}}));
+  }
+
   // A trigger function returns one row, or none for NULL.
   void bind_trigger_return(const Statement& statement, Steps& steps) {
     if (!statement.word.empty() || !statement.sql[0])
       throw_error(error_code::syntax_error, "RETURN in a trigger function needs one expression");
     const Node* node = statement.sql[0]->node->select_stmt->target_list[0]->res_target->val;
-    const auto is_null_record = [&](const Node* value) {
-      return value->node_case == PG_QUERY__NODE__NODE_COLUMN_REF &&
-             get_column_name(*value) == signature_.null_record;
-    };
-    plpgsql::Sql sql = statement.sql[0];
-    if (node->node_case == PG_QUERY__NODE__NODE_COALESCE_EXPR && node->coalesce_expr->n_args == 2) {
-      node = node->coalesce_expr->args[is_null_record(node->coalesce_expr->args[0]) ? 1 : 0];
-      sql = parse_query("SELECT " + deparse_expression(*node)).front();
-    }
-    if (BoundQuery row = builder_.bind_row(sql); !row.outputs.empty() && !is_null_record(node)) {
-      check_result_types(row);
-      builder_.assign_row(results_, std::move(row), steps);
-      Step& step = steps.emplace_back(Step{StepKind::return_row});
-      for (const Variable& result : results_) step.values.push_back(result.value);
+    if (node->node_case == PG_QUERY__NODE__NODE_COALESCE_EXPR) {
+      for (const Node* operand : NodeList(node->coalesce_expr->args, node->coalesce_expr->n_args))
+        return_unless_null(parse_query("SELECT " + deparse_expression(*operand)).front(), steps);
+    } else {
+      return_unless_null(statement.sql[0], steps);
     }
     steps.push_back({StepKind::finish});
   }
 
   void declare_parameters(Steps& steps) {
-    if (signature_.returns_trigger) return declare_trigger_variables();
+    if (signature_.returns_trigger) return declare_trigger_variables(steps);
     std::vector<Expression> arguments;
     std::vector<Expression> null_tests;
     for (const auto& [name, type] : signature_.parameters) {
@@ -429,7 +434,9 @@ class ProcedureBinder {
     loop.label = labeled.label;
     loop.keeps_targets = statement.word == "array";
     for (const Variable& target : targets) builder_.check_not_null(target, loop.body);
-    builder_.mark_assigned(statement.targets, steps);
+    // A query without rows assigns a row of NULLs.
+    if (!loop.keeps_targets) builder_.mark_assigned(statement.targets, steps);
+    builder_.mark_assigned(statement.targets, loop.body);
     predict_record_copies(statement.body);
     bind_statements(statement.body, loop.body);
     steps.push_back(std::move(loop));

@@ -106,7 +106,8 @@ void ProcedureBuilder::bind_declaration(const plpgsql::Statement& statement,
     BoundQuery row = statement.sql[1] ? bind_row(statement.sql[1]) : BoundQuery{make_single_row()};
     if (columns.empty()) define_fields(variable, row);
     assign_row(variable.fields, std::move(row), steps);
-    steps.push_back(make_assignment(variable.value, make_constant({}, TypeId::boolean)));
+    steps.push_back(
+        make_assignment(variable.value, make_row_test(statement.sql[1], variable.fields)));
   } else {
     const Type type = resolve_declared_type(statement);
     variable.name = statement.targets[0][0];
@@ -209,14 +210,18 @@ void ProcedureBuilder::bind_assignment(const plpgsql::Statement& statement, Step
     const std::vector<Variable> fields =
         row.outputs.empty() ? target.fields : resolve_targets(statement.targets, row);
     assign_row(fields, std::move(row), steps);
-    const bool is_constructor =
-        get_only_target(statement.sql[0]).node_case == PG_QUERY__NODE__NODE_ROW_EXPR;
-    return steps.push_back(make_assignment(
-        target.value, make_constant(is_constructor ? Value(true) : Value(), TypeId::boolean)));
+    return steps.push_back(make_assignment(target.value, make_row_test(statement.sql[0], fields)));
   }
+  assign_value(target,
+               statement.sql[1] ? bind_changed_array(statement, target, steps)
+                                : bind_value(statement.sql[0], target.value.type, steps),
+               steps);
+  mark_assigned(statement.targets, steps);
+}
+
+Expression ProcedureBuilder::bind_changed_array(const plpgsql::Statement& statement,
+                                                const Variable& target, Steps& steps) {
   const Type type = target.value.type;
-  if (!statement.sql[1])
-    return assign_value(target, bind_value(statement.sql[0], type, steps), steps);
   Expression element =
       bind_value(statement.sql[0], type.is_array() ? type.get_element() : type, steps);
   const PgQuery__AIndirection& subscripts = *get_only_target(statement.sql[1]).a_indirection;
@@ -225,9 +230,26 @@ void ProcedureBuilder::bind_assignment(const plpgsql::Statement& statement, Step
       ExpressionBinder(context_, no_columns, {"an assignment", true})
           .bind_element_assignment(target.value, {subscripts.indirection, subscripts.n_indirection},
                                    std::move(element));
-  assign_value(
-      target, materialize_value({make_single_row(), make_list(std::move(array)), {"array"}}, steps),
-      steps);
+  return materialize_value({make_single_row(), make_list(std::move(array)), {"array"}}, steps);
+}
+
+Variable* ProcedureBuilder::find_record(const Node& node) {
+  if (node.node_case != PG_QUERY__NODE__NODE_COLUMN_REF) return nullptr;
+  Variable* variable = scope.find_reference(*node.column_ref);
+  return variable != nullptr && variable->kind != Variable::Kind::scalar ? variable : nullptr;
+}
+
+Expression ProcedureBuilder::make_row_test(const plpgsql::Sql& sql,
+                                           std::span<const Variable> fields) {
+  if (!sql || fields.empty()) return make_constant(Value(false), TypeId::boolean);
+  const Node& node = get_only_target(sql);
+  if (const Variable* record = find_record(node)) return record->value;
+  if (node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR)
+    return make_constant(Value(true), TypeId::boolean);
+  // A function returns NULL as a row of NULLs.
+  std::vector<Expression> null_tests;
+  for (const Variable& field : fields) null_tests.push_back(make_is_null(field.value));
+  return make_not(make_and(std::move(null_tests)));
 }
 
 BoundQuery ProcedureBuilder::bind_row(const plpgsql::Sql& sql) {
@@ -238,10 +260,7 @@ BoundQuery ProcedureBuilder::bind_row(const plpgsql::Sql& sql) {
   BoundQuery row{make_single_row()};
   refuse_if(select.n_from_clause != 0 || select.where_clause != nullptr,
             "a query as the value of a record");
-  Variable* record = node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF
-                         ? scope.find_reference(*node.column_ref)
-                         : nullptr;
-  if (record != nullptr && record->kind != Variable::Kind::scalar) {
+  if (Variable* record = find_record(node)) {
     for (const ScopeColumn& column : record->list_columns()) {
       row.outputs.push_back(column.value);
       row.names.push_back(column.name);
@@ -322,9 +341,13 @@ std::vector<Variable> ProcedureBuilder::resolve_targets(std::span<const plpgsql:
 }
 
 void ProcedureBuilder::mark_assigned(std::span<const plpgsql::Name> names, Steps& steps) {
-  if (names.empty() || get_target(names[0]).kind == Variable::Kind::scalar) return;
-  steps.push_back(
-      make_assignment(get_target(names[0]).value, make_constant(Value(true), TypeId::boolean)));
+  for (const std::span<const std::string> name : names) {
+    const Variable* record = scope.find_variable(name);
+    if (record != nullptr && record->kind == Variable::Kind::scalar && name.size() > 1)
+      record = scope.find_variable(name.first(name.size() - 1));
+    if (record == nullptr || record->kind == Variable::Kind::scalar) continue;
+    steps.push_back(make_assignment(record->value, make_constant(Value(true), TypeId::boolean)));
+  }
 }
 
 Step ProcedureBuilder::add_query(BoundQuery query, std::span<const Variable> targets) {
@@ -358,19 +381,15 @@ void ProcedureBuilder::replace_refused_queries() {
 }
 
 Expression ProcedureBuilder::bind_raise_argument(const plpgsql::Sql& sql, Steps& steps) {
-  const Node& node = get_only_target(sql);
-  const Variable* record = node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF
-                               ? scope.find_reference(*node.column_ref)
-                               : nullptr;
-  if (record == nullptr || record->kind == Variable::Kind::scalar)
-    return bind_value(sql, {}, steps);
+  const Variable* record = find_record(get_only_target(sql));
+  if (record == nullptr) return bind_value(sql, {}, steps);
   return record->guard_null(make_call(record_text_function_name, bind_row(sql).outputs));
 }
 
 // Each % of the format takes one argument, and %% stands for itself.
 Expression ProcedureBuilder::format_message(const plpgsql::Statement& statement, Steps& steps) {
   const Expression literal = bind_value(statement.sql[0], TypeId::text, steps);
-  if (literal.kind != ExpressionKind::constant) {
+  if (literal.kind != ExpressionKind::constant || literal.value.is_null()) {
     throw_error(error_code::syntax_error, "the format of RAISE must be a string literal");
   }
   const auto argument_count = static_cast<std::size_t>(std::ranges::count(statement.words, ""));

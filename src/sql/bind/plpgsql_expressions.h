@@ -38,11 +38,13 @@ class ProcedureBuilder {
   // Binds an expression whose value is a row, as a query with one row. NULL has no outputs.
   BoundQuery bind_row(const plpgsql::Sql& sql);
   void assign_row(std::span<const Variable> targets, BoundQuery row, Steps& steps);
+  // Returns a condition that holds unless the row `sql`, which `fields` have received, is NULL.
+  Expression make_row_test(const plpgsql::Sql& sql, std::span<const Variable> fields);
   void check_not_null(const Variable& target, Steps& steps);
 
   // Returns the scalars that the columns of `query` are assigned to.
   std::vector<Variable> resolve_targets(std::span<const plpgsql::Name> names, BoundQuery& query);
-  // A record that is the target of a query is not NULL, even if all its fields are.
+  // A record that receives a query's row or a field is not NULL, even if all its fields are.
   void mark_assigned(std::span<const plpgsql::Name> names, Steps& steps);
   // Makes the outputs of `query` the fields of `record`.
   void define_fields(Variable& record, BoundQuery& query);
@@ -68,6 +70,10 @@ class ProcedureBuilder {
   // See PrivilegeCollector::refuse_statement(). It covers all that was bound since the last call.
   std::optional<Error> refuse_query();
   Expression materialize_value(BoundQuery query, Steps& steps);
+  Expression bind_changed_array(const plpgsql::Statement& statement, const Variable& target,
+                                Steps& steps);
+  // Returns nullptr unless `node` names a variable that is no scalar.
+  Variable* find_record(const Node& node);
   Expression bind_raise_argument(const plpgsql::Sql& sql, Steps& steps);
   Expression format_message(const plpgsql::Statement& statement, Steps& steps);
 

@@ -21,10 +21,8 @@ const std::vector<ScopeColumn>& Variable::list_columns() {
 }
 
 Expression Variable::guard_null(Expression result) const {
-  std::vector<Expression> tests = {make_is_null(value)};
-  for (const Variable& field : fields) tests.push_back(make_is_null(field.value));
   Expression null = make_constant({}, result.type);
-  return make_case(make_list(make_and(std::move(tests)), std::move(null), std::move(result)));
+  return make_case(make_list(Expression(value), std::move(result), std::move(null)));
 }
 
 void Variable::merge_fields(const std::vector<Variable>& other_fields) {

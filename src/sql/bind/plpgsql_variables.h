@@ -32,7 +32,7 @@ struct Variable {
   void merge_fields(const std::vector<Variable>& other_fields);
 
   std::string name;
-  // A parameter. A row or record is NULL if this and all its fields are. A cursor uses only its id.
+  // A parameter. A row or record is NULL unless this is true. A cursor uses only its id.
   Expression value;
   Kind kind = Kind::scalar;
   std::vector<Variable> fields;

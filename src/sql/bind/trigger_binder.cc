@@ -38,6 +38,9 @@ bool evaluate_symbolically(std::span<const Step> steps, ColumnValues& variables,
     }
     if (step.kind == StepKind::return_row) {
       row = std::move(values);
+    } else if (step.kind == StepKind::branch && values[0].kind == ExpressionKind::constant) {
+      const auto& taken = values[0].value.is_true() ? step.body : step.alternatives;
+      if (!evaluate_symbolically(taken, variables, row)) return false;
     } else if (step.kind != StepKind::assign &&
                (step.kind != StepKind::block || !step.alternatives.empty() ||
                 !evaluate_symbolically(step.body, variables, row))) {
