@@ -416,7 +416,7 @@ class ProcedureRun {
       if (no_row_error) {
         *operation->mutable_no_row_error() = kv::encode_error(*no_row_error);
       }
-      if (step.refuses_second_row)
+      if (step.refuses_second_row && !statement.has_limit_of_one)
         *operation->mutable_second_row_error() = kv::encode_error(make_second_row_error(step));
     }
     pending_.push_back(std::move(query));

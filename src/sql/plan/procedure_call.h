@@ -12,8 +12,9 @@ struct ProcedureStatement {
   ColumnIds parameters;  // The variables that it reads.
   std::vector<std::uint32_t> subqueries;
   bool is_write = false;  // Its rows are those of an INSERT, UPDATE or DELETE.
-  // If it queues exactly one operation, it has as many rows as that operation.
+  // If it queues exactly one operation, it has a first and a second row if that operation does.
   bool is_counted_at_site = false;
+  bool has_limit_of_one = false;  // The exception: it has no second row.
 };
 
 // Runs the procedure of `call`. A statement only queues its operations, and the routine waits for

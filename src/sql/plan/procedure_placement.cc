@@ -13,18 +13,32 @@ bool is_write(const LogicalNode& statement) {
          statement.get_if<logical::Modify>() != nullptr;
 }
 
-// True for a read of one table whose site applies all conditions and limits.
+// Returns 0 unless `node` is a Limit that only has a constant count.
+std::int64_t get_constant_limit(const LogicalNode& node) {
+  const auto* limit = node.get_if<logical::Limit>();
+  if (limit == nullptr || limit->offset || !limit->tie_columns.empty() || !limit->count ||
+      limit->count->kind != ExpressionKind::constant || limit->count->value.is_null()) {
+    return 0;
+  }
+  return limit->count->value.get_integer();
+}
+
+// `read` is a plain read.
+bool has_limit_of_one(const LogicalNode& read) {
+  return get_constant_limit(read) == 1 || std::ranges::any_of(read.inputs, has_limit_of_one);
+}
+
+// True for a read of one table whose site applies all conditions. The gateway may apply a limit.
 bool is_plain_read(const LogicalNode& statement) {
   bool has_gateway_expression = false;
   visit_expressions(statement, [&](const Expression& expression) {
     has_gateway_expression |= has_subquery(expression) || is_volatile(expression);
   });
-  const auto* limit = statement.get_if<logical::Limit>();
   const bool keeps_rows =
       statement.get_if<logical::Project>() != nullptr ||
       statement.get_if<logical::Sort>() != nullptr ||
       (statement.get_if<logical::Filter>() != nullptr && statement.inputs.front().inputs.empty()) ||
-      (limit != nullptr && !limit->offset);
+      get_constant_limit(statement) > 0;
   return statement.get_if<logical::Scan>() != nullptr ||
          (keeps_rows && !has_gateway_expression && is_plain_read(statement.inputs.front()));
 }
@@ -51,7 +65,8 @@ OperatorPointer GatewayCompiler::compile_procedure(const LogicalNode& node) {
         .parameters = {summary.free_columns.begin(), summary.free_columns.end()},
         .subqueries = {summary.subqueries.begin(), summary.subqueries.end()},
         .is_write = is_write(input),
-        .is_counted_at_site = is_write(input) || is_plain_read(input)};
+        .is_counted_at_site = is_write(input) || is_plain_read(input),
+        .has_limit_of_one = is_plain_read(input) && has_limit_of_one(input)};
   });
   return make_procedure_call(call, std::move(statements));
 }

@@ -47,6 +47,7 @@ class SiteWrite : public Operator {
   Continuation start_inputs(Frame& frame) const final {
     Submissions submissions;
     submit_writes(Execution::from(frame), submissions);
+    if (submissions.empty()) Execution::from(frame).mark_empty_write();
     Execution::from(frame).forget_reads();
     frame.get_state<Submissions>(this) = std::move(submissions);
     return Continuation::cannot_fail;
