@@ -17,6 +17,7 @@ namespace interlock::cli {
 struct ColumnDescription {
   std::string name;
   Oid type = 0;
+  int number = 0;  // Its attnum, which survives a rename. describe_result() does not set it.
   bool operator==(const ColumnDescription&) const = default;
 };
 

@@ -38,8 +38,10 @@ ChunkLoader::ChunkLoader(const ImportSource& source, std::string connection_stri
       fmt::format("COPY {} ({}) FROM STDIN", source.quoted_table_name, fmt::join(names, ", "));
 }
 
-void ChunkLoader::load_chunk(const Chunk& chunk) {
+void ChunkLoader::load_chunk(Chunk chunk) {
   const CopyData data = convert_chunk(chunk);
+  chunk.conversion_hash =
+      source_.converter.hash_conversion(source_.text, chunk.position, chunk.row_count);
   const auto deadline = std::chrono::steady_clock::now() + retry_timeout;
   for (;; std::this_thread::sleep_for(retry_interval)) {
     try {

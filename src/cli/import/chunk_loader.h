@@ -27,7 +27,7 @@ class ChunkLoader {
 
   // Imports `chunk` exactly once, in one transaction. Retries after an abort or a lost connection,
   // up to a timeout. Throws CsvError if a record is invalid, and Error otherwise.
-  void load_chunk(const Chunk& chunk);
+  void load_chunk(Chunk chunk);
 
  private:
   // COPY's text for the records of a chunk.

@@ -19,9 +19,11 @@ std::int64_t hash_record(const CsvRecord& record, std::int64_t previous_hash = 0
   return static_cast<std::int64_t>(XXH64(record.text.data(), record.text.size(), previous_hash));
 }
 
-// If one of `chunks` starts with `first_record`, removes it and advances `reader` past its end.
-bool skip_imported_chunk(const CsvRecord& first_record, CsvReader& reader, ChunkIndex& chunks) {
-  if (chunks.empty()) return false;
+// If one of `chunks` starts with `first_record`, removes and returns it, and advances `reader` past
+// its end.
+std::optional<Chunk> skip_imported_chunk(const CsvRecord& first_record, CsvReader& reader,
+                                         ChunkIndex& chunks) {
+  if (chunks.empty()) return std::nullopt;
   const auto [begin, end] = chunks.equal_range(hash_record(first_record));
   for (auto entry = begin; entry != end; ++entry) {
     CsvReader lookahead = reader;
@@ -33,23 +35,26 @@ bool skip_imported_chunk(const CsvRecord& first_record, CsvReader& reader, Chunk
     }
     if (hash != entry->second.content_hash) continue;
     reader = lookahead;
-    chunks.erase(entry);
-    return true;
+    Chunk chunk = chunks.extract(entry).mapped();
+    chunk.position = first_record.position;
+    return chunk;
   }
-  return false;
+  return std::nullopt;
 }
 
 }  // namespace
 
 std::vector<Chunk> plan_chunks(CsvReader reader, const std::vector<Chunk>& imported_chunks,
-                               std::size_t max_row_count) {
+                               std::size_t max_row_count,
+                               absl::FunctionRef<void(const Chunk&)> check_imported_chunk) {
   ChunkIndex unseen_chunks;
   for (const Chunk& chunk : imported_chunks) unseen_chunks.emplace(chunk.first_record_hash, chunk);
 
   std::vector<Chunk> chunks;
   bool is_chunk_open = false;
   for (CsvRecord record; reader.read_record(record);) {
-    if (skip_imported_chunk(record, reader, unseen_chunks)) {
+    if (const auto imported = skip_imported_chunk(record, reader, unseen_chunks)) {
+      check_imported_chunk(*imported);
       is_chunk_open = false;
       continue;
     }

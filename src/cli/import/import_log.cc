@@ -1,5 +1,8 @@
 #include "cli/import/import_log.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
 #include <array>
 #include <utility>
 
@@ -9,31 +12,66 @@ namespace interlock::cli {
 
 ImportLog::ImportLog(SqlConnection& connection, const std::string& table_name,
                      std::string file_path)
-    : table_key_("relfilenode " +
-                 connection
-                     .execute("SELECT relfilenode FROM pg_class WHERE relname = $1",
-                              std::array{table_name})
-                     .at(0)
-                     .at(0)),
-      file_path_(std::move(file_path)) {
-  try {
-    // Version 0.2.0 recorded chunks under the table's name.
-    connection.execute("UPDATE import_progress SET table_name = $1 WHERE table_name = $2",
-                       std::array{table_key_, table_name});
-  } catch (const Error& error) {
-    if (error.code != error_code::undefined_table) throw;
-    connection.execute(
-        "CREATE TABLE IF NOT EXISTS import_progress (table_name text, file_path text, line bigint, "
+    : file_path_(std::move(file_path)) {
+  const std::vector<std::string> table =
+      connection
+          .execute(
+              "SELECT relfilenode, nspname FROM pg_class JOIN pg_namespace "
+              "ON pg_namespace.oid = relnamespace WHERE pg_class.oid = to_regclass($1)",
+              std::array{SqlConnection::quote_identifier(table_name)})
+          .at(0);
+  table_key_ = "relfilenode " + table[0];
+  conversion_key_ = "conversion of " + table_key_;
+  quoted_log_name_ = SqlConnection::quote_identifier(table[1]) + ".import_progress";
+  // Release 0.3.0 created the log in the first schema of its search path.
+  bool has_own_log = false;
+  for (const auto& row : connection.execute(
+           "SELECT nspname FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace "
+           "WHERE relname = 'import_progress' AND (nspname IN ($1, 'public') OR "
+           "pg_table_is_visible(pg_class.oid) OR pg_get_userbyid(relowner) = current_user) "
+           "ORDER BY nspname <> $1, nspname",
+           std::array{table[1]})) {
+    has_own_log = has_own_log || row[0] == table[1];
+    const std::string name = SqlConnection::quote_identifier(row[0]) + ".import_progress";
+    if (!has_chunks(connection, name)) continue;
+    quoted_log_name_ = name;
+    return;
+  }
+  if (!has_own_log) {
+    connection.execute(fmt::format(
+        "CREATE TABLE IF NOT EXISTS {} (table_name text, file_path text, line bigint, "
         "content_hash bigint, first_record_hash bigint NOT NULL, row_count bigint NOT NULL, "
-        "PRIMARY KEY (table_name, file_path, line, content_hash))");
+        "PRIMARY KEY (table_name, file_path, line, content_hash))",
+        quoted_log_name_));
+  } else if (table[1] == "public") {
+    // Version 0.2.0 recorded chunks under the table's name.
+    connection.execute("UPDATE public.import_progress SET table_name = $1 WHERE table_name = $2",
+                       std::array{table_key_, table_name});
+  }
+}
+
+bool ImportLog::has_chunks(SqlConnection& connection, const std::string& quoted_name) const {
+  try {
+    return !connection
+                .execute(
+                    fmt::format("SELECT 1 FROM {} WHERE table_name = $1 AND file_path = $2 LIMIT 1",
+                                quoted_name),
+                    std::array{table_key_, file_path_})
+                .empty();
+  } catch (const Error& error) {
+    if (error.code != error_code::insufficient_privilege) throw;
+    return false;
   }
 }
 
 std::vector<Chunk> ImportLog::read_chunks(SqlConnection& connection) const {
   const SqlConnection::Rows rows = connection.execute(
-      "SELECT line, row_count, first_record_hash, content_hash FROM import_progress "
-      "WHERE table_name = $1 AND file_path = $2",
-      std::array{table_key_, file_path_});
+      fmt::format("SELECT line, row_count, max(first_record_hash) FILTER (WHERE table_name = $1), "
+                  "content_hash, max(first_record_hash) FILTER (WHERE table_name = $2) FROM {} "
+                  "WHERE table_name IN ($1, $2) AND file_path = $3 "
+                  "GROUP BY line, content_hash, row_count HAVING bool_or(table_name = $1)",
+                  quoted_log_name_),
+      std::array{table_key_, conversion_key_, file_path_});
   std::vector<Chunk> chunks;
   chunks.reserve(rows.size());
   for (const std::vector<std::string>& row : rows) {
@@ -41,6 +79,7 @@ std::vector<Chunk> ImportLog::read_chunks(SqlConnection& connection) const {
                       std::stoull(row[1]),
                       std::stoll(row[2]),
                       std::stoll(row[3])});
+    if (!row[4].empty()) chunks.back().conversion_hash = std::stoll(row[4]);
   }
   return chunks;
 }
@@ -51,22 +90,26 @@ bool ImportLog::record_chunk(SqlConnection& connection, const Chunk& chunk) cons
                                  std::to_string(chunk.position.line),
                                  std::to_string(chunk.content_hash),
                                  std::to_string(chunk.first_record_hash),
-                                 std::to_string(chunk.row_count)};
-  return !connection
-              .execute(
-                  "INSERT INTO import_progress VALUES ($1, $2, $3, $4, $5, $6) "
-                  "ON CONFLICT DO NOTHING RETURNING line",
-                  parameters)
-              .empty();
+                                 std::to_string(chunk.row_count),
+                                 conversion_key_,
+                                 std::to_string(chunk.conversion_hash.value())};
+  const SqlConnection::Rows keys = connection.execute(
+      fmt::format("INSERT INTO {} VALUES ($1, $2, $3, $4, $5, $6), ($7, $2, $3, $4, $8, $6) "
+                  "ON CONFLICT DO NOTHING RETURNING table_name",
+                  quoted_log_name_),
+      parameters);
+  return std::ranges::count(keys, std::vector{table_key_}) != 0;
 }
 
 void ImportLog::clear_file(SqlConnection& connection) const {
-  connection.execute("DELETE FROM import_progress WHERE table_name = $1 AND file_path = $2",
-                     std::array{table_key_, file_path_});
+  connection.execute(fmt::format("DELETE FROM {} WHERE table_name IN ($1, $2) AND file_path = $3",
+                                 quoted_log_name_),
+                     std::array{table_key_, conversion_key_, file_path_});
 }
 
 void ImportLog::clear_table(SqlConnection& connection) const {
-  connection.execute("DELETE FROM import_progress WHERE table_name = $1", std::array{table_key_});
+  connection.execute(fmt::format("DELETE FROM {} WHERE table_name IN ($1, $2)", quoted_log_name_),
+                     std::array{table_key_, conversion_key_});
 }
 
 }  // namespace interlock::cli

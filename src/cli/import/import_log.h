@@ -9,7 +9,8 @@
 namespace interlock::cli {
 
 // The chunks of one file that have been imported into one table. They are rows of the table
-// import_progress, each written by the transaction that imports the chunk.
+// import_progress in that table's schema, written by the transaction that imports the chunk. A
+// second row of each chunk has its conversion_hash, in the column first_record_hash.
 class ImportLog {
  public:
   // Creates the table of the log, if it is missing.
@@ -22,9 +23,14 @@ class ImportLog {
   void clear_table(SqlConnection& connection) const;
 
  private:
-  // Identifies the table's storage: it survives a rename, and changes when the table is truncated
-  // or created again.
+  // Also false if the user may not read the log `quoted_name`.
+  bool has_chunks(SqlConnection& connection, const std::string& quoted_name) const;
+
+  std::string quoted_log_name_;
+  // Identifies the table's contents: it survives a rename and a rewrite, and changes when the table
+  // is truncated or created again.
   std::string table_key_;
+  std::string conversion_key_;  // Replaces table_key_ in the second rows.
   std::string file_path_;
 };
 

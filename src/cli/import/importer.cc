@@ -4,8 +4,10 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <chrono>
+#include <functional>
 #include <thread>
 
 #include "base/error.h"
@@ -21,6 +23,41 @@ namespace {
 std::string resolve_table_name(const std::string& name) {
   const bool is_quoted = name.size() > 2 && name.starts_with('"') && name.ends_with('"');
   return is_quoted ? name.substr(1, name.size() - 2) : absl::AsciiStrToLower(name);
+}
+
+std::vector<ColumnDescription> describe_columns(SqlConnection& connection,
+                                                const std::string& quoted_table_name) {
+  std::vector<ColumnDescription> columns =
+      connection.describe_result("SELECT * FROM " + quoted_table_name);
+  for (const auto& row : connection.execute(
+           "SELECT attname, attnum FROM pg_attribute WHERE attrelid = to_regclass($1)",
+           std::array{quoted_table_name})) {
+    const auto column = std::ranges::find(columns, row[0], &ColumnDescription::name);
+    if (column != columns.end()) column->number = std::stoi(row[1]);
+  }
+  return columns;
+}
+
+bool references_itself(SqlConnection& connection, const std::string& quoted_table_name) {
+  return !connection
+              .execute(
+                  "SELECT 1 FROM pg_constraint WHERE conrelid = to_regclass($1) AND "
+                  "confrelid = conrelid",
+                  std::array{quoted_table_name})
+              .empty();
+}
+
+void check_conversion(const ImportSource& source, const Chunk& imported) {
+  if (!imported.conversion_hash ||
+      imported.conversion_hash ==
+          source.converter.hash_conversion(source.text, imported.position, imported.row_count)) {
+    return;
+  }
+  throw CsvError(imported.position.line, "",
+                 fmt::format("the {} rows from here were imported earlier with another header, "
+                             "--skip-column, decimal mark or date order; restore that, or delete "
+                             "them from the table and pass --restart",
+                             imported.row_count));
 }
 
 std::size_t count_rows(const std::vector<Chunk>& chunks) {
@@ -105,9 +142,8 @@ ImportResult import_file(const std::filesystem::path& path, const ImportOptions&
   SqlConnection connection(options.connection_strings.front());
   const std::string table_name = resolve_table_name(options.table_name);
   const std::string quoted_name = SqlConnection::quote_identifier(table_name);
-  const CsvLayout layout =
-      read_header(file.get_text(), connection.describe_result("SELECT * FROM " + quoted_name),
-                  options.skipped_column_names);
+  const CsvLayout layout = read_header(file.get_text(), describe_columns(connection, quoted_name),
+                                       options.skipped_column_names);
   const ImportSource source{file.get_text(),
                             RowConverter(file.get_text(), layout, options.spelling), quoted_name,
                             ImportLog(connection, table_name, std::filesystem::canonical(path))};
@@ -116,8 +152,11 @@ ImportResult import_file(const std::filesystem::path& path, const ImportOptions&
       read_imported_chunks(connection, source, options.is_restarted);
   const std::vector<Chunk> chunks =
       plan_chunks(CsvReader(source.text, layout.delimiter, layout.first_record), imported_chunks,
-                  options.chunk_row_count);
-  load_chunks(source, chunks, options);
+                  options.chunk_row_count, std::bind_front(check_conversion, std::cref(source)));
+  ImportOptions load_options = options;
+  // A chunk may then refer to the rows of any earlier one.
+  if (references_itself(connection, quoted_name)) load_options.job_count = 1;
+  load_chunks(source, chunks, load_options);
   advance_sequences_with_retries(source, layout, options);
   return {count_rows(chunks), count_rows(imported_chunks)};
 }

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include "base/ascii.h"
 #include "cli/import/convention_detector.h"
@@ -147,6 +148,40 @@ void RowConverter::convert_record(const CsvRecord& record, std::vector<Value>& v
   }
 }
 
+std::int64_t RowConverter::hash_conversion(std::string_view text, CsvPosition position,
+                                           std::size_t row_count) const {
+  // A convention counts only if these records depend on it, because later ones may select it.
+  const auto is_ambiguous = [](const Readings& readings) {
+    return readings[0] && readings[1] && readings[0] != readings[1];
+  };
+  bool uses_decimal_mark = false;
+  bool uses_date_order = false;
+  CsvReader reader(text, layout_.delimiter, position);
+  for (CsvRecord record; row_count > 0 && reader.read_record(record); --row_count) {
+    const std::size_t field_count = std::min(record.fields.size(), layout_.columns.size());
+    for (std::size_t index = 0; index < field_count; ++index) {
+      const std::optional<ColumnDescription>& target = layout_.columns[index].target;
+      const ValueKind kind = target ? get_value_kind(target->type) : ValueKind::other;
+      const std::string_view cell = trim_cell_text(record.fields[index].text);
+      if (kind == ValueKind::date) {
+        uses_date_order = uses_date_order || is_ambiguous(read_date(cell));
+      } else if ((kind == ValueKind::integer || kind == ValueKind::decimal) &&
+                 cell.find_first_of(".,") != cell.npos) {
+        uses_decimal_mark = uses_decimal_mark || is_ambiguous(read_number(cell));
+      }
+    }
+  }
+  std::string description =
+      fmt::format("{} {} {} {} {}", layout_.delimiter, layout_.is_every_field_quoted,
+                  layout_.has_space_after_delimiter, uses_decimal_mark ? decimal_mark_index_ : 0,
+                  uses_date_order ? date_order_index_ : 0);
+  for (std::size_t index = 0; index < layout_.columns.size(); ++index) {
+    if (const auto& target = layout_.columns[index].target)
+      description += fmt::format(" {}={}", index, target->number);
+  }
+  return static_cast<std::int64_t>(XXH64(description.data(), description.size(), 0));
+}
+
 RowConverter::Value RowConverter::convert_field(const CsvField& field, Oid type) const {
   const ValueKind kind = get_value_kind(type);
   if (kind == ValueKind::text) {
@@ -163,7 +198,7 @@ RowConverter::Value RowConverter::convert_field(const CsvField& field, Oid type)
     case ValueKind::date:
       return read_date(text)[date_order_index_];
     default:
-      return std::string(text);
+      return unescape_field({text, field.is_quoted});
   }
 }
 

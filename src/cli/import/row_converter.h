@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <vector>
@@ -29,6 +30,11 @@ class RowConverter {
 
   // Replaces `values` with one value for each of get_columns(). Throws CsvError.
   void convert_record(const CsvRecord& record, std::vector<Value>& values) const;
+  // Returns a hash of all that determines the values of the `row_count` records of `text` from
+  // `position`, besides their own text and the columns' types. It is stored, so it must never
+  // change.
+  std::int64_t hash_conversion(std::string_view text, CsvPosition position,
+                               std::size_t row_count) const;
 
  private:
   void detect_conventions(std::string_view text, SpellingOptions spelling);

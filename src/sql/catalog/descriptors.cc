@@ -321,6 +321,7 @@ std::string encode_table(const Table& table) {
   encoded.set_indexed_table_name(table.indexed_table_name);
   encoded.set_is_mirrored(table.is_mirrored);
   encoded.set_is_replicated(table.is_replicated);
+  encoded.set_original_key_space(static_cast<std::uint64_t>(table.original_key_space));
   return serialize_descriptor(encoded);
 }
 
@@ -331,7 +332,8 @@ Table decode_table(std::string_view row) {
               .name = encoded.name(),
               .fixed_site = encoded.fixed_site(),
               .is_mirrored = encoded.is_mirrored(),
-              .is_replicated = encoded.is_replicated()};
+              .is_replicated = encoded.is_replicated(),
+              .original_key_space = KeySpace{encoded.original_key_space()}};
   for (const auto& column : encoded.columns()) table.columns.push_back(decode_column(column));
   for (const auto& index : encoded.indexes()) table.indexes.push_back(decode_index(index));
   // A descriptor may lack is_primary on the index that holds the rows.

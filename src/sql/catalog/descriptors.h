@@ -159,6 +159,10 @@ struct Table {
   bool has_constraint(std::string_view constraint_name) const;
   bool is_internal() const { return !indexed_table_name.empty(); }
   const Index& get_primary_key() const { return indexes.front(); }
+  // Identifies the table's contents: TRUNCATE changes it, and a rewrite does not.
+  KeySpace get_original_key_space() const {
+    return original_key_space != KeySpace{} ? original_key_space : get_primary_key().key_space;
+  }
   bool has_hidden_key() const { return columns[get_primary_key().columns.back()].is_hidden; }
   // Returns the one site at which `local_site` finds all rows, or 0 if they are partitioned.
   SiteId get_only_site(SiteId local_site) const { return is_replicated ? local_site : fixed_site; }
@@ -177,6 +181,9 @@ struct Table {
   bool is_mirrored = false;  // Every site keeps an asynchronous copy of the other sites' rows.
   // Every site has a synchronous copy of all rows. `fixed_site` then only has its sequences.
   bool is_replicated = false;
+  // The primary key's key space before the first rewrite since the table was created or truncated,
+  // or 0 without such a rewrite.
+  KeySpace original_key_space{};
   std::vector<ForeignKey> foreign_keys;
   // The foreign keys whose parent this table is, and the union of their parent_columns, both
   // sorted. So adding one changes this table's version, and no plan can overlook it.

@@ -115,6 +115,7 @@ Task<> truncate_tables(SchemaContext& context) {
   add_referencing_tables(context, tables, node.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE);
   for (const std::shared_ptr<const Table>& original : tables) {
     Table table = *original;
+    table.original_key_space = {};
     if (node.restart_seqs != 0) store_owned_sequences(context, table, true);
     for (Index& index : table.indexes) {
       change.drop_key_space(index.key_space);

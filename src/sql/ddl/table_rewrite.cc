@@ -74,6 +74,7 @@ Task<> rewrite_table(SchemaContext& context, TableEdit edit) {
   context.require_version_3("rewriting a table");
   Table& table = edit.table;
   const std::shared_ptr<const Table> original = context.get_catalog().find_table_by_id(table.id);
+  table.original_key_space = original->get_original_key_space();
   const Table source = make_source_table(context, *original);
   CatalogChange change;
   for (const Index& index : std::span(original->indexes).subspan(1))

@@ -153,11 +153,13 @@ void list_classes(const CatalogSnapshot& snapshot, SystemRows& rows) {
     add_class(object.oid, object.name, kind, list_columns(object, storage).size());
     if (object.table == nullptr) continue;
     const Table& table = *object.table;
-    // As in PostgreSQL, TRUNCATE changes it.
+    // As in PostgreSQL, TRUNCATE changes it. A rewrite keeps a table's, because `interlock import`
+    // records its progress under it.
+    const KeySpace key_space = object.kind == ObjectClass::table
+                                   ? table.get_original_key_space()
+                                   : table.indexes[object.position].key_space;
     rows.set_fields(
-        {{"relfilenode", static_cast<std::uint64_t>(table.indexes[object.position].key_space) %
-                                 (INT32_MAX - 16384) +
-                             16384}});
+        {{"relfilenode", static_cast<std::uint64_t>(key_space) % (INT32_MAX - 16384) + 16384}});
     if (object.kind != ObjectClass::table) continue;
     // psql shows foreign keys only if there are triggers, which enforce them in PostgreSQL.
     rows.set_fields(

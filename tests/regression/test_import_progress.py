@@ -1,0 +1,68 @@
+"""An import's progress follows its table, and covers how the file's records are converted."""
+
+import pytest
+
+from support import fetch_value
+from test_import_resume import import_file
+
+
+def read_rows(connection, table):
+    return connection.execute(f"SELECT * FROM {table} ORDER BY 1").fetchall()
+
+
+@pytest.mark.parametrize("change, search_path", [
+    ("ALTER TABLE fees ADD PRIMARY KEY (code); ALTER TABLE fees DROP CONSTRAINT fees_pkey",
+     "public"),
+    ("ALTER TABLE fees ALTER code TYPE numeric; ALTER TABLE fees ALTER code TYPE int", "public"),
+    ("CREATE SCHEMA work", "work,public")])
+def test_import_resumes_after_schema_change(start_cluster, tmp_path, change, search_path):
+    cluster = start_cluster()
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE fees (code int)")
+    path = tmp_path / "fees.csv"
+    path.write_text("code\n1\n2\n")
+    assert import_file(cluster, "public", "fees", path).returncode == 0
+    connection.execute(f"{change}; SET search_path = {search_path}")
+    path.write_text("code\n1\n2\n3\n")
+    result = import_file(cluster, search_path, "fees", path)
+    assert result.returncode == 0, result.stderr
+    assert read_rows(connection, "fees") == [(1,), (2,), (3,)]
+
+
+def test_truncation_after_rewrite_forgets_import(start_cluster):
+    cluster = start_cluster()
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE fees (code int); ALTER TABLE fees ALTER code TYPE numeric")
+    assert cluster.import_text("fees", "code\n1\n").returncode == 0
+    connection.execute("TRUNCATE fees; INSERT INTO fees VALUES (0)")
+    assert cluster.import_text("fees", "code\n1\n").returncode == 0
+    assert read_rows(connection, "fees") == [(0,), (1,)]
+
+
+@pytest.mark.parametrize("options", [
+    ("--date-order", "mdy", "--decimal-mark", "comma"),
+    ("--date-order", "dmy", "--decimal-mark", "point"),
+    ("--date-order", "dmy", "--decimal-mark", "comma", "--skip-column", "amount")])
+def test_options_that_change_imported_values_are_refused(start_cluster, options):
+    cluster = start_cluster()
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE fees (day date, amount numeric)")
+    text = "day;amount\n01/02/2027;1,234\n"
+    first_options = ("--date-order", "dmy", "--decimal-mark", "comma")
+    assert cluster.import_text("fees", text, *first_options).returncode == 0
+    text += "03/04/2027;5,678\n"
+    assert "line 2: the 1 rows from here" in cluster.import_text("fees", text, *options).stderr
+    assert fetch_value(connection, "SELECT count(*) FROM fees") == 1
+    assert cluster.import_text("fees", text, *first_options).returncode == 0
+    assert fetch_value(connection, "SELECT count(*) FROM fees") == 2
+
+
+def test_renamed_column_and_later_conventions_do_not_stop_resumption(start_cluster):
+    cluster = start_cluster()
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE fees (code int, amount real)")
+    assert cluster.import_text("fees", "code;amount\n1;2\n").returncode == 0
+    connection.execute("ALTER TABLE fees RENAME amount TO price")
+    result = cluster.import_text("fees", "Code;Price\n1;2\n2;2,5\n")
+    assert result.returncode == 0, result.stderr
+    assert read_rows(connection, "fees") == [(1, 2), (2, 2.5)]
