@@ -178,6 +178,7 @@ void VersionStore::discard_history(LogicalTime timestamp) {
 }
 
 void VersionStore::reset(LogicalTime timestamp) {
+  has_started_ = false;
   prepares_.clear();
   prepare_batches_.clear();
   undecided_votes_.clear();

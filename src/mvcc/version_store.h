@@ -67,7 +67,7 @@ class VersionStore {
   // whose timestamp is unknown.
   void discard_history(LogicalTime timestamp);
   // Forgets everything, when the store's rows are replaced by ones with no commit above
-  // `timestamp`.
+  // `timestamp`. Reads need another start_history().
   void reset(LogicalTime timestamp);
   // Makes reads possible. Call it once the store has no write that this object has not seen: after
   // a crash it may be ahead of the log's replay.

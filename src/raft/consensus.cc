@@ -14,6 +14,7 @@ namespace {
 // contain the term.
 constexpr Term forced_recovery_term_gap = 1024;
 constexpr int max_election_backoff_factor = 8;
+constexpr int preferred_witness_probe_count = 5;
 constexpr Duration blocked_recovery_report_interval = 30s;
 
 }  // namespace
@@ -75,16 +76,13 @@ void Consensus::enter_term(Term term) {
 }
 
 void Consensus::receive_message(NodeId source, proto::RaftMessage& message) {
-  if (stop_) {
-    if (message.recorded_stop_id() == stop_->id) stop_->is_recorded = true;
-    return;
-  }
+  if (stop_) return receive_stop_response(source, message);
   if (message.has_refused_stop_id()) return witness_.receive_refusal(source, message);
   if (witness_.has_record(source) &&
       witness_.offer_resumption(source, message, can_admit_without(source))) {
     return;
   }
-  if (!message.is_recovering()) contact_ = {source, message.incarnation()};
+  if (!message.is_recovering()) contact_node_ = source;
   if (message.term() > node_.get_term()) enter_term(message.term());
   const bool is_current = message.term() == node_.get_term();
   switch (message.body_case()) {
@@ -129,10 +127,35 @@ void Consensus::receive_message(NodeId source, proto::RaftMessage& message) {
 
 bool Consensus::request_stop() {
   // The leader would not resend the chunks that this incarnation has acknowledged.
-  if (!stop_ && !node_.is_recovering && contact_.node != 0 && !follower_.is_receiving_snapshot()) {
-    stop_ = {random_.draw_bits() | 1, node_.now};
+  if (!stop_ && !node_.is_recovering && contact_node_ != 0 && !follower_.is_receiving_snapshot()) {
+    stop_ = {.id = random_.draw_bits() | 1,
+             .probe_round = ++campaign_count_,
+             .send_time = node_.now,
+             .preference_deadline =
+                 node_.now + preferred_witness_probe_count * node_.options.heartbeat_interval};
   }
   return stop_.has_value();
+}
+
+void Consensus::receive_stop_response(NodeId source, const proto::RaftMessage& message) {
+  if (message.recorded_stop_id() == stop_->id) stop_->is_recorded = true;
+  const bool answers_probe = message.destination_incarnation() == node_.incarnation &&
+                             message.vote_response().round() == stop_->probe_round;
+  if (answers_probe && !stop_->witness && !message.is_recovering() &&
+      (source == contact_node_ || node_.now >= stop_->preference_deadline)) {
+    stop_->witness = {source, message.incarnation()};
+    stop_->send_time = node_.now;
+  }
+}
+
+// Every running member answers a pre-vote, which commits it to nothing.
+void Consensus::probe_witnesses() const {
+  proto::RaftMessage message;
+  message.mutable_vote_request()->set_is_pre_vote(true);
+  message.mutable_vote_request()->set_round(stop_->probe_round);
+  for (NodeId member = 1; member <= node_.membership.node_count; ++member) {
+    if (member != node_.membership.node) node_.send_message(member, message);
+  }
 }
 
 void Consensus::send_stop_record() {
@@ -141,8 +164,9 @@ void Consensus::send_stop_record() {
                           node_.log.get_durable_index() == node_.log.get_last_index();
   stop_->send_time = node_.now + (is_durable ? node_.options.heartbeat_interval : Duration(1ms));
   if (!is_durable || stop_->is_recorded) return;
+  if (!stop_->witness) return probe_witnesses();
   proto::RaftMessage message;
-  message.set_destination_incarnation(contact_.incarnation);
+  message.set_destination_incarnation(stop_->witness->incarnation);
   proto::RaftStopRecord& record = *message.mutable_stop_record();
   record.set_stop_id(stop_->id);
   record.set_incarnation(node_.incarnation);
@@ -155,7 +179,7 @@ void Consensus::send_stop_record() {
   record.set_matched_index(follower_.get_matched_index());
   record.mutable_incarnations()->Add(node_.admitted_incarnations.begin(),
                                      node_.admitted_incarnations.end());
-  node_.send_message(contact_.node, std::move(message));
+  node_.send_message(stop_->witness->node, std::move(message));
 }
 
 bool Consensus::has_live_leader() const {

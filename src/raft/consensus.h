@@ -48,7 +48,6 @@ class Consensus {
     proto::RaftMessage response;
   };
 
-  // The latest sender that was not recovering.
   struct Contact {
     NodeId node = 0;
     Incarnation incarnation = 0;
@@ -56,10 +55,16 @@ class Consensus {
 
   struct Stop {
     std::uint64_t id = 0;
+    std::uint64_t probe_round = 0;
     TimePoint send_time;
+    TimePoint preference_deadline;  // Until then, only contact_node_ can become the witness.
+    // It never changes once set: a record that seems lost may have arrived.
+    std::optional<Contact> witness;
     bool is_recorded = false;
   };
 
+  void receive_stop_response(NodeId source, const proto::RaftMessage& message);
+  void probe_witnesses() const;
   void send_stop_record();
   bool can_admit_without(NodeId member) const;
   bool has_live_leader() const;
@@ -87,7 +92,7 @@ class Consensus {
   std::optional<Campaign> campaign_;
   std::optional<Leader> leader_;
   StopWitness witness_;
-  Contact contact_;
+  NodeId contact_node_ = 0;   // The latest sender that was not recovering, usually the leader.
   std::optional<Stop> stop_;  // Once set, the node takes no further step of the protocol.
 
   NodeId leader_id_ = 0;

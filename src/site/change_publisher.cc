@@ -115,8 +115,12 @@ void ChangePublisher::start_stream(Stream& stream) {
     start_point.prepares.push_back(writes);
   }
   std::ranges::sort(start_point.prepares, {}, [](const auto& writes) { return writes->id; });
+  // A reader's rows may be ahead of its position, after a page or a crash. So they may have commits
+  // that a forced recovery has lost, even if the log still has that position.
+  const bool precedes_forced_recovery =
+      stream.position.term < resources_.raft_log.get_status().forced_recovery_term;
   if (stream.position.index == 0 || stream.position.index > applied_index ||
-      !log.contains(stream.position)) {
+      precedes_forced_recovery || !log.contains(stream.position)) {
     start_point.has_gap = true;
     stream.position = start_point.position;
   }

@@ -23,7 +23,8 @@ constexpr std::size_t max_bulk_backlog_bytes = std::size_t{128} << 20;
 
 Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
     : resources_(resources),
-      log_(resources.raft_log, resources.state, resources.row_store, resources.environment),
+      log_(resources.raft_log, resources.state, resources.row_store, resources.environment,
+           resources.lineage_guard),
       context_{
           .site = resources.options.address.site,
           .term = term,

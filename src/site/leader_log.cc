@@ -48,6 +48,7 @@ void LeaderLog::propose_records(LogicalTime closed_timestamp) {
   if (cluster_version_ >= ClusterVersion::v3) {
     entry_.set_proposal_time_us(environment_.get_wall_time().time_since_epoch().count());
   }
+  if (cluster_version_ >= ClusterVersion::v4) lineage_guard_.add_heard_positions(entry_);
   raft_log_.propose(serialize_message(entry_));
   entry_.Clear();
   unapplied_entry_bytes_.push_back(std::exchange(entry_bytes_, 0));

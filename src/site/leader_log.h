@@ -7,6 +7,7 @@
 
 #include "kv/row_store.h"
 #include "raft/replicated_log.h"
+#include "site/lineage_guard.h"
 #include "site/replica.h"
 #include "site/replicated_state.h"
 #include "txn/site_log.h"
@@ -17,11 +18,13 @@ namespace interlock::site {
 class LeaderLog final : public txn::SiteLog {
  public:
   LeaderLog(raft::ReplicatedLog& raft_log, const ReplicatedState& state,
-            const kv::RowStore& row_store, const ReplicaEnvironment& environment)
+            const kv::RowStore& row_store, const ReplicaEnvironment& environment,
+            LineageGuard& lineage_guard)
       : raft_log_(raft_log),
         state_(state),
         row_store_(row_store),
         environment_(environment),
+        lineage_guard_(lineage_guard),
         cluster_version_(state.get_cluster_version()) {}
 
   void append_record(proto::Record record, std::function<void()> on_applied) override;
@@ -71,6 +74,7 @@ class LeaderLog final : public txn::SiteLog {
   const ReplicatedState& state_;
   const kv::RowStore& row_store_;
   const ReplicaEnvironment& environment_;
+  LineageGuard& lineage_guard_;
   ClusterVersion cluster_version_;
   proto::EntryPayload entry_;
   std::size_t entry_bytes_ = 0;

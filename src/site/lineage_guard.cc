@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <tuple>
 #include <utility>
 
@@ -13,8 +14,9 @@ namespace {
 
 constexpr std::uint64_t bootstrap_origin = 1;
 constexpr Duration acceptance_timeout = 2500ms;
-// A site that loses less than this is noticed only by nodes that have not restarted since.
+// Before cluster version 4, only these records have the other sites' positions.
 constexpr Duration record_interval = 2s;
+constexpr int max_term_start_count = 32;
 constexpr Duration report_interval = 30s;
 // A deposed leader commits nothing, and has resigned after this. Below acceptance_timeout.
 constexpr Duration old_term_timeout = 1500ms;
@@ -26,6 +28,27 @@ bool are_known_and_different(std::uint64_t left, std::uint64_t right) {
 bool is_further(const proto::SitePosition& left, const proto::SitePosition& right) {
   return std::tuple(left.term(), left.applied_index()) >
          std::tuple(right.term(), right.applied_index());
+}
+
+bool have_same_leader(const proto::SitePosition& left, const proto::SitePosition& right) {
+  return left.site_id() == right.site_id() && left.term() == right.term() &&
+         left.leader_nonce() == right.leader_nonce();
+}
+
+// True if the log of the sender of `stamp` lacks `known`. A term has one leader, which starts with
+// every committed entry unless an operator forced it. Earlier leaders count too, because a site on
+// old disks soon grows its log past `known`.
+bool has_lost_entries(const proto::SitePosition& known, const proto::LineageStamp& stamp) {
+  const auto contradicts_known = [&](Term term, std::uint64_t nonce, LogIndex first_index) {
+    return term == known.term() ? nonce != known.leader_nonce()
+                                : term > known.term() && first_index <= known.applied_index();
+  };
+  return stamp.forced_recovery_term() <= known.term() &&
+         (contradicts_known(stamp.position().term(), stamp.position().leader_nonce(),
+                            stamp.first_index()) ||
+          std::ranges::any_of(stamp.term_starts(), [&](const proto::SitePosition& start) {
+            return contradicts_known(start.term(), start.leader_nonce(), start.applied_index());
+          }));
 }
 
 std::string describe_site_conflict(SiteId site, SiteId refusing_site,
@@ -70,6 +93,10 @@ void LineageGuard::record_leadership_start(const raft::Status& status, TimePoint
   leadership_ = {status.term, status.applied_index, status.forced_recovery_term, now};
   applied_index_ = status.applied_index;
   next_record_time_ = now;
+  for (Peer& peer : peers_) {
+    peer.proposed_position.Clear();
+    peer.has_accepted_leader = false;
+  }
 }
 
 std::uint64_t LineageGuard::get_origin() const {
@@ -94,6 +121,9 @@ void LineageGuard::stamp_message(SiteId destination, proto::PeerMessage& message
   stamp.set_heard_term(peers_[destination - 1].heard_term);
   stamp.set_heard_nonce(peers_[destination - 1].heard_nonce);
   stamp.set_conflict(peers_[destination - 1].conflict);
+  if (!peers_[destination - 1].has_accepted_leader) {
+    *stamp.mutable_term_starts() = state_.get_lineage().term_starts();
+  }
 }
 
 bool LineageGuard::admit_message(NodeAddress source, const proto::PeerMessage& message,
@@ -158,6 +188,7 @@ bool LineageGuard::admit_site_message(SiteId source, const proto::LineageStamp& 
   if (!is_further(peer.position, position)) {
     if (position.term() != peer.position.term() || position.site_id() != peer.position.site_id()) {
       next_record_time_ = now;
+      peer.first_stamp = stamp;
     }
     peer.position = position;
   }
@@ -168,11 +199,13 @@ void LineageGuard::merge_logged_position(SiteId site) {
   const auto& logged = state_.get_lineage().sites();
   if (std::cmp_greater(std::size_t{site}, logged.size())) return;
   const proto::SitePosition& logged_position = logged[static_cast<int>(site - 1)];
-  proto::SitePosition& position = peers_[site - 1].position;
-  // While this node was catching up, it may have taken another site for the logged one.
-  if (is_further(logged_position, position) ||
-      are_known_and_different(logged_position.site_id(), position.site_id())) {
-    position = logged_position;
+  Peer& peer = peers_[site - 1];
+  // While this node was catching up, it may have accepted another site, or old disks. So its
+  // verdict is void too.
+  if (is_further(logged_position, peer.position) ||
+      are_known_and_different(logged_position.site_id(), peer.position.site_id()) ||
+      (peer.first_stamp && has_lost_entries(logged_position, *peer.first_stamp))) {
+    peer = {.position = logged_position};
   }
 }
 
@@ -196,19 +229,17 @@ proto::LineageConflict LineageGuard::find_site_conflict(Peer& peer,
     return is_live ? proto::CONFLICT_OLD_DISKS : proto::CONFLICT_NONE;
   }
   peer.old_term_time.reset();
-  // A term has one leader, which starts with every committed entry unless an operator forced it.
-  const bool has_lost_entries = position.term() == known.term()
-                                    ? position.leader_nonce() != known.leader_nonce()
-                                    : stamp.first_index() <= known.applied_index() &&
-                                          stamp.forced_recovery_term() <= known.term();
-  return has_lost_entries ? proto::CONFLICT_OLD_DISKS : proto::CONFLICT_NONE;
+  return has_lost_entries(known, stamp) ? proto::CONFLICT_OLD_DISKS : proto::CONFLICT_NONE;
 }
 
 // A verdict on another leader may be about a late message, or about a site that this one replaced.
 void LineageGuard::receive_verdict(SiteId source, const proto::LineageStamp& stamp,
                                    const raft::Status& status) {
-  if (stamp.heard_term() != status.term) return;
   const bool is_about_this_node = stamp.heard_nonce() == options_.seed;
+  peers_[source - 1].has_accepted_leader =
+      is_about_this_node && stamp.heard_term() == status.term &&
+      stamp.conflict() == proto::CONFLICT_NONE && !is_site_refused();
+  if (stamp.heard_term() != status.term) return;
   const bool is_following = status.leader != 0 && status.leader != options_.address.node;
   if (!is_about_this_node && !is_following) return;
   // Both sides of a conflict may refuse each other. The one that is known to be right goes on.
@@ -239,7 +270,32 @@ std::optional<proto::SiteLineage> LineageGuard::take_record(TimePoint now) {
     merge_logged_position(site);
     *lineage.add_sites() = peers_[site - 1].position;
   }
+  auto& starts = *lineage.mutable_term_starts() = state_.get_lineage().term_starts();
+  if (starts.empty() || starts.rbegin()->term() != leadership_->term) {
+    if (starts.size() == max_term_start_count) starts.erase(starts.begin());
+    proto::SitePosition& start = *starts.Add();
+    start.set_term(leadership_->term);
+    start.set_leader_nonce(options_.seed);
+    start.set_applied_index(leadership_->first_index);
+  }
   return lineage;
+}
+
+void LineageGuard::add_heard_positions(proto::EntryPayload& entry) {
+  for (SiteId site = 1; site <= options_.site_count; ++site) {
+    merge_logged_position(site);
+    Peer& peer = peers_[site - 1];
+    const bool is_same_leader = have_same_leader(peer.position, peer.proposed_position);
+    if (is_same_leader && !is_further(peer.position, peer.proposed_position)) continue;
+    proto::HeardPosition& heard = *entry.add_heard_positions();
+    heard.set_site(site);
+    if (is_same_leader) {
+      heard.mutable_position()->set_applied_index(peer.position.applied_index());
+    } else {
+      *heard.mutable_position() = peer.position;
+    }
+    peer.proposed_position = peer.position;
+  }
 }
 
 bool LineageGuard::is_awaiting_acceptance(TimePoint now) const {

@@ -46,6 +46,9 @@ class LineageGuard {
 
   // Returns what the leader must log now, if anything.
   std::optional<proto::SiteLineage> take_record(TimePoint now);
+  // Call it for each entry that the leader proposes. A record may depend on another site's entry,
+  // as a commit does on a prepare, so the evidence of that entry must become durable no later.
+  void add_heard_positions(proto::EntryPayload& entry);
 
   // True for a moment after a whole site has started, until another site has accepted its data.
   // If none answers, it serves anyway.
@@ -65,6 +68,10 @@ class LineageGuard {
 
   struct Peer {
     proto::SitePosition position;  // The furthest that this site knows of.
+    // The first admitted message of that position's term, unless the position is from the log.
+    std::optional<proto::LineageStamp> first_stamp;
+    proto::SitePosition proposed_position;  // The last that this leader has added to an entry.
+    bool has_accepted_leader = false;       // In its last verdict.
     Term heard_term;
     std::uint64_t heard_nonce = 0;
     proto::LineageConflict conflict = proto::CONFLICT_NONE;

@@ -29,7 +29,7 @@ constexpr Duration drain_timeout = 500ms;     // Running transactions are aborte
 constexpr Duration delivery_timeout = 700ms;  // The next leader delivers the remaining commits.
 constexpr Duration handover_timeout = 3s;
 constexpr Duration garbage_collection_interval = 500ms;
-constexpr Duration stop_record_timeout = 500ms;  // From the end of the other steps.
+constexpr Duration stop_record_timeout = 750ms;  // From the end of the other steps.
 constexpr std::size_t arena_block_bytes = std::size_t{64} << 10;
 
 StreamKind choose_stream_kind(std::size_t byte_count) {
@@ -194,7 +194,11 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     mvcc::VersionStore& versions = state_.get_versions();
     const TimePoint now = environment_.get_time();
     // After a crash the rows may be ahead of the replay, but not of the log once it has caught up.
-    if (!versions.has_started() && applied_index >= caught_up_index_) versions.start_history(now);
+    // A leader that is still replaying sends such rows in a snapshot. They precede its own term.
+    if (!versions.has_started() && applied_index >= caught_up_index_ &&
+        raft_log_->get_log().get_term(applied_index) >= restore_term_) {
+      versions.start_history(now);
+    }
     if (now < next_collection_time_) return;
     next_collection_time_ = now + garbage_collection_interval;
     environment_.run_in_background(
@@ -205,6 +209,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   std::function<std::string()> capture_state() override { return state_.capture_state(); }
   void restore_state(std::string_view state) override {
     state_.restore_state(state);
+    restore_term_ = raft_log_->get_status().term;
     mirror_controller_.publish_own_view(state_.get_versions());
   }
   LogIndex get_needed_index() const override {
@@ -469,6 +474,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                              std::bind_front(&ReplicaImpl::send_to_gateway, this),
                              std::bind_front(&ReplicaImpl::send_to_leader, this)}};
   LogIndex caught_up_index_ = UINT64_MAX;
+  Term restore_term_ = 0;  // The current one at the last restore_state().
   TimePoint next_collection_time_;
   const std::unique_ptr<raft::ReplicatedLog> raft_log_;
   NodeMonitor node_monitor_;

@@ -38,6 +38,12 @@ proto::EntryPayload* ReplicatedState::parse_entry(std::string_view payload,
                   entry->format_version());
     }
   }
+  for (const proto::HeardPosition& heard : entry->heard_positions()) {
+    if (heard.site() < 1 || heard.site() > max_site_count) {
+      throw_error(error_code::data_corrupted, "a log entry has a position of site={}",
+                  heard.site());
+    }
+  }
   return entry;
 }
 
@@ -70,6 +76,10 @@ LogicalTime ReplicatedState::resolve_timestamp(LogicalTime timestamp) {
 void ReplicatedState::apply_entry(proto::EntryPayload& entry, TimePoint now) {
   cluster_version_ = std::max(cluster_version_, ClusterVersion{entry.format_version()});
   for (proto::Record& record : *entry.mutable_records()) apply_record(record);
+  for (const proto::HeardPosition& heard : entry.heard_positions()) {
+    while (std::cmp_less(lineage_.sites_size(), heard.site())) lineage_.add_sites();
+    lineage_.mutable_sites(static_cast<int>(heard.site() - 1))->MergeFrom(heard.position());
+  }
   const auto& held = entry.held_timestamps();
   versions_.finish_entry(entry.closed_timestamp(),
                          {held.data(), static_cast<std::size_t>(held.size())}, now);

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/error.h"
@@ -128,6 +129,21 @@ bool visit_segment(const fs::path& path, PagePredicate visitor) {
   return true;
 }
 
+// The segment's writer may have ended before that page's sync, or because it failed. Linux then
+// marks the page cache clean, so the bytes reach the disk only if written again.
+void sync_last_page(const fs::path& path) {
+  const storage::File file(path, O_RDWR);
+  const std::uint64_t file_size = file.get_size();
+  std::uint64_t last_offset = 0;
+  for (std::uint64_t offset = 0; offset < file_size;) {
+    const std::uint32_t size = load_page_size(file.read_at(offset, sizeof(PageSize)));
+    if (size == 0) break;
+    last_offset = std::exchange(offset, offset + sizeof(PageSize) + size);
+  }
+  file.write_at(last_offset, file.read_at(last_offset, file_size - last_offset));
+  file.sync_data();
+}
+
 bool is_same_position(const proto::LogPosition& left, const proto::LogPosition& right) {
   const auto is_same_or_unknown = [](std::uint32_t first, std::uint32_t second) {
     return first == second || first == 0 || second == 0;
@@ -190,7 +206,7 @@ ArchiveWriter::ArchiveWriter(const fs::path& directory, SiteId site)
   const std::vector<fs::path> segments = list_segments(site_directory_);
   if (segments.empty()) return;
   segment_number_ = std::stoull(segments.back().stem());
-  storage::File(segments.back(), O_RDONLY).sync_data();  // Its writer may have ended before that.
+  sync_last_page(segments.back());
   // In version 1, only a page with entries gives a position that identifies its history.
   const auto identifies_history = [](const proto::LogPage& page) {
     return !page.entries().empty() || page.start().history_id() != 0;

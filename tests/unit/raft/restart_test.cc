@@ -88,6 +88,21 @@ TEST(Restart, GracefullyStoppedNodesResumeWhileThirdIsDown) {
   EXPECT_EQ(site.get_process(3).get_applied_count(), 9);
 }
 
+TEST(Restart, NodeThatStopsAfterItsLeadersCrashResumes) {
+  for (Duration delay = 0ms; delay <= 900ms; delay += 25ms) {
+    for (const NodeId node : {2, 3}) {
+      TestSite site(3);
+      ASSERT_EQ(site.wait_for_convergence(), 1);
+      site.crash_node(1);
+      site.run_for(delay);
+      stop_gracefully(site, node);
+      site.start_node(node);
+      ASSERT_TRUE(can_elect_leader(site)) << "delay_us=" << delay.count();
+      site.commit_entries(1);
+    }
+  }
+}
+
 TEST(Restart, StopRecordDoesNotAdmitOldDisk) {
   TestSite site(3);
   const DiskImage old_image = commit_without_third_node(site);
