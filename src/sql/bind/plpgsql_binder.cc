@@ -12,6 +12,7 @@
 #include "sql/bind/statement_binder.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/tree_summary.h"
+#include "sql/parse/deparser.h"
 
 namespace interlock::sql {
 namespace {

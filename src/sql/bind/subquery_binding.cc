@@ -7,6 +7,7 @@
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/query_binder.h"
 #include "sql/expression/expression_builder.h"
+#include "sql/parse/deparser.h"
 
 namespace interlock::sql {
 
@@ -39,11 +40,8 @@ Expression ExpressionBinder::bind_sublink(const PgQuery__SubLink& link) {
   }
   // Only these clauses match expressions with those of GROUP BY, ORDER BY and DISTINCT.
   if (clause_.aggregation != nullptr || clause_.name == "GROUP BY") {
-    Node node = PG_QUERY__NODE__INIT;
-    node.node_case = PG_QUERY__NODE__NODE_SUB_LINK;
-    node.sub_link = const_cast<PgQuery__SubLink*>(&link);
     context_.shared->subquery_texts[context_.get_plan().subqueries.size() - 1] =
-        deparse_expression(node);
+        encode_tree(link.base);
   }
   return result;
 }

@@ -10,6 +10,7 @@
 #include "sql/bind/system_objects.h"
 #include "sql/bind/target_lock.h"
 #include "sql/bind/trigger_binder.h"
+#include "sql/expression/equivalence.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/parser.h"
 #include "sql/parse/quoting.h"
@@ -330,7 +331,7 @@ class WriteBinder {
     Conditions conditions = bind_conditions(scope_, clause.where_clause);
     std::ranges::transform(conditions, conditions.begin(), localize);
     const auto is_inferred = [&](const Index& index) {
-      return std::ranges::is_permutation(index.list_keys(*table_), keys) &&
+      return std::ranges::is_permutation(index.list_keys(*table_), keys, are_equal_expressions) &&
              index.covers_rows(conditions);
     };
     for (std::uint32_t position = 0; position < table_->indexes.size(); ++position) {

@@ -6,6 +6,7 @@
 #include "base/serialization.h"
 #include "proto/catalog.pb.h"
 #include "sql/catalog/role_privileges.h"
+#include "sql/expression/equivalence.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/expression/row_id.h"
 #include "sql/types/row_encoding.h"
@@ -119,6 +120,7 @@ void encode_column(const Column& column, proto::Column& encoded) {
   encoded.set_name(column.name);
   encode_type(column.type, *encoded.mutable_type());
   encoded.set_is_not_null(column.is_not_null);
+  encoded.set_is_not_null_inherited(column.is_not_null_inherited);
   if (column.default_value) {
     encode_expression(*column.default_value, *encoded.mutable_default_value());
   }
@@ -145,6 +147,7 @@ Column decode_column(const proto::Column& encoded) {
                 .is_hidden = encoded.is_hidden(),
                 .missing_value = consume_value(missing_value),
                 .sequence_id = encoded.sequence_id(),
+                .is_not_null_inherited = encoded.is_not_null_inherited(),
                 .domain_name = encoded.domain_name()};
   if (encoded.has_generated_value())
     column.generated_value = decode_expression(encoded.generated_value());
@@ -275,7 +278,7 @@ bool Index::covers_rows(std::span<const Expression> conditions) const {
            return std::ranges::any_of(conditions, [&](const Expression& condition) {
              const bool is_comparison = condition.kind >= ExpressionKind::equal &&
                                         condition.kind <= ExpressionKind::greater_or_equal;
-             return condition == *required ||
+             return are_equal_expressions(condition, *required) ||
                     (is_not_null_test && is_comparison &&
                      std::ranges::count(condition.arguments, required->arguments[0].arguments[0]) !=
                          0);

@@ -31,6 +31,7 @@ struct Column {
   bool is_hidden = false;  // Not visible to SQL: a hidden key or a dropped column.
   Value missing_value;     // The value in rows written before ADD COLUMN.
   std::uint64_t sequence_id = 0;
+  bool is_not_null_inherited = false;  // From the domain only. Never true before cluster version 4.
   // Of a generated column, over the table's other columns. `default_text` is its SQL.
   std::optional<Expression> generated_value;
   std::string domain_name;  // If not empty, `type` is the base type of this domain.

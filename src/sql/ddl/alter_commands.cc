@@ -28,6 +28,7 @@ void add_column(SchemaContext& context, TableEditor& editor, const PgQuery__Colu
   for (const PgQuery__Constraint& constraint : list_table_constraints(definition)) {
     editor.add_constraint(constraint, position);
   }
+  editor.record_initial_default(position);
 }
 
 void apply_command(SchemaContext& context, TableEditor& editor,
@@ -134,6 +135,7 @@ Task<> alter_table(SchemaContext& context) {
   TableEditor editor(context, context.get_current_table(table->name));
   std::vector<const Node*> commands(node.cmds, node.cmds + node.n_cmds);
   std::ranges::stable_sort(commands, {}, get_alter_phase);
+  auto type_change_count = std::ranges::count(commands, AlterPhase::change_type, get_alter_phase);
   for (const Node* command : commands) {
     const PgQuery__AlterTableType type = command->alter_table_cmd->subtype;
     if (type == PG_QUERY__ALTER_TABLE_TYPE__AT_SetIdentity ||
@@ -142,8 +144,10 @@ Task<> alter_table(SchemaContext& context) {
     } else {
       apply_command(context, editor, *command->alter_table_cmd);
     }
-    if (type == PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType)
+    if (type == PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType) {
       co_await change_identity_type(context, editor.get_table(), *command->alter_table_cmd);
+      if (--type_change_count == 0) editor.finish_type_changes();
+    }
   }
   TableEdit edit = editor.take_edit();
   const bool adds_only_index =

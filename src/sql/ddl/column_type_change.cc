@@ -1,31 +1,65 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
-#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
 
 #include "sql/bind/expression_binder.h"
+#include "sql/catalog/expression_text.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/expression/expression_builder.h"
+#include "sql/parse/deparser.h"
 #include "sql/parse/quoting.h"
 
 namespace interlock::sql {
 namespace {
 
+bool is_text(Type type) { return type.id == TypeId::text || type.id == TypeId::varchar; }
+
 // True if every stored value of `from` is that value of `to` too.
 bool keeps_stored_values(Type from, Type to) {
   if (from.is_integer() && to.is_integer())
     return get_type_info(from.id).size <= get_type_info(to.id).size;
-  const auto is_text = [](Type type) {
-    return type.id == TypeId::text || type.id == TypeId::varchar;
-  };
   if (is_text(from) && is_text(to))
     return !to.has_modifier() || (from.has_modifier() && from.modifier <= to.modifier);
   if (from.id != TypeId::numeric || to.id != TypeId::numeric) return from == to;
   return !to.has_modifier() || (from.has_modifier() && from.get_scale() == to.get_scale() &&
                                 from.get_precision() <= to.get_precision());
+}
+
+const Expression& skip_lossless_casts(const Expression& node) {
+  return node.kind == ExpressionKind::cast && keeps_stored_values(node.arguments[0].type, node.type)
+             ? skip_lossless_casts(node.arguments[0])
+             : node;
+}
+
+// True if both have one result for every row, provided that its stored values are unchanged. The
+// result of a function, such as to_hex(), may depend on the width of an integer.
+bool has_same_result(const Expression& old_root, const Expression& new_root) {
+  const Expression& old_node = skip_lossless_casts(old_root);
+  const Expression& new_node = skip_lossless_casts(new_root);
+  if (old_node.kind != new_node.kind) return false;
+  if (old_node.kind == ExpressionKind::column) return old_node.index == new_node.index;
+  if (old_node.kind == ExpressionKind::constant)
+    return old_node == make_constant(new_node.value, old_node.type);
+  if (old_node.function != new_node.function ||
+      (old_node.kind == ExpressionKind::cast && old_node.type != new_node.type))
+    return false;
+  return std::ranges::equal(
+      old_node.arguments, new_node.arguments, [&](const Expression& left, const Expression& right) {
+        return (old_node.kind != ExpressionKind::call || left.type.id == right.type.id ||
+                (is_text(left.type) && is_text(right.type))) &&
+               has_same_result(left, right);
+      });
+}
+
+// Returns a default or a generation expression without its conversion to the column's type.
+Expression remove_assignment_cast(Expression value) {
+  if (value.kind != ExpressionKind::cast ||
+      static_cast<CastContext>(value.index) == CastContext::explicit_cast)
+    return value;
+  return std::move(value.arguments[0]);
 }
 
 void check_no_dependents(const Catalog& catalog, const Table& table, std::uint32_t position) {
@@ -63,7 +97,7 @@ void TableEditor::change_type(std::uint32_t position, const PgQuery__ColumnDef& 
   const Expression old_value = make_column(position, column.type);
   const Node* conversion = definition.raw_default;
   const Expression value =
-      conversion != nullptr ? bind_row_expression(*conversion, "USING") : old_value;
+      conversion != nullptr ? bind_row_expression(original_, *conversion, "USING") : old_value;
   refuse_if(!edit_.conversions
                  .try_emplace(position, conversion != nullptr ? deparse_expression(*conversion)
                                                               : quote_identifier(column.name))
@@ -77,6 +111,7 @@ void TableEditor::change_type(std::uint32_t position, const PgQuery__ColumnDef& 
     return !check.domain_name.empty() && uses_column(check.condition);
   });
   if (column.default_text.empty()) column.default_value.reset();
+  if (std::exchange(column.is_not_null_inherited, false)) column.is_not_null = false;
   assign_type(position, *definition.type_name);
   const auto check_castable = [&](Type type, std::string_view subject) {
     if (can_cast(type.id, column.type.id, CastContext::assignment)) return;
@@ -87,36 +122,75 @@ void TableEditor::change_type(std::uint32_t position, const PgQuery__ColumnDef& 
                  conversion != nullptr ? "result of USING clause for column" : "column");
   refuse_if(column.identity != Identity::none && !column.type.is_integer(),
             "a type other than an integer for a column with a sequence");
-  if (std::optional<Expression>& stored = column.default_value) {
-    if (stored->kind == ExpressionKind::cast &&
-        static_cast<CastContext>(stored->index) != CastContext::explicit_cast)
-      stored = Expression(stored->arguments[0]);
-    check_castable(stored->type, "default for column");
-    stored = make_cast(std::move(*stored), column.type, CastContext::assignment);
-  }
-  if (column.generated_value)
-    set_generated_value(position, *parse_stored_text(column.default_text).node);
-
-  std::set<const Expression*> domain_conditions;
-  for (const CheckConstraint& check : table.checks) {
-    if (!check.domain_name.empty()) domain_conditions.insert(&check.condition);
-  }
-  visit_expressions(table, [&](Expression& expression, const std::string& text) {
-    if (!uses_column(expression) || domain_conditions.contains(&expression)) return;
-    expression = bind_row_expression(*parse_stored_text(text).node, "a constraint or an index");
-  });
-  for (const Index& index : table.indexes) {
-    if (std::ranges::any_of(index.expressions, uses_environment, &StoredExpression::value) ||
-        (index.predicate && uses_environment(index.predicate->value))) {
-      throw_error(error_code::invalid_object_definition,
-                  "functions in index \"{}\" must be marked IMMUTABLE", index.name);
+  if (std::optional<Expression>& stored =
+          column.generated_value ? column.generated_value : column.default_value) {
+    Expression source = remove_assignment_cast(std::move(*stored));
+    // The binder has folded the conversion of a number, which may have rounded it.
+    if (source.kind == ExpressionKind::constant && !column.default_text.empty()) {
+      const ParsedStatement parsed = parse_stored_text(column.default_text);
+      if (parsed.node->node_case == PG_QUERY__NODE__NODE_A_CONST &&
+          parsed.node->a_const->val_case != PG_QUERY__A__CONST__VAL_SVAL)
+        source = bind_row_expression(table, *parsed.node, "DEFAULT");
     }
+    check_castable(source.type, column.generated_value ? "generation expression for column"
+                                                       : "default for column");
+    stored = make_cast(std::move(source), column.type, CastContext::assignment);
   }
 
   const bool is_plain_cast =
       value == old_value || (value.kind == ExpressionKind::cast && value.type == column.type &&
                              value.arguments[0] == old_value);
   if (!is_plain_cast || !keeps_stored_values(old_value.type, column.type)) request_rewrite();
+}
+
+void TableEditor::finish_type_changes() {
+  Table& table = edit_.table;
+  const auto is_changed = [&](std::uint32_t column) { return edit_.conversions.contains(column); };
+  // As in PostgreSQL, this binds the printed form of the bound expression. The user's text would
+  // depend on the time zone, on the search path, and on names that may have changed. Returns true
+  // if the result may differ for an existing row.
+  const auto rebind_expression = [&](Expression& expression, const std::string& source_text) {
+    if (std::ranges::none_of(get_used_columns(expression), is_changed)) return false;
+    const std::string text =
+        format_expression(context_.get_catalog(), expression, source_text, original_, false);
+    try {
+      const Expression old_expression = std::exchange(
+          expression,
+          bind_row_expression(table, *parse_stored_text(text).node, "a constraint or an index"));
+      return !has_same_result(old_expression, expression);
+    } catch (Error& error) {
+      error.position = 0;  // It refers to text that the client has not seen.
+      throw;
+    }
+  };
+  for (CheckConstraint& check : table.checks) {
+    if (check.domain_name.empty() && rebind_expression(check.condition, check.text) &&
+        !check.is_not_valid) {
+      edit_.validations.push_back(make_check_validation(table, check));
+    }
+    check.condition = make_condition(std::move(check.condition), "CHECK");
+  }
+  for (Index& index : table.indexes) {
+    bool is_stale = false;
+    for (auto& [value, text] : index.expressions) is_stale |= rebind_expression(value, text);
+    if (index.predicate) {
+      is_stale |= rebind_expression(index.predicate->value, index.predicate->text);
+      index.predicate->value = make_condition(std::move(index.predicate->value), "WHERE");
+    }
+    if (std::ranges::any_of(index.expressions, uses_environment, &StoredExpression::value) ||
+        (index.predicate && uses_environment(index.predicate->value))) {
+      throw_error(error_code::invalid_object_definition,
+                  "functions in index \"{}\" must be marked IMMUTABLE", index.name);
+    }
+    if (std::ranges::any_of(index.list_used_columns(), is_changed)) {
+      check_key_types(index);
+      place_unique_key(index);
+    }
+    if (!is_stale) continue;
+    edit_.dropped_indexes.push_back(std::exchange(index.key_space, context_.draw_key_space()));
+    edit_.added_indexes.push_back(index.key_space);
+    index.state = IndexState::ready;
+  }
 }
 
 }  // namespace interlock::sql

@@ -176,8 +176,6 @@ Task<> create_table_as(SchemaContext& context) {
   BindContext& bind_context = context.get_bind_context();
   BoundQuery query = bind_query(bind_context, *node.query->select_stmt);
   compute_outputs(bind_context, query);
-  context.check_privileges(
-      bind_context.shared->privileges.take_privileges(context.get_catalog()).get());
   if (target.n_col_names > query.names.size())
     throw_error(error_code::syntax_error, "too many column names were specified");
   rename_outputs(query, {target.col_names, target.n_col_names}, name);
@@ -190,10 +188,18 @@ Task<> create_table_as(SchemaContext& context) {
   co_await context.apply_change(context.get_session(), std::move(change));
   if (target.skip_data != 0) co_return;
 
-  std::string insert = fmt::format("INSERT INTO {} SELECT * FROM ({}\n) query",
-                                   context.get_catalog().format_qualified_name(name),
-                                   get_query_text(context.get_text()));
-  context.row_count = (co_await context.run_query(std::move(insert))).row_count;
+  // Under its own name, the new table could hide one that the query reads.
+  Table table = context.get_current_table(name);
+  table.name =
+      context.get_catalog().make_sibling_name(name, fmt::format("pg_create_{:x}", table.id));
+  CatalogChange renaming;
+  renaming.put_table(table);
+  Task<StatementResult> insert = context.run_query(
+      fmt::format("INSERT INTO {} SELECT * FROM ({}\n) query",
+                  context.get_catalog().format_qualified_name(table.name),
+                  get_query_text(context.get_text())),
+      {table.name}, std::make_shared<const Catalog>(context.get_catalog().apply_change(renaming)));
+  context.row_count = (co_await insert).row_count;
 }
 
 Task<> create_index(SchemaContext& context) {

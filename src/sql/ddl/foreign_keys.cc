@@ -17,6 +17,7 @@
 #include "sql/ddl/dependencies.h"
 #include "sql/execute/changed_rows.h"
 #include "sql/parse/quoting.h"
+#include "sql/plan/deferred_checks.h"
 #include "sql/types/cast.h"
 #include "sql/types/row_encoding.h"
 
@@ -85,6 +86,21 @@ std::vector<std::uint32_t> resolve_parent_columns(const Table& parent,
   if (primary_key != parent.indexes.end()) return primary_key->columns;
   throw_error(error_code::undefined_object, "there is no primary key for referenced table \"{}\"",
               parent.name);
+}
+
+void replace_converted_keys(SchemaContext& context, CatalogChange& change) {
+  const std::set<std::uint64_t> ids = std::exchange(context.converted_key_ids, {});
+  if (ids.empty()) return;
+  const Catalog after = context.get_catalog().apply_change(change);
+  for (const auto& [name, stored] : after.get_tables()) {
+    Table child = *stored;
+    for (ForeignKey& key : child.foreign_keys) {
+      if (!ids.contains(key.id)) continue;
+      key.id = context.draw_id();
+      child.version = context.draw_id();
+    }
+    if (child.version != stored->version) change.put_table(child);
+  }
 }
 
 }  // namespace
@@ -157,7 +173,8 @@ Task<> validate_foreign_key(SchemaContext& context, const Table& child, const Fo
       fmt::join(columns, ", "), context.get_catalog().format_qualified_name(child.name),
       key.is_match_full ? columns.size() : 1,
       context.get_catalog().format_qualified_name(parent->name), fmt::join(equalities, " AND "));
-  const StatementResult result = co_await context.run_query(std::move(query));
+  Task<StatementResult> search = context.run_query(std::move(query), {child.name, parent->name});
+  const StatementResult result = co_await search;
   if (result.row_count == 0) co_return;
 
   Row values;
@@ -175,11 +192,37 @@ Task<> validate_foreign_key(SchemaContext& context, const Table& child, const Fo
   throw std::move(error);
 }
 
+Task<> run_checks_of_removed_keys(SchemaContext& context, const Catalog& after) {
+  DeferredChecks& deferred_checks = context.get_session().get_deferred_checks();
+  if (deferred_checks.is_empty()) co_return;
+  const std::shared_ptr<const Statement> checks = deferred_checks.prepare_checks(
+      context.get_catalog(), [&](const Table& child, const ForeignKey& key) {
+        const std::shared_ptr<const Table> successor = after.find_table_by_id(child.id);
+        return successor == nullptr ||
+               std::ranges::count(successor->foreign_keys, key.id, &ForeignKey::id) == 0;
+      });
+  if (checks == nullptr) co_return;
+  try {
+    Task<StatementResult> execution = checks->execute(context.get_session(), {});
+    co_await execution;
+  } catch (const Error& violation) {
+    if (violation.code != error_code::foreign_key_violation) throw;
+    Error error(
+        error_code::object_in_use,
+        fmt::format(
+            R"(cannot change table "{}" because a deferred check of constraint "{}" is pending)",
+            violation.table_name, violation.constraint_name));
+    error.hint = "Make the rows satisfy the constraint first.";
+    throw std::move(error);
+  }
+}
+
 void update_foreign_keys(SchemaContext& context, CatalogChange& change) {
   struct References {
     std::set<std::uint64_t> key_ids;
     std::set<std::uint32_t> columns;
   };
+  replace_converted_keys(context, change);
   const Catalog after = context.get_catalog().apply_change(change);
   std::map<std::uint64_t, References> references;  // By parent.
   std::set<std::uint64_t> dropped_key_ids;

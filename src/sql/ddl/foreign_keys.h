@@ -27,4 +27,8 @@ void update_foreign_keys(SchemaContext& context, CatalogChange& change);
 void add_referencing_tables(SchemaContext& context,
                             std::vector<std::shared_ptr<const Table>>& tables, bool cascades);
 
+// Runs the deferred checks of the foreign keys that `after` lacks, which COMMIT would skip. Throws
+// Error (55006) if one fails.
+Task<> run_checks_of_removed_keys(SchemaContext& context, const Catalog& after);
+
 }  // namespace interlock::sql

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "sql/catalog/expression_text.h"
 #include "sql/catalog/global_keys.h"
 #include "sql/expression/key_site.h"
 #include "sql/parse/quoting.h"
@@ -68,12 +69,15 @@ Task<> fill_entry_table(SchemaContext& context, const Table& table, const Index&
   entries.name = fmt::format("pg_global_key_{:x}", entries.id);
   CatalogChange renaming;
   renaming.put_table(entries);
+  const auto format_stored = [&](const StoredExpression& stored) {
+    return format_expression(context.get_catalog(), stored.value, stored.text, table, false);
+  };
   std::vector<std::string> values;
   values.reserve(index.columns.size());
   for (const std::uint32_t column : index.columns) {
     values.push_back(column < first_expression_column
                          ? quote_identifier(table.columns[column].name)
-                         : index.expressions[column - first_expression_column].text);
+                         : format_stored(index.expressions[column - first_expression_column]));
   }
   Task<StatementResult> insert = context.run_query(
       fmt::format("INSERT INTO public.{0} SELECT {1}({2}, {3}), {3}, {4} FROM {5} AS {6} WHERE "
@@ -83,7 +87,8 @@ Task<> fill_entry_table(SchemaContext& context, const Table& table, const Index&
                   quote_identifier(table.columns[table.get_primary_key().columns.front()].name),
                   context.get_catalog().format_qualified_name(table.name),
                   quote_identifier(context.get_catalog().split_name(table.name).name),
-                  index.predicate ? index.predicate->text : "true"),
+                  index.predicate ? format_stored(*index.predicate) : "true"),
+      {entries.name, table.name},
       std::make_shared<const Catalog>(context.get_catalog().apply_change(renaming)));
   co_await insert;
 }

@@ -8,6 +8,7 @@
 #include "sql/ddl/commands.h"
 #include "sql/ddl/sequence_commands.h"
 #include "sql/ddl/table_change.h"
+#include "sql/parse/deparser.h"
 
 namespace interlock::sql {
 namespace {

@@ -77,7 +77,7 @@ bool handles_error(const Step& handler, const Error& error) {
 // Returns the value of the expression `sql`, cast to `type`.
 Task<Value> evaluate(SchemaContext& context, const plpgsql::Sql& sql, std::string_view type) {
   Task<StatementResult> query =
-      context.run_user_query(fmt::format("SELECT ({}\n)::{}", sql.value().text, type));
+      context.run_query(fmt::format("SELECT ({}\n)::{}", sql.value().text, type));
   const StatementResult result = co_await query;
   Row row;
   std::string_view bytes = result.rows.get_bytes();
@@ -133,7 +133,7 @@ Task<> run_sql(SchemaContext& context, const Step& step) {
     co_return;
   }
   if (!is_schema_statement(*parsed.node)) {
-    Task<StatementResult> query = context.run_user_query(std::string(parsed.text));
+    Task<StatementResult> query = context.run_query(std::string(parsed.text));
     co_await query;
     co_return;
   }

@@ -61,6 +61,30 @@ std::shared_ptr<const Statement> prepare_text(std::string_view text,
   }
 }
 
+void check_privileges(const Catalog& catalog, const std::string& role,
+                      const PlanPrivileges& privileges,
+                      const std::vector<std::string>& exempt_tables) {
+  const auto is_exempt = [&](const RequiredPrivilege& required) {
+    return required.object.kind == ObjectKind::table &&
+           std::ranges::count(exempt_tables, required.object.name) != 0;
+  };
+  for (const RequiredPrivilege& required : privileges.required) {
+    const auto needs_schema = [&](const RequiredPrivilege& other) {
+      return other.object.kind != ObjectKind::schema && !is_exempt(other) &&
+             catalog.split_name(other.object.name).schema == required.object.name;
+    };
+    const auto is_in_schema = [&](const std::string& table) {
+      return catalog.split_name(table).schema == required.object.name;
+    };
+    if (is_exempt(required) || (required.object.kind == ObjectKind::schema &&
+                                std::ranges::any_of(exempt_tables, is_in_schema) &&
+                                std::ranges::none_of(privileges.required, needs_schema))) {
+      continue;
+    }
+    RolePrivileges(catalog, required.role.value_or(role)).check_privilege(required);
+  }
+}
+
 }  // namespace
 
 SchemaContext::SchemaContext(StatementContext& session, const ParsedStatement& parsed,
@@ -104,22 +128,20 @@ bool SchemaContext::check_new_relation(std::string_view name, bool allows_existi
 
 Task<> SchemaContext::apply_change(RoundRunner& runner, CatalogChange change) {
   SiteOperations operations = build_change_operations(change);
+  Catalog after = catalog_->apply_change(change);
+  co_await run_checks_of_removed_keys(*this, after);
   co_await runner.run_operations(std::move(operations), Continuation::more_rounds);
-  set_catalog(catalog_->apply_change(change));
+  set_catalog(std::move(after));
 }
 
 Task<StatementResult> SchemaContext::run_query(std::string text,
+                                               std::vector<std::string> exempt_tables,
                                                std::shared_ptr<const Catalog> catalog) {
   PrepareEnvironment environment = make_environment();
   if (catalog) environment.catalog = catalog;
   const std::shared_ptr<const Statement> statement = prepare_text(text, environment);
-  Task<StatementResult> execution = statement->execute(session_, {});
-  co_return co_await execution;
-}
-
-Task<StatementResult> SchemaContext::run_user_query(std::string text) {
-  const std::shared_ptr<const Statement> statement = prepare_text(text, make_environment());
-  check_privileges(statement->get_description().privileges.get());
+  if (const std::shared_ptr<PlanPrivileges>& privileges = statement->get_description().privileges)
+    check_privileges(*environment.catalog, role_, *privileges, exempt_tables);
   Task<StatementResult> execution = statement->execute(session_, {});
   co_return co_await execution;
 }
@@ -129,12 +151,6 @@ Task<> SchemaContext::run_access_statement(ParsedStatement parsed) {
   Task<Catalog> change = run_access_statement_(session_, std::move(parsed));
   Catalog catalog = co_await change;
   set_catalog(std::move(catalog));
-}
-
-void SchemaContext::check_privileges(const PlanPrivileges* privileges) const {
-  if (privileges == nullptr) return;
-  for (const RequiredPrivilege& required : privileges->required)
-    RolePrivileges(*catalog_, required.role.value_or(role_)).check_privilege(required);
 }
 
 PrepareEnvironment SchemaContext::make_environment() const {

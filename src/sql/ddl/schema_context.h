@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <memory>
+#include <set>
+#include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -60,13 +62,11 @@ class SchemaContext {
   // has changed the catalog.
   Task<> apply_change(RoundRunner& runner, CatalogChange change);
   // Runs the query or write `text` on `catalog` or else get_catalog(), in the statement's
-  // transaction. Its result must be small.
-  Task<StatementResult> run_query(std::string text,
+  // transaction. Its result must be small. The role needs every privilege of the plan, except those
+  // on `exempt_tables` (stored names), to which the statement's own checks have given it access.
+  Task<StatementResult> run_query(std::string text, std::vector<std::string> exempt_tables = {},
                                   std::shared_ptr<const Catalog> catalog = nullptr);
-  // As run_query(), for the user's own text, which needs the role's privileges.
-  Task<StatementResult> run_user_query(std::string text);
   Task<> run_access_statement(ParsedStatement parsed);
-  void check_privileges(const PlanPrivileges* privileges) const;
   PrepareEnvironment make_environment() const;
   // The two halves of apply_change(), for a statement that runs its own transactions. The first
   // completes `change`.
@@ -74,6 +74,9 @@ class SchemaContext {
   void set_catalog(Catalog catalog);
 
   std::uint64_t row_count = 0;  // For the command tag.
+  // The foreign keys whose values the statement converts. A deferred check has the old values, so
+  // the next change replaces each of these keys with one that has a new id.
+  std::set<std::uint64_t> converted_key_ids;
 
  private:
   StatementContext& session_;

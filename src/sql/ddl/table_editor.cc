@@ -11,6 +11,7 @@
 #include "sql/expression/evaluator.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/node_builder.h"
+#include "sql/parse/deparser.h"
 #include "sql/types/utf8.h"
 
 namespace interlock::sql {
@@ -46,6 +47,23 @@ void check_storable(Type type) {
             fmt::format("a column of type {}", format_type(type)));
 }
 
+// Gateways route rows, and sites bound their scans, by the integer in the site column. Returns the
+// error for a table whose site column may lack one when a row is routed.
+std::optional<Error> find_site_column_error(const Table& table) {
+  if (table.fixed_site != 0 || table.indexes.empty()) return std::nullopt;
+  const Column& column = table.columns[table.get_primary_key().columns.front()];
+  if (column.type.is_integer() && column.is_not_null && column.identity == Identity::none &&
+      !column.generated_value) {
+    return std::nullopt;
+  }
+  return Error(error_code::invalid_table_definition,
+               fmt::format("site_column \"{}\" must have an integer type, be NOT NULL, and be "
+                           "neither an identity nor generated",
+                           column.name));
+}
+
+}  // namespace
+
 RowValidation make_check_validation(const Table& table, const CheckConstraint& check) {
   Error error(error_code::check_violation,
               fmt::format(R"(check constraint "{}" of relation "{}" is violated by some row)",
@@ -54,8 +72,6 @@ RowValidation make_check_validation(const Table& table, const CheckConstraint& c
   error.constraint_name = check.name;
   return {make_not(check.condition), std::move(error)};
 }
-
-}  // namespace
 
 RowValidation make_not_null_validation(const Table& table, std::uint32_t position) {
   const Column& column = table.columns[position];
@@ -121,12 +137,15 @@ void TableEditor::assign_type(std::uint32_t position, const PgQuery__TypeName& t
     edit_.validations.push_back(make_check_validation(table, check));
     table.checks.insert(table.checks.begin(), std::move(check));
   }
-  if (domain->column.is_not_null) set_not_null(position, true);
+  if (!domain->column.is_not_null || column.is_not_null) return;
+  set_not_null(position, true);
+  column.is_not_null_inherited = context_.get_session().get_cluster_version() >= ClusterVersion::v4;
 }
 
-Expression TableEditor::bind_row_expression(const Node& node, std::string_view construct) {
-  const Scope scope = make_scope(
-      make_table_range(edit_.table, context_.get_catalog().split_name(edit_.table.name).name));
+Expression TableEditor::bind_row_expression(const Table& table, const Node& node,
+                                            std::string_view construct) {
+  const Scope scope =
+      make_scope(make_table_range(table, context_.get_catalog().split_name(table.name).name));
   return convert_literals(
       ExpressionBinder(context_.get_bind_context(), scope, {construct}).bind_expression(node),
       context_.get_session().get_environment());
@@ -134,7 +153,7 @@ Expression TableEditor::bind_row_expression(const Node& node, std::string_view c
 
 StoredExpression TableEditor::bind_immutable(const Node& node, std::string_view construct) {
   context_.require_version_3(fmt::format("an {}", construct));
-  Expression value = bind_row_expression(node, construct);
+  Expression value = bind_row_expression(edit_.table, node, construct);
   if (uses_environment(value)) {
     throw_error(error_code::invalid_object_definition, "functions in {} must be marked IMMUTABLE",
                 construct);
@@ -235,7 +254,7 @@ void TableEditor::set_generated_value(std::uint32_t position, const Node& expres
 void TableEditor::add_check(const PgQuery__Constraint& constraint) {
   Table& table = edit_.table;
   Expression condition =
-      make_condition(bind_row_expression(*constraint.raw_expr, "CHECK"), "CHECK");
+      make_condition(bind_row_expression(edit_.table, *constraint.raw_expr, "CHECK"), "CHECK");
   std::vector<std::uint32_t> columns = get_used_columns(condition);
   if (columns.size() != 1) columns.clear();
   const std::string name =
@@ -363,16 +382,20 @@ void TableEditor::add_index(IndexDefinition definition) {
     throw_error(error_code::duplicate_table, "relation \"{}\" already exists", definition.name);
   }
   if (!definition.included_columns.empty()) context_.require_version_3("INCLUDE");
-  for (const StoredExpression& key : definition.expressions) {
-    if (key.value.type.id != TypeId::json && key.value.type.id != TypeId::unknown) continue;
-    throw_error(error_code::undefined_object,
-                R"(data type {} has no default operator class for access method "btree")",
-                format_type(key.value.type));
-  }
+  check_key_types(definition);
   if (!table.indexes.empty()) place_unique_key(definition);
   definition.key_space = context_.draw_key_space();
   table.indexes.push_back(std::move(definition));
   edit_.added_indexes.push_back(table.indexes.back().key_space);
+}
+
+void TableEditor::check_key_types(const Index& index) const {
+  for (const Expression& key : index.list_keys(edit_.table)) {
+    if (key.type.id != TypeId::json && key.type.id != TypeId::unknown) continue;
+    throw_error(error_code::undefined_object,
+                R"(data type {} has no default operator class for access method "btree")",
+                format_type(key.type));
+  }
 }
 
 void TableEditor::place_unique_key(Index& index) {
@@ -391,20 +414,12 @@ void TableEditor::set_site_column(std::string_view name) {
   Table& table = edit_.table;
   const Index key = table.get_primary_key();
   const std::uint32_t position = name.empty() ? key.columns.front() : resolve_column(table, name);
-  const Column& column = table.columns[position];
-  if (!name.empty() &&
-      (!column.type.is_integer() || column.identity != Identity::none || column.generated_value)) {
-    throw_error(
-        error_code::invalid_table_definition,
-        "site_column \"{}\" must have an integer type, and be neither an identity nor generated",
-        name);
-  }
+  if (!name.empty()) set_not_null(position, true);
   if (name.empty() == (table.fixed_site != 0) && position == key.columns.front()) return;
   table.fixed_site = name.empty() ? context_.get_session().get_home_site() : SiteId{};
   // The key that holds the rows starts with the site column. A declared key that does not becomes a
   // secondary index.
   if (position != key.columns.front()) {
-    set_not_null(position, true);
     Index row_key{.name = key.is_primary ? generate_name({}, "hidden_key") : key.name,
                   .key_space = context_.draw_key_space(),
                   .columns = {position},
@@ -481,6 +496,7 @@ void TableEditor::set_default(std::uint32_t position, const Node* expression) {
 void TableEditor::set_not_null(std::uint32_t position, bool is_not_null) {
   Table& table = edit_.table;
   Column& column = table.columns[position];
+  column.is_not_null_inherited = false;
   if (column.is_not_null == is_not_null) return;
   column.is_not_null = is_not_null;
   if (!is_not_null) {
@@ -489,6 +505,8 @@ void TableEditor::set_not_null(std::uint32_t position, bool is_not_null) {
     }
     const auto domain = context_.get_catalog().find_type(column.domain_name);
     column.is_not_null = domain != nullptr && domain->column.is_not_null;
+    column.is_not_null_inherited =
+        column.is_not_null && context_.get_session().get_cluster_version() >= ClusterVersion::v4;
     const auto key = std::ranges::find_if(table.indexes, &Index::is_primary);
     if (key == table.indexes.end() || std::ranges::count(key->columns, position) == 0) return;
     throw_error(error_code::invalid_table_definition, "column \"{}\" is in a primary key",
@@ -574,6 +592,11 @@ void TableEditor::drop_index(std::string_view name) {
 }
 
 TableEdit TableEditor::take_edit() {
+  // Release 0.3.0 could store an invalid site column. Such a table must stay open to its repair.
+  if (std::optional<Error> error = find_site_column_error(edit_.table);
+      error && (edit_.needs_rewrite || !find_site_column_error(original_))) {
+    throw std::move(*error);
+  }
   edit_.table.version = context_.draw_id();
   return std::move(edit_);
 }

@@ -26,6 +26,9 @@ struct TableEdit {
   // Every row is copied to new key spaces, which also validates and indexes it.
   bool needs_rewrite = false;
   std::map<std::uint32_t, std::string> conversions;  // By column: the SQL of its new value.
+  // By position: each added column with the default that existing rows get, which a later action of
+  // the statement may have replaced in `table`.
+  std::map<std::uint32_t, Column> added_columns;
 };
 
 // It has no key space yet, and an empty name stands for a generated one.
@@ -36,7 +39,8 @@ using IndexDefinition = Index;
 class TableEditor {
  public:
   // A table without indexes is one being created: its first PRIMARY KEY will hold the rows.
-  TableEditor(SchemaContext& context, Table table) : context_(context), edit_{std::move(table)} {}
+  TableEditor(SchemaContext& context, Table table)
+      : context_(context), original_(table), edit_{std::move(table)} {}
 
   // Adds the column with its NOT NULL, DEFAULT and identity, but without its other constraints.
   std::uint32_t add_column(const PgQuery__ColumnDef& definition);
@@ -53,9 +57,16 @@ class TableEditor {
   // For a column that is known to have a value in every existing row.
   void skip_not_null_validation(std::uint32_t column);
 
+  // Existing rows get the default that `column` has at this call.
+  void record_initial_default(std::uint32_t column) {
+    edit_.added_columns[column] = edit_.table.columns[column];
+  }
   void drop_column(std::uint32_t column);
   // In column_type_change.cc. `definition` has the new type and the USING expression.
   void change_type(std::uint32_t column, const PgQuery__ColumnDef& definition);
+  // Adapts constraints and indexes to the new types. It follows the statement's last change_type(),
+  // because an expression may be valid only once several of its columns have changed.
+  void finish_type_changes();
   // An empty `name` puts all rows at the statement's home site.
   void set_site_column(std::string_view name);
   void request_rewrite() { edit_.needs_rewrite = true; }
@@ -75,10 +86,11 @@ class TableEditor {
  private:
   void add_check(const PgQuery__Constraint& constraint);
   void add_foreign_key(const PgQuery__Constraint& constraint, std::optional<std::uint32_t> column);
-  Expression bind_row_expression(const Node& node, std::string_view construct);
+  Expression bind_row_expression(const Table& table, const Node& node, std::string_view construct);
   // Gives the column the type, or the domain with its constraints.
   void assign_type(std::uint32_t column, const PgQuery__TypeName& type_name);
   void set_generated_value(std::uint32_t column, const Node& expression);
+  void check_key_types(const Index& index) const;
   void place_unique_key(Index& index);
   void check_new_constraint(std::string_view name) const;
   void check_constraint_exists(std::string_view name) const;
@@ -90,9 +102,11 @@ class TableEditor {
                             std::span<const StoredExpression> expressions = {}) const;
 
   SchemaContext& context_;
+  const Table original_;
   TableEdit edit_;
 };
 
+RowValidation make_check_validation(const Table& table, const CheckConstraint& check);
 RowValidation make_not_null_validation(const Table& table, std::uint32_t position);
 
 // Returns the constraints that add_column() leaves to add_constraint(), each with the DEFERRABLE

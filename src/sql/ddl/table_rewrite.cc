@@ -14,16 +14,18 @@
 
 #include "sql/catalog/keys.h"
 #include "sql/ddl/foreign_keys.h"
+#include "sql/expression/expression_builder.h"
 #include "sql/parse/quoting.h"
 
 namespace interlock::sql {
 namespace {
 
-// Returns a table of another name and id that has the rows of `original`, and no constraint.
-Table make_source_table(SchemaContext& context, const Table& original) {
+// Returns a table of another name and id that has the rows of `original` at `site`, and no
+// constraint.
+Table make_source_table(SchemaContext& context, const Table& original, SiteId site) {
   Table source{.id = context.draw_id(),
                .version = context.draw_id(),
-               .fixed_site = original.fixed_site,
+               .fixed_site = site,
                .is_replicated = original.is_replicated};
   source.name = context.get_catalog().make_sibling_name(original.name,
                                                         fmt::format("pg_rewrite_{:x}", source.id));
@@ -41,31 +43,65 @@ Table make_source_table(SchemaContext& context, const Table& original) {
   return source;
 }
 
-std::string format_copy(const Catalog& catalog, const TableEdit& edit, const Table& source) {
+// A scan of a partitioned table skips a row that is not at the site which it names. Release 0.3.0
+// could store such rows, and a rewrite must not discard them, so it reads each site as a table.
+std::vector<Table> make_source_tables(SchemaContext& context, const Table& original) {
+  if (original.fixed_site != 0) return {make_source_table(context, original, original.fixed_site)};
+  std::vector<Table> sources;
+  for (SiteId site = 1; site <= context.get_session().get_site_count(); ++site)
+    sources.push_back(make_source_table(context, original, site));
+  return sources;
+}
+
+std::string format_copy(const Catalog& catalog, const TableEdit& edit,
+                        std::span<const Table> sources) {
   std::vector<std::string> names;
   std::vector<std::string> values;
-  for (std::uint32_t position = 0; position < source.columns.size(); ++position) {
+  for (std::uint32_t position = 0; position < sources.front().columns.size(); ++position) {
     const Column& column = edit.table.columns[position];
     if (column.is_hidden || column.generated_value) continue;
     names.push_back(quote_identifier(column.name));
     values.push_back(edit.conversions.contains(position) ? edit.conversions.at(position)
                                                          : names.back());
   }
-  refuse_if(names.empty(), "rewriting a table without columns");
-  return fmt::format("INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE SELECT {} FROM {} AS {}",
-                     catalog.format_qualified_name(edit.table.name), fmt::join(names, ", "),
-                     fmt::join(values, ", "), catalog.format_qualified_name(source.name),
+  std::vector<std::string> scans;
+  for (const Table& source : sources)
+    scans.push_back("SELECT * FROM " + catalog.format_qualified_name(source.name));
+  return fmt::format("INSERT INTO {} {} OVERRIDING SYSTEM VALUE SELECT {} FROM ({}) AS {}",
+                     catalog.format_qualified_name(edit.table.name),
+                     names.empty() ? "" : fmt::format("({})", fmt::join(names, ", ")),
+                     fmt::join(values, ", "), fmt::join(scans, " UNION ALL "),
                      quote_identifier(catalog.split_name(edit.table.name).name));
 }
 
-// Returns `catalog` as the copy sees it. Only gateways fire triggers and check foreign keys.
-std::shared_ptr<const Catalog> make_copy_catalog(const Catalog& catalog, std::uint64_t table_id) {
-  Table table = *catalog.find_table_by_id(table_id);
+// Returns `catalog` as the copy sees it. Only gateways compute defaults, fire triggers and check
+// foreign keys.
+std::shared_ptr<const Catalog> make_copy_catalog(const Catalog& catalog, const TableEdit& edit) {
+  Table table = *catalog.find_table_by_id(edit.table.id);
+  for (auto [position, column] : edit.added_columns) {
+    column.is_not_null = table.columns[position].is_not_null;
+    column.missing_value = Value();
+    table.columns[position] = std::move(column);
+  }
   table.triggers.clear();
   table.foreign_keys.clear();
   CatalogChange change;
   change.put_table(table);
   return std::make_shared<const Catalog>(catalog.apply_change(change));
+}
+
+// Sites evaluate the checks, and a NOT VALID one does not apply to the rows that are copied.
+Table suspend_unvalidated_checks(Table table) {
+  for (CheckConstraint& check : table.checks) {
+    if (check.is_not_valid) check.condition = make_constant(Value(true), TypeId::boolean);
+  }
+  return table;
+}
+
+bool has_converted_column(const TableEdit& edit, const Table& child, const ForeignKey& key) {
+  const auto is_converted = [&](std::uint32_t column) { return edit.conversions.contains(column); };
+  return (child.id == edit.table.id && std::ranges::any_of(key.columns, is_converted)) ||
+         (key.parent_id == edit.table.id && std::ranges::any_of(key.parent_columns, is_converted));
 }
 
 }  // namespace
@@ -75,7 +111,7 @@ Task<> rewrite_table(SchemaContext& context, TableEdit edit) {
   Table& table = edit.table;
   const std::shared_ptr<const Table> original = context.get_catalog().find_table_by_id(table.id);
   table.original_key_space = original->get_original_key_space();
-  const Table source = make_source_table(context, *original);
+  const std::vector<Table> sources = make_source_tables(context, *original);
   CatalogChange change;
   for (const Index& index : std::span(original->indexes).subspan(1))
     change.drop_key_space(index.key_space);
@@ -84,28 +120,45 @@ Task<> rewrite_table(SchemaContext& context, TableEdit edit) {
     index.key_space = context.draw_key_space();
     index.state = IndexState::ready;
   }
-  change.put_table(source);
-  change.put_table(table);
+  std::vector<std::string> copied_tables = {table.name};
+  CatalogChange completion;
+  for (const Table& source : sources) {
+    change.put_table(source);
+    completion.drop_table(source);
+    copied_tables.push_back(source.name);
+  }
+  change.put_table(suspend_unvalidated_checks(table));
   // To a reader of the change stream, the table is truncated and filled again.
   change.writes[make_truncation_marker_key(table.id)] = std::nullopt;
+  std::vector<std::pair<std::uint64_t, std::string>> unvalidated_keys;  // Child id and key name.
+  for (const auto& [name, stored] : context.get_catalog().get_tables()) {
+    const Table& child = stored->id == table.id ? table : *stored;
+    for (const ForeignKey& key : child.foreign_keys) {
+      const bool is_converted = has_converted_column(edit, child, key);
+      if (is_converted && key.is_deferrable) context.converted_key_ids.insert(key.id);
+      if (!key.is_not_valid &&
+          (is_converted || std::ranges::count(edit.unvalidated_key_ids, key.id) != 0))
+        unvalidated_keys.emplace_back(child.id, key.name);
+    }
+  }
   co_await context.apply_change(context.get_session(), std::move(change));
 
   Task<StatementResult> copy =
-      context.run_query(format_copy(context.get_catalog(), edit, source),
-                        make_copy_catalog(context.get_catalog(), table.id));
+      context.run_query(format_copy(context.get_catalog(), edit, sources), std::move(copied_tables),
+                        make_copy_catalog(context.get_catalog(), edit));
   co_await copy;
-  CatalogChange removal;
-  removal.drop_table(source);
-  co_await context.apply_change(context.get_session(), std::move(removal));
+  if (std::ranges::any_of(table.checks, &CheckConstraint::is_not_valid)) {
+    Table completed = *context.get_catalog().find_table_by_id(table.id);
+    completed.checks = table.checks;
+    completed.version = context.draw_id();
+    completion.put_table(completed);
+  }
+  co_await context.apply_change(context.get_session(), std::move(completion));
 
-  const auto is_converted = [&](std::uint32_t column) { return edit.conversions.contains(column); };
   for (const auto& [name, child] : context.get_catalog().get_tables()) {
     for (const ForeignKey& key : child->foreign_keys) {
-      const bool is_affected =
-          std::ranges::count(edit.unvalidated_key_ids, key.id) != 0 ||
-          (child->id == table.id && std::ranges::any_of(key.columns, is_converted)) ||
-          (key.parent_id == table.id && std::ranges::any_of(key.parent_columns, is_converted));
-      if (is_affected && !key.is_not_valid) co_await validate_foreign_key(context, *child, key);
+      if (std::ranges::count(unvalidated_keys, std::pair(child->id, key.name)) == 0) continue;
+      co_await validate_foreign_key(context, *child, key);
     }
   }
 }

@@ -11,6 +11,7 @@
 #include "sql/bind/write_binder.h"
 #include "sql/ddl/commands.h"
 #include "sql/ddl/dependencies.h"
+#include "sql/parse/deparser.h"
 
 namespace interlock::sql {
 namespace {

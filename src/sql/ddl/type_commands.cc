@@ -16,6 +16,7 @@
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/table_change.h"
 #include "sql/expression/expression_builder.h"
+#include "sql/parse/deparser.h"
 #include "sql/parse/quoting.h"
 #include "sql/types/enum_type.h"
 

@@ -6,6 +6,7 @@
 #include <functional>
 #include <limits>
 
+#include "sql/expression/equivalence.h"
 #include "sql/expression/expression_builder.h"
 
 namespace interlock::sql {
@@ -137,15 +138,18 @@ class PathChooser {
     if (expressions_.empty()) return find_key_condition(conjunct);
     Expression condition = conjunct;
     for (Expression& operand : condition.arguments) {
-      if (std::ranges::count(expressions_, operand) != 0)
+      if (get_expression_number(operand) < first_expression_column + expressions_.size())
         operand = make_column(get_expression_number(operand), operand.type);
     }
     return find_key_condition(condition);
   }
 
   std::uint32_t get_expression_number(const Expression& expression) const {
+    const auto is_match = [&](const Expression& key) {
+      return are_equal_expressions(key, expression);
+    };
     return first_expression_column +
-           (std::ranges::find(expressions_, expression) - expressions_.begin());
+           (std::ranges::find_if(expressions_, is_match) - expressions_.begin());
   }
 
   bool is_site_condition(const Expression& conjunct) const {

@@ -2,9 +2,11 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
-#include <pg_query.h>
 
+#include <cstdint>
 #include <cstring>
+
+#include "base/check.h"
 
 namespace interlock::sql {
 namespace {
@@ -75,6 +77,21 @@ QualifiedName get_qualified_name(const PgQuery__RangeVar& relation) {
   return {relation.schemaname, relation.relname};
 }
 
+ProtobufCMessage& unpack_message(const ProtobufCMessageDescriptor& descriptor,
+                                 std::string_view bytes, std::pmr::memory_resource& arena) {
+  ProtobufCAllocator allocator{
+      .alloc =
+          [](void* resource, std::size_t size) {
+            return static_cast<std::pmr::memory_resource*>(resource)->allocate(size);
+          },
+      .free = [](void*, void*) {},
+      .allocator_data = &arena};
+  ProtobufCMessage* message = protobuf_c_message_unpack(
+      &descriptor, &allocator, bytes.size(), reinterpret_cast<const std::uint8_t*>(bytes.data()));
+  CHECK(message != nullptr);
+  return *message;
+}
+
 void visit_messages(const ProtobufCMessage& message,
                     absl::FunctionRef<void(const ProtobufCMessage&)> visitor) {
   visitor(message);
@@ -119,40 +136,6 @@ std::string describe_node(const Node& node) {
   if (field == nullptr) return "an empty element";
   return absl::AsciiStrToUpper(
       absl::StrReplaceAll(field->name, {{"_stmt", ""}, {"_expr", ""}, {"_", " "}}));
-}
-
-std::string deparse_expression(const Node& expression) {
-  // libpg_query deparses only statements, so wrap the expression in "SELECT".
-  PgQuery__ResTarget target = PG_QUERY__RES_TARGET__INIT;
-  target.val = const_cast<Node*>(&expression);
-  Node target_node = PG_QUERY__NODE__INIT;
-  target_node.node_case = PG_QUERY__NODE__NODE_RES_TARGET;
-  target_node.res_target = &target;
-  Node* targets = &target_node;
-
-  PgQuery__SelectStmt select = PG_QUERY__SELECT_STMT__INIT;
-  select.op = PG_QUERY__SET_OPERATION__SETOP_NONE;
-  select.limit_option = PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_DEFAULT;
-  select.n_target_list = 1;
-  select.target_list = &targets;
-  Node select_node = PG_QUERY__NODE__INIT;
-  select_node.node_case = PG_QUERY__NODE__NODE_SELECT_STMT;
-  select_node.select_stmt = &select;
-
-  PgQuery__RawStmt raw = PG_QUERY__RAW_STMT__INIT;
-  raw.stmt = &select_node;
-  PgQuery__RawStmt* statements = &raw;
-  PgQuery__ParseResult root = PG_QUERY__PARSE_RESULT__INIT;
-  root.version = PG_VERSION_NUM;
-  root.n_stmts = 1;
-  root.stmts = &statements;
-
-  std::string bytes(pg_query__parse_result__get_packed_size(&root), '\0');
-  pg_query__parse_result__pack(&root, reinterpret_cast<std::uint8_t*>(bytes.data()));
-  const PgQueryDeparseResult result = pg_query_deparse_protobuf({bytes.size(), bytes.data()});
-  std::string text = result.error == nullptr ? result.query : "";
-  pg_query_free_deparse_result(result);
-  return text.erase(0, std::strlen("SELECT "));
 }
 
 }  // namespace interlock::sql

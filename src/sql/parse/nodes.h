@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <pg_query/pg_query.pb-c.h>
 
+#include <memory_resource>
 #include <span>
 #include <string>
 #include <string_view>
@@ -41,6 +42,9 @@ std::string_view get_object_name(NodeList qualified_name);
 QualifiedName get_qualified_name(NodeList names);
 QualifiedName get_qualified_name(const PgQuery__RangeVar& relation);
 
+// `bytes` must be a valid message. The result lives in `arena`.
+ProtobufCMessage& unpack_message(const ProtobufCMessageDescriptor& descriptor,
+                                 std::string_view bytes, std::pmr::memory_resource& arena);
 // Visits `message` and all the messages inside it.
 void visit_messages(const ProtobufCMessage& message,
                     absl::FunctionRef<void(const ProtobufCMessage&)> visitor);
@@ -49,7 +53,5 @@ void visit_messages(const ProtobufCMessage& message,
 int get_location(const Node& node);
 // Returns a name for error messages, such as "CREATE TRIGGER" or "array expression".
 std::string describe_node(const Node& node);
-// Returns the SQL text of `expression`.
-std::string deparse_expression(const Node& expression);
 
 }  // namespace interlock::sql

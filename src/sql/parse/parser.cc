@@ -6,7 +6,6 @@
 #include <string>
 #include <utility>
 
-#include "base/check.h"
 #include "base/error.h"
 #include "sql/parse/complexity.h"
 #include "sql/parse/lexer.h"
@@ -41,21 +40,6 @@ std::size_t find_explained_call(std::string_view query) {
   return token.is_keyword("call") || token.is_keyword("do") ? token.text.data() - query.data() : 0;
 }
 
-const PgQuery__ParseResult& unpack_tree(const PgQueryProtobuf& bytes,
-                                        std::pmr::memory_resource& arena) {
-  ProtobufCAllocator allocator{
-      .alloc =
-          [](void* resource, std::size_t size) {
-            return static_cast<std::pmr::memory_resource*>(resource)->allocate(size);
-          },
-      .free = [](void*, void*) {},
-      .allocator_data = &arena};
-  const PgQuery__ParseResult* root = pg_query__parse_result__unpack(
-      &allocator, bytes.len, reinterpret_cast<const std::uint8_t*>(bytes.data));
-  CHECK(root != nullptr);
-  return *root;
-}
-
 const PgQuery__ParseResult& parse_text(const std::string& text, std::pmr::memory_resource& arena) {
   const SerializedTree serialized(text);
   if (const PgQueryError* failure = serialized.result.error) {
@@ -63,7 +47,9 @@ const PgQuery__ParseResult& parse_text(const std::string& text, std::pmr::memory
     error.position = failure->cursorpos;
     throw std::move(error);
   }
-  return unpack_tree(serialized.result.parse_tree, arena);
+  const PgQueryProtobuf& bytes = serialized.result.parse_tree;
+  return reinterpret_cast<const PgQuery__ParseResult&>(
+      unpack_message(pg_query__parse_result__descriptor, {bytes.data, bytes.len}, arena));
 }
 
 // Parses EXPLAIN and the rest of the query, which starts at `offset`, separately.
@@ -76,10 +62,7 @@ const PgQuery__ParseResult& parse_explained_call(ParseTree& tree, std::size_t of
   return root;
 }
 
-}  // namespace
-
-std::vector<ParsedStatement> parse_query(std::string_view query) {
-  check_complexity(query);
+std::vector<ParsedStatement> parse_statements(std::string_view query) {
   const auto tree = std::make_shared<ParseTree>();
   tree->query = query;
   const std::size_t call_offset = find_explained_call(query);
@@ -95,8 +78,17 @@ std::vector<ParsedStatement> parse_query(std::string_view query) {
   return statements;
 }
 
+}  // namespace
+
+std::vector<ParsedStatement> parse_query(std::string_view query) {
+  check_complexity(query);
+  return parse_statements(query);
+}
+
+// The text was printed from a tree of bounded depth. Its added parentheses must not count as
+// nesting.
 ParsedStatement parse_stored_text(std::string_view text) {
-  ParsedStatement parsed = parse_query(std::string("SELECT ").append(text)).front();
+  ParsedStatement parsed = parse_statements(std::string("SELECT ").append(text)).front();
   parsed.node = parsed.node->select_stmt->target_list[0]->res_target->val;
   return parsed;
 }

@@ -60,9 +60,15 @@ void DeferredChecks::restore_modes(std::uint64_t statement_number) {
   std::erase_if(modes_, [&](const Mode& mode) { return mode.statement_number > statement_number; });
 }
 
-// A check that has passed stays, because ROLLBACK TO may undo what made it pass.
 std::shared_ptr<const Statement> DeferredChecks::prepare_checks(const Catalog& catalog,
                                                                 bool is_commit) {
+  return prepare_checks(
+      catalog, [&](const Table&, const ForeignKey& key) { return is_commit || !is_deferred(key); });
+}
+
+// A check that has passed stays, because ROLLBACK TO may undo what made it pass.
+std::shared_ptr<const Statement> DeferredChecks::prepare_checks(
+    const Catalog& catalog, absl::FunctionRef<bool(const Table&, const ForeignKey&)> is_due) {
   std::map<std::pair<std::uint64_t, bool>, KeySet> open_keys;
   for (Check& check : checks_) {
     for (const auto& [encoded, key] : get_found_keys(std::exchange(check.lookup, {})))
@@ -78,7 +84,7 @@ std::shared_ptr<const Statement> DeferredChecks::prepare_checks(const Catalog& c
     for (const ForeignKey& key : table->foreign_keys) {
       for (const bool is_removal : {false, true}) {
         const auto keys = open_keys.find({key.id, is_removal});
-        if (keys == open_keys.end() || (!is_commit && is_deferred(key))) continue;
+        if (keys == open_keys.end() || !is_due(*table, key)) continue;
         plan->checks.push_back({std::make_shared<ForeignKeyPlan>(catalog, table, key),
                                 std::move(keys->second), is_removal});
       }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <memory>
@@ -44,6 +45,9 @@ class DeferredChecks {
   // Returns a statement that runs the checks that are due: all if `is_commit`, otherwise those that
   // are no longer deferred. Returns null if there is none. No round may be pending.
   std::shared_ptr<const Statement> prepare_checks(const Catalog& catalog, bool is_commit);
+  // As above, for the checks of the keys that satisfy `is_due`.
+  std::shared_ptr<const Statement> prepare_checks(
+      const Catalog& catalog, absl::FunctionRef<bool(const Table&, const ForeignKey&)> is_due);
 
   void clear() {
     checks_.clear();

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "sql/catalog/global_keys.h"
+#include "sql/expression/equivalence.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/expression/key_site.h"
 #include "sql/logical/node_builder.h"
@@ -21,8 +22,8 @@ const Expression* find_equal_value(const Conditions& conditions, const Expressio
   for (const Expression& condition : conditions) {
     for (std::size_t side = 0; condition.kind == ExpressionKind::equal && side < 2; ++side) {
       const Expression& value = condition.arguments[1 - side];
-      if (condition.arguments[side] == column && !contains_kind(value, ExpressionKind::column) &&
-          !is_volatile(value))
+      if (are_equal_expressions(condition.arguments[side], column) &&
+          !contains_kind(value, ExpressionKind::column) && !is_volatile(value))
         return &value;
     }
   }

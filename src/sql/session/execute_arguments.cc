@@ -3,6 +3,7 @@
 #include <string>
 #include <utility>
 
+#include "sql/parse/deparser.h"
 #include "sql/parse/nodes.h"
 #include "sql/session/session.h"
 #include "sql/types/cast.h"

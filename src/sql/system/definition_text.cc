@@ -12,9 +12,9 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/catalog/expression_text.h"
 #include "sql/expression/builtin_function.h"
 #include "sql/parse/quoting.h"
-#include "sql/system/expression_text.h"
 
 namespace interlock::sql {
 namespace {
@@ -78,7 +78,8 @@ std::string format_index_column(const CatalogSnapshot& snapshot, const Table& ta
       position < key_count ? index.columns[position] : index.included_columns[position - key_count];
   if (column < first_expression_column) return quote_identifier(table.columns[column].name);
   const auto& [value, source_text] = index.expressions[column - first_expression_column];
-  std::string text = format_expression(snapshot, value, source_text, table, is_pretty);
+  std::string text =
+      format_expression(snapshot.get_catalog(), value, source_text, table, is_pretty);
   const bool is_call =
       value.kind == ExpressionKind::coalesce ||
       (value.kind == ExpressionKind::call && absl::ascii_isalpha(value.function->name.front()));
@@ -101,8 +102,8 @@ std::string format_index(const CatalogSnapshot& snapshot, const Table& table, co
                   quote_identifier(index.name), format_table_name(snapshot, table, is_pretty),
                   fmt::join(keys, ", "), format_included_columns(table, index));
   if (index.predicate)
-    text += " WHERE " + format_expression(snapshot, index.predicate->value, index.predicate->text,
-                                          table, is_pretty);
+    text += " WHERE " + format_expression(snapshot.get_catalog(), index.predicate->value,
+                                          index.predicate->text, table, is_pretty);
   return text;
 }
 
@@ -110,12 +111,13 @@ std::string format_check_condition(const CatalogSnapshot& snapshot, const Catalo
                                    bool is_pretty) {
   if (object.table != nullptr) {
     const CheckConstraint& check = object.table->checks[object.position];
-    return format_expression(snapshot, check.condition, check.text, *object.table, is_pretty);
+    return format_expression(snapshot.get_catalog(), check.condition, check.text, *object.table,
+                             is_pretty);
   }
   const CheckConstraint& check = object.type->checks[object.position];
-  return format_expression(
-      snapshot, check.condition, check.text, [](std::uint32_t) { return std::string("VALUE"); },
-      is_pretty);
+  const auto get_value_text = [](std::uint32_t) { return std::string("VALUE"); };
+  return format_expression(snapshot.get_catalog(), check.condition, check.text, get_value_text,
+                           get_value_text, is_pretty);
 }
 
 std::string format_constraint(const CatalogSnapshot& snapshot, const CatalogObject& object,
@@ -143,13 +145,17 @@ std::string format_trigger(const CatalogSnapshot& snapshot, const Table& table,
   if (!trigger.columns.empty()) events.back() += " OF " + format_columns(table, trigger.columns);
   std::string condition;
   if (trigger.condition) {
+    const auto get_range_text = [](std::uint32_t column) {
+      return std::string(column < first_expression_column ? "old" : "new");
+    };
     const auto get_column_text = [&](std::uint32_t column) {
-      return (column < first_expression_column ? "old." : "new.") +
+      return get_range_text(column) + '.' +
              quote_identifier(table.columns[column % first_expression_column].name);
     };
     condition = fmt::format(
-        "WHEN ({}) ", format_expression(snapshot, trigger.condition->value, trigger.condition->text,
-                                        get_column_text, is_pretty));
+        "WHEN ({}) ",
+        format_expression(snapshot.get_catalog(), trigger.condition->value, trigger.condition->text,
+                          get_column_text, get_range_text, is_pretty));
   }
   std::vector<std::string> arguments(trigger.arguments.size());
   std::ranges::transform(trigger.arguments, arguments.begin(), quote_literal);

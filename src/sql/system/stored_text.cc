@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "sql/bind/bind_context.h"
+#include "sql/parse/deparser.h"
 #include "sql/parse/lexer.h"
 #include "sql/parse/quoting.h"
 

@@ -12,8 +12,8 @@
 #include <utility>
 #include <vector>
 
+#include "sql/catalog/expression_text.h"
 #include "sql/system/definition_text.h"
-#include "sql/system/expression_text.h"
 #include "sql/system/stored_text.h"
 #include "sql/system/system_tables.h"
 #include "sql/types/object_reference.h"
@@ -54,9 +54,10 @@ Value get_expression(const CatalogSnapshot& snapshot, const Row& arguments) {
   const bool is_pretty = get_flag(arguments, 2);
   const Table* table = object->table;
   if (object->kind == ObjectClass::column_default)
-    return Value(format_default(snapshot, *table, table->columns[object->position], is_pretty));
+    return Value(format_default(snapshot.get_catalog(), *table, table->columns[object->position],
+                                is_pretty));
   if (object->kind == ObjectClass::type)
-    return Value(format_default(snapshot, {}, object->type->column, is_pretty));
+    return Value(format_default(snapshot.get_catalog(), {}, object->type->column, is_pretty));
   if (object->kind == ObjectClass::check_constraint ||
       object->kind == ObjectClass::domain_constraint) {
     return Value(format_check_condition(snapshot, *object, is_pretty));
@@ -67,7 +68,7 @@ Value get_expression(const CatalogSnapshot& snapshot, const Row& arguments) {
   for (const auto& [value, text] : handle.starts_with('p') && index.predicate
                                        ? std::span(&*index.predicate, 1)
                                        : std::span(index.expressions)) {
-    texts.push_back(format_expression(snapshot, value, text, *table, is_pretty));
+    texts.push_back(format_expression(snapshot.get_catalog(), value, text, *table, is_pretty));
   }
   return Value(fmt::to_string(fmt::join(texts, ", ")));
 }

@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "sql/system/expression_text.h"
+#include "sql/catalog/expression_text.h"
 #include "sql/system/stored_text.h"
 #include "sql/system/system_rows.h"
 #include "sql/types/enum_type.h"
@@ -51,7 +51,7 @@ void set_domain_fields(const CatalogSnapshot& snapshot, const CatalogObject& obj
                    {"typtypmod", column.domain_name.empty() ? column.type.modifier : -1}});
   if (column.default_text.empty()) return;
   rows.set_fields({{"typdefaultbin", fmt::format("e{}", object.oid)},
-                   {"typdefault", format_default(snapshot, {}, column, false)}});
+                   {"typdefault", format_default(snapshot.get_catalog(), {}, column, false)}});
 }
 
 }  // namespace
