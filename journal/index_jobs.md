@@ -35,4 +35,4 @@ For a change made by 0.2.0 the most common version wins, and the lowest site in 
 ## Known gap
 
 A forced recovery during a build can lose backfilled entries without losing a schema change. The job does not
-notice. Drop and create an index that was being built during a forced recovery.
+notice. Drop and create an index that was being built during a forced recovery. (Fixed in 0.3.1: see bug-38-backfill-markers.md.)

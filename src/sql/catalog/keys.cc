@@ -9,6 +9,7 @@ namespace {
 constexpr KeySpace catalog_key_space{0x0100'0000'0000'0001};
 constexpr KeySpace sequence_key_space{0x0100'0000'0000'0002};
 constexpr KeySpace job_key_space{0x0100'0000'0000'0010};
+constexpr KeySpace backfill_marker_key_space{0x0100'0000'0000'0011};
 constexpr KeySpace advisory_lock_key_space{0x0100'0000'0000'0040};
 constexpr std::uint64_t first_table_key_space = 0x0200'0000'0000'0000;
 
@@ -133,6 +134,10 @@ kv::KeyRange get_job_range(KeySpace index) {
 std::string make_job_owner_key(KeySpace index) { return get_job_range(index).begin + 'o'; }
 
 std::string make_job_progress_key(KeySpace index) { return get_job_range(index).begin + 'p'; }
+
+kv::KeyRange get_backfill_marker_range(KeySpace index) {
+  return make_prefix_range(make_key_prefix(backfill_marker_key_space) + make_key_prefix(index));
+}
 
 KeySpace get_job_key_space(std::string_view key) {
   return KeySpace{load_big_endian(key.substr(kv::key_space_size, kv::key_space_size))};

@@ -73,6 +73,8 @@ kv::KeyRange get_job_range();
 kv::KeyRange get_job_range(KeySpace index);
 std::string make_job_owner_key(KeySpace index);
 std::string make_job_progress_key(KeySpace index);
+// The rows by which a job verifies that a site still has the entries of its backfill.
+kv::KeyRange get_backfill_marker_range(KeySpace index);
 // Returns the index of a key in get_job_range().
 KeySpace get_job_key_space(std::string_view key);
 

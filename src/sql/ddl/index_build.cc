@@ -1,6 +1,10 @@
 #include "sql/ddl/index_build.h"
 
 #include <algorithm>
+#include <array>
+#include <map>
+#include <set>
+#include <string_view>
 #include <utility>
 
 #include "base/serialization.h"
@@ -17,8 +21,7 @@ constexpr std::int64_t concurrent_chunk_count = 8;
 constexpr Duration backoff_increment = 25ms;
 constexpr Duration max_backoff = 1s;
 
-void set_spans(proto::IndexJob& job, std::span<const SiteSpan> spans) {
-  job.clear_spans();
+void append_spans(proto::IndexJob& job, std::span<const SiteSpan> spans) {
   for (const SiteSpan& span : spans) {
     proto::IndexJob::Span& encoded = *job.add_spans();
     encoded.set_site(span.site);
@@ -26,6 +29,27 @@ void set_spans(proto::IndexJob& job, std::span<const SiteSpan> spans) {
     encoded.set_end(span.span.end);
     encoded.set_is_chunk(span.is_chunk);
   }
+}
+
+// The value of a marker is its id.
+KeyValue make_marker_row(KeySpace index, std::uint64_t id) {
+  return {get_backfill_marker_range(index).begin + encode_version(id), encode_version(id)};
+}
+
+// `items` are the spans or the markers of a job.
+void erase_site_items(auto& items, SiteId site) {
+  items.erase(std::remove_if(items.begin(), items.end(),
+                             [&](const auto& item) { return item.site() == site; }),
+              items.end());
+}
+
+// An index expression can raise almost any error for a row, so this lists the classes that have
+// another cause: connections, transactions, resources, locks, cancellation and system failures.
+bool is_caused_by_rows(const Error& error) {
+  constexpr auto other_classes =
+      std::to_array<std::string_view>({"08", "25", "40", "53", "55", "57", "58", "XX"});
+  return !is_transient_failure(error) &&
+         std::ranges::count(other_classes, std::string_view(error.code).substr(0, 2)) == 0;
 }
 
 }  // namespace
@@ -88,8 +112,7 @@ Task<std::optional<Error>> IndexBuild::run_steps_or_roll_back() {
     co_await run_steps();
     co_return violation;
   } catch (const Error& error) {
-    // The classes of constraint violations, and of limits such as the size of a key.
-    if (!error.code.starts_with("23") && !error.code.starts_with("54")) throw;
+    if (!is_caused_by_rows(error)) throw;
     violation = error;
   }
   request_rollback();
@@ -115,6 +138,36 @@ Task<> IndexBuild::reload_state() {
   table_ = find_indexed_table(catalog_, key_space_);
   is_taken_over_ = is_recorded_ && std::ranges::count(decode_scanned_rows(results[1]), owner_id_,
                                                       &KeyValue::value) == 0;
+  // A rollback must need only the home site.
+  if (get_state() == State::building && !is_rollback_requested_ && !job_.is_rolling_back())
+    co_await restart_sites_without_markers();
+}
+
+Task<> IndexBuild::restart_sites_without_markers() {
+  SiteOperations reads;
+  for (const proto::IndexJob::Marker& marker : job_.markers())
+    reads.push_back(
+        {marker.site(), make_get_operation(make_marker_row(key_space_, marker.id()).key)});
+  if (reads.empty()) co_return;
+  const OperationResults results = co_await context_.run_transaction(reads);
+  std::set<SiteId> restarted_sites;
+  for (std::size_t index = 0; index < reads.size(); ++index) {
+    if (decode_scanned_rows(results[index]).empty()) restarted_sites.insert(reads[index].site);
+  }
+  for (const SiteSpan& span : get_row_spans(*table_, context_.get_site_count())) {
+    if (!restarted_sites.contains(span.site)) continue;
+    erase_site_items(*job_.mutable_markers(), span.site);
+    erase_site_items(*job_.mutable_spans(), span.site);
+    append_spans(job_, {&span, 1});
+  }
+}
+
+void IndexBuild::append_marker_checks(SiteId site, SiteOperations& operations) const {
+  for (const proto::IndexJob::Marker& marker : job_.markers()) {
+    if (marker.site() != site) continue;
+    auto [key, value] = make_marker_row(key_space_, marker.id());
+    operations.push_back({site, make_check_operation(std::move(key), std::move(value))});
+  }
 }
 
 // This needs only the home site. The table's version shows that the index is not yet published.
@@ -182,6 +235,15 @@ Task<> IndexBuild::backfill_next_chunks() {
     rounds[index].push_back({span.site});
     program.build_operation(arguments, context_.get_environment(), rounds[index].back().operation);
   }
+  const bool writes_markers = context_.get_cluster_version() >= ClusterVersion::v4;
+  const std::uint64_t first_marker_id = context_.get_environment().draw_random_bits();
+  for (std::size_t index = 0; writes_markers && index < rounds.size(); ++index) {
+    for (const SiteSpan& span : round_spans[index]) {
+      append_marker_checks(span.site, rounds[index]);
+      rounds[index].push_back(
+          {span.site, make_put_operation({make_marker_row(key_space_, first_marker_id + index)})});
+    }
+  }
   if (is_recorded_) {
     rounds.emplace_back().push_back({context_.get_home_site(), make_checkpoint_operation()});
     round_spans.emplace_back();
@@ -189,17 +251,30 @@ Task<> IndexBuild::backfill_next_chunks() {
 
   const RoundResults results = co_await context_.run_transactions(std::move(rounds));
   std::optional<Error> failure;
+  std::map<SiteId, std::vector<std::uint64_t>> marker_ids;
   for (std::size_t index = 0; index < results.size(); ++index) {
     const std::vector<SiteSpan>& spans = round_spans[index];
     if (results[index].has_value()) {
       append_remainders(spans, *results[index], remainders);
       if (!spans.empty()) failure_count_ = 0;
+      for (const SiteSpan& span : spans) {
+        if (writes_markers) marker_ids[span.site].push_back(first_marker_id + index);
+      }
       continue;
     }
     remainders.insert(remainders.end(), spans.begin(), spans.end());
     if (!failure || is_transient_failure(*failure)) failure = results[index].error();
   }
-  set_spans(job_, remainders);
+  job_.clear_spans();
+  append_spans(job_, remainders);
+  for (const auto& [site, ids] : marker_ids) {
+    erase_site_items(*job_.mutable_markers(), site);
+    for (const std::uint64_t id : ids) {
+      proto::IndexJob::Marker& marker = *job_.add_markers();
+      marker.set_site(site);
+      marker.set_id(id);
+    }
+  }
   if (failure) throw *failure;
 }
 
@@ -228,6 +303,7 @@ Task<> IndexBuild::finish_build() {
   change.writes[make_standalone_marker_key()] = std::nullopt;
   const proto::Operation operation = make_catalog_change_operation(catalog_.get_version(), change);
   for (SiteId site = 1; site <= context_.get_site_count(); ++site) {
+    if (!job_.is_rolling_back()) append_marker_checks(site, operations);
     operations.push_back({site, operation});
   }
   co_await context_.run_transaction(std::move(operations));
@@ -247,7 +323,7 @@ proto::Operation IndexBuild::make_checkpoint_operation() {
 
 proto::IndexJob make_initial_job(const Table& table, SiteId site_count) {
   proto::IndexJob job;
-  set_spans(job, get_row_spans(table, site_count));
+  append_spans(job, get_row_spans(table, site_count));
   return job;
 }
 

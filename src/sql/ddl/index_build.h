@@ -23,6 +23,10 @@ namespace interlock::sql {
 // recorded a rollback under its own id knows that the index will never be published, even if the
 // other sites are unreachable. A driver without these rows is *unrecorded*.
 //
+// A forced recovery can remove the end of a site's log, with entries that the job counts as
+// written. So each transaction of the backfill writes a *marker* row, and requires those of the
+// site's previous step, as does the publication. A site that lacks one is backfilled again.
+//
 // The tasks throw Error.
 class IndexBuild {
  public:
@@ -50,11 +54,13 @@ class IndexBuild {
  private:
   Task<> run_next_step();
   Task<> reload_state();
+  Task<> restart_sites_without_markers();
   Task<> record_rollback();
   Task<> validate_rows();
   Task<> backfill_next_chunks();
   Task<> finish_build();
   proto::Operation make_checkpoint_operation();
+  void append_marker_checks(SiteId site, SiteOperations& operations) const;
 
   JobContext& context_;
   Catalog catalog_;
