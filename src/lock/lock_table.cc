@@ -163,6 +163,28 @@ class LockTable::Implementation {
     return grant_waiters(changed_entries);
   }
 
+  std::vector<Wakeup> restrict_locks(TransactionId id, std::span<const std::string_view> keys) {
+    Transaction* transaction = find_transaction(id);
+    if (!transaction) return {};
+    CHECK(!transaction->waiting_entry);
+    EntryList released_entries;
+    for (LockEntry* entry : std::exchange(transaction->held_entries, {})) {
+      const Holder holder = entry->holders.get_holder(id);
+      const bool is_kept = holder.is_logged || !holder.mode.get_reserved_columns().empty() ||
+                           (!entry->is_range && std::ranges::binary_search(keys, entry->get_key()));
+      (is_kept ? transaction->held_entries : released_entries).push_back(entry);
+    }
+    total_lock_count_ -= released_entries.size();
+    for (LockEntry* entry : released_entries) {
+      const LockMode mode = entry->holders.exchange_holder(id, {}).mode;
+      for (auto key = std::ranges::lower_bound(keys, entry->get_key());
+           entry->is_range && key != keys.end() && *key < entry->get_end_key(); ++key) {
+        add_holder(index_.find_or_create_entry(*key, {}), {id, mode}, *transaction);
+      }
+    }
+    return grant_waiters(std::move(released_entries));
+  }
+
   std::vector<Wakeup> downgrade_lock(TransactionId id, std::string_view key) {
     Transaction* transaction = find_transaction(id);
     if (!transaction) return {};
@@ -456,6 +478,11 @@ bool LockTable::visit_concurrent_assigners(TransactionId id,
 
 std::vector<Wakeup> LockTable::release_unlogged_locks(TransactionId transaction) {
   return implementation_->release_unlogged_locks(transaction);
+}
+
+std::vector<Wakeup> LockTable::restrict_locks(TransactionId transaction,
+                                              std::span<const std::string_view> keys) {
+  return implementation_->restrict_locks(transaction, keys);
 }
 
 std::vector<Wakeup> LockTable::downgrade_lock(TransactionId transaction, std::string_view key) {

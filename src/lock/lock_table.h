@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -99,6 +100,12 @@ class LockTable {
   // that its writes depend on: the existence of their rows, and all of a row that is locked as by
   // FOR UPDATE. The transaction must not be waiting.
   [[nodiscard]] std::vector<Wakeup> release_unlogged_locks(TransactionId transaction);
+
+  // Keeps the transaction's locks only on `keys`, which are sorted: a range becomes a lock of the
+  // same mode on each of them that it contains. Logged locks and reservations stay as they are. The
+  // transaction must not be waiting.
+  [[nodiscard]] std::vector<Wakeup> restrict_locks(TransactionId transaction,
+                                                   std::span<const std::string_view> keys);
 
   // Gives up the right to assign from each lock of the transaction that overlaps `request`, and for
   // which `may_release` returns true.

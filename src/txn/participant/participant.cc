@@ -464,6 +464,16 @@ void Participant::expire_lease(Branch& branch) {
   }
   branch.has_lost_locks = true;
   rounds_.add_wakeups(lock_table_.release_unlogged_locks(branch.id));
+  // A scan locks every row that it might write. As after a failover, only the written ones matter.
+  const kv::SealedWrites* sealed = context_.log.find_prepared_writes(branch.id);
+  if (sealed == nullptr) return;  // Its prepare record is not applied yet.
+  std::vector<std::string_view> written_keys;
+  kv::visit_writes(sealed->writes, [&](const kv::Write& write) {
+    if (written_keys.size() <= max_row_lock_count) written_keys.push_back(write.key);
+  });
+  if (written_keys.size() > max_row_lock_count) return;
+  std::ranges::sort(written_keys);
+  rounds_.add_wakeups(lock_table_.restrict_locks(branch.id, written_keys));
 }
 
 // Asks the home site for the decision or, if it is unreachable, every site that is reachable.
