@@ -36,8 +36,8 @@ SCRIPTS = {
     "routines_of_handlers": nest_routines(
         "BEGIN " * 95 + "RETURN {};" + " EXCEPTION WHEN division_by_zero THEN NULL; END;" * 95),
     "routines_of_calls": nest_routines("SELECT " + "abs(" * 180 + "{}" + ")" * 180, "sql"),
-    "chained_windows": ["SELECT count(*) OVER w20000 FROM v0 WINDOW w0 AS (), "
-                        + join_items("w{n} AS (w{previous})", 20_000)],
+    "chained_windows": [f"SELECT count(*) OVER w{count} FROM v0 WINDOW w0 AS (), "
+                        + join_items("w{n} AS (w{previous})", count) for count in (1600, 20_000)],
     "chained_common_tables": [
         "WITH " + join_items("v{n} AS (SELECT DISTINCT n + 1 AS n FROM v{previous} WHERE n > 0 "
                              "GROUP BY n HAVING count(*) > 0 ORDER BY 1 LIMIT 9)", 490)

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/stack_guard.h"
+#include "kv/query_meter.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/types/utf8.h"
 
@@ -264,6 +265,7 @@ ColumnIds BindContext::project_values(LogicalNode& node, std::span<Expression> v
 }
 
 bool BindContext::are_equivalent(const Expression& left, const Expression& right) const {
+  kv::QueryMeter::count_value();
   if (left.kind != right.kind || left.type != right.type) return false;
   if (left.kind == ExpressionKind::subquery && left.index != right.index) {
     const auto& texts = shared->subquery_texts;

@@ -33,32 +33,74 @@ void check_plain_call(const PgQuery__FuncCall& call) {
 
 Expression ExpressionBinder::bind_call(const PgQuery__FuncCall& call) {
   const std::string_view name = get_function_name(call);
-  if (const std::string_view schema = get_qualified_name({call.funcname, call.n_funcname}).schema;
-      !schema.empty() && !is_system_schema(schema) && !context_.catalog.has_schema(schema)) {
-    throw_undefined_schema(schema);
+  if (is_routine_call(call)) {
+    check_plain_call(call);
+    return use_only_column(bind_routine_call(call, false));
   }
   if (call.over != nullptr) return bind_window_call(name, call);
   if (is_aggregate_function(name)) return bind_aggregate(name, call);
   refuse_if(call.agg_within_group != 0, "WITHIN GROUP");
-  if (is_window_function(name) &&
-      context_.find_routine({call.funcname, call.n_funcname}) == nullptr) {
+  if (is_window_function(name)) {
     throw_error(error_code::wrong_object_type, "window function {} requires an OVER clause", name);
   }
   check_plain_call(call);
   if (const SessionFunction* function = context_.system_objects.find_function(name, call.n_args)) {
     return add_session_call(*function, bind_session_arguments(*function, call));
   }
-  std::optional<BoundQuery> source = bind_row_source(call);
-  if (!source) {
-    std::vector<Expression> arguments = bind_call_arguments(name, call);
-    const bool is_row_conversion = name == "row_to_json" && arguments.size() == 1;
-    return make_call(is_row_conversion ? "to_json" : name, std::move(arguments));
-  }
+  if (std::optional<BoundQuery> source = bind_builtin_row_source(call))
+    return use_only_column(std::move(*source));
+  std::vector<Expression> arguments = bind_call_arguments(name, call);
+  const bool is_row_conversion = name == "row_to_json" && arguments.size() == 1;
+  return make_call(is_row_conversion ? "to_json" : name, std::move(arguments));
+}
 
-  refuse_if(source->outputs.size() > 1,
+bool ExpressionBinder::is_routine_call(const PgQuery__FuncCall& call) {
+  const auto [schema, name] = get_qualified_name({call.funcname, call.n_funcname});
+  if (is_system_schema(schema)) return false;
+  if (!schema.empty() && !context_.catalog.has_schema(schema)) throw_undefined_schema(schema);
+  if (call.over != nullptr) return false;
+  const std::shared_ptr<const Routine> routine =
+      context_.find_routine({call.funcname, call.n_funcname});
+  // The extension pgcrypto has this function too, so dumps name it with the extension's schema.
+  // Stored text of an earlier release may qualify any built-in function in that way.
+  if (!schema.empty())
+    return routine != nullptr || (name != "gen_random_uuid" && context_.stored_bindings == nullptr);
+  if (routine == nullptr) return false;
+  const NameBindings* bindings = context_.stored_bindings;
+  const bool is_unrecorded = bindings != nullptr && !bindings->routines.contains(routine->name);
+  if (!is_builtin_name(context_, name, call.n_args)) return true;
+
+  // The routine is older than the built-in function, and keeps the calls that it can take.
+  if (call.agg_star != 0 || call.agg_distinct != 0 || call.n_agg_order != 0 ||
+      call.agg_filter != nullptr || is_unrecorded) {
+    return false;
+  }
+  const std::optional<MatchedArguments> matched = match_arguments(*routine, call);
+  if (routine->is_procedure || !matched) return false;
+  // The arguments are bound only for their types, so the clause must not collect their calls.
+  std::vector<WindowCall> window_calls;
+  std::vector<LogicalNode> set_returning_calls;
+  Clause clause = clause_;
+  if (clause.window_calls != nullptr) clause.window_calls = &window_calls;
+  if (clause.set_returning_calls != nullptr) clause.set_returning_calls = &set_returning_calls;
+  ExpressionBinder binder(context_, scope_, clause);
+  return std::ranges::equal(matched->inputs, routine->parameters,
+                            [&](const Node* argument, const RoutineParameter& parameter) {
+                              context_.budget.count_statement();
+                              return argument == nullptr ||
+                                     (argument->node_case != PG_QUERY__NODE__NODE_ROW_EXPR &&
+                                      find_whole_row(*argument) == nullptr &&
+                                      find_record_columns(*argument) == nullptr &&
+                                      can_cast(binder.bind_expression(*argument).type.id,
+                                               parameter.type.id, CastContext::implicit));
+                            });
+}
+
+Expression ExpressionBinder::use_only_column(BoundQuery source) {
+  refuse_if(source.outputs.size() > 1,
             "calling a function that returns several columns outside FROM");
-  std::ranges::for_each(context_.list_result_columns(*source), name_column);
-  return use_row_source(std::move(*source));
+  std::ranges::for_each(context_.list_result_columns(source), name_column);
+  return use_row_source(std::move(source));
 }
 
 Expression ExpressionBinder::bind_result_field(const PgQuery__FuncCall& call,
@@ -203,18 +245,16 @@ BoundQuery ExpressionBinder::bind_procedure_call(const PgQuery__FuncCall& call) 
 }
 
 std::optional<BoundQuery> ExpressionBinder::bind_row_source(const PgQuery__FuncCall& call) {
+  return is_routine_call(call) ? bind_routine_call(call, false) : bind_builtin_row_source(call);
+}
+
+std::optional<BoundQuery> ExpressionBinder::bind_builtin_row_source(const PgQuery__FuncCall& call) {
   const std::string_view name = get_function_name(call);
   if (name == "generate_series") return bind_series(call);
   if (const auto overloads = get_overloads(name);
       !overloads.empty() && !overloads.front().set_columns.empty()) {
     return make_set_query(make_call(name, bind_list({call.args, call.n_args})));
   }
-  if (is_builtin_function(name) ||
-      context_.system_objects.find_function(name, call.n_args) != nullptr) {
-    return std::nullopt;
-  }
-  if (context_.find_routine({call.funcname, call.n_funcname}) != nullptr)
-    return bind_routine_call(call, false);
   return std::nullopt;
 }
 

@@ -107,10 +107,14 @@ class ExpressionBinder {
 
   // In call_binding.cc.
   Expression bind_call(const PgQuery__FuncCall& call);
+  // False if `call` is of a built-in function, or of an unqualified name that does not exist.
+  bool is_routine_call(const PgQuery__FuncCall& call);
   // Binds (call).name.
   Expression bind_result_field(const PgQuery__FuncCall& call, std::string_view name);
   // Returns the only output of a result of bind_row_source().
   Expression use_row_source(BoundQuery source);
+  // As use_row_source(), for a source that may have several outputs.
+  Expression use_only_column(BoundQuery source);
   // Binds the arguments of the built-in function or aggregate `name`.
   std::vector<Expression> bind_call_arguments(std::string_view name, const PgQuery__FuncCall& call);
   std::vector<Expression> bind_session_arguments(const SessionFunction& function,
@@ -121,6 +125,7 @@ class ExpressionBinder {
   Expression bind_value_function(const PgQuery__SQLValueFunction& function);
   // Returns nullopt unless `call` is of a SQL routine, or of a built-in function that returns rows.
   std::optional<BoundQuery> bind_row_source(const PgQuery__FuncCall& call);
+  std::optional<BoundQuery> bind_builtin_row_source(const PgQuery__FuncCall& call);
   BoundQuery bind_series(const PgQuery__FuncCall& call);
   BoundQuery bind_routine_call(const PgQuery__FuncCall& call, bool is_procedure);
   // Binds `nodes`, the arguments of `call`. `types` is nullptr if there is no such routine. `kind`

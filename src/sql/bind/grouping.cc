@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "kv/query_meter.h"
 #include "sql/expression/expression_builder.h"
 
 namespace interlock::sql {
@@ -23,6 +24,7 @@ GroupingSets multiply_sets(const GroupingSets& left, const GroupingSets& right) 
   GroupingSets product;
   for (const GroupingSet& left_set : left) {
     for (const GroupingSet& right_set : right) {
+      kv::QueryMeter::count_value(left_set.size() * sizeof(std::size_t));
       std::ranges::set_union(left_set, right_set, std::back_inserter(product.emplace_back()));
     }
   }

@@ -233,13 +233,22 @@ BoundQuery bind_anonymous_block(BindContext& context, const PgQuery__DoStmt& nod
   return bind_body(nested, PG_QUERY__CREATE_FUNCTION_STMT__INIT, signature);
 }
 
+bool is_builtin_name(const BindContext& context, std::string_view name,
+                     std::size_t argument_count) {
+  return is_builtin_function(name) || is_aggregate_function(name) || name == "generate_series" ||
+         name == "row_to_json" ||
+         context.system_objects.find_function(name, argument_count) != nullptr;
+}
+
 Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunctionStmt& node,
                                 std::string_view text) {
   Signature signature;
   RoutineHeader header = bind_header(context, node, nullptr, signature);
   const std::string& name = signature.name;
-  if (is_builtin_function(name) || is_aggregate_function(name) || name == "generate_series" ||
-      context.system_objects.find_function(name, signature.parameters.size()) != nullptr) {
+  std::string stored_name =
+      context.catalog.make_new_name(get_qualified_name({node.funcname, node.n_funcname}));
+  if (is_builtin_name(context, name, signature.parameters.size()) &&
+      context.catalog.find_routine(stored_name) == nullptr) {
     throw_error(error_code::duplicate_function, "\"{}\" is the name of a built-in function", name);
   }
   for (const Node* value : signature.defaults) {
@@ -248,8 +257,6 @@ Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunct
       refuse_if(message.descriptor == &pg_query__sub_link__descriptor, "a subquery in DEFAULT");
     });
   }
-  std::string stored_name =
-      context.catalog.make_new_name(get_qualified_name({node.funcname, node.n_funcname}));
   std::optional<NameBindings> bindings;
   BindContext nested = context.make_nested("routine " + stored_name, nullptr);
   if (node.sql_body != nullptr) {

@@ -25,7 +25,8 @@ class SelectBinder {
  public:
   SelectBinder(BindContext& context, const PgQuery__SelectStmt& node)
       : context_(context), node_(node) {
-    check_target_count(std::max({node.n_sort_clause, node.n_group_clause, node.n_distinct_clause}));
+    check_target_count(std::max(
+        {node.n_sort_clause, node.n_group_clause, node.n_distinct_clause, node.n_window_clause}));
   }
 
   BoundQuery bind_select() {
@@ -155,12 +156,15 @@ class SelectBinder {
     const bool has_sets =
         std::ranges::count(NodeList(node_.group_clause, node_.n_group_clause),
                            PG_QUERY__NODE__NODE_GROUPING_SET, &Node::node_case) != 0;
-    while (true) {
-      const std::size_t index = add_unique(aggregation_.keys, key);
-      if (!has_sets || key_outputs_.try_emplace(index, *output).first->second == *output)
-        return index;
-      key = {.kind = ExpressionKind::coalesce, .type = key.type, .arguments = {key}};
-    }
+    const std::size_t index = add_unique(aggregation_.keys, key);
+    if (!has_sets || key_outputs_.try_emplace(index, *output).first->second == *output)
+      return index;
+    // Evaluation ignores `index`, which makes the key differ from all others.
+    key = {.kind = ExpressionKind::coalesce,
+           .type = key.type,
+           .index = *output + 1,
+           .arguments = {key}};
+    return add_unique(aggregation_.keys, key);
   }
 
   void bind_distinct() {

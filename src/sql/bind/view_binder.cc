@@ -79,7 +79,8 @@ View bind_view_definition(BindContext& context, const PgQuery__ViewStmt& node,
 
 BoundQuery bind_system_query(BindContext& context, std::string_view name, std::string_view text) {
   const ParsedStatement parsed = parse_query(text).front();
-  BindContext nested = context.make_nested(fmt::format("system view {}", name), nullptr);
+  const NameBindings bindings{.search_path = {}};  // No object of a user's replaces a built-in one.
+  BindContext nested = context.make_nested(fmt::format("system view {}", name), &bindings);
   BoundQuery query = bind_query(nested, *parsed.node->select_stmt);
   compute_outputs(nested, query);
   return query;

@@ -3,6 +3,7 @@
 #include <iterator>
 
 #include "base/error.h"
+#include "kv/query_meter.h"
 #include "proto/catalog.pb.h"
 #include "sql/expression/builtin_function.h"
 #include "sql/types/enum_type.h"
@@ -70,17 +71,20 @@ bool has_valid_arity(const Expression& node) {
 }  // namespace
 
 bool Expression::operator==(const Expression& other) const {
+  kv::QueryMeter::count_value();
   return kind == other.kind && type == other.type && index == other.index &&
          function == other.function && arguments == other.arguments &&
          encode_value(value) == encode_value(other.value);
 }
 
 void visit_nodes(const Expression& expression, absl::FunctionRef<void(const Expression&)> visitor) {
+  kv::QueryMeter::count_value();
   for (const Expression& argument : expression.arguments) visit_nodes(argument, visitor);
   visitor(expression);
 }
 
 void rewrite_nodes(Expression& expression, absl::FunctionRef<void(Expression&)> rewriter) {
+  kv::QueryMeter::count_value();
   for (Expression& argument : expression.arguments) rewrite_nodes(argument, rewriter);
   rewriter(expression);
 }

@@ -1,0 +1,27 @@
+# BUG-46: an upgrade replaced a user's routine with a new built-in function
+
+Found by an independent tester (a model). `age(date)`, created on 0.2.0, returned the built-in's interval after the
+upgrade, even as `public.age(...)`.
+
+## Cause
+
+A call was resolved by its bare name, built-in functions first. Only `CREATE FUNCTION` looked for a conflict.
+
+## Fix
+
+`is_routine_call()` decides once for every form of call. A schema in the call decides, and then the bindings of stored
+text. Otherwise the routine takes each call whose arguments it accepts, and the built-in function the rest. PostgreSQL
+prefers the built-in function for equal signatures. That rule was rejected, because it would still change results in an
+upgrade.
+
+Such a routine can be replaced and dropped. A new one with such a name is still refused, so restoring a SQL dump of it
+fails with 42723.
+
+## Cost
+
+The arguments of a call with both candidates are bound twice. `public.lower(...)` gets 42883, as in PostgreSQL.
+
+## Tests
+
+`tests/regression/test_upgraded_routines.py`, on data that 0.2.0 wrote. It replaces a version that needed that release's
+executable.
