@@ -82,7 +82,7 @@ std::shared_ptr<const sql::Statement> CommandProcessor::describe_client_command(
     }
   } else if (node.node_case == PG_QUERY__NODE__NODE_FETCH_STMT && !node.fetch_stmt->ismove) {
     if (const Portal* portal = find_portal(node.fetch_stmt->portalname)) {
-      source = &portal->prepared->get_description();
+      source = &portal->get_description();
     }
   }
   if (source != nullptr) {
@@ -140,6 +140,7 @@ Task<> CommandProcessor::execute_prepared(const PgQuery__ExecuteStmt& execute, b
   revalidate_statement(prepared);
   sql::Row parameters = co_await sql::evaluate_arguments(
       session_, execute, prepared.get_description().parameter_types);
+  revalidate_statement(prepared);  // The catalog may have changed while an argument was evaluated.
   expect_result(std::move(write_result));
   Task<> execution =
       session_.execute_statement(*prepared.statement, std::move(parameters), ends_batch);
@@ -163,14 +164,15 @@ Task<> CommandProcessor::declare_cursor(sql::CachedStatement& statement, sql::Ro
   const auto portal = std::make_shared<Portal>();
   portal->prepared = std::make_shared<PreparedStatement>(
       statement.get_cursor_query(), session_.get_plan(*statement.get_cursor_query()));
+  portal->plan = portal->prepared->plan;
   // A query that writes runs to its end at once, so it would write for rows that are never fetched.
-  if (portal->prepared->get_description().changes_rows) {
+  if (portal->get_description().changes_rows) {
     throw Error(error_code::feature_not_supported, "a cursor whose query writes is not supported");
   }
   portal->transaction_number = session_.get_transaction().get_number();
   portal->result_formats = Formats((declare.options & binary_option) != 0);
   portal->cursor =
-      co_await session_.open_cursor(portal->prepared->plan, std::move(parameters), options);
+      co_await session_.open_cursor(portal->plan, std::move(parameters), options);
   portal->was_executed = portal->has_result = true;
   portals_.assign(declare.portalname, portal);
 }
@@ -180,8 +182,8 @@ Task<> CommandProcessor::fetch_rows(const PgQuery__FetchStmt& fetch, ResultHandl
   if (portal == nullptr) {
     throw_error(error_code::invalid_cursor_name, "cursor \"{}\" does not exist", fetch.portalname);
   }
-  sql::StatementDescription description = portal->prepared->get_description();
   co_await open_portal_cursor(*portal, fetch.portalname);
+  sql::StatementDescription description = portal->get_description();
   description.command = fetch.ismove ? "MOVE" : "FETCH";
   description.has_row_count = true;
   description.returns_rows = !fetch.ismove;

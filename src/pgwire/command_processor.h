@@ -56,7 +56,12 @@ class CommandProcessor final : private sql::SessionClient {
   };
 
   struct Portal {
+    const sql::StatementDescription& get_description() const { return plan->get_description(); }
+
     std::shared_ptr<PreparedStatement> prepared;
+    // Its columns are those at Bind, for which `result_formats` is valid. Those of `prepared`
+    // change with the cursor or the statement that a FETCH or an EXECUTE names.
+    std::shared_ptr<const sql::Statement> plan;
     sql::Row parameters;
     Formats result_formats;
     std::uint64_t transaction_number = 0;  // The portal ends with it, unless it is holdable.
@@ -143,6 +148,7 @@ class CommandProcessor final : private sql::SessionClient {
                             std::uint64_t row_count);
   bool is_open(const Portal& portal) const;
   void revalidate_statement(PreparedStatement& prepared);
+  void revalidate_portal(Portal& portal);
   const std::shared_ptr<PreparedStatement>& get_statement(std::string_view name) const;
   Portal* find_portal(std::string_view name) const;
   Portal& get_portal(std::string_view name) const;

@@ -76,6 +76,19 @@ sql::Row read_parameters(MessageReader& reader, std::span<const sql::Type> types
   return parameters;
 }
 
+// Throws Error unless a client that knows `known` can read the result of `current`.
+void check_same_columns(const sql::StatementDescription& current,
+                        const sql::StatementDescription& known) {
+  // An enum that has gained a label is the same type to the client.
+  const auto describe_column = [](const sql::ResultColumn& column) {
+    return std::tuple(column.name, column.type.get_oid(), column.type.modifier);
+  };
+  if (current.returns_rows != known.returns_rows ||
+      !std::ranges::equal(current.columns, known.columns, {}, describe_column, describe_column)) {
+    throw Error(error_code::feature_not_supported, std::string(changed_result_type_message));
+  }
+}
+
 // True if the client asks for a statement's types now, and relies on them in a later batch.
 bool is_description_batch(std::span<const Message> batch) {
   const auto describes_statement = [](const Message& message) {
@@ -210,15 +223,15 @@ void CommandProcessor::revalidate_statement(PreparedStatement& prepared) {
                                                                 known.parameter_types);
   }
   const std::shared_ptr<const sql::Statement>& plan = session_.get_plan(*prepared.statement);
-  // An enum that has gained a label is the same type to the client.
-  const auto describe_column = [](const sql::ResultColumn& column) {
-    return std::tuple(column.name, column.type.get_oid(), column.type.modifier);
-  };
-  if (!std::ranges::equal(plan->get_description().columns, known.columns, {}, describe_column,
-                          describe_column)) {
-    throw Error(error_code::feature_not_supported, std::string(changed_result_type_message));
-  }
+  check_same_columns(plan->get_description(), known);
   prepared.plan = plan;
+}
+
+void CommandProcessor::revalidate_portal(Portal& portal) {
+  revalidate_statement(*portal.prepared);
+  if (portal.plan == portal.prepared->plan) return;
+  check_same_columns(portal.prepared->get_description(), portal.get_description());
+  portal.plan = portal.prepared->plan;
 }
 
 void CommandProcessor::bind_portal(MessageReader reader) {
@@ -228,7 +241,8 @@ void CommandProcessor::bind_portal(MessageReader reader) {
   portal->prepared = get_statement(statement_name);
   revalidate_statement(*portal->prepared);
   if (!name.empty()) check_new_portal(name);
-  const sql::StatementDescription& description = portal->prepared->get_description();
+  portal->plan = portal->prepared->plan;
+  const sql::StatementDescription& description = portal->get_description();
   session_.begin_transaction();
   portal->transaction_number = session_.get_transaction().get_number();
   portal->parameters = read_parameters(reader, description.parameter_types, statement_name,
@@ -253,7 +267,7 @@ void CommandProcessor::describe_object(MessageReader reader) {
   reader.expect_end();
   if (object == portal_object) {
     const Portal& portal = get_portal(name);
-    write_row_description(deferred_output_, portal.prepared->get_description(),
+    write_row_description(deferred_output_, portal.get_description(),
                           portal.result_formats);
     return;
   }
@@ -300,15 +314,15 @@ Task<> CommandProcessor::execute_portal(MessageReader reader) {
   const std::span<const Message> unread = stream_.get_batch().subspan(next_step_);
   const bool is_lazy = row_limit != 0 &&
                        portal.prepared->statement->get_kind() == sql::StatementKind::planned &&
-                       portal.prepared->get_description().effect == sql::StatementEffect::read &&
-                       portal.prepared->get_description().returns_rows &&
+                       portal.get_description().effect == sql::StatementEffect::read &&
+                       portal.get_description().returns_rows &&
                        std::ranges::find(unread, frontend::execute, &Message::type) == unread.end();
   return portal.was_executed || is_lazy ? continue_portal(portal, name, row_limit)
                                         : start_portal(portal, row_limit);
 }
 
 Task<> CommandProcessor::start_portal(Portal& portal, std::size_t row_limit) {
-  revalidate_statement(*portal.prepared);
+  revalidate_portal(portal);
   sql::CachedStatement& statement = *portal.prepared->statement;
   begin_call(statement);
   const std::span<const Message> unread = stream_.get_batch().subspan(next_step_);
@@ -319,7 +333,7 @@ Task<> CommandProcessor::start_portal(Portal& portal, std::size_t row_limit) {
   }
   portal.was_executed = true;
   portal.row_limit = row_limit;
-  if (portal.prepared->get_description().writes_for_each_row) session_.set_row_limit(row_limit);
+  if (portal.get_description().writes_for_each_row) session_.set_row_limit(row_limit);
   const bool ends_batch =
       !unread.empty() && unread.back().type == frontend::sync &&
       (unread.size() == 1 || (unread.size() == 2 && unread.front().type == frontend::flush));
@@ -354,11 +368,11 @@ void CommandProcessor::write_portal_page(Portal& portal, ResultPage& page) {
 // Does nothing if the portal has been executed.
 Task<> CommandProcessor::open_portal_cursor(Portal& portal, std::string_view name) {
   if (portal.prepared->statement->get_kind() == sql::StatementKind::planned && !portal.has_result) {
-    revalidate_statement(*portal.prepared);
-    portal.cursor = co_await session_.open_cursor(portal.prepared->plan, portal.parameters, {});
+    revalidate_portal(portal);
+    portal.cursor = co_await session_.open_cursor(portal.plan, portal.parameters, {});
     portal.was_executed = portal.has_result = true;
   }
-  if (!portal.has_result || !portal.prepared->get_description().returns_rows) {
+  if (!portal.has_result || !portal.get_description().returns_rows) {
     throw_error(error_code::object_not_in_prerequisite_state, "portal \"{}\" cannot be run", name);
   }
   if (portal.cursor) co_return;
@@ -392,14 +406,14 @@ Task<> CommandProcessor::continue_portal(Portal& portal, std::string_view name,
     write_portal_rows(portal, std::move(rows));
     if (stream_.is_output_full()) co_await stream_.drain_output();
   }
-  end_portal_execution(portal, portal.prepared->get_description(), row_count);
+  end_portal_execution(portal, portal.get_description(), row_count);
   session_.get_activity().finish_call(std::exchange(call_, {}), {.row_count = row_count});
   can_repeat_steps_ = could_repeat_steps;
 }
 
 void CommandProcessor::write_portal_rows(const Portal& portal, sql::RowPage rows) {
   if (rows.empty()) return;
-  write_data_rows(stream_, std::move(rows), portal.prepared->get_description().columns,
+  write_data_rows(stream_, std::move(rows), portal.get_description().columns,
                   portal.result_formats, session_.get_settings());
 }
 
