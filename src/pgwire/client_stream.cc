@@ -31,6 +31,13 @@ void throw_fatal_error(std::string_view code, std::string message) {
   throw ConnectionEnd{Error(code, std::move(message))};
 }
 
+Error make_lost_result_error(const Error& cause) {
+  Error error(error_code::statement_completion_unknown,
+              "the transaction may have committed, but its result could not be sent");
+  error.detail = fmt::format("{}: {}", cause.code, cause.message);
+  return error;
+}
+
 void ClientStream::receive_bytes(std::string_view bytes) {
   input_.append(bytes);
   if (is_awaiting_input_) {
@@ -125,6 +132,7 @@ Task<bool> ClientStream::is_sync_next(std::size_t offset) {
 
 Task<> ClientStream::read_batch(std::size_t message_size_limit) {
   check_interruption();
+  if (producers_.empty()) may_have_committed_ = false;
   std::size_t batch_size = 0;
   bool has_execute = false;
   for (bool is_complete = false; !is_complete;) {
@@ -166,11 +174,11 @@ void ClientStream::send_output() {
     try {
       if (!producers_.front()(slice)) producers_.pop_front();
     } catch (const Error& error) {
-      // The statement may have committed, which an ordinary error would deny.
+      // Later statements have run, which an ordinary error would deny.
+      interruption_ = may_have_committed_ ? make_lost_result_error(error) : error;
       std::string report;
-      write_report(report, Severity::fatal, error);
+      write_report(report, Severity::fatal, *interruption_);
       transport_.send_bytes(report);
-      interruption_ = error;
       has_failed_producer_ = true;
       return send_output();
     }
@@ -179,6 +187,11 @@ void ClientStream::send_output() {
   if (output_.empty()) return;
   transport_.send_bytes(output_);
   clear_buffer(output_);
+}
+
+void ClientStream::prepare_commit() {
+  if (has_failed_producer_) check_interruption();
+  may_have_committed_ = true;
 }
 
 bool ClientStream::is_output_full() const {

@@ -29,6 +29,9 @@ struct ConnectionEnd {
 };
 
 [[noreturn]] void throw_fatal_error(std::string_view code, std::string message);
+// Ends a connection whose result is lost to `cause` after its transaction may have committed. The
+// code of `cause` would tell the client that it has not.
+Error make_lost_result_error(const Error& cause);
 
 // Frames one client's bytes for the coroutine that serves it, with backpressure in both directions.
 // The tasks throw ConnectionEnd for a malformed frame, and after interrupt().
@@ -61,6 +64,9 @@ class ClientStream {
   Task<> drain_output();
   // As drain_output(), with a callback that may run inside this call. It replaces an earlier one.
   void notify_when_drained(std::function<void()> callback);
+  // Call it before a commit of the current batch is sent. Throws ConnectionEnd if the client has
+  // been told that a producer failed.
+  void prepare_commit();
 
   Transport& get_transport() { return transport_; }
 
@@ -91,6 +97,7 @@ class ClientStream {
   std::optional<Error> interruption_;
   bool is_awaiting_input_ = false;
   bool has_failed_producer_ = false;  // Nothing more is sent.
+  bool may_have_committed_ = false;  // Since the producers were last empty at a read.
   bool is_reading_paused_ = false;
 };
 

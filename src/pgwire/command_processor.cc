@@ -52,6 +52,8 @@ Task<bool> CommandProcessor::run_steps(Task<> (CommandProcessor::*run_remaining_
     } catch (const Error& error) {
       failure = error;
     }
+    if (session_.get_scheduler().has_committed())
+      throw ConnectionEnd{make_lost_result_error(*failure)};
     Task<std::optional<Error>> resolution = session_.resolve_failure(
         std::move(*failure),
         can_repeat_steps_ && (pending_results_.empty() || !pending_results_.front().has_started));

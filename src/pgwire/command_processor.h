@@ -112,6 +112,7 @@ class CommandProcessor final : private sql::SessionClient {
   void notify_when_drained(std::function<void()> callback) override {
     stream_.notify_when_drained(std::move(callback));
   }
+  void prepare_commit() override { stream_.prepare_commit(); }
   void send_notice(sql::NoticeLevel level, const Error& notice) override;
   void deallocate_statement(std::string_view name) override;
   void close_portal(std::string_view name) override;

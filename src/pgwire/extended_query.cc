@@ -351,8 +351,9 @@ void CommandProcessor::write_portal_page(Portal& portal, ResultPage& page) {
     return;
   }
   if (page.is_first) portal.cursor = std::make_shared<sql::Cursor>(session_, sql::CursorOptions());
-  // A write may have committed already.
-  portal.cursor->add_rows(page.result.rows, description.effect != sql::StatementEffect::read);
+  // A read may have shared the round of a commit too.
+  portal.cursor->add_rows(page.result.rows, description.effect != sql::StatementEffect::read ||
+                                                session_.get_scheduler().has_committed());
   if (!page.is_last) return;
   portal.cursor->mark_complete();
   std::uint64_t row_count = 0;

@@ -86,6 +86,10 @@ Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& co
     Task<> task = (*std::exchange(self.make_task_, nullptr))(context);
     try {
       co_await task;
+      if (context.has_committed()) {
+        self.must_not_fail = true;
+        self.meter_.set_may_fail(false);
+      }
     } catch (const Error& error) {
       if (self.savepoint_count_ == 0 || !context.can_recover_from(error)) throw;
       self.task_error_ = error;

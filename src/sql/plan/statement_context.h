@@ -78,6 +78,8 @@ class StatementContext : public RoundRunner {
   // True if a read of a further site could still require the statement to run again, which
   // send_rows() would make impossible. After an Error with stale_catalog, it is false.
   virtual bool has_tentative_snapshot() const { return false; }
+  // True if the statement's last round has committed a write, so the statement must not fail.
+  virtual bool has_committed() const { return false; }
   virtual std::size_t get_round_count() const { return 0; }           // Of this statement.
   virtual kv::RoundTripCounts get_round_trips() const { return {}; }  // Of the session so far.
   virtual bool is_speculation_enabled() const { return false; }

@@ -163,6 +163,8 @@ bool PendingStatement::has_tentative_snapshot() const {
          session_.get_scheduler().has_tentative_snapshot();
 }
 
+bool PendingStatement::has_committed() const { return session_.get_scheduler().has_committed(); }
+
 Task<> PendingStatement::run_on_worker(std::function<void()> slice) {
   return request_void_task(session_.get_scheduler().run_on_worker(std::move(slice)),
                            TaskOrder::before_next_round);

@@ -81,6 +81,7 @@ class PendingStatement final : public StatementContext {
   bool is_speculation_enabled() const override;
   void set_suspended_bytes(std::size_t byte_count) override;
   bool has_tentative_snapshot() const override;
+  bool has_committed() const override;
   std::size_t get_round_count() const override { return round_count_; }
   Task<> run_on_worker(std::function<void()> slice) override;
   kv::QueryResources& get_query_resources() override;

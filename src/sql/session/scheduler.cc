@@ -136,6 +136,7 @@ Task<> Scheduler::commit(bool withholds_last_result) {
     transaction_->run_round(std::move(round), [](const Result<proto::RoundResult>&) {});
   } else if (has_sent_round_ || !next_round_.is_empty()) {
     next_round_.disable_paging();
+    if (is_commit_observable()) session_.get_client().prepare_commit();
     co_await run_merged_round(true);
   }
   deliver_results(false);
@@ -314,8 +315,11 @@ void Scheduler::deliver_results(bool withholds_last_result) {
       cursor->add_page(rows, is_suspended ? std::move(statement) : nullptr);
       continue;
     }
-    if (!first.get_description().is_internal) {
-      session_.get_client().deliver_result(first.get_description(), std::move(first.get_result()));
+    try {
+      if (!first.get_description().is_internal)
+        session_.get_client().deliver_result(first.get_description(), std::move(first.get_result()));
+    } catch (const Error& error) {
+      report_failure(error);  // Otherwise the statement would be delivered again, without rows.
     }
     statements_.pop_front();
   }

@@ -81,6 +81,8 @@ class Scheduler {
   const kv::RoundTripCounts& get_round_trips() const { return round_trips_; }
   bool has_sent_round() const { return has_sent_round_; }  // In this attempt.
   bool has_written() const { return has_written_; }
+  // True if the pending statements have committed observably, so none of them may fail.
+  bool has_committed() const { return has_committed_; }
 
   void discard_statements();
   // Also ends the attempt and releases its locks. The next round begins a new attempt.
@@ -144,7 +146,7 @@ class Scheduler {
   bool has_changed_session_ = false;
   bool is_id_revealed_ = false;
   bool has_thrown_ = false;
-  bool has_committed_ = false;      // Observably, so its statements must not be interrupted.
+  bool has_committed_ = false;
   bool has_attempt_ended_ = false;  // A round has reported that the sites released its locks.
   // Why the transaction cannot continue: it lost an attempt whose results the client has received.
   std::optional<Error> lost_attempt_error_;

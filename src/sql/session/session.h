@@ -37,6 +37,8 @@ class SessionClient {
   virtual bool is_output_full() const = 0;
   // Runs `callback` once the client can take more rows, possibly inside this call.
   virtual void notify_when_drained(std::function<void()> callback) = 0;
+  // Called before the commit of a write is sent. May throw to end the connection instead.
+  virtual void prepare_commit() = 0;
   virtual void send_notice(NoticeLevel level, const Error& notice) = 0;
   // An empty `name` means all. These throw Error for an unknown name.
   virtual void deallocate_statement(std::string_view name) = 0;
