@@ -2,6 +2,8 @@
 
 #include <pg_query.h>
 
+#include <algorithm>
+#include <array>
 #include <memory_resource>
 #include <string>
 #include <utility>
@@ -38,6 +40,26 @@ std::size_t find_explained_call(std::string_view query) {
   while (token.is_keyword("analyze") || token.is_symbol('(') || token.is_symbol(')'))
     token = lexer.read_token();
   return token.is_keyword("call") || token.is_keyword("do") ? token.text.data() - query.data() : 0;
+}
+
+// Unlike PostgreSQL's grammar, that of libpg_query accepts INTERVAL $1 DAY. The parameter would be
+// read without the field, as seconds, and then be truncated to the field.
+void check_interval_parameters(std::string_view query) {
+  static constexpr std::array fields = {"year", "month", "day", "hour", "minute", "second"};
+  if (query.find('$') == std::string_view::npos) return;
+  Lexer lexer(query);
+  Token keyword;
+  Token parameter;
+  for (Token token = lexer.read_token(); token.kind != TokenKind::end; token = lexer.read_token()) {
+    if (parameter.kind == TokenKind::parameter && keyword.is_keyword("interval") &&
+        std::ranges::any_of(fields, [&](const char* field) { return token.is_keyword(field); })) {
+      Error error(error_code::syntax_error,
+                  fmt::format("syntax error at or near \"{}\"", parameter.text));
+      error.hint = fmt::format("Write {} * INTERVAL '1' {}.", parameter.text, token.text);
+      throw std::move(error);
+    }
+    keyword = std::exchange(parameter, token);
+  }
 }
 
 const PgQuery__ParseResult& parse_text(const std::string& text, std::pmr::memory_resource& arena) {
@@ -82,6 +104,7 @@ std::vector<ParsedStatement> parse_statements(std::string_view query) {
 
 std::vector<ParsedStatement> parse_query(std::string_view query) {
   check_complexity(query);
+  check_interval_parameters(query);
   return parse_statements(query);
 }
 
