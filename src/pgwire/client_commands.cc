@@ -171,8 +171,7 @@ Task<> CommandProcessor::declare_cursor(sql::CachedStatement& statement, sql::Ro
   }
   portal->transaction_number = session_.get_transaction().get_number();
   portal->result_formats = Formats((declare.options & binary_option) != 0);
-  portal->cursor =
-      co_await session_.open_cursor(portal->plan, std::move(parameters), options);
+  portal->cursor = co_await session_.open_cursor(portal->plan, std::move(parameters), options);
   portal->was_executed = portal->has_result = true;
   portals_.assign(declare.portalname, portal);
 }

@@ -50,6 +50,11 @@ class ClientStream {
   // Replaces get_batch() with the next messages, through the first that expects an answer.
   Task<> read_batch(std::size_t message_size_limit = max_message_bytes);
   std::span<const Message> get_batch() const { return batch_; }
+  // Call it after destroying a suspended read_batch(), which has then consumed no input.
+  void abandon_read() {
+    waiter_ = nullptr;
+    is_awaiting_input_ = false;
+  }
   bool has_unread_input() const { return read_offset_ < input_.size(); }
   bool is_awaiting_input() const { return is_awaiting_input_; }
 
@@ -97,7 +102,7 @@ class ClientStream {
   std::optional<Error> interruption_;
   bool is_awaiting_input_ = false;
   bool has_failed_producer_ = false;  // Nothing more is sent.
-  bool may_have_committed_ = false;  // Since the producers were last empty at a read.
+  bool may_have_committed_ = false;   // Since the producers were last empty at a read.
   bool is_reading_paused_ = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -19,14 +20,19 @@ Task<> CommandProcessor::process_batch() {
   // A batch that was already buffered is read without an interruption.
   if (termination_error_) throw ConnectionEnd{*termination_error_};
   session_.get_activity().begin_batch();
+  session_.expire_catalog_check();
   const bool was_skipping = is_skipping_until_sync_;
+  bool is_sync_ignored = false;
   if (!is_skipping_until_sync_ && stream_.get_batch().front().type != frontend::query) {
     const bool has_succeeded = co_await run_steps(&CommandProcessor::run_messages);
     is_skipping_until_sync_ = !has_succeeded;
+    // The client sends another Sync after the data of COPY.
+    is_sync_ignored = next_step_ == copy_data_step && !can_repeat_steps_;
   }
   const Message last = stream_.get_batch().back();
   if (last.type == frontend::terminate) throw ConnectionEnd();
-  if (last.type == frontend::sync || (last.type == frontend::function_call && !was_skipping)) {
+  if ((last.type == frontend::sync && !is_sync_ignored) ||
+      (last.type == frontend::function_call && !was_skipping)) {
     is_skipping_until_sync_ = false;
     write_ready_for_query();
   } else if (last.type == frontend::query && !is_skipping_until_sync_) {
@@ -73,6 +79,7 @@ Task<bool> CommandProcessor::run_steps(Task<> (CommandProcessor::*run_remaining_
     restore_checkpoint();
     if (failure) break;
   }
+  session_.get_scheduler().end_client_steps();
   if (!session_.get_transaction().is_open() && portals_.size() != 0) {
     portals_.erase_named_if([this](const Portal& portal) { return !is_open(portal); });
   }
@@ -80,6 +87,17 @@ Task<bool> CommandProcessor::run_steps(Task<> (CommandProcessor::*run_remaining_
   statements_.commit();
   portals_.commit();
   co_return !failure;
+}
+
+Task<> CommandProcessor::check_catalog() {
+  // The check counts toward the deadline. A client that only prepares may be idle afterwards.
+  if (std::ranges::any_of(stream_.get_batch(), [](const Message& message) {
+        return message.type == frontend::execute || message.type == frontend::query;
+      })) {
+    session_.begin_transaction();
+    session_.get_scheduler().start_deadline();
+  }
+  return session_.check_catalog();
 }
 
 std::shared_ptr<const sql::Statement> CommandProcessor::describe_statement(
@@ -138,6 +156,7 @@ void CommandProcessor::advance_checkpoint(const Checkpoint& checkpoint) {
   stream_.get_output().append(deferred_output_, checkpoint_.deferred_size,
                               checkpoint.deferred_size - checkpoint_.deferred_size);
   checkpoint_ = checkpoint;
+  session_.get_changes() = {};
   if (!deferred_notices_.empty()) stream_.get_output() += std::exchange(deferred_notices_, {});
 }
 

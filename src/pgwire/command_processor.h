@@ -45,6 +45,8 @@ class CommandProcessor final : private sql::SessionClient {
  private:
   // A larger message is processed in slices.
   static constexpr std::size_t max_unsliced_bytes = std::size_t{16} << 10;
+  // The value of next_step_ once COPY FROM has taken over the rest of an extended batch.
+  static constexpr std::size_t copy_data_step = SIZE_MAX;
 
   struct PreparedStatement {
     const sql::StatementDescription& get_description() const { return plan->get_description(); }
@@ -53,6 +55,8 @@ class CommandProcessor final : private sql::SessionClient {
     // Its parameter and column types are those of the plan at Parse.
     std::shared_ptr<const sql::Statement> plan;
     std::optional<MemoryReservation> memory;
+    // Its types were inferred while a schema change, perhaps an acknowledged one, was in doubt.
+    bool has_provisional_types = false;
   };
 
   struct Portal {
@@ -119,6 +123,7 @@ class CommandProcessor final : private sql::SessionClient {
 
   // Returns false after reporting an error.
   Task<bool> run_steps(Task<> (CommandProcessor::*run_remaining_steps)());
+  Task<> check_catalog();
   std::shared_ptr<const sql::Statement> describe_statement(sql::CachedStatement& statement);
   Task<> execute_statement(sql::CachedStatement& statement, sql::Row parameters, bool ends_batch,
                            ResultHandler write_result);
@@ -131,6 +136,8 @@ class CommandProcessor final : private sql::SessionClient {
 
   // Defined in extended_query.cc.
   Task<> run_messages();
+  bool uses_catalog(const Message& message);
+  std::shared_ptr<sql::CachedStatement> read_statement(MessageReader reader);
   void parse_statement(MessageReader reader);
   void check_new_statement(std::string_view name) const;
   void add_statement(std::string_view name, std::shared_ptr<sql::CachedStatement> statement);

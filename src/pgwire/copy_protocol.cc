@@ -1,5 +1,6 @@
 // The methods of CommandProcessor that serve COPY.
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <utility>
@@ -62,10 +63,11 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
                                           std::span<const Message> unread) {
   const CopyOptions options = parse_copy_options(*parsed.node->copy_stmt);
   co_await session_.flush_results();
-  // The client sends the data only once, so the plan must be right the first time.
-  co_await session_.refresh_catalog(sql::InDoubtChange::ignore);
-  const std::shared_ptr<const sql::Statement> plan = sql::prepare_copy_from(
-      *parsed.node->copy_stmt, parsed, sql::make_prepare_environment(session_.get_catalog()));
+  session_.begin_transaction();
+  if (session_.needs_catalog_check()) co_await check_catalog();
+  const std::shared_ptr<const sql::Statement> plan =
+      sql::prepare_copy_from(*parsed.node->copy_stmt, parsed,
+                             sql::make_prepare_environment(session_.get_planning_catalog()));
   const sql::StatementDescription& description = plan->get_description();
   session_.check_writable(description);
   session_.get_authorization().check_plan(description);
@@ -80,7 +82,9 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
   copied_row_count_ = 0;
   for (bool has_more_data = true; has_more_data; unread = unread.subspan(1)) {
     if (unread.empty()) {
-      co_await stream_.read_batch();
+      const absl::Cleanup end_read = [this] { stream_.abandon_read(); };
+      Task<> read = session_.get_scheduler().wait_for_task(stream_.read_batch());
+      co_await read;
       unread = stream_.get_batch();
     }
     has_more_data = pass_message_to_reader(unread.front(), reader);
@@ -108,8 +112,9 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
 
 Task<> CommandProcessor::copy_to_client(const sql::ParsedStatement& parsed) {
   CopyOptions options = parse_copy_options(*parsed.node->copy_stmt);
-  std::shared_ptr<const sql::Statement> plan = sql::prepare_copy_to(
-      *parsed.node->copy_stmt, parsed, sql::make_prepare_environment(session_.get_catalog()));
+  std::shared_ptr<const sql::Statement> plan =
+      sql::prepare_copy_to(*parsed.node->copy_stmt, parsed,
+                           sql::make_prepare_environment(session_.get_planning_catalog()));
   expect_result([this, options = std::move(options)](ResultPage& page) {
     std::string& output = stream_.get_output();
     const std::vector<sql::ResultColumn>& columns = page.description.columns;

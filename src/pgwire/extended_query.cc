@@ -89,25 +89,14 @@ void check_same_columns(const sql::StatementDescription& current,
   }
 }
 
-// True if the client asks for a statement's types now, and relies on them in a later batch.
-bool is_description_batch(std::span<const Message> batch) {
-  const auto describes_statement = [](const Message& message) {
-    return message.type == frontend::describe && message.body.starts_with(statement_object);
-  };
-  return std::ranges::find(batch, frontend::execute, &Message::type) == batch.end() &&
-         std::ranges::any_of(batch, describes_statement);
-}
-
 }  // namespace
 
 Task<> CommandProcessor::run_messages() {
-  // No site checks the table versions of such a batch.
-  if (is_description_batch(stream_.get_batch()))
-    co_await session_.refresh_catalog(sql::InDoubtChange::ignore);
-
   while (next_step_ < stream_.get_batch().size()) {
     const Message message = stream_.get_batch()[next_step_++];
     const MessageReader reader(message.body);
+    session_.get_scheduler().begin_client_step();
+    if (session_.needs_catalog_check() && uses_catalog(message)) co_await check_catalog();
     switch (message.type) {
       case frontend::parse:
       case frontend::bind: {
@@ -153,20 +142,52 @@ Task<> CommandProcessor::run_messages() {
   co_await session_.flush_results();
 }
 
-void CommandProcessor::parse_statement(MessageReader reader) {
-  const std::string_view name = reader.read_string();
+bool CommandProcessor::uses_catalog(const Message& message) {
+  MessageReader reader(message.body);
+  const auto is_used_by = [this](std::string_view statement_name) {
+    return get_statement(statement_name)->statement->uses_catalog();
+  };
+  try {
+    switch (message.type) {
+      case frontend::parse:
+        reader.read_string();
+        return message.body.size() > max_unsliced_bytes || read_statement(reader)->uses_catalog();
+      case frontend::bind:
+        reader.read_string();
+        return is_used_by(reader.read_string());
+      case frontend::describe:
+        return reader.read_byte() == statement_object && is_used_by(reader.read_string());
+      case frontend::execute: {
+        const Portal& portal = get_portal(reader.read_string());
+        return !portal.has_result && portal.prepared->statement->uses_catalog();
+      }
+      default:
+        return false;
+    }
+  } catch (const Error&) {
+    return false;  // The message's step reports it.
+  }
+}
+
+// `reader` is after the name of a Parse.
+std::shared_ptr<sql::CachedStatement> CommandProcessor::read_statement(MessageReader reader) {
   const std::string_view text = reader.read_string();
   absl::InlinedVector<sql::Type, 16> types;
   for (int remaining = reader.read_uint16(); remaining > 0; --remaining) {
     types.push_back(read_parameter_type(reader));
   }
   reader.expect_end();
+  return session_.get_engine().statement_cache.get_statement(text, types);
+}
+
+void CommandProcessor::parse_statement(MessageReader reader) {
+  const std::string_view name = reader.read_string();
   if (name.empty()) {
     statements_.assign(name, nullptr);  // Even if this Parse fails.
   } else {
     check_new_statement(name);
   }
-  add_statement(name, session_.get_engine().statement_cache.get_statement(text, types));
+  add_statement(name, read_statement(reader));
   write_empty_message(deferred_output_, Backend::parse_complete);
 }
 
@@ -182,6 +203,7 @@ void CommandProcessor::add_statement(std::string_view name,
                                      std::shared_ptr<sql::CachedStatement> statement) {
   std::shared_ptr<const sql::Statement> plan = describe_statement(*statement);
   auto prepared = std::make_shared<PreparedStatement>(std::move(statement), std::move(plan));
+  prepared->has_provisional_types = session_.is_catalog_in_doubt();
   if (!name.empty()) {
     // Estimates the parse tree and the plan, which the limit on tokens bounds.
     const std::size_t text_bytes = prepared->statement->get_parsed().text.size();
@@ -219,6 +241,8 @@ void CommandProcessor::revalidate_statement(PreparedStatement& prepared) {
   const sql::StatementDescription& known = prepared.get_description();
   if (session_.get_plan(*prepared.statement)->get_description().parameter_types !=
       known.parameter_types) {
+    if (prepared.has_provisional_types)
+      throw Error(error_code::feature_not_supported, std::string(changed_result_type_message));
     prepared.statement = std::make_shared<sql::CachedStatement>(prepared.statement->get_parsed(),
                                                                 known.parameter_types);
   }
@@ -267,8 +291,7 @@ void CommandProcessor::describe_object(MessageReader reader) {
   reader.expect_end();
   if (object == portal_object) {
     const Portal& portal = get_portal(name);
-    write_row_description(deferred_output_, portal.get_description(),
-                          portal.result_formats);
+    write_row_description(deferred_output_, portal.get_description(), portal.result_formats);
     return;
   }
   if (object != statement_object) {
@@ -328,7 +351,7 @@ Task<> CommandProcessor::start_portal(Portal& portal, std::size_t row_limit) {
   const std::span<const Message> unread = stream_.get_batch().subspan(next_step_);
   if (statement.get_kind() == sql::StatementKind::copy) {
     // The data replaces the current batch, so no step remains.
-    if (statement.get_parsed().node->copy_stmt->is_from) next_step_ = SIZE_MAX;
+    if (statement.get_parsed().node->copy_stmt->is_from) next_step_ = copy_data_step;
     return execute_copy(statement.get_parsed(), unread);
   }
   portal.was_executed = true;
@@ -369,6 +392,8 @@ void CommandProcessor::write_portal_page(Portal& portal, ResultPage& page) {
 // Does nothing if the portal has been executed.
 Task<> CommandProcessor::open_portal_cursor(Portal& portal, std::string_view name) {
   if (portal.prepared->statement->get_kind() == sql::StatementKind::planned && !portal.has_result) {
+    if (session_.needs_catalog_check() && portal.prepared->statement->uses_catalog())
+      co_await check_catalog();
     revalidate_portal(portal);
     portal.cursor = co_await session_.open_cursor(portal.plan, portal.parameters, {});
     portal.was_executed = portal.has_result = true;
@@ -414,8 +439,8 @@ Task<> CommandProcessor::continue_portal(Portal& portal, std::string_view name,
 
 void CommandProcessor::write_portal_rows(const Portal& portal, sql::RowPage rows) {
   if (rows.empty()) return;
-  write_data_rows(stream_, std::move(rows), portal.get_description().columns,
-                  portal.result_formats, session_.get_settings());
+  write_data_rows(stream_, std::move(rows), portal.get_description().columns, portal.result_formats,
+                  session_.get_settings());
 }
 
 void CommandProcessor::end_portal_execution(const Portal& portal,

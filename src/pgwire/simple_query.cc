@@ -37,12 +37,22 @@ Task<> CommandProcessor::run_query() {
     sql::Row parameters;
     sql::CachedStatement* bound = nullptr;
     const std::size_t index = next_step_++;
+    session_.get_scheduler().begin_client_step();
+    const sql::CachedStatement& next =
+        query_.cached.empty() ? query_.original[index] : *query_.cached[index];
+    if (session_.needs_catalog_check() && next.uses_catalog()) co_await check_catalog();
     const auto step = [&] { bound = &bind_query_statement(index, parameters); };
     if (get_statement_bytes(index) <= max_unsliced_bytes) {
       step();
     } else {
+      const std::uint64_t catalog_version = session_.get_catalog()->get_version();
       Task<> sliced = session_.run_large_step(step);
       co_await sliced;
+      // The parameters must have the types of the plan that runs.
+      if (session_.get_catalog()->get_version() != catalog_version) {
+        parameters.clear();
+        step();
+      }
     }
     sql::CachedStatement& statement = *bound;
     begin_call(statement);

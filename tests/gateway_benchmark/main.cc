@@ -73,8 +73,9 @@ enum class Style { prepared, unnamed, simple, function };
 // Answers each operation with row_count=1 once is_stubbed is set.
 class Cluster final : public kv::TransactionService, public ServerEnvironment {
  public:
-  std::unique_ptr<kv::Transaction> begin_transaction(std::uint32_t retry_count) override {
-    return is_stubbed ? std::make_unique<Attempt>(*this) : sites.begin_transaction(retry_count);
+  std::unique_ptr<kv::Transaction> begin_transaction(std::uint32_t session_id) override {
+    return is_stubbed && session_id != 0 ? std::make_unique<Attempt>(*this)
+                                         : sites.begin_transaction(session_id);
   }
   void call_site(proto::SiteCall, std::function<void(Result<proto::TextTable>)>) override {}
   SiteId get_home_site() const override { return sites.get_home_site(); }
@@ -88,6 +89,7 @@ class Cluster final : public kv::TransactionService, public ServerEnvironment {
   void broadcast_cancel(CancelKey) override {}
 
   void answer_rounds() {
+    sites.run_until_idle();  // The checks of the catalog.
     for (auto& [round, on_result] : std::exchange(rounds_, {})) {
       commit_count += round.commit() ? 1 : 0;
       proto::RoundResult result;

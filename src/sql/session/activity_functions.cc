@@ -102,6 +102,7 @@ Task<Value> signal_session(Session& session, Row arguments) {
   request.set_kind(kind);
   request.set_process_id(process_id);
   request.set_start_time_us(target->start_time_us());
+  session.get_changes().mark_irreversible();
   if (is_listed) {
     session.get_engine().environment.survey_sessions(request, [](const kv::SessionSurvey&) {});
   } else {

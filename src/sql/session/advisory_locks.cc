@@ -1,5 +1,6 @@
 #include "sql/session/advisory_locks.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -159,15 +160,13 @@ Task<bool> AdvisoryLocks::acquire_lock(Session& session, Row key, Mode mode, boo
       .emplace_back(AdvisoryLease::run(lease, should_wait, engine.environment.get_time() + timeout))
       .start();
 
-  // If the statement is canceled, the end of its transaction releases the lock.
-  locks_.push_back({name, {mode.is_exclusive, true}, lease});
+  absl::Cleanup abandon_lease = [&lease] { lease->request_release(); };
   co_await session.get_scheduler().wait_for_event(answered);
   if (lease->is_valid()) {
-    locks_.back().mode = mode;
+    std::move(abandon_lease).Cancel();
+    locks_.push_back({name, mode, lease});
     co_return true;
   }
-  locks_.pop_back();
-  lease->request_release();
   if (!should_wait) co_return false;
   throw_error(error_code::deadlock_detected, "could not acquire the advisory lock within {} ms",
               to_milliseconds(timeout));
@@ -217,14 +216,16 @@ namespace {
 Value make_void_value() { return Value(std::string()); }
 
 AdvisoryLocks& get_locks_for_change(Session& session) {
-  session.get_scheduler().record_session_change();
+  session.get_changes().mark_irreversible();
   return session.get_transaction().get_advisory_locks();
 }
 
 Task<Value> call_lock(AdvisoryLocks::Mode mode, bool should_wait, Session& session, Row key) {
   if (std::ranges::any_of(key, &Value::is_null)) co_return Value();
-  const bool is_granted = co_await get_locks_for_change(session).acquire_lock(
-      session, std::move(key), mode, should_wait);
+  AdvisoryLocks& locks = session.get_transaction().get_advisory_locks();
+  const bool is_granted = co_await locks.acquire_lock(session, key, mode, should_wait);
+  if (is_granted)
+    session.get_changes().add_undo_action([&locks, key, mode] { locks.release_lock(key, mode); });
   co_return should_wait ? make_void_value() : Value(is_granted);
 }
 
@@ -238,14 +239,16 @@ Task<Value> call_unlock(AdvisoryLocks::Mode mode, Session& session, Row key) {
         Error(error_code::warning, fmt::format("you don't own a lock of type {}Lock",
                                                mode.is_exclusive ? "Exclusive" : "Share")));
   }
-  co_await locks.wait_for_releases();
+  Task<> release = session.get_scheduler().wait_for_task(locks.wait_for_releases());
+  co_await release;
   co_return Value(was_held);
 }
 
 Task<Value> call_unlock_all(Session& session, Row) {
   AdvisoryLocks& locks = get_locks_for_change(session);
   locks.release_locks(false);
-  co_await locks.wait_for_releases();
+  Task<> release = session.get_scheduler().wait_for_task(locks.wait_for_releases());
+  co_await release;
   co_return make_void_value();
 }
 

@@ -2,10 +2,66 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "sql/bind/privilege_collector.h"
 #include "sql/session/session.h"
 
 namespace interlock::sql {
+namespace {
+
+const RequiredPrivilege* find_missing_in(const Catalog& catalog, const std::string& current_role,
+                                         const PlanPrivileges& plan) {
+  const RolePrivileges current(catalog, current_role);
+  const auto missing =
+      std::ranges::find_if_not(plan.required, [&](const RequiredPrivilege& required) {
+        return required.role ? RolePrivileges(catalog, *required.role).has_privilege(required)
+                             : current.has_privilege(required);
+      });
+  return missing != plan.required.end() ? &*missing : nullptr;
+}
+
+// Returns what a privilege on `object` of `planned` gives access to in `catalog`, in a form that
+// can only be compared, or nullopt if `catalog` lacks the object.
+std::optional<std::string> find_definition(const Catalog& catalog, const Catalog& planned,
+                                           const OwnedObject& object) {
+  switch (object.kind) {
+    case ObjectKind::table: {
+      const auto original = planned.find_table(object.name);
+      const auto table = original ? catalog.find_table_by_id(original->id) : nullptr;
+      return table ? std::optional(std::to_string(table->version)) : std::nullopt;
+    }
+    case ObjectKind::view: {
+      const auto view = catalog.find_view(object.name);
+      return view ? std::optional(encode_view(*view)) : std::nullopt;
+    }
+    case ObjectKind::function:
+    case ObjectKind::procedure: {
+      const auto routine = catalog.find_routine(object.name);
+      return routine ? std::optional(encode_routine(*routine)) : std::nullopt;
+    }
+    default:
+      return "";
+  }
+}
+
+// The privileges of `current` say nothing about a definition that only `planned` has. So a plan
+// with a replaced definition needs its privileges in both. A dropped object has lost its grants,
+// and with them any REVOKE since `planned`, so only an administrator may use it.
+const RequiredPrivilege* find_outdated_privilege(const Catalog& planned, const Catalog& current,
+                                                 const std::string& current_role,
+                                                 const PlanPrivileges& plan) {
+  if (RolePrivileges(current, current_role).is_superuser()) return nullptr;
+  bool has_changed = false;
+  for (const RequiredPrivilege& required : plan.required) {
+    const auto definition = find_definition(current, planned, required.object);
+    if (!definition) return &required;
+    has_changed = has_changed || definition != find_definition(planned, planned, required.object);
+  }
+  return has_changed ? find_missing_in(planned, current_role, plan) : nullptr;
+}
+
+}  // namespace
 
 Error make_undefined_role_error(std::string_view role_name) {
   return {error_code::undefined_object, fmt::format("role \"{}\" does not exist", role_name)};
@@ -79,19 +135,18 @@ RolePrivileges Authorization::get_privileges() {
 
 const RequiredPrivilege* Authorization::find_missing_privilege(PlanPrivileges& plan) {
   const Identity& identity = get_identity();
-  if (plan.checked_version == identity.catalog_version &&
-      plan.checked_role == identity.current_role)
+  if (plan.checked_version != identity.catalog_version ||
+      plan.checked_role != identity.current_role) {
+    plan.missing = find_missing_in(*session_.get_catalog(), identity.current_role, plan);
+    plan.checked_version = identity.catalog_version;
+    plan.checked_role = identity.current_role;
+  }
+  const Catalog* pinned = session_.get_transaction().get_pinned_catalog();
+  if (plan.missing != nullptr || pinned == nullptr ||
+      pinned->get_version() == identity.catalog_version) {
     return plan.missing;
-  const Catalog& catalog = *session_.get_catalog();
-  const RolePrivileges current(catalog, identity.current_role);
-  const auto missing =
-      std::ranges::find_if_not(plan.required, [&](const RequiredPrivilege& required) {
-        return required.role ? RolePrivileges(catalog, *required.role).has_privilege(required)
-                             : current.has_privilege(required);
-      });
-  plan.checked_version = identity.catalog_version;
-  plan.checked_role = identity.current_role;
-  return plan.missing = missing != plan.required.end() ? &*missing : nullptr;
+  }
+  return find_outdated_privilege(*pinned, *session_.get_catalog(), identity.current_role, plan);
 }
 
 void Authorization::check_plan(const StatementDescription& description) {

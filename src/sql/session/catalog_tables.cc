@@ -5,9 +5,12 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
+#include "sql/catalog/keys.h"
 #include "sql/catalog/role_privileges.h"
+#include "sql/execute/raw_operations.h"
 #include "sql/parse/quoting.h"
 #include "sql/session/role_tables.h"
 #include "sql/session/session.h"
@@ -18,10 +21,28 @@
 namespace interlock::sql {
 namespace {
 
-// A statement sees every change that was committed before it first looked.
+// A statement has checked its catalog, which may only lack a change that is in doubt.
 Task<> refresh_once(Session& session) {
-  if (!session.get_transaction().get_catalog_snapshot())
+  TransactionState& transaction = session.get_transaction();
+  if (session.is_catalog_in_doubt() && !transaction.get_catalog_snapshot() &&
+      !transaction.get_read_catalog()) {
     co_await session.refresh_catalog(InDoubtChange::fail);
+  }
+}
+
+Task<Catalog> read_catalog_rows(SiteId site, RoundRunner& runner, proto::Operation operation) {
+  SiteOperations operations;
+  operations.push_back({site, std::move(operation)});
+  const OperationResults results =
+      co_await runner.run_operations(std::move(operations), Continuation::more_rounds);
+  co_return decode_catalog(results.front());
+}
+
+const std::shared_ptr<const Catalog>& get_visible_catalog(Session& session) {
+  TransactionState& transaction = session.get_transaction();
+  return transaction.get_read_catalog() && !transaction.get_catalog()
+             ? session.apply_search_path(transaction.get_read_catalog())
+             : session.get_planning_catalog();
 }
 
 // Sets the owners and the access control lists, which name roles as only a session can.
@@ -45,9 +66,9 @@ void add_access(Session& session, const VirtualTable& table, std::vector<Row>& r
       if (name.ends_with("owner")) {
         row[column] = Value(get_role_oid(catalog, get_access(catalog, *owned).owner));
       } else if (object == nullptr || object->kind != ObjectClass::index) {
-        row[column] = name == "attacl"
-                          ? format_grants(session, *owned, row[number_column].get_integer() - 1)
-                          : format_grants(session, *owned);
+        row[column] = name == "attacl" ? format_grants(session, catalog, *owned,
+                                                       row[number_column].get_integer() - 1)
+                                       : format_grants(session, catalog, *owned);
       }
     }
   }
@@ -105,8 +126,10 @@ std::vector<VirtualTableDefinition> define_catalog_tables() {
       {{"pg_settings", {{"name", TypeId::text}, {"setting", TypeId::text}}},
        "pg_catalog",
        read_settings}};
-  for (const SystemTable& table : get_system_tables())
+  for (const SystemTable& table : get_system_tables()) {
     tables.push_back({table, "pg_catalog", read_table});
+    tables.back().shows_catalog = true;
+  }
   for (const SystemView& view : get_system_views()) {
     tables.push_back({{.name = std::string(view.name), .query = view.query}, view.schema});
   }
@@ -128,6 +151,23 @@ std::span<const SessionFunctionDefinition> get_catalog_functions() {
   return functions;
 }
 
+Task<> read_transaction_catalog(Session& session, RoundRunner& runner) {
+  TransactionState& transaction = session.get_transaction();
+  if (transaction.get_catalog() || transaction.get_read_catalog()) co_return;
+  const SiteId site = session.get_engine().transactions.get_home_site();
+  Task<Catalog> read =
+      read_catalog_rows(site, runner, make_get_operation(make_catalog_version_key()));
+  const Catalog version_only = co_await read;
+  std::shared_ptr<const Catalog> catalog = session.get_engine().catalog_cache.get_catalog();
+  if (catalog->get_version() != version_only.get_version()) {
+    read = read_catalog_rows(site, runner, make_catalog_read_operation());
+    Catalog whole = co_await read;
+    catalog = std::make_shared<Catalog>(std::move(whole));
+  }
+  transaction.get_read_catalog() = std::move(catalog);
+  transaction.get_catalog_snapshot().reset();
+}
+
 const CatalogSnapshot& get_catalog_snapshot(Session& session) {
   constexpr std::size_t max_variant_count = 8;
   const auto make_snapshot = [&](std::shared_ptr<const Catalog> catalog) {
@@ -137,7 +177,7 @@ const CatalogSnapshot& get_catalog_snapshot(Session& session) {
   };
   std::shared_ptr<const CatalogSnapshot>& snapshot =
       session.get_transaction().get_catalog_snapshot();
-  if (!snapshot) snapshot = make_snapshot(session.get_catalog());
+  if (!snapshot) snapshot = make_snapshot(get_visible_catalog(session));
   const SearchPath& path = session.get_catalog()->get_search_path();
   if (snapshot->get_catalog().get_search_path() == path) return *snapshot;
 

@@ -17,4 +17,8 @@ std::span<const SessionFunctionDefinition> get_catalog_functions();
 // Returns the catalog as the running statement first saw it.
 const CatalogSnapshot& get_catalog_snapshot(Session& session);
 
+// Sets TransactionState::get_read_catalog() by a read in the transaction, through `runner`. So the
+// objects that pg_catalog lists and the rows that the transaction reads are of the same commits.
+Task<> read_transaction_catalog(Session& session, RoundRunner& runner);
+
 }  // namespace interlock::sql

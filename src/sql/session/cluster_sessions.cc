@@ -63,7 +63,7 @@ Task<std::vector<LockRow>> read_cluster_activity(Session& session, std::string_v
   const Future<kv::SessionSurvey> answer;
   session.get_engine().environment.survey_sessions({}, answer.get_resolver());
   std::vector<LockRow> locks = co_await call_for_locks(session, call_name);
-  kv::SessionSurvey survey = co_await answer;
+  kv::SessionSurvey survey = co_await session.get_scheduler().wait_for_event(answer);
   proto::SessionReport report = take_report(session, std::move(survey));
 
   auto activity = std::make_shared<ClusterActivity>();
@@ -92,7 +92,7 @@ std::uint32_t ClusterActivity::find_process_id(TransactionId id) const {
 Task<proto::SessionReport> survey_sessions(Session& session, proto::SessionRequest request) {
   const Future<kv::SessionSurvey> answer;
   session.get_engine().environment.survey_sessions(request, answer.get_resolver());
-  kv::SessionSurvey survey = co_await answer;
+  kv::SessionSurvey survey = co_await session.get_scheduler().wait_for_event(answer);
   co_return take_report(session, std::move(survey));
 }
 

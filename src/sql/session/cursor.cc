@@ -92,6 +92,7 @@ Task<> Cursor::run_to_end() {
 }
 
 Task<RowPage> Cursor::read_forward(std::uint64_t max_count) {
+  session_.get_scheduler().check_not_canceled();
   while (position_ >= get_known_row_count() && !is_complete_) co_await fetch_page();
   co_return read_buffered_rows(max_count);
 }

@@ -13,6 +13,7 @@
 #include "kv/session_survey.h"
 #include "kv/transaction_service.h"
 #include "sql/session/catalog_cache.h"
+#include "sql/session/catalog_check.h"
 #include "sql/session/row_count_cache.h"
 #include "sql/session/search_path.h"
 #include "sql/session/sequence_client.h"
@@ -46,6 +47,7 @@ struct Engine {
       : transactions(service),
         environment(engine_environment),
         catalog_cache(service),
+        catalog_checker(service, catalog_cache),
         row_count_cache(service),
         sequence_client(service, engine_environment) {}
 
@@ -59,6 +61,7 @@ struct Engine {
   std::string administrator_name;  // The bootstrap administrator, who is not in the catalog.
   TimerQueue timers;
   CatalogCache catalog_cache;
+  CatalogChecker catalog_checker;
   RowCountCache row_count_cache;
   SequenceClient sequence_client;
   StatementCache statement_cache;

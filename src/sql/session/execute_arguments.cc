@@ -36,6 +36,7 @@ Task<TypedValue> evaluate_expression(Session& session, const Node& node) {
   const std::shared_ptr<const Statement> plan = session.get_plan(*query);
   const StatementDescription& description = plan->get_description();
   refuse_if(!description.parameter_types.empty(), "a parameter in an argument of EXECUTE");
+  session.get_authorization().check_plan(description);
   RowPage rows;
   {
     // Most expressions end at once, and so need not end the round of the pending statements.

@@ -1,5 +1,6 @@
 #include "sql/session/merged_round.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
@@ -59,6 +60,26 @@ Result<OperationResults> MergedRound::take_results(Range range, proto::RoundResu
     results.push_back(std::move(*part.mutable_results(operation_index)));
   }
   return results;
+}
+
+void send_round(kv::Transaction& transaction, proto::Round round,
+                std::function<void(Result<proto::RoundResult>)> on_result) {
+  if (!round.is_schema_change() || !round.commit() || round.parts_size() < 2)
+    return transaction.run_round(std::move(round), std::move(on_result));
+  proto::Round commit_round;
+  commit_round.set_commit(true);
+  commit_round.set_record_outcome(round.record_outcome());
+  round.set_commit(false);
+  transaction.run_round(std::move(round), [&transaction, commit_round,
+                                           on_result = std::move(on_result)](
+                                              const Result<proto::RoundResult>& result) {
+    if (!result.has_value() || std::ranges::any_of(result->parts(), &proto::PartResult::has_error))
+      return on_result(result);
+    transaction.run_round(commit_round,
+                          [result, on_result](const Result<proto::RoundResult>& outcome) {
+                            on_result(outcome.has_value() ? result : outcome);
+                          });
+  });
 }
 
 }  // namespace interlock::sql

@@ -2,9 +2,11 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "base/error.h"
+#include "kv/transaction_service.h"
 #include "proto/operation.pb.h"
 #include "sql/plan/statement_context.h"
 
@@ -44,5 +46,10 @@ class MergedRound {
   bool is_paged_ = false;
   std::uint32_t write_statement_count_ = 0;
 };
+
+// As kv::Transaction::run_round(), but a schema change commits in a further round. Statements wait
+// for a prepared one (see CatalogChecker), so no site may prepare while another waits for a lock.
+void send_round(kv::Transaction& transaction, proto::Round round,
+                std::function<void(Result<proto::RoundResult>)> on_result);
 
 }  // namespace interlock::sql

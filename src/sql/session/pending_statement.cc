@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "sql/session/catalog_tables.h"
 #include "sql/session/session.h"
 #include "sql/session/session_functions.h"
 #include "sql/session/system_catalog.h"
@@ -141,7 +142,7 @@ ClusterVersion PendingStatement::get_cluster_version() const {
 }
 
 Task<> PendingStatement::sleep_for(Duration duration) {
-  return request_void_task(session_.get_scheduler().sleep_for(duration),
+  return request_void_task(session_.get_scheduler().sleep_for(duration, !is_whole_transaction_),
                            TaskOrder::after_earlier_statements);
 }
 
@@ -232,8 +233,8 @@ Task<> PendingStatement::drain_notices() {
   if (!session_.get_client().is_output_full()) co_return;
   const Future<bool> drained;
   session_.get_client().notify_when_drained([resolve = drained.get_resolver()] { resolve(true); });
-  Task<> request = request_void_task(session_.get_scheduler().wait_until_deadline(drained),
-                                     TaskOrder::before_next_round);
+  Task<bool> request =
+      request_task(session_.get_scheduler().wait_for_event(drained), TaskOrder::before_next_round);
   co_await request;
 }
 
@@ -252,9 +253,13 @@ Task<Value> PendingStatement::call_session_function(const SessionFunction& funct
 
 Task<std::vector<Row>> PendingStatement::read_virtual_table(const VirtualTable& table) {
   const auto& definition = static_cast<const VirtualTableDefinition&>(table);
+  // A schema change checks the catalog's version when it locks it.
+  if (definition.shows_catalog && get_description().effect != StatementEffect::schema_change)
+    co_await read_transaction_catalog(session_, *this);
   Task<std::vector<Row>> read = definition.read(session_, table);
   if (definition.scope) read = session_.run_in_scope(*definition.scope, std::move(read));
-  return request_task(std::move(read));
+  Task<std::vector<Row>> request = request_task(std::move(read));
+  co_return co_await request;
 }
 
 void PendingStatement::set_transaction_catalog(std::shared_ptr<const Catalog> catalog) {

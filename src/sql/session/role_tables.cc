@@ -160,9 +160,9 @@ std::string get_owner_name(Session& session, const OwnedObject& object) {
   return session.get_authorization().to_role_name(get_access(*session.get_catalog(), object).owner);
 }
 
-Value format_grants(Session& session, const OwnedObject& object,
+Value format_grants(Session& session, const Catalog& catalog, const OwnedObject& object,
                     std::optional<std::uint32_t> column) {
-  const Access& access = get_access(*session.get_catalog(), object);
+  const Access& access = get_access(catalog, object);
   // For a schema, NULL would mean that PUBLIC has no privilege.
   return object != identify_schema(public_schema) &&
                  access == make_initial_access(object, access.owner)

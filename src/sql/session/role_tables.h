@@ -20,7 +20,7 @@ std::shared_ptr<const User> find_role_by_oid(const Catalog& catalog, std::int64_
 std::string get_owner_name(Session& session, const OwnedObject& object);
 // Returns the grants as an array of PostgreSQL's aclitem texts, or NULL while they are the initial
 // ones.
-Value format_grants(Session& session, const OwnedObject& object,
+Value format_grants(Session& session, const Catalog& catalog, const OwnedObject& object,
                     std::optional<std::uint32_t> column = {});
 
 }  // namespace interlock::sql

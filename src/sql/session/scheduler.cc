@@ -49,7 +49,6 @@ bool has_negative_result(PendingStatement& statement) {
 
 void Scheduler::start_statement(std::shared_ptr<const Statement> statement, Row parameters,
                                 bool is_whole_transaction, Cursor* cursor) {
-  if (statements_.empty()) start_statement_timer();
   const bool is_write = statement->get_description().effect != StatementEffect::read;
   has_written_ = has_written_ || is_write;
   if (next_round_.is_paged() && (is_write || may_write(*statements_.back())))
@@ -60,11 +59,19 @@ void Scheduler::start_statement(std::shared_ptr<const Statement> statement, Row 
 }
 
 void Scheduler::resume_statement(std::unique_ptr<PendingStatement> statement) {
-  start_statement_timer();
   statements_.emplace_back(std::move(statement))->resume();
 }
 
-void Scheduler::start_statement_timer() {
+void Scheduler::end_client_steps() {
+  is_in_client_step_ = false;
+  statement_timer_ = {};
+  cancel_reason_.reset();
+}
+
+void Scheduler::begin_client_step() {
+  if (has_unfinished_statement()) return;
+  end_client_steps();
+  is_in_client_step_ = true;
   const Duration timeout = session_.get_settings().get_statement_timeout();
   if (timeout == 0s) return;
   statement_timer_ = session_.get_engine().start_timer(timeout, [this] {
@@ -128,6 +135,7 @@ Task<> Scheduler::validate_speculation() {
 Task<> Scheduler::commit(bool withholds_last_result) {
   while (!can_commit_with_round()) co_await serve_request(withholds_last_result);
   if (next_round_.is_empty()) deliver_results(withholds_last_result);
+  if (statements_.empty()) end_client_steps();  // A commit by itself is not interrupted.
   if (has_sent_round_ && next_round_.is_empty() && withholds_last_result &&
       !is_commit_observable() && !has_speculated_) {
     // Every result has been validated, so this round only releases locks, and cannot change them.
@@ -156,6 +164,7 @@ Task<> Scheduler::serve_request(bool withholds_last_result) {
   } else {
     deliver_results(withholds_last_result);
     if (!statements_.empty() && statements_.front()->get_state() == State::awaiting_task) {
+      session_.expire_catalog_check();
       co_await statements_.front()->run_requested_task();
     }
   }
@@ -221,7 +230,7 @@ void Scheduler::start_round(kv::Transaction& transaction, proto::Round round,
                             const Future<Result<proto::RoundResult>>& finished) {
   if (cancel_reason_) return finished.get_resolver()(*cancel_reason_);
   round.set_lock_timeout_us(session_.get_settings().get_lock_timeout().count());
-  transaction.run_round(std::move(round), finished.get_resolver());
+  send_round(transaction, std::move(round), finished.get_resolver());
 }
 
 Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round) {
@@ -239,6 +248,7 @@ Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round
   const bool survives_errors = round.has_savepoint();
   const bool is_commit = round.commit();
   has_sent_round_ = true;
+  session_.expire_catalog_check();
   kv::Transaction& transaction = get_attempt();
   Future<Result<proto::RoundResult>> finished;
   start_round(transaction, std::move(round), finished);
@@ -317,15 +327,14 @@ void Scheduler::deliver_results(bool withholds_last_result) {
     }
     try {
       if (!first.get_description().is_internal)
-        session_.get_client().deliver_result(first.get_description(), std::move(first.get_result()));
+        session_.get_client().deliver_result(first.get_description(),
+                                             std::move(first.get_result()));
     } catch (const Error& error) {
       report_failure(error);  // Otherwise the statement would be delivered again, without rows.
     }
     statements_.pop_front();
   }
   speculative_sites_ = 0;
-  statement_timer_ = {};
-  cancel_reason_.reset();
 }
 
 void Scheduler::report_failure(const Error& error) {
@@ -343,8 +352,7 @@ void Scheduler::discard_statements() {
   speculative_sites_ = 0;
   has_thrown_ = false;
   if (!next_round_.is_empty()) next_round_ = {};
-  statement_timer_ = {};
-  cancel_reason_.reset();
+  end_client_steps();
 }
 
 void Scheduler::abort() {
@@ -354,7 +362,6 @@ void Scheduler::abort() {
   has_sent_round_ = false;
   has_speculated_ = false;
   can_restart_ = true;
-  has_changed_session_ = false;
   is_id_revealed_ = false;
   has_attempt_ended_ = false;
   has_committed_ = false;
@@ -397,7 +404,7 @@ void Scheduler::roll_back_to_savepoint(std::uint64_t savepoint) {
 }
 
 void Scheduler::cancel(Error reason) {
-  if (statements_.empty() || cancel_reason_ || has_committed_) return;
+  if ((statements_.empty() && !is_in_client_step_) || cancel_reason_ || has_committed_) return;
   cancel_reason_ = std::move(reason);
   if (const auto interrupt = std::exchange(interrupt_wait_, nullptr)) interrupt();
 }
@@ -456,11 +463,11 @@ Task<AutonomousResults> Scheduler::run_autonomous_transactions(std::vector<SiteO
   throw *cancellation;
 }
 
-Task<> Scheduler::sleep_for(Duration duration) {
+Task<> Scheduler::sleep_for(Duration duration, bool has_deadline) {
   const Future<bool> woken;
   const auto timer = session_.get_engine().start_timer(
       duration, [resolve = woken.get_resolver()] { resolve(true); });
-  co_await wait_for_event(woken);
+  co_await wait_for_event(woken, has_deadline);
 }
 
 // Its caller is the first pending statement.
@@ -470,7 +477,7 @@ Task<> Scheduler::deliver_page(RowPage page) {
   client.deliver_page(statements_.front()->get_description(), std::move(page));
   const Future<bool> drained;
   client.notify_when_drained([resolve = drained.get_resolver()] { resolve(true); });
-  co_await wait_until_deadline(drained);
+  co_await wait_for_event(drained);
 }
 
 Task<> Scheduler::run_on_worker(std::function<void()> slice) {
@@ -479,24 +486,28 @@ Task<> Scheduler::run_on_worker(std::function<void()> slice) {
     session_.get_engine().environment.run_on_worker(
         std::move(slice), [resolve = finished.get_resolver()] { resolve(true); });
   }
-  co_await wait_until_deadline(finished);
+  co_await wait_for_event(finished);
 }
 
-Task<> Scheduler::wait_until_deadline(const Future<bool>& event) {
-  Engine& engine = session_.get_engine();
-  const auto expire = [this] { cancel(make_deadline_error()); };
-  if (engine.environment.get_time() >= get_deadline()) expire();
-  const auto timer = engine.timers.start_timer(get_deadline(), expire);
-  co_await wait_for_event(event);
+void Scheduler::check_not_canceled() const {
+  if (cancel_reason_) throw Error(*cancel_reason_);
 }
 
-Task<> Scheduler::wait_for_event(const Future<bool>& event) {
-  if (!cancel_reason_) {
-    interrupt_wait_ = [resolve = event.get_resolver()] { resolve(true); };
-    co_await event;
-    interrupt_wait_ = nullptr;
-  }
-  if (cancel_reason_) throw *cancel_reason_;
+void Scheduler::check_deadline() {
+  if (session_.get_engine().environment.get_time() >= get_deadline()) cancel(make_deadline_error());
+}
+
+void Scheduler::begin_wait(std::coroutine_handle<> waiter, bool has_deadline) {
+  interrupt_wait_ = [waiter] { waiter.resume(); };
+  if (!has_deadline) return;
+  deadline_timer_ = session_.get_engine().timers.start_timer(
+      get_deadline(), [this] { cancel(make_deadline_error()); });
+}
+
+void Scheduler::end_wait() {
+  interrupt_wait_ = nullptr;
+  deadline_timer_ = {};
+  check_not_canceled();
 }
 
 }  // namespace interlock::sql

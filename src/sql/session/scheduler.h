@@ -1,5 +1,6 @@
 #pragma once
 
+#include <coroutine>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -70,9 +71,6 @@ class Scheduler {
   // The client has received something that may rest on speculative results, such as a function's
   // notice.
   void forbid_restart() { can_restart_ = can_restart_ && !has_speculated_; }
-  // A function has changed a setting or an advisory lock, which a repetition would change again.
-  void record_session_change() { has_changed_session_ = true; }
-  bool has_changed_session() const { return has_changed_session_; }
   // Returns 0 unless the attempt holds locks or has been given an id.
   TransactionId get_transaction_id() const {
     return transaction_ ? transaction_->get_id() : TransactionId{};
@@ -102,21 +100,62 @@ class Scheduler {
   // Ends the attempt if the error rules that out.
   void suspend_attempt(const Error& error);
 
-  // Makes the pending statements fail with `reason`, unless they commit first.
+  // From here until end_client_steps(), a cancel applies even while no statement is pending.
+  // statement_timeout starts again, unless the step may share a round with an earlier one.
+  void begin_client_step();
+  void end_client_steps();
+  // Makes the next wait or round fail with `reason`, unless the statements commit first.
   void cancel(Error reason);
+  // Throws the reason of a cancel(). For a loop that may never wait.
+  void check_not_canceled() const;
+
+  // Every wait of a statement, but that for a round, goes through these. They throw Error at once
+  // after a cancel(), at statement_timeout and, if `has_deadline`, at get_deadline(). `task` is
+  // then destroyed, so it must not cancel its own session.
+  template <typename T>
+  Task<T> wait_for_task(Task<T> task, bool has_deadline = true) {
+    if (has_deadline) check_deadline();
+    check_not_canceled();
+    InterruptibleWait<T> wait{*this, task, has_deadline};
+    co_await wait;
+    end_wait();
+    co_return task.take_result();
+  }
+  template <typename T>
+  Task<T> wait_for_event(const Future<T>& event, bool has_deadline = true) {
+    return wait_for_task(await_future(event), has_deadline);
+  }
 
   // These are for the tasks of PendingStatement::request_task().
   Task<TransactionId> reveal_transaction_id();
   Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations> rounds);
-  // Throws Error at once if the statement is canceled.
-  Task<> wait_for_event(const Future<bool>& event);
-  Task<> wait_until_deadline(const Future<bool>& event);  // Also at the deadline.
-  Task<> sleep_for(Duration duration);
+  Task<> sleep_for(Duration duration, bool has_deadline = true);
   Task<> deliver_page(RowPage page);
   Task<> run_on_worker(std::function<void()> slice);
 
  private:
-  void start_statement_timer();
+  template <typename T>
+  struct InterruptibleWait {
+    bool await_ready() { return task.await_ready(); }
+    void await_suspend(std::coroutine_handle<> waiter) {
+      task.await_suspend(waiter);
+      scheduler.begin_wait(waiter, has_deadline);
+    }
+    void await_resume() const {}
+
+    Scheduler& scheduler;
+    Task<T>& task;
+    bool has_deadline;
+  };
+
+  template <typename T>
+  static Task<T> await_future(const Future<T>& future) {
+    co_return co_await future;
+  }
+
+  void check_deadline();
+  void begin_wait(std::coroutine_handle<> waiter, bool has_deadline);
+  void end_wait();
   bool is_commit_observable() const { return has_written_ || is_id_revealed_; }
   bool can_commit_with_round() const;
   bool has_unfinished_statement() const;
@@ -143,7 +182,6 @@ class Scheduler {
   // Bit N is set if the pending statements have results of site N that no lock protects.
   std::uint64_t speculative_sites_ = 0;
   bool can_restart_ = true;
-  bool has_changed_session_ = false;
   bool is_id_revealed_ = false;
   bool has_thrown_ = false;
   bool has_committed_ = false;
@@ -160,7 +198,9 @@ class Scheduler {
 
   std::optional<Error> cancel_reason_;
   std::function<void()> interrupt_wait_;
+  bool is_in_client_step_ = false;
   TimerQueue::Timer statement_timer_;
+  TimerQueue::Timer deadline_timer_;  // Of the current wait.
 };
 
 }  // namespace interlock::sql

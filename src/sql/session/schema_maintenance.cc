@@ -138,7 +138,7 @@ Task<RoundResults> SchemaMaintenance::run_transactions(std::vector<SiteOperation
     proto::Round round = attempt.merged.take_round();
     round.set_commit(true);
     attempt.transaction = transactions_.begin_transaction(/*session_id=*/0);
-    attempt.transaction->run_round(std::move(round), attempt.finished.get_resolver());
+    send_round(*attempt.transaction, std::move(round), attempt.finished.get_resolver());
   }
   RoundResults results;
   for (Attempt& attempt : attempts) {

@@ -187,6 +187,7 @@ Task<Value> set_value(Session& session, const Sequence& sequence, const Row& arg
     return command;
   };
   co_await run_at_all_counters(session, sequence, true, make_command);
+  session.get_changes().mark_irreversible();
   if (is_called) session.get_sequence_history().values[sequence.id] = value;
   co_return Value(value);
 }

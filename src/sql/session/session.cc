@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "sql/bind/privilege_collector.h"
@@ -21,16 +22,13 @@ namespace {
 
 constexpr int max_repeat_count = 5;
 constexpr kv::Work max_planning_work = 5s;
-
-// True if an error that the gateway raised may be due to an old catalog.
-bool may_depend_on_catalog(const Error& error) {
-  const std::string_view error_class = std::string_view(error.code).substr(0, 2);
-  return error_class == "42" || error_class == "22" || error_class == "23" || error_class == "0A";
-}
+constexpr Duration catalog_check_timeout = 4s;
 
 bool is_unknown_name(const Error& error) {
   return error.code == error_code::undefined_table || error.code == error_code::undefined_column ||
-         error.code == error_code::undefined_function;
+         error.code == error_code::undefined_function ||
+         error.code == error_code::undefined_object ||
+         error.code == error_code::invalid_schema_name;
 }
 
 }  // namespace
@@ -66,10 +64,46 @@ void Session::check_not_failed(const CachedStatement& statement) const {
   }
 }
 
+bool Session::needs_catalog_check() const {
+  // After a schema change the transaction holds the catalog's lock, so its copy is current.
+  return !is_catalog_checked_ && !transaction_.get_catalog() &&
+         transaction_.get_status() != TransactionStatus::failed &&
+         (!transaction_.get_pinned_catalog() || scheduler_.can_restart());
+}
+
+Task<> Session::check_catalog() {
+  const Future<CatalogLoad> checked;
+  engine_.catalog_checker.request_check(checked.get_resolver());
+  const auto timer = engine_.start_timer(catalog_check_timeout, [resolve = checked.get_resolver()] {
+    resolve({Error(error_code::serialization_failure,
+                   fmt::format("could not read the catalog at the home site within {} ms",
+                               to_milliseconds(catalog_check_timeout)))});
+  });
+  CatalogLoad check = co_await scheduler_.wait_for_event(checked, has_deadline());
+  if (!check.is_usable) throw Error(*check.error);
+  in_doubt_error_ = check.error ? std::make_unique<Error>(std::move(*check.error)) : nullptr;
+  if (in_doubt_error_) {
+    SearchPath schemas = parse_identifier_list(settings_.get_search_path()).value_or(SearchPath());
+    std::ranges::replace(schemas, std::string("$user"), authorization_.get_current_role_name());
+    Task<std::optional<Error>> search = scheduler_.wait_for_task(
+        find_in_doubt_name(engine_.transactions, get_catalog(), std::move(schemas)),
+        has_deadline());
+    const std::optional<Error> error = co_await search;
+    if (error) throw Error(*error);
+  }
+  is_catalog_checked_ = true;
+}
+
+const std::shared_ptr<const Catalog>& Session::get_planning_catalog() {
+  if (transaction_.get_catalog()) return get_catalog();
+  return apply_search_path(transaction_.pin_catalog(engine_.catalog_cache.get_catalog()));
+}
+
 const std::shared_ptr<const Statement>& Session::get_plan(CachedStatement& statement) {
   check_not_failed(statement);
-  const std::shared_ptr<const Catalog>& catalog = transaction_.pin_catalog(get_catalog());
-  if (!batch_catalog_) batch_catalog_ = catalog;
+  // Only a checked catalog may be pinned.
+  const std::shared_ptr<const Catalog>& catalog =
+      statement.uses_catalog() ? get_planning_catalog() : get_catalog();
   std::optional<ScopedWorkLimit> limit;
   if (!is_in_large_step_)
     limit.emplace(max_planning_work, environment_, engine_.environment.get_query_resources());
@@ -87,7 +121,7 @@ const std::shared_ptr<const Statement>& Session::get_plan(CachedStatement& state
 Task<> Session::run_large_step(std::function<void()> step) {
   is_in_large_step_ = true;
   const absl::Cleanup end_step = [this] { is_in_large_step_ = false; };
-  Task<> task = run_sliced_step(engine_, std::move(step));
+  Task<> task = scheduler_.wait_for_task(run_sliced_step(engine_, std::move(step)), has_deadline());
   co_await task;
 }
 
@@ -199,7 +233,7 @@ Task<> Session::finish_batch() {
 void Session::end_batch() {
   row_limit_ = 0;
   is_single_query_ = false;
-  batch_catalog_.reset();
+  in_doubt_error_.reset();
   repeat_count_ = 0;
 }
 
@@ -212,14 +246,22 @@ Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat
       error = earlier_error;
     }
   }
-  const bool should_repeat = co_await reload_after_failure(error);
-  if (should_repeat && can_repeat && ++repeat_count_ <= max_repeat_count) {
+  // The statement may succeed with the catalog of its next check, or with newer rows.
+  const bool is_stale = error.code == error_code::stale_catalog;
+  const bool should_repeat =
+      scheduler_.can_restart() &&
+      (is_stale || (error.is_retryable() && scheduler_.has_failed_validation()));
+  if (is_stale || should_repeat) transaction_.restart_attempt();
+  expire_catalog_check();
+  if (should_repeat && can_repeat && ++repeat_count_ <= max_repeat_count &&
+      changes_.undo_changes(settings_)) {
     // The repeated statement must not count twice: it may have to be the whole transaction.
     if (transaction_.is_first_implicit_statement() && !scheduler_.has_sent_round()) {
       transaction_.reset_statement_count();
     }
     co_return std::nullopt;
   }
+  if (in_doubt_error_ && is_unknown_name(error)) error = *in_doubt_error_;
   if (error.code == error_code::stale_catalog) {
     error.code = error_code::serialization_failure;
     if (error.hint.empty())
@@ -230,52 +272,30 @@ Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat
   co_return error;
 }
 
-// Returns true if the failed statement may succeed with the reloaded catalog, or with newer rows.
-Task<bool> Session::reload_after_failure(Error& error) {
-  if (error.is_retryable() && scheduler_.has_failed_validation() && scheduler_.can_restart() &&
-      !scheduler_.has_changed_session()) {
-    batch_catalog_.reset();
-    transaction_.restart_attempt();
-    co_return true;
-  }
-  const bool is_stale = error.code == error_code::stale_catalog;
-  const bool is_repeatable = is_stale ? scheduler_.can_restart()
-                                      : batch_catalog_ && !transaction_.get_catalog() &&
-                                            scheduler_.is_failure_local() &&
-                                            may_depend_on_catalog(error) &&
-                                            transaction_.get_status() != TransactionStatus::failed;
-  const std::shared_ptr<const Catalog> planned_catalog = std::exchange(batch_catalog_, nullptr);
-  if (is_stale) {
-    transaction_.restart_attempt();
-  } else if (is_repeatable) {
-    scheduler_.discard_statements();
-    scheduler_.start_deadline();
-    transaction_.unpin_catalog();
-  } else {
-    co_return false;
-  }
-  const CatalogLoad load = co_await reload_catalog(engine_);
-  if (load.error && (is_stale || is_unknown_name(error))) error = *load.error;
-  const bool has_new_catalog = (is_stale && !load.error) || get_catalog() != planned_catalog;
-  co_return (is_repeatable && load.is_usable && has_new_catalog);
-}
-
 void Session::cancel_statement() {
   scheduler_.cancel(Error(error_code::query_canceled, "canceling statement due to user request"));
 }
 
 const std::shared_ptr<const Catalog>& Session::get_catalog() const {
-  const std::shared_ptr<const Catalog>& source =
-      transaction_.get_catalog() ? transaction_.get_catalog() : engine_.catalog_cache.get_catalog();
+  return apply_search_path(transaction_.get_catalog() ? transaction_.get_catalog()
+                                                      : engine_.catalog_cache.get_catalog());
+}
+
+const std::shared_ptr<const Catalog>& Session::apply_search_path(
+    const std::shared_ptr<const Catalog>& source) const {
   const std::string& setting = settings_.get_search_path();
   if (source->get_schemas().empty() && setting == default_search_path &&
       is_default_search_path(source->get_search_path()))
-    return source;
+    return source;  // NOLINT(bugprone-return-const-ref-from-parameter)
   const std::optional<std::string>& definer_role = routine_scope_->role;
   const std::string& role_name = !definer_role                     ? settings_.get_role_name()
                                  : *definer_role == bootstrap_role ? engine_.administrator_name
                                                                    : *definer_role;
-  ResolvedCatalog& resolved = routine_scope_ == &empty_scope ? resolved_ : resolved_in_routine_;
+  const bool is_current =
+      source == transaction_.get_catalog() || source == engine_.catalog_cache.get_catalog();
+  ResolvedCatalog& resolved = routine_scope_ != &empty_scope ? resolved_in_routine_
+                              : is_current                   ? resolved_
+                                                             : resolved_snapshot_;
   if (resolved.source != source || resolved.setting != setting || resolved.role_name != role_name) {
     resolved = {source, setting, role_name,
                 engine_.search_path_cache.apply_search_path(
@@ -292,10 +312,11 @@ void Session::set_routine_scope(const RoutineScope& scope) {
 Task<> Session::refresh_catalog(InDoubtChange in_doubt_change) {
   // After a schema change the transaction holds the catalog's lock, so its copy is current.
   if (transaction_.get_catalog()) co_return;
-  const CatalogLoad load = co_await reload_catalog(engine_);
+  Task<CatalogLoad> reload =
+      scheduler_.wait_for_task(reload_catalog(engine_), scheduler_.has_pending_statements());
+  const CatalogLoad load = co_await reload;
   const bool is_sufficient = load.is_usable && in_doubt_change == InDoubtChange::ignore;
   if (load.error && !is_sufficient) throw Error(*load.error);
-  if (batch_catalog_ && !scheduler_.has_pending_statements()) batch_catalog_ = get_catalog();
 }
 
 Task<> Session::refresh_catalog_once() {

@@ -18,6 +18,7 @@
 #include "sql/session/scheduler.h"
 #include "sql/session/sequence_functions.h"
 #include "sql/session/session_activity.h"
+#include "sql/session/session_changes.h"
 #include "sql/session/settings.h"
 #include "sql/session/statement_cache.h"
 #include "sql/session/transaction_state.h"
@@ -77,6 +78,17 @@ class Session {
   void begin_statement();
   // Throws Error (25P02) if the transaction has failed and `statement` does not end it.
   void check_not_failed(const CachedStatement& statement) const;
+  // A statement that uses_catalog() may be planned, described or executed only while this is false.
+  bool needs_catalog_check() const;
+  // Makes the catalog include every schema change that was acknowledged before this call. Throws
+  // Error.
+  Task<> check_catalog();
+  // Call it for each batch, and for each wait whose end may tell the client of a schema change.
+  void expire_catalog_check() { is_catalog_checked_ = false; }
+  // True if the last check met a change that is in doubt, which the catalog may lack.
+  bool is_catalog_in_doubt() const { return in_doubt_error_ != nullptr; }
+  // As get_catalog(), but a long read keeps its definitions. See TransactionState::pin_catalog().
+  const std::shared_ptr<const Catalog>& get_planning_catalog();
   // Throws Error, including 25P02 in a failed transaction.
   const std::shared_ptr<const Statement>& get_plan(CachedStatement& statement);
 
@@ -87,7 +99,7 @@ class Session {
   // Executes any statement but an empty one, COPY or a client command. `ends_batch` is true if
   // finish_batch() is the next call. `statement` outlives the task.
   Task<> execute_statement(CachedStatement& statement, Row parameters, bool ends_batch);
-  // Executes a plan that the client prepared against get_catalog().
+  // Executes a plan that the client prepared against get_planning_catalog().
   Task<> execute_plan(std::shared_ptr<const Statement> plan, Row parameters,
                       Cursor* cursor = nullptr);
   // As execute_plan() and flush_results(), but the result goes to the returned cursor.
@@ -128,6 +140,9 @@ class Session {
 
   // Has the search path of get_routine_scope(), or else the session's.
   const std::shared_ptr<const Catalog>& get_catalog() const;
+  // Returns `source` with the search path of get_catalog(), until the next call of either.
+  const std::shared_ptr<const Catalog>& apply_search_path(
+      const std::shared_ptr<const Catalog>& source) const;
   // Makes get_catalog() include every schema change committed before this call. Throws Error.
   Task<> refresh_catalog(InDoubtChange in_doubt_change);
   // As refresh_catalog(), but only once in a statement. For a function that many rows call.
@@ -158,6 +173,8 @@ class Session {
   }
   Authorization& get_authorization() { return authorization_; }
   SessionActivity& get_activity() { return activity_; }
+  // The client clears it once it will not repeat the statements so far.
+  SessionChanges& get_changes() { return changes_; }
   StatementMemo& get_statement_memo() { return statement_memo_; }
   std::uint32_t get_process_id() const { return process_id_; }
 
@@ -167,7 +184,8 @@ class Session {
   void set_routine_scope(const RoutineScope& scope);
   Task<> complete_cursors(bool only_holdable);
   Task<> execute_schema_change(const ParsedStatement& parsed, bool ends_batch);
-  Task<bool> reload_after_failure(Error& error);
+  // A client that has only prepared statements has no transaction yet.
+  bool has_deadline() const { return transaction_.is_open(); }
   void end_batch();
 
   // Defined in transaction_control.cc.
@@ -193,8 +211,9 @@ class Session {
   bool is_single_query_ = false;
   bool is_in_large_step_ = false;
   std::size_t row_limit_ = 0;
-  // The oldest catalog with which this batch has planned a statement.
-  std::shared_ptr<const Catalog> batch_catalog_;
+  bool is_catalog_checked_ = false;
+  std::unique_ptr<Error> in_doubt_error_;  // Of this batch's last check.
+  SessionChanges changes_;
   int repeat_count_ = 0;  // Of this batch.
   // The last result of get_catalog(), and what it was derived from.
   struct ResolvedCatalog {
@@ -205,6 +224,7 @@ class Session {
   };
   mutable ResolvedCatalog resolved_;
   mutable ResolvedCatalog resolved_in_routine_;
+  mutable ResolvedCatalog resolved_snapshot_;  // For an older catalog that the transaction reads.
   const RoutineScope* routine_scope_ = &empty_scope;
   // After an error its statement may be pending, although open_cursor() has ended.
   std::shared_ptr<Cursor> opening_cursor_;

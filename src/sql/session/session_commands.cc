@@ -202,8 +202,6 @@ Task<> execute_command(Session& session, const PgQuery__Node& node,
       session.get_client().close_portal(node.close_portal_stmt->portalname);
       break;
     case PG_QUERY__NODE__NODE_CONSTRAINTS_SET_STMT:
-      if (node.constraints_set_stmt->n_constraints != 0)
-        co_await session.refresh_catalog(InDoubtChange::ignore);
       set_constraint_modes(session, *node.constraints_set_stmt);
       co_await session.run_deferred_checks(false);
       break;

@@ -67,7 +67,7 @@ Task<Value> set_setting(Session& session, Row arguments) {
     throw_error(error_code::insufficient_privilege,
                 "cannot set parameter \"{}\" within security-definer function", name);
   }
-  session.get_scheduler().record_session_change();
+  session.get_changes().save_settings(session.get_settings());
   session.get_settings().set_value(name, value, arguments[2].is_true());
   if (Settings::is_identity(name)) co_await session.get_authorization().check_identity();
   co_return Value(session.get_settings().get_value(name));
@@ -146,6 +146,7 @@ Task<Value> run_site_call(Session& session, Row arguments) {
   for (const Value& argument : std::span(arguments).subspan(2)) {
     if (!argument.is_null()) call.add_arguments(argument.get_string());
   }
+  session.get_changes().mark_irreversible();
   const proto::TextTable table = co_await call_site(session, std::move(call));
   co_return get_first_value(table);
 }
@@ -160,6 +161,7 @@ Task<Value> drop_log_reader(Session& session, Row arguments) {
   proto::SiteCall call;
   call.set_name(std::string(kv::site_call::drop_log_reader));
   call.add_arguments(std::to_string(arguments[0].get_integer()));
+  session.get_changes().mark_irreversible();
   const std::vector<proto::TextTable> tables = co_await call_all_sites(session, std::move(call));
   for (const proto::TextTable& table : tables) site_count += table.rows(0).values(0) == "1" ? 1 : 0;
   co_return Value(site_count);

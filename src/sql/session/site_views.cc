@@ -58,7 +58,7 @@ Task<> hide_keys(Session& session, const VirtualTable& view, std::vector<Row>& r
 Task<proto::TextTable> call_site(Session& session, proto::SiteCall call) {
   Future<Result<proto::TextTable>> answer;
   session.get_engine().transactions.call_site(std::move(call), answer.get_resolver());
-  Result<proto::TextTable> result = co_await answer;
+  Result<proto::TextTable> result = co_await session.get_scheduler().wait_for_event(answer);
   if (!result.has_value()) throw result.error();
   co_return std::move(*result);
 }
@@ -72,7 +72,8 @@ Task<std::vector<proto::TextTable>> call_all_sites(Session& session, proto::Site
   }
   std::vector<proto::TextTable> tables;
   for (SiteId site = 1; site <= answers.size(); ++site) {
-    Result<proto::TextTable> result = co_await answers[site - 1];
+    Result<proto::TextTable> result =
+        co_await session.get_scheduler().wait_for_event(answers[site - 1]);
     if (result.has_value()) {
       tables.push_back(std::move(*result));
     } else {

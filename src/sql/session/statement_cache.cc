@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "sql/ddl/schema_block.h"
 #include "sql/logical/logical_plan.h"
+#include "sql/session/catalog_check.h"
 #include "sql/session/session_commands.h"
 #include "sql/session/system_catalog.h"
 #include "sql/types/utf8.h"
@@ -59,6 +60,22 @@ StatementKind classify_statement(const PgQuery__Node* node) {
   }
 }
 
+bool needs_current_catalog(StatementKind kind, const ParsedStatement& parsed) {
+  switch (kind) {
+    case StatementKind::planned:
+      return may_use_catalog(parsed);
+    case StatementKind::copy:
+      return true;
+    case StatementKind::client_command:
+      return parsed.node->node_case != PG_QUERY__NODE__NODE_FETCH_STMT;
+    case StatementKind::session_command:
+      return parsed.node->node_case == PG_QUERY__NODE__NODE_VACUUM_STMT ||
+             parsed.node->node_case == PG_QUERY__NODE__NODE_CONSTRAINTS_SET_STMT;
+    default:
+      return false;
+  }
+}
+
 }  // namespace
 
 std::shared_ptr<const Statement> make_description_only(StatementDescription description) {
@@ -68,7 +85,8 @@ std::shared_ptr<const Statement> make_description_only(StatementDescription desc
 CachedStatement::CachedStatement(ParsedStatement parsed, std::span<const Type> declared_types)
     : parsed_(std::move(parsed)),
       declared_types_(declared_types.begin(), declared_types.end()),
-      kind_(classify_statement(parsed_.node)) {}
+      kind_(classify_statement(parsed_.node)),
+      uses_catalog_(needs_current_catalog(kind_, parsed_)) {}
 
 bool CachedStatement::is_transaction_exit() const {
   if (kind_ != StatementKind::transaction_control) return false;

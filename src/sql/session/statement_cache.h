@@ -38,6 +38,8 @@ class CachedStatement {
 
   const ParsedStatement& get_parsed() const { return parsed_; }
   StatementKind get_kind() const { return kind_; }
+  // True if it needs Session::check_catalog(). A schema change loads the catalog itself.
+  bool uses_catalog() const { return uses_catalog_; }
   // True for the statements that a failed transaction accepts: COMMIT, ROLLBACK and ROLLBACK TO.
   bool is_transaction_exit() const;
 
@@ -58,6 +60,7 @@ class CachedStatement {
   ParsedStatement parsed_;
   std::vector<Type> declared_types_;
   StatementKind kind_ = StatementKind::empty;
+  bool uses_catalog_ = false;
   std::shared_ptr<const Statement> plan_;
   // By role and catalog version.
   std::map<std::pair<std::string, std::uint64_t>, std::shared_ptr<const Statement>> role_plans_;

@@ -19,6 +19,7 @@ struct VirtualTableDefinition : VirtualTable {
   std::string_view schema;
   Task<std::vector<Row>> (*read)(Session& session, const VirtualTable& table) = nullptr;
   std::optional<RoutineScope> scope;  // See SystemObjects::bind_scope().
+  bool shows_catalog = false;         // So read_transaction_catalog() precedes `read`.
 };
 
 // Returns `catalog` with the session layer's functions and tables.

@@ -33,6 +33,7 @@ void TransactionState::fail(const Error& error) {
     return end_transaction(false);
   }
   status_ = TransactionStatus::failed;
+  read_catalog_.reset();
   if (savepoints_.empty()) {
     scheduler_.abort();
     catalog_.reset();
@@ -47,6 +48,7 @@ void TransactionState::fail(const Error& error) {
 
 void TransactionState::restart_attempt() {
   scheduler_.restart();
+  read_catalog_.reset();
   catalog_.reset();
   for (Savepoint& savepoint : savepoints_) savepoint.catalog.reset();
 }
@@ -64,7 +66,8 @@ void TransactionState::end_transaction(bool is_committed) {
   advisory_locks_.release_locks(true);
   catalog_snapshot_.reset();
   catalog_.reset();
-  unpin_catalog();
+  pinned_catalog_.reset();
+  read_catalog_.reset();
 }
 
 const std::shared_ptr<const Catalog>& TransactionState::pin_catalog(
@@ -72,8 +75,11 @@ const std::shared_ptr<const Catalog>& TransactionState::pin_catalog(
   const TransactionModes modes = settings_.get_transaction_modes();
   const bool may_run_long =
       modes.is_deferrable || settings_.get_transaction_timeout() > kv::transaction_timeout;
-  // NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): `current` belongs to the engine.
-  if (!may_run_long || catalog_) return current;
+  if (!may_run_long) {
+    pinned_catalog_.reset();
+    // NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): `current` belongs to the engine.
+    return current;
+  }
   if (!pinned_catalog_ || scheduler_.can_restart()) pinned_catalog_ = current;
   return pinned_catalog_;
 }

@@ -91,7 +91,10 @@ class TransactionState {
   // Returns the catalog to plan with. A long read keeps the one of its first result, because its
   // snapshot has no later definition of a table.
   const std::shared_ptr<const Catalog>& pin_catalog(const std::shared_ptr<const Catalog>& current);
-  void unpin_catalog() { pinned_catalog_.reset(); }
+  // Returns null unless plans use another catalog than the current one, or may come to.
+  const Catalog* get_pinned_catalog() const { return catalog_ ? nullptr : pinned_catalog_.get(); }
+  // The catalog that the attempt has read like a table's rows, for pg_catalog. Null until then.
+  std::shared_ptr<const Catalog>& get_read_catalog() { return read_catalog_; }
   // A schema change that was planned with `catalog` is about to lock it.
   void begin_schema_change(const std::shared_ptr<const Catalog>& catalog);
 
@@ -128,6 +131,7 @@ class TransactionState {
   AdvisoryLocks advisory_locks_;
   std::shared_ptr<const CatalogSnapshot> catalog_snapshot_;
   std::shared_ptr<const Catalog> pinned_catalog_;
+  std::shared_ptr<const Catalog> read_catalog_;
   std::shared_ptr<const Catalog> catalog_;
 };
 

@@ -120,6 +120,7 @@ TEST_F(ConnectionTest, LargeResultIsFormattedAsItIsReadAndPrecedesShutdown) {
   client.is_reading = false;
   client.connection->receive_bytes(encode_query("SELECT * FROM generate_series(1, 200000)") +
                                    update);
+  transactions.run_until_idle();
   client.connection->shut_down();
   int drain_count = 0;
   for (; !client.is_closed; ++drain_count) {

@@ -10,14 +10,15 @@ namespace interlock::pgwire {
 
 class FakeTransactions::Attempt final : public kv::Transaction {
  public:
-  explicit Attempt(FakeTransactions& service) : service_(service) {
+  Attempt(FakeTransactions& service, std::uint32_t session_id)
+      : service_(service), session_id_(session_id) {
     ++service_.open_transaction_count;
   }
   ~Attempt() override { --service_.open_transaction_count; }
 
   void run_round(proto::Round round,
                  std::function<void(Result<proto::RoundResult>)> on_result) override {
-    service_.rounds.push_back(round);
+    if (session_id_ != 0) service_.rounds.push_back(round);
     service_.events_.emplace_back([this, round, on_result, token = std::weak_ptr(lifetime_token_)] {
       if (!token.expired()) on_result(execute_round(round));
     });
@@ -28,8 +29,10 @@ class FakeTransactions::Attempt final : public kv::Transaction {
 
  private:
   Result<proto::RoundResult> execute_round(const proto::Round& round) {
+    if (session_id_ != 0 && service_.before_next_round)
+      std::exchange(service_.before_next_round, nullptr)();
     if (is_canceled_) return Error(error_code::query_canceled, "canceled");
-    if (round.commit() && service_.commit_error) {
+    if (round.commit() && session_id_ != 0 && service_.commit_error) {
       return *std::exchange(service_.commit_error, std::nullopt);
     }
     if (rows_.empty()) rows_ = service_.committed_;
@@ -64,6 +67,7 @@ class FakeTransactions::Attempt final : public kv::Transaction {
   }
 
   FakeTransactions& service_;
+  std::uint32_t session_id_;
   std::map<SiteId, support::MapView> rows_;
   bool is_canceled_ = false;
   std::shared_ptr<int> lifetime_token_ = std::make_shared<int>();
@@ -71,8 +75,8 @@ class FakeTransactions::Attempt final : public kv::Transaction {
 
 FakeTransactions::FakeTransactions() : executor_(sql::create_operation_executor()) {}
 
-std::unique_ptr<kv::Transaction> FakeTransactions::begin_transaction(std::uint32_t) {
-  return std::make_unique<Attempt>(*this);
+std::unique_ptr<kv::Transaction> FakeTransactions::begin_transaction(std::uint32_t session_id) {
+  return std::make_unique<Attempt>(*this, session_id);
 }
 
 void FakeTransactions::call_site(proto::SiteCall,

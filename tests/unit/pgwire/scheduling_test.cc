@@ -114,13 +114,15 @@ TEST_F(SchedulingTest, OldCatalogRepeatsTheBatchOnlyBeforeItsFirstResult) {
   EXPECT_EQ(exchange(encode_pipeline({decrement_at(1), "SELECT * FROM u"})),
             "UPDATE 1, SELECT 0, I");
 
-  exchange(other, encode_query("TRUNCATE u"));
+  transactions.before_next_round = [&] { exchange(other, encode_query("TRUNCATE u")); };
   EXPECT_EQ(exchange(encode_pipeline({"BEGIN", decrement_at(1), "SELECT * FROM u", "COMMIT"})),
             "BEGIN, UPDATE 1, SELECT 0, COMMIT, I");
   EXPECT_EQ(exchange(encode_query("SELECT * FROM t WHERE n = 98")), "SELECT 1, I");
 
   exchange(other, encode_query("TRUNCATE u"));
   EXPECT_EQ(exchange(encode_pipeline({"BEGIN", decrement_at(1)})), "BEGIN, UPDATE 1, T");
+  EXPECT_EQ(exchange(encode_query("SELECT * FROM u")), "SELECT 0, T");
+  exchange(other, encode_query("TRUNCATE u"));  // The transaction's rows precede it.
   EXPECT_EQ(exchange(encode_query("SELECT * FROM u")), "40001, E");
   EXPECT_EQ(exchange(encode_query("ROLLBACK; SELECT * FROM u")), "ROLLBACK, SELECT 0, I");
 }

@@ -1,0 +1,36 @@
+# BUG-13: statements acted on an outdated catalog
+
+Found by an independent tester (a model).
+
+**How it showed.** After a schema change at another gateway thread, an INSERT went to the table of a later schema of the path, a new
+prepared statement truncated its values, a replanned statement took an advisory lock twice, and valid statements got 0A000 or 3F000.
+
+**Cause.** A gateway reloaded its catalog only after an error of certain classes. Sites check the versions of the objects that
+a plan found, but nothing checked the names that it did not find, a description, or a plan that reads no table.
+
+**Fix.** One rule replaces the reloads after errors: before a statement that uses the catalog is planned, described or run,
+`CatalogChecker` has read the catalog's version on a snapshot of the home site, after the batch arrived and after its last wait.
+
+- That read waits for a prepared schema change. So a schema change commits in a round of its own, and is never prepared at one
+  site while it waits for a lock at another.
+- An in-doubt change may have been acknowledged. Statements continue, unless it could hide a name in the session's path. A
+  statement prepared meanwhile gives 0A000 rather than keep a parameter type that the change replaces.
+- A concurrent change still makes a statement run again. `SessionChanges` first undoes its settings and advisory locks. After an
+  effect that cannot be undone, the error is 40001.
+
+**Alternatives and failed attempts.** Considered, not built:
+
+- Telling every gateway before the acknowledgment, as GRANT does, misses a paused node. A lease closes that gap, but makes
+  right answers depend on clocks, and on the committing node having this release.
+- Checking the catalog's version in every round would lock it, so every schema change would conflict with every transaction.
+- Checking that each missed name is absent needs a key for each name. Tables are stored by id.
+
+The first version lost a cancel that arrived during the check. A unit test showed it; see BUG-66. It also let
+`SELECT pg_current_xact_id()`, which needs no check, pin a restarted node's empty catalog for a long read. The history checker
+showed that as 42P01 in 2 of 19 rolling restarts.
+
+**Cost.** One request to the home site's leader for each batch, shared by a thread's sessions. Statements wait about one WAN round
+trip while a schema change commits. GRANT and the catalog steps of an index build take one more round trip.
+
+**Tests** (in `tests/regression`). `test_stale_catalog.py`, `test_describe_after_schema_change.py`, `test_sequence_in_schema.py` and
+`test_catalog_freshness.py`.

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "base/task.h"
+#include "kv/transaction_service.h"
+#include "sql/parse/parser.h"
+#include "sql/session/catalog_cache.h"
+
+namespace interlock::sql {
+
+// Confirms that a CatalogCache has every schema change that was acknowledged before a request, and
+// reloads it otherwise. The sites' version checks cannot replace this: a plan also depends on the
+// names that it did not find, and a description is checked by no site.
+//
+// It reads the catalog's version on a snapshot of the home site, so a schema change delays it only
+// between its prepare and its decision. Not thread-safe.
+class CatalogChecker {
+ public:
+  CatalogChecker(kv::TransactionService& transactions, CatalogCache& cache)
+      : transactions_(transactions), cache_(cache) {}
+
+  // Concurrent requests share one read. An error with CatalogLoad::is_usable means that a schema
+  // change is in doubt. `on_checked` runs later, never inside this call.
+  void request_check(CatalogCache::LoadCallback on_checked);
+
+ private:
+  Task<> serve_requests();
+  Task<CatalogLoad> check_version();
+
+  kv::TransactionService& transactions_;
+  CatalogCache& cache_;
+  std::vector<CatalogCache::LoadCallback> queued_callbacks_;
+  Task<> task_;
+};
+
+// Returns an error if a schema change that is in doubt may have given a name another meaning than
+// it has in `catalog`. `schemas` is the search path, including the schemas that `catalog` lacks.
+Task<std::optional<Error>> find_in_doubt_name(kv::TransactionService& transactions,
+                                              std::shared_ptr<const Catalog> catalog,
+                                              SearchPath schemas);
+
+// False only for a SELECT whose plan is the same in every catalog, such as a health check. It then
+// needs no site.
+bool may_use_catalog(const ParsedStatement& parsed);
+
+}  // namespace interlock::sql

@@ -1,0 +1,55 @@
+"""Privileges apply to the definitions that a statement runs, which a long read keeps."""
+
+from support import SUCCESS, assert_script_results, try_statement
+
+# Each has what precedes the read, what is committed during it, its query, and the SQLSTATE.
+CASES = [
+    ("CREATE VIEW narrowed AS TABLE cards",
+     "CREATE OR REPLACE VIEW narrowed AS SELECT * FROM cards WHERE false;"
+     "GRANT SELECT ON narrowed TO analyst", "TABLE narrowed", "42501"),
+    ("CREATE VIEW source AS TABLE cards; CREATE VIEW nested AS TABLE source",
+     "CREATE OR REPLACE VIEW source AS SELECT * FROM cards WHERE false;"
+     "GRANT SELECT ON nested TO analyst", "TABLE nested", "42501"),
+    ("CREATE TABLE staff (id integer, salary integer)",
+     "ALTER TABLE staff DROP salary; GRANT SELECT ON staff TO analyst", "TABLE staff", "42501"),
+    ("CREATE FUNCTION dropped() RETURNS text SECURITY DEFINER RETURN (TABLE cards)",
+     "REVOKE ALL ON FUNCTION dropped FROM PUBLIC; DROP FUNCTION dropped", "SELECT dropped()",
+     "42501"),
+    ("CREATE VIEW revoked AS TABLE cards; GRANT SELECT ON revoked TO analyst",
+     "REVOKE SELECT ON revoked FROM analyst", "TABLE revoked", "42501"),
+    ("CREATE VIEW granted AS TABLE cards", "GRANT SELECT ON granted TO analyst", "TABLE granted",
+     SUCCESS),
+    ("CREATE TABLE widened (id integer); GRANT SELECT ON widened TO analyst",
+     "ALTER TABLE widened ADD note text", "TABLE widened", SUCCESS),
+]
+
+
+def connect_users(start_cluster):
+    cluster = start_cluster()
+    administrator = cluster.connect()
+    administrator.execute("""
+        CREATE TABLE cards (number text); INSERT INTO cards VALUES ('4111');
+        CREATE TABLE routes (id integer);
+        CREATE USER analyst PASSWORD 'secret'; GRANT SELECT ON routes TO analyst""")
+    return administrator, cluster.connect(user="analyst", password="secret")
+
+
+def test_long_read_needs_privileges_on_its_definitions(start_cluster):
+    administrator, analyst = connect_users(start_cluster)
+    sqlstates = {}
+    for setup, change, query, _ in CASES:
+        administrator.execute(setup)
+        analyst.execute("BEGIN READ ONLY DEFERRABLE; TABLE routes")
+        administrator.execute(change)
+        sqlstates[query] = try_statement(analyst, query)
+        analyst.execute("ROLLBACK")
+    assert sqlstates == {query: expected for _, _, query, expected in CASES}
+
+
+def test_long_read_follows_search_path(start_cluster):
+    assert_script_results(start_cluster().connect(), """
+CREATE SCHEMA tenant; CREATE TABLE names AS SELECT 1; CREATE TABLE tenant.names AS SELECT 2
+BEGIN READ ONLY DEFERRABLE; TABLE names
+SET search_path = tenant; TABLE names
+-- expected: 2
+""")

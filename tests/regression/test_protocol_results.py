@@ -1,0 +1,55 @@
+"""A client reads each result with the columns that it knows, and learns of each commit."""
+
+import pytest
+
+from support import fetch_value, try_statement
+from wire_client import (SYNC, WireClient, encode_bind, encode_describe, encode_execute,
+                         encode_parse, encode_query)
+
+WIDE_QUERY = "SELECT " + ", ".join(["'a'"] * 300)
+
+
+def list_errors(replies):
+    return [reply[1] for reply in replies if reply[0] == "E"]
+
+
+@pytest.mark.parametrize("create, drop, use", [
+    ("DECLARE source CURSOR FOR", "CLOSE source", "FETCH source"),
+    ("PREPARE source AS", "DEALLOCATE source", "EXECUTE source")], ids=["fetch", "execute"])
+def test_portal_keeps_its_columns(start_cluster, create, drop, use):
+    cluster = start_cluster()
+    for query in (WIDE_QUERY, "SELECT 1", "SELECT 'a', 'b'"):
+        with WireClient(cluster) as client:
+            client.exchange(encode_query(f"BEGIN; {create} SELECT 1, 2"))
+            client.exchange(encode_parse(use, "use"),
+                            encode_bind(statement="use", portal="old", result_formats=[1, 1]), SYNC)
+            description = client.exchange(encode_describe("P", "old"), SYNC)
+            client.exchange(encode_query(f"{drop}; {create} {query}"))
+            client.exchange(encode_bind(statement="use", portal="new"), SYNC)
+            assert client.exchange(encode_describe("P", "old"), SYNC) == description
+            assert list_errors(client.exchange(encode_execute("old"), SYNC)) == ["0A000"]
+
+
+def test_result_that_cannot_be_formatted_does_not_deny_commit(start_cluster):
+    cluster = start_cluster()
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE labels (id integer PRIMARY KEY, name char(10000000))")
+    columns = ", ".join(["name"] * 20)
+    for index, suffix in enumerate([
+            f"RETURNING {columns}", f"; SELECT {columns} FROM labels; SELECT pg_sleep(0)"]):
+        with WireClient(cluster) as client:
+            errors = list_errors(client.exchange(
+                encode_query(f"INSERT INTO labels VALUES ({index}, 'a') {suffix}")))
+        row_count = fetch_value(connection, f"SELECT count(*) FROM labels WHERE id = {index}")
+        assert (errors, row_count) in [(["40003"], 1), (["54000"], 0)]
+
+
+def test_interval_parameter_with_field_is_a_syntax_error(start_cluster):
+    connection = start_cluster().connect()
+    for sql in ("PREPARE p AS SELECT INTERVAL $1 HOUR",
+                "PREPARE p AS SELECT interval /* n */ $1 year to month",
+                "CREATE FUNCTION f(text) RETURNS interval RETURN INTERVAL $1 DAY",
+                "CREATE FUNCTION f(text) RETURNS interval LANGUAGE sql "
+                "AS 'SELECT INTERVAL $1 MINUTE'"):
+        assert try_statement(connection, sql) == "42601", sql
+    assert fetch_value(connection, "SELECT (INTERVAL '30' DAY)::text") == "30 days"
