@@ -20,12 +20,12 @@ class CompiledFragment {
 
   // Returns the first page of the result. Throws Error.
   proto::OperationResult run(const proto::Operation& operation, kv::TransactionView& view,
-                             kv::QueryResources& resources) const;
+                             kv::QueryResources& resources, SiteId storing_site) const;
 
  private:
   std::vector<KeyValue> collect_targets(SiteFrame& frame) const;
   proto::OperationResult write_targets(std::vector<KeyValue> targets, DecodedArguments& arguments,
-                                       kv::TransactionView& view) const;
+                                       kv::TransactionView& view, SiteId storing_site) const;
 
   CompiledPlan plan_;
   std::optional<DecodedProgram> write_;

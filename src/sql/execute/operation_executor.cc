@@ -53,7 +53,7 @@ using CachedProgram = std::variant<CompiledFragment, DecodedProgram>;
 
 class Executor final : public kv::OperationExecutor {
  public:
-  explicit Executor(kv::QueryResources& resources) : resources_(resources) {}
+  Executor(kv::QueryResources& resources, SiteId site) : resources_(resources), site_(site) {}
 
   proto::OperationResult execute_operation(const proto::Operation& operation,
                                            kv::TransactionView& view) override {
@@ -83,7 +83,7 @@ class Executor final : public kv::OperationExecutor {
     const kv::QueryMeter::Scope scope(&meter);
     const auto* program = std::get_if<DecodedProgram>(cached.get());
     if (program == nullptr)
-      return std::get<CompiledFragment>(*cached).run(operation, view, resources_);
+      return std::get<CompiledFragment>(*cached).run(operation, view, resources_, site_);
     DecodedArguments arguments = decode_arguments(operation.arguments(), program->used_parameters);
     arguments.environment.work_meter = &view;
 
@@ -95,7 +95,7 @@ class Executor final : public kv::OperationExecutor {
     }
     ProgramRun run{*program->table, folded_definition ? *folded_definition : program->definition,
                    program->codec,  program->update_plan.get(),
-                   arguments,       view};
+                   arguments, view, site_};
     run_program(run);
     return std::move(run.result);
   }
@@ -220,6 +220,7 @@ class Executor final : public kv::OperationExecutor {
 
   SequenceCounters sequence_counters_;
   kv::QueryResources& resources_;
+  const SiteId site_;
   std::mutex mutex_;  // Protects the members below.
   absl::flat_hash_map<std::string, std::shared_ptr<const CachedProgram>> programs_;
   // By id and version.
@@ -231,8 +232,8 @@ class Executor final : public kv::OperationExecutor {
 
 }  // namespace
 
-std::unique_ptr<kv::OperationExecutor> create_operation_executor(kv::QueryResources& resources) {
-  return std::make_unique<Executor>(resources);
+std::unique_ptr<kv::OperationExecutor> create_operation_executor(kv::QueryResources& resources, SiteId site) {
+  return std::make_unique<Executor>(resources, site);
 }
 
 }  // namespace interlock::sql

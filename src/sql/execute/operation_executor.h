@@ -2,13 +2,15 @@
 
 #include <memory>
 
+#include "base/ids.h"
 #include "kv/operation_executor.h"
 #include "kv/query_resources.h"
 
 namespace interlock::sql {
 
-// Returns the executor for the operations of program.h and raw_operations.h.
+// Returns the executor for the operations of program.h and raw_operations.h. It refuses to store
+// the rows of other sites than `site`, unless that is 0: a gateway predicts the writes of all sites.
 std::unique_ptr<kv::OperationExecutor> create_operation_executor(
-    kv::QueryResources& resources = kv::get_unlimited_resources());
+    kv::QueryResources& resources = kv::get_unlimited_resources(), SiteId site = 0);
 
 }  // namespace interlock::sql

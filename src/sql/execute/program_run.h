@@ -43,6 +43,7 @@ struct ProgramRun {
   const UpdatePlan* update_plan;
   DecodedArguments& arguments;
   kv::TransactionView& view;
+  SiteId site;  // The site that stores the rows, or 0 if the run only predicts a result.
   proto::OperationResult result;
   bool is_bulk_update = false;  // See max_column_locked_row_count.
 };

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "sql/execute/column_value.h"
 #include "sql/types/text_format.h"
 #include "sql/types/utf8.h"
 
@@ -34,15 +35,35 @@ void TableWriter::compute_generated_columns(std::span<Value> row) {
 }
 
 void TableWriter::check_row(std::span<const Value> row) {
-  for (std::size_t position = 0; position < row.size(); ++position) check_not_null(row, position);
+  for (std::size_t position = 0; position < row.size(); ++position) {
+    // A moved row keeps the values of its dropped columns, which no statement can repair.
+    const Column& column = run_.table.columns[position];
+    if (!column.is_hidden) check_column_value(run_.table, column, row[position]);
+    check_not_null(row, position);
+  }
   for (const CheckConstraint& check : run_.table.checks)
     check_condition(check, check.condition, row);
 }
 
+void TableWriter::check_site(std::span<const Value> row) const {
+  const Table& table = run_.table;
+  if (table.fixed_site != 0) return;
+  const std::uint32_t position = table.get_primary_key().columns.front();
+  if (row[position].is_null()) throw_null_violation(row, position);
+  if (run_.site == 0 || row[position].get_integer() == run_.site) return;
+  throw_error(error_code::internal_error,
+              "site {} cannot store a row of relation \"{}\" whose site column is {}",
+              run_.site.get_value(), table.name, row[position].get_integer());
+}
+
 void TableWriter::check_not_null(std::span<const Value> row, std::size_t position) const {
+  if (row[position].is_null() && run_.table.columns[position].is_not_null)
+    throw_null_violation(row, position);
+}
+
+void TableWriter::throw_null_violation(std::span<const Value> row, std::size_t position) const {
   const Table& table = run_.table;
   const Column& column = table.columns[position];
-  if (!row[position].is_null() || !column.is_not_null) return;
   Error error(
       error_code::not_null_violation,
       fmt::format(R"(null value in column "{}" of relation "{}" violates not-null constraint)",
@@ -72,6 +93,7 @@ void TableWriter::check_condition(const CheckConstraint& check, const Expression
 }
 
 void TableWriter::insert_row(std::string_view key, std::span<const Value> row) {
+  check_site(row);
   put_row(key, row);
   for (const Index& index : get_secondary_indexes()) {
     if (!add_index_entry(index, key, row)) throw_unique_violation(index, row);
@@ -83,12 +105,16 @@ void TableWriter::compute_new_row(std::span<const Value> row,
                                   std::span<const CheckedCondition> checks) {
   const std::span<const Value> old_row = row.first(run_.table.columns.size());
   new_row_.assign(old_row.begin(), old_row.end());
-  for (const Assignment& assignment : assignments) {
-    new_row_[assignment.column] = evaluate_expression(assignment.value, run_.make_context(row));
-  }
-  for (const auto& [column, value] : run_.update_plan->generated_columns) {
-    new_row_[column] = evaluate_expression(value, run_.make_context(new_row_));
-  }
+  const auto assign_column = [&](const Assignment& assignment, std::span<const Value> input) {
+    const std::uint32_t position = assignment.column;
+    new_row_[position] = evaluate_expression(assignment.value, run_.make_context(input));
+    // A trigger assigns every column, and a damaged one must not prevent the repair of another.
+    if (!are_identical(new_row_[position], old_row[position]))
+      check_column_value(run_.table, run_.table.columns[position], new_row_[position]);
+  };
+  for (const Assignment& assignment : assignments) assign_column(assignment, row);
+  for (const Assignment& generated : run_.update_plan->generated_columns)
+    assign_column(generated, new_row_);
   for (std::size_t position = 0; position < new_row_.size(); ++position)
     check_not_null(new_row_, position);
   for (const auto& [position, condition] : checks) {
@@ -115,6 +141,10 @@ void TableWriter::write_columns(std::string_view key, std::string_view encoded_r
 std::optional<bool> TableWriter::reserve_row(std::string_view key, std::string_view encoded_row,
                                              std::span<const Value> row) {
   const ReservingUpdate& update = *run_.update_plan->reserving;
+  // A delta is in units of the stored value's last digit.
+  for (const auto& [column, value] : run_.definition.assignments) {
+    if (!has_declared_scale(row[column], run_.table.columns[column].type)) return std::nullopt;
+  }
   const EvaluationContext context = run_.make_context(row);
   try {
     for (const Expression& condition : update.conditions) {

@@ -17,7 +17,7 @@ class TableWriter {
   explicit TableWriter(ProgramRun& run) : run_(run), reporter_(run.table, run.definition) {}
 
   void compute_generated_columns(std::span<Value> row);
-  // Checks NOT NULL and CHECK.
+  // Checks the types of the values, NOT NULL and CHECK.
   void check_row(std::span<const Value> row);
 
   // The caller has checked `row`, and that `key` is absent.
@@ -47,6 +47,9 @@ class TableWriter {
 
  private:
   std::span<const Index> get_secondary_indexes() const;
+  // Reads seek a row only at the site that it names, so any other site would lose it.
+  void check_site(std::span<const Value> row) const;
+  [[noreturn]] void throw_null_violation(std::span<const Value> row, std::size_t position) const;
   void check_not_null(std::span<const Value> row, std::size_t position) const;
   void check_condition(const CheckConstraint& check, const Expression& condition,
                        std::span<const Value> row);
